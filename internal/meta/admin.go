@@ -98,13 +98,13 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	return &wire.Reply{Status: status}, nil
 }
 
-func (s *server) standing() *wire.Standing {
-	return s.driver.describe(s.driver.standing.Load(), s.database)
+func (s *server) availability() *wire.Availability {
+	return s.driver.describe(s.driver.availability.Load(), s.database)
 }
 
 // registerTools offers the server's side of fsck, salvage and backup.
 func (s *server) registerTools() {
-	wire.RegisterFsckServer(s.holder.Server, &fsck.Service{DB: s.database, Dialer: s.holder.Dialer, Admit: s.admitTool, Standing: s.standing})
+	wire.RegisterFsckServer(s.holder.Server, &fsck.Service{DB: s.database, Dialer: s.holder.Dialer, Admit: s.admitTool, Availability: s.availability})
 	wire.RegisterSalvageServer(s.holder.Server, &salvage.Service{
 		DB: s.database, Dialer: s.holder.Dialer, Admit: s.admitTool, FS: s.holder.FS, Dir: s.holder.Node.Data, Ambiguous: s.ambiguous,
 	})
@@ -154,7 +154,7 @@ func (s *server) accessKey(id string) (key *wire.AccessKey, who auth.Identity, e
 }
 
 func (s *server) readAccounts(read func(kv.Reader) error) error {
-	if s.driver.standing.Load().Role == wire.Standing_NONE {
+	if s.driver.availability.Load().Role == wire.Availability_NONE {
 		return wire.Errorf(wire.Unreachable, "%s is catching up", s.holder.Node.Name)
 	}
 	view := s.database.View(metadb.Latest)

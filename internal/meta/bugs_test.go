@@ -178,7 +178,7 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 	t.Run("a primary that panics in a step", func(t *testing.T) {
 		g.plant(t, "planted", func(primary *server) *server {
 			primary.driver.step(func(*replication.Replica, time.Duration) { panic("planted") })
-			if primary.driver.standing.Load().Current(primary.holder.Now()) {
+			if primary.driver.availability.Load().Current(primary.holder.Now()) {
 				t.Error("it still answers reads")
 			}
 			return primary

@@ -15,9 +15,9 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// standing is a replication.Standing, published for goroutines that take no lock.
-type standing struct {
-	replication.Standing
+// availability is a replication.Availability, published for goroutines that take no lock.
+type availability struct {
+	replication.Availability
 	// edition rises when anything but the end of the lease changes.
 	edition uint64
 }
@@ -34,10 +34,10 @@ type driver struct {
 	fail         func(error) // stops the server
 	startPrimary func(epoch uint64) *primary.Primary
 
-	standing atomic.Pointer[standing]
-	news     wait.Notifier                   // rings when the standing's edition rises
-	primary  atomic.Pointer[primary.Primary] // nil unless the server is primary
-	commits  commitWatch
+	availability atomic.Pointer[availability]
+	news         wait.Notifier                   // rings when the availability's edition rises
+	primary      atomic.Pointer[primary.Primary] // nil unless the server is primary
+	commits      commitWatch
 
 	mu          sync.Mutex
 	replica     *replication.Replica // nil before it starts and after it stops
@@ -77,8 +77,8 @@ func (d *driver) step(input func(*replication.Replica, time.Duration)) {
 // further input, and nothing that the step produced is sent. To the others that is a crash.
 func (d *driver) abandonReplica(bug error) {
 	d.replica, d.outbox = nil, nil
-	old := d.standing.Load()
-	d.standing.Store(&standing{replication.Standing{Epoch: old.Epoch, Primary: old.Primary, Sites: old.Sites}, old.edition + 1})
+	old := d.availability.Load()
+	d.availability.Store(&availability{replication.Availability{Epoch: old.Epoch, Primary: old.Primary, Sites: old.Sites}, old.edition + 1})
 	d.fail(bug)
 }
 
@@ -89,7 +89,7 @@ func (d *driver) request(input func(*replication.Replica, time.Duration) error) 
 	return err
 }
 
-// publish brings the primary and the standing into line with the replica.
+// publish brings the primary and the availability into line with the replica.
 func (d *driver) publish(now time.Duration) {
 	epoch := d.replica.ServingEpoch()
 	if p := d.primary.Load(); p != nil && p.Epoch() != epoch {
@@ -102,19 +102,19 @@ func (d *driver) publish(now time.Duration) {
 		d.cacheLeases = p.CacheLeases()
 	}
 
-	old, next := d.standing.Load(), d.replica.Standing(now)
+	old, next := d.availability.Load(), d.replica.Availability(now)
 	if old == nil {
-		d.standing.Store(&standing{next, 0})
+		d.availability.Store(&availability{next, 0})
 		return
 	}
-	renewed := old.Standing
+	renewed := old.Availability
 	renewed.Until = next.Until
 	switch {
-	case old.Standing == next:
+	case old.Availability == next:
 	case renewed == next:
-		d.standing.Store(&standing{next, old.edition})
+		d.availability.Store(&availability{next, old.edition})
 	default:
-		d.standing.Store(&standing{next, old.edition + 1})
+		d.availability.Store(&availability{next, old.edition + 1})
 		d.news.Notify()
 	}
 }
@@ -176,8 +176,8 @@ func (d *driver) Propose(epoch uint64, changes []byte) (seq uint64, at time.Dura
 	return seq, at, err
 }
 
-// Standing implements primary.Replica.
-func (d *driver) Standing() *replication.Standing { return &d.standing.Load().Standing }
+// Availability implements primary.Replica.
+func (d *driver) Availability() *replication.Availability { return &d.availability.Load().Availability }
 
 // AwaitStep implements primary.Replica.
 func (d *driver) AwaitStep() {
@@ -187,23 +187,23 @@ func (d *driver) AwaitStep() {
 
 // stillCurrent reports whether the lease under which a read began covers it yet.
 // The time is read first, so a pause between the two can only refuse.
-func (d *driver) stillCurrent(before *standing) bool {
-	now, after := d.holder.Now(), d.standing.Load()
+func (d *driver) stillCurrent(before *availability) bool {
+	now, after := d.holder.Now(), d.availability.Load()
 	return after.edition == before.edition && after.Current(now)
 }
 
-// describe is the standing as clients are told it.
-func (d *driver) describe(st *standing, l *metadb.DB) *wire.Standing {
+// describe is the availability as clients are told it.
+func (d *driver) describe(st *availability, l *metadb.DB) *wire.Availability {
 	epoch, seq := l.Last()
-	described := &wire.Standing{
+	described := &wire.Availability{
 		Role: st.Role, Epoch: st.Epoch, Primary: d.holder.Names()[st.Primary], Sites: uint32(st.Sites),
 		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
 		InlineLimit: d.inlineLimit(), Full: st.Full,
 		Lagging: st.Lagging, Checkpoint: l.Checkpoints.Oldest(),
 		DiskHungSeconds: uint32(d.holder.Disk.Waited() / time.Second),
 	}
-	if st.Role > wire.Standing_STALE && !st.Current(d.holder.Now()) {
-		described.Role, described.Writable = wire.Standing_STALE, false
+	if st.Role > wire.Availability_STALE && !st.Current(d.holder.Now()) {
+		described.Role, described.Writable = wire.Availability_STALE, false
 	}
 	return described
 }

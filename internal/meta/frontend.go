@@ -334,9 +334,9 @@ func (f *frontend) change(c call) {
 	}
 }
 
-// send writes replies as they become ready, and the standing when it changes.
+// send writes replies as they become ready, and the availability when it changes.
 func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
-	told, toldLimit := f.driver.standing.Load(), uint32(0)
+	told, toldLimit := f.driver.availability.Load(), uint32(0)
 	for {
 		c.mu.Lock()
 		replies, provisional, cost, tell := c.replies, c.provisional, c.cost, c.pinged
@@ -345,9 +345,9 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 
 		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(f.now())}
 		batch.LastSync = int64(f.database.LastSync())
-		if now := f.driver.standing.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
-			told, batch.Standing = now, f.driver.describe(now, f.database)
-			toldLimit = batch.Standing.InlineLimit
+		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
+			told, batch.Availability = now, f.driver.describe(now, f.database)
+			toldLimit = batch.Availability.InlineLimit
 		}
 		err := sendSplit(stream, batch, provisional, replies)
 		c.memory.Release(c.Who, cost)
@@ -371,7 +371,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 }
 
 func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, replies []*wire.Reply) error {
-	for batch.Standing != nil || batch.Lease != nil || batch.LockQuestion != 0 || batch.Committed != nil || len(provisional)+len(replies) > 0 {
+	for batch.Availability != nil || batch.Lease != nil || batch.LockQuestion != 0 || batch.Committed != nil || len(provisional)+len(replies) > 0 {
 		batch.Provisional, provisional = split(provisional)
 		batch.Replies, replies = split(replies)
 		if err := stream.Send(batch); err != nil {

@@ -11,7 +11,7 @@
 //
 // Invariants:
 //   - A read is current only if the lease holds after the work is done.
-//   - The standing that readers see is published before the messages of the same
+//   - The availability that readers see is published before the messages of the same
 //     step go out. So a server never gives up a lease that it is still using.
 //   - A stream that keeps to its window is read on, whatever its requests wait for. So no
 //     KeepAlive, heartbeat, ping or returned lease waits for the sequencer or a commit.
@@ -205,7 +205,7 @@ func (s *server) startUpkeep() {
 	s.tasks.start(s.rules.Clocks.Grid.Run)
 	s.checkpointer = &checkpointer{
 		database: s.database, site: s.holder.ID.Site(), log: s.holder.Log, wake: wait.NewNotifier(),
-		leased: func() bool { return s.driver.Standing().Current(s.holder.Now()) },
+		leased: func() bool { return s.driver.Availability().Current(s.holder.Now()) },
 	}
 	s.tasks.start(s.checkpointer.run)
 	s.damagedDatabases.Store(new(damagedDatabases(s.holder)))
@@ -214,7 +214,7 @@ func (s *server) startUpkeep() {
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
-	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.driver.Standing().Epoch {
+	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.driver.Availability().Epoch {
 		s.rules.Clocks.Grid.Follow(gridclock.Reading{Clock: m.Append.GrantClock, Now: at})
 	}
 	if m.Append == nil || s.checkpointer.admit(m.Append) {
@@ -239,6 +239,6 @@ func (s *server) retireOn(stop context.Context) {
 	s.driver.step((*replication.Replica).Retire)
 	for awaited, deadline := true, time.Now().Add(handoverPatience); awaited && time.Now().Before(deadline); {
 		time.Sleep(membership.Tick)
-		s.driver.step(func(r *replication.Replica, now time.Duration) { awaited = !r.Standing(now).LeftOut })
+		s.driver.step(func(r *replication.Replica, now time.Duration) { awaited = !r.Availability(now).LeftOut })
 	}
 }

@@ -64,10 +64,10 @@ func (s *server) traffic() *wire.Traffic {
 
 // Ready implements monitor.Subject. A server is ready when it could take over.
 func (s *server) Ready() error {
-	switch st := s.driver.standing.Load(); {
+	switch st := s.driver.availability.Load(); {
 	case !st.Current(s.holder.Now()):
 		return errors.New("it holds no lease: it is catching up, or out of a primary's reach")
-	case st.Role == wire.Standing_PRIMARY && !st.Writable:
+	case st.Role == wire.Availability_PRIMARY && !st.Writable:
 		return errors.New("too few machines are in sync to take changes")
 	}
 	return nil
@@ -86,9 +86,9 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	if status == nil {
 		return
 	}
-	role := s.standing().Role
-	for number, name := range wire.Standing_Role_name {
-		sheet.Flag("twinfs_role", "1 for the server's role.", role == wire.Standing_Role(number), "role", strings.ToLower(name))
+	role := s.availability().Role
+	for number, name := range wire.Availability_Role_name {
+		sheet.Flag("twinfs_role", "1 for the server's role.", role == wire.Availability_Role(number), "role", strings.ToLower(name))
 	}
 	sheet.Gauge("twinfs_epoch", "The membership's epoch.", float64(status.Epoch))
 	sheet.Gauge("twinfs_sites_in_sync", "Sites that the membership counts in sync: 1 in single-site mode.", float64(wire.Sites(status.Sites).Count()))

@@ -14,7 +14,7 @@ import (
 )
 
 func (r *readers) answerRead(c call) {
-	before := r.driver.standing.Load()
+	before := r.driver.availability.Load()
 	began := r.now()
 	if !before.Current(began) {
 		r.answerStale(c, before)
@@ -48,7 +48,7 @@ func (r *readers) answerRead(c call) {
 				c.refuse(wire.WrongServer)
 				return
 			}
-			reply.Narrow(before.Listed, r.driver.standing.Load().Listed)
+			reply.Narrow(before.Listed, r.driver.availability.Load().Listed)
 			c.answer(reply)
 		})
 	}
@@ -80,8 +80,8 @@ func (s *commitStall) lasted(committed uint64, now time.Duration) time.Duration 
 
 // answerStale shows the whole journal, committed or not, or it would hide the last
 // files that were saved.
-func (r *readers) answerStale(c call, st *standing) {
-	if !c.AllowStale || st.Role == wire.Standing_NONE {
+func (r *readers) answerStale(c call, st *availability) {
+	if !c.AllowStale || st.Role == wire.Availability_NONE {
 		c.refuse(wire.WrongServer)
 		return
 	}
@@ -100,6 +100,6 @@ func (r *readers) answerStale(c call, st *standing) {
 	c.answer(reply)
 }
 
-func (r *readers) env(c call, st *standing) namespace.Env {
-	return r.rules.Env(c.from.Peer, st.Listed, r.driver.Standing().Parted)
+func (r *readers) env(c call, st *availability) namespace.Env {
+	return r.rules.Env(c.from.Peer, st.Listed, r.driver.Availability().Parted)
 }

@@ -20,7 +20,7 @@ func TestAFollowerDatesGrantsByThePrimarysClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clocks := rules.Clocks{Wall: time.Now, Grid: gridclock.NewAsker(dialer)}
 		s := &server{rules: &rules.Runner{Clocks: clocks}, driver: &driver{}, checkpointer: &checkpointer{}}
-		s.driver.standing.Store(&standing{Standing: replication.Standing{Epoch: 2}})
+		s.driver.availability.Store(&availability{Availability: replication.Availability{Epoch: 2}})
 		primary := time.Now().Add(3 * time.Hour)
 		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 2, GrantTime: primary.UnixNano()}})
 		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 1, GrantTime: 1}}) // from one that is deposed

@@ -10,7 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
-// Clients that are not at work hear of a new standing in turn. Told all at once,
+// Clients that are not at work hear of a new availability in turn. Told all at once,
 // they and their questions would hold up the very failover that is the news.
 const (
 	tellAtOnce = 50 // at least
@@ -19,7 +19,7 @@ const (
 	tellWithin = 2 * time.Second
 )
 
-// The subscribers are the open streams, which are to hear whenever the standing changes.
+// The subscribers are the open streams, which are to hear whenever the availability changes.
 type subscribers struct {
 	news wait.Notifier
 

@@ -25,10 +25,10 @@ const (
 
 // Service is a metadata server's side of an examination.
 type Service struct {
-	DB       *metadb.DB
-	Dialer   *transport.Dialer
-	Admit    func(context.Context) error
-	Standing func() *wire.Standing
+	DB           *metadb.DB
+	Dialer       *transport.Dialer
+	Admit        func(context.Context) error
+	Availability func() *wire.Availability
 
 	running atomic.Int32
 }
@@ -62,9 +62,9 @@ func (s *Service) examine(stream wire.Fsck_ExamineServer) error {
 		case wire.ExamineStep_PIN:
 			view.Close()
 			view = s.pin(ctx, step.Seq)
-			role := s.Standing().Role
-			answer.Position, answer.Current, answer.Primary = view.Position(), role >= wire.Standing_FOLLOWER, role == wire.Standing_PRIMARY
-			answer.Following = role != wire.Standing_STALE
+			role := s.Availability().Role
+			answer.Position, answer.Current, answer.Primary = view.Position(), role >= wire.Availability_FOLLOWER, role == wire.Availability_PRIMARY
+			answer.Following = role != wire.Availability_STALE
 		case wire.ExamineStep_DIGEST:
 			answer.Tables = digest(kv.Until(ctx, view))
 		case wire.ExamineStep_CHECK:
@@ -85,7 +85,7 @@ func (s *Service) examine(stream wire.Fsck_ExamineServer) error {
 }
 
 func (s *Service) pin(ctx context.Context, seq uint64) *metadb.View {
-	if seq != 0 && s.Standing().Role != wire.Standing_STALE {
+	if seq != 0 && s.Availability().Role != wire.Availability_STALE {
 		ctx, cancel := context.WithTimeout(ctx, pinPatience)
 		defer cancel()
 		if view, err := s.DB.ViewAt(ctx, seq); err == nil {
@@ -112,8 +112,8 @@ func (s *Service) check(ctx context.Context, state kv.Reader, step *wire.Examine
 	}})
 	defer stores.Close()
 	c := &checker{state: state, stores: stores, step: step, send: send, stillWanted: s.stillWanted}
-	if standing := s.Standing(); standing.Role >= wire.Standing_FOLLOWER {
-		c.inSync = wire.Sites(standing.Sites)
+	if availability := s.Availability(); availability.Role >= wire.Availability_FOLLOWER {
+		c.inSync = wire.Sites(availability.Sites)
 	}
 	return c.run(ctx)
 }

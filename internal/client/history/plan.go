@@ -114,7 +114,7 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 	for _, then := range files {
 		here, now := at.below(dir, then.Name()), present[then.Name()]
 		delete(present, then.Name())
-		if then.Standing == Lost {
+		if then.Availability == Lost {
 			r.failed(here.path, errLost)
 		}
 		if then.Entry.Attr == nil { // whatever has the name is better than nothing
@@ -152,7 +152,7 @@ func (p *plan) note(w wanted, now *wire.HistoryEntry) (descend bool) {
 	case now != w.Entry:
 		p.inPlace[file.Ino] = true
 	}
-	if w.Version != 0 && w.Entry.Restored != w.Version || w.Standing == Empty && file.Size > 0 {
+	if w.Version != 0 && w.Entry.Restored != w.Version || w.Availability == Empty && file.Size > 0 {
 		p.changed[file.Ino] = w
 	}
 	if descend = isDir(file) && !p.visited[file.Ino]; descend {

@@ -242,7 +242,7 @@ func (r *rollback) dispose(ctx context.Context, x *extra) {
 
 func (r *rollback) revert(ctx context.Context, w wanted) {
 	action := Revert
-	if w.Standing == Older {
+	if w.Availability == Older {
 		action = RevertOlder
 	}
 	change := &wire.VersionChange{File: w.Entry.Attr.Ref(), Version: w.Version}

@@ -10,12 +10,12 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A Standing says how much is known of what a name had at some time.
-type Standing int
+// An Availability says how much is known of what a name had at some time.
+type Availability int
 
 const (
 	// Unchanged means that the file still has those contents, or is of a type that has none.
-	Unchanged Standing = iota
+	Unchanged Availability = iota
 	// Kept means that they are in a version.
 	Kept
 	// Older means that the file was changing too fast for them to be kept. The version is the one before.
@@ -29,7 +29,7 @@ const (
 // A Then is what a name had at some time. It has no Attr if that is Lost.
 type Then struct {
 	File
-	Standing Standing
+	Availability Availability
 }
 
 // Covers fails unless the directory's history is whole from a time on.

@@ -14,7 +14,7 @@ import (
 //
 //	             ┌──── the stream is replaced ────┐
 //	             ▼                                │
-//	start ─▶ connecting ── its standing comes ─▶ live ◀── it speaks ──┐
+//	start ─▶ connecting ── its availability comes ─▶ live ◀── it speaks ──┐
 //	             │                                │                   │
 //	             └────────── a ping or a dial goes unanswered ──▶ suspect
 //
@@ -37,10 +37,10 @@ type conn struct {
 	// answered tells the transport that no ping or new stream is waiting for the server.
 	answered atomic.Bool
 
-	state    connState
-	err      error          // why it is down
-	out      *outbox        // of the present stream; nil between streams
-	standing *wire.Standing // nil until the present stream has brought one
+	state        connState
+	err          error              // why it is down
+	out          *outbox            // of the present stream; nil between streams
+	availability *wire.Availability // nil until the present stream has brought one
 
 	heard         time.Time // when it last spoke
 	asked         time.Time // when the unanswered ping, or connecting, began
@@ -76,16 +76,16 @@ func newConn(name string, near bool, s server) *conn {
 }
 
 // role is what the server can be relied on for.
-func (l *conn) role() wire.Standing_Role {
+func (l *conn) role() wire.Availability_Role {
 	if !l.live() {
-		return wire.Standing_NONE
+		return wire.Availability_NONE
 	}
-	return l.standing.GetRole()
+	return l.availability.GetRole()
 }
 
 // takesChanges reports whether the server says that it does, and is in reach to stay.
 func (l *conn) takesChanges() bool {
-	return l.live() && l.standing.GetWritable() && l.probationEnds.IsZero()
+	return l.live() && l.availability.GetWritable() && l.probationEnds.IsZero()
 }
 
 func (l *conn) live() bool { return l.state == live }
@@ -106,11 +106,11 @@ func (l *conn) reach() (*conn, error) {
 	return nil, nil
 }
 
-// hear notes that the server has spoken, and what it said of its standing, if anything.
-func (l *conn) hear(standing *wire.Standing, now time.Time) {
+// hear notes that the server has spoken, and what it said of its availability, if anything.
+func (l *conn) hear(availability *wire.Availability, now time.Time) {
 	l.state, l.err, l.heard, l.asked = connecting, nil, now, time.Time{}
-	l.standing = cmp.Or(standing, l.standing)
-	if l.standing != nil {
+	l.availability = cmp.Or(availability, l.availability)
+	if l.availability != nil {
 		l.state = live
 	}
 	l.answered.Store(true)
@@ -118,7 +118,7 @@ func (l *conn) hear(standing *wire.Standing, now time.Time) {
 
 // dropStream forgets the present stream. With a nil cause the server is not at fault.
 func (l *conn) dropStream(cause error) {
-	l.out, l.standing, l.refused, l.declared, l.err = nil, nil, time.Time{}, time.Time{}, cause
+	l.out, l.availability, l.refused, l.declared, l.err = nil, nil, time.Time{}, time.Time{}, cause
 	l.answered.Store(false)
 	switch {
 	case cause != nil:
@@ -150,7 +150,7 @@ func (l *conn) release(c *Call) {
 
 // probe pings the server, unless a ping is already out.
 func (l *conn) probe(now time.Time) {
-	if l.standing != nil && l.asked.IsZero() {
+	if l.availability != nil && l.asked.IsZero() {
 		l.asked, l.out.ping = now, true
 		l.answered.Store(false)
 		l.out.ready.Notify()
@@ -159,7 +159,7 @@ func (l *conn) probe(now time.Time) {
 
 // declareAtWork tells the server that the client is at work, before it would forget.
 func (l *conn) declareAtWork(now time.Time) {
-	if l.standing != nil && now.Sub(l.declared) >= wire.AtWorkFor-workLasts {
+	if l.availability != nil && now.Sub(l.declared) >= wire.AtWorkFor-workLasts {
 		l.declared, l.out.ping, l.out.atWork = now, true, true
 		l.out.ready.Notify()
 	}

@@ -75,7 +75,7 @@ func (d *dispatcher) destination(c *Call, now time.Time) (l *conn, stale bool, e
 		return l, false, nil
 	case d.servers.current.since.IsZero():
 		d.servers.turn++
-		return d.servers.choose(func(l *conn) bool { return l.role() >= wire.Standing_FOLLOWER && !now.Before(l.backOffUntil) }), false, nil
+		return d.servers.choose(func(l *conn) bool { return l.role() >= wire.Availability_FOLLOWER && !now.Before(l.backOffUntil) }), false, nil
 	case c.current:
 		return nil, false, d.whyReadOnly(now)
 	}
@@ -99,17 +99,17 @@ func (d *dispatcher) fallBack(c *Call, now time.Time) (*conn, error) {
 		return nil, wire.Errorf(wire.Unreachable, "no metadata server can answer: %s", d.servers.describe())
 	case d.refuseStale && c.req.GetListStores() == nil: // an old list of stores misleads nobody
 		return nil, wire.Errorf(wire.StaleRefused, "no lease holder can be reached: %s", d.servers.describe())
-	case best.standing.Lagging && !d.servers.newest.overdue(now):
+	case best.availability.Lagging && !d.servers.newest.overdue(now):
 		// Its answers would go backwards. Its neighbour is restarting, or has got further than it last said.
 		for _, l := range d.servers.conns {
-			if !l.standing.GetLagging() && now.Sub(l.heard) >= tick {
+			if !l.availability.GetLagging() && now.Sub(l.heard) >= tick {
 				l.probe(now)
 			}
 		}
 		return nil, nil
 	}
 	return d.servers.choose(func(l *conn) bool {
-		return l.role() == wire.Standing_STALE && compareStale(l.standing, best.standing) == 0 && !now.Before(l.backOffUntil)
+		return l.role() == wire.Availability_STALE && compareStale(l.availability, best.availability) == 0 && !now.Before(l.backOffUntil)
 	}), nil
 }
 
@@ -170,15 +170,15 @@ func (d *dispatcher) leaveHungDisks(now time.Time) {
 
 // diskHung returns how long the server last said that its disk had stood still.
 func (l *conn) diskHung() time.Duration {
-	return time.Duration(l.standing.GetDiskHungSeconds()) * time.Second
+	return time.Duration(l.availability.GetDiskHungSeconds()) * time.Second
 }
 
 // canYieldTo reports whether another server has a disk that works, and answers that are no older.
 func (l *conn) canYieldTo(other *conn) bool {
-	if other.diskHung() > 0 || other.role() == wire.Standing_NONE {
+	if other.diskHung() > 0 || other.role() == wire.Availability_NONE {
 		return false
 	}
-	return other.role() >= wire.Standing_FOLLOWER || l.role() <= wire.Standing_STALE && compareStale(other.standing, l.standing) >= 0
+	return other.role() >= wire.Availability_FOLLOWER || l.role() <= wire.Availability_STALE && compareStale(other.availability, l.availability) >= 0
 }
 
 func (d *dispatcher) expireQueries(now time.Time) {

@@ -2,7 +2,7 @@
 // answer them, and hides failovers from its callers.
 //
 // A Router keeps one stream to each server, on which the server says what it
-// can do (its Standing). Queries, which may safely be repeated, go to the best
+// can do (its Availability). Queries, which may safely be repeated, go to the best
 // server of the moment. Changes go to the writable primary.
 //
 // The Router itself only joins these parts, each of which is handed what it needs of the others:

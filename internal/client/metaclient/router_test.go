@@ -81,7 +81,7 @@ func TestStaleReadsWaitOnceAndUseTheNewestServer(t *testing.T) {
 }
 
 func TestStaleReadsDoNotGoBackwardsForARestart(t *testing.T) {
-	leftOut := func(seq uint64, lagging bool) *wire.Standing {
+	leftOut := func(seq uint64, lagging bool) *wire.Availability {
 		s := stale(seq)
 		s.LeftOut, s.Lagging = true, lagging
 		return s
@@ -97,7 +97,7 @@ func TestStaleReadsDoNotGoBackwardsForARestart(t *testing.T) {
 		}, 2 * time.Second, 3 * time.Second, "south1"},
 		"it stays away": {func(g *grid) { g.kill(south1) }, staleAfter, staleAfter + 2*tick, "south2"},
 		"it had got further than it said": {func(g *grid) {
-			g.set(func() { g.servers[south1].standing = leftOut(20, false) })
+			g.set(func() { g.servers[south1].availability = leftOut(20, false) })
 			g.stand(leftOut(15, true), south2)
 		}, 0, 2 * tick, "south1"},
 	} {
@@ -137,7 +137,7 @@ func TestStaleReadsPreferTheServerThatHasACheckpoint(t *testing.T) {
 func TestASiteThatIsLeftOutDoesNotWait(t *testing.T) {
 	scripted(t, Options{RefuseStale: true}, func(t *testing.T, g *grid, r *Router) {
 		g.kill(north1, north2)
-		g.stand(&wire.Standing{Role: wire.Standing_STALE, LeftOut: true}, south1, south2)
+		g.stand(&wire.Availability{Role: wire.Availability_STALE, LeftOut: true}, south1, south2)
 		within(t, 0, 0, func() {
 			_, err := r.Do(t.Context(), read())
 			wantKind(t, err, wire.StaleRefused)
@@ -323,7 +323,7 @@ func TestARefusedCredentialFailsAtOnce(t *testing.T) {
 
 func TestAReadLeavesAServerWhoseDiskHangs(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
-		hung := &wire.Standing{Role: wire.Standing_FOLLOWER, DiskHungSeconds: 1}
+		hung := &wire.Availability{Role: wire.Availability_FOLLOWER, DiskHungSeconds: 1}
 		g.stand(hung, south1, south2)
 		within(t, 0, 2*pingAfter, func() { answerer(t, r) })
 
@@ -332,8 +332,8 @@ func TestAReadLeavesAServerWhoseDiskHangs(t *testing.T) {
 		g.stand(stale(1), north2)
 		time.AfterFunc(hungLimit, func() {
 			g.set(func() {
-				hung = &wire.Standing{Role: wire.Standing_FOLLOWER, DiskHungSeconds: uint32(hungLimit / time.Second)}
-				g.servers[south1].standing, g.servers[south2].standing = hung, hung
+				hung = &wire.Availability{Role: wire.Availability_FOLLOWER, DiskHungSeconds: uint32(hungLimit / time.Second)}
+				g.servers[south1].availability, g.servers[south2].availability = hung, hung
 			})
 		})
 		for _, wait := range []time.Duration{hungLimit, suspectAfter} {

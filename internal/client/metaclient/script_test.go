@@ -36,18 +36,18 @@ type grid struct {
 }
 
 type scriptedServer struct {
-	grid       *grid
-	name       string
-	standing   *wire.Standing
-	down       bool
-	paused     bool
-	backlog    []func() // what arrived during the pause, even on streams since ended
-	mute       bool     // it applies changes but does not answer them
-	refuseNext bool
-	dials      int
-	declared   time.Time // when the client last said that it is at work
-	echo       time.Time // the stamp that it last sent back
-	stream     *scriptedStream
+	grid         *grid
+	name         string
+	availability *wire.Availability
+	down         bool
+	paused       bool
+	backlog      []func() // what arrived during the pause, even on streams since ended
+	mute         bool     // it applies changes but does not answer them
+	refuseNext   bool
+	dials        int
+	declared     time.Time // when the client last said that it is at work
+	echo         time.Time // the stamp that it last sent back
+	stream       *scriptedStream
 }
 
 type scriptedStream struct {
@@ -58,12 +58,12 @@ type scriptedStream struct {
 	refused bool
 }
 
-func primary(epoch uint64) *wire.Standing {
-	return &wire.Standing{Role: wire.Standing_PRIMARY, Epoch: epoch, Writable: true}
+func primary(epoch uint64) *wire.Availability {
+	return &wire.Availability{Role: wire.Availability_PRIMARY, Epoch: epoch, Writable: true}
 }
 
-func stale(seq uint64) *wire.Standing {
-	return &wire.Standing{Role: wire.Standing_STALE, Position: &wire.Position{Epoch: 1, Seq: seq}}
+func stale(seq uint64) *wire.Availability {
+	return &wire.Availability{Role: wire.Availability_STALE, Position: &wire.Position{Epoch: 1, Seq: seq}}
 }
 
 func read() *wire.Request {
@@ -90,10 +90,10 @@ func scripted(t *testing.T, o Options, test func(*testing.T, *grid, *Router)) {
 		g := &grid{outcomes: map[uint64]bool{}, downError: wire.Unreachable}
 		var conns []*conn
 		for i, name := range []string{"north1", "north2", "south1", "south2"} {
-			g.servers[i] = &scriptedServer{grid: g, name: name, standing: &wire.Standing{Role: wire.Standing_FOLLOWER}}
+			g.servers[i] = &scriptedServer{grid: g, name: name, availability: &wire.Availability{Role: wire.Availability_FOLLOWER}}
 			conns = append(conns, newConn(name, i >= south1, g.servers[i]))
 		}
-		g.servers[north1].standing = primary(1)
+		g.servers[north1].availability = primary(1)
 		r := start(o, conns)
 		defer r.Close()
 		synctest.Wait()
@@ -116,10 +116,10 @@ func (g *grid) each(servers []int, do func(*scriptedServer)) {
 	synctest.Wait()
 }
 
-func (g *grid) stand(standing *wire.Standing, servers ...int) {
+func (g *grid) stand(availability *wire.Availability, servers ...int) {
 	g.each(servers, func(s *scriptedServer) {
-		s.standing = standing
-		s.stream.replies <- &wire.Replies{Standing: standing}
+		s.availability = availability
+		s.stream.replies <- &wire.Replies{Availability: availability}
 	})
 }
 
@@ -171,7 +171,7 @@ func (s *scriptedServer) open(ctx context.Context) (stream, error) {
 	st := &scriptedStream{server: s, replies: make(chan *wire.Replies, 1024)}
 	st.ctx, st.cancel = context.WithCancel(ctx)
 	s.stream = st
-	s.whenRunning(func() { st.replies <- &wire.Replies{Standing: s.standing} })
+	s.whenRunning(func() { st.replies <- &wire.Replies{Availability: s.availability} })
 	return st, nil
 }
 
@@ -198,12 +198,12 @@ func (st *scriptedStream) Send(batch *wire.Requests) error {
 		}
 		if len(batch.Requests) == 0 {
 			s.grid.pings++
-			st.replies <- &wire.Replies{Standing: s.standing}
+			st.replies <- &wire.Replies{Availability: s.availability}
 		}
 		for _, req := range batch.Requests {
 			reply := &wire.Reply{Id: req.Id, Data: []byte(s.name)}
 			reply.Failure = wire.FailureOf(st.answer(req, reply))
-			if s.standing.DiskHungSeconds == 0 && (!s.mute || req.Class() != wire.Change) {
+			if s.availability.DiskHungSeconds == 0 && (!s.mute || req.Class() != wire.Change) {
 				st.replies <- &wire.Replies{Replies: []*wire.Reply{reply}}
 			}
 		}
@@ -215,7 +215,7 @@ func (st *scriptedStream) answer(req *wire.Request, reply *wire.Reply) error {
 	s, g := st.server, st.server.grid
 	switch req.Class() {
 	case wire.Read:
-		reply.Stale = s.standing.Role == wire.Standing_STALE
+		reply.Stale = s.availability.Role == wire.Availability_STALE
 		if reply.Stale && !req.AllowStale {
 			return wire.WrongServer
 		}
@@ -229,7 +229,7 @@ func (st *scriptedStream) answer(req *wire.Request, reply *wire.Reply) error {
 		g.keepAlives++
 		g.holds = req.GetKeepAlive().GetHolds()
 	case wire.Change:
-		if st.refused || s.refuseNext || !s.standing.Writable {
+		if st.refused || s.refuseNext || !s.availability.Writable {
 			st.refused, s.refuseNext = true, false
 			return wire.WrongServer
 		}

@@ -43,16 +43,18 @@ func newServerSet(conns []*conn, now time.Time) serverSet {
 // noteOutages begins and ends outages, as the servers stand now.
 func (s *serverSet) noteOutages(now time.Time) {
 	s.writable.note(s.writablePrimary(), now)
-	s.current.note(s.choose(func(l *conn) bool { return l.role() >= wire.Standing_FOLLOWER }), now)
-	s.readable.note(s.choose(func(l *conn) bool { return l.role() >= wire.Standing_STALE }), now)
+	s.current.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_FOLLOWER }), now)
+	s.readable.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_STALE }), now)
 	best := s.bestStale()
-	s.newest.note(s.choose(func(l *conn) bool { return l.role() >= wire.Standing_FOLLOWER || l == best && !l.standing.Lagging }), now)
+	s.newest.note(s.choose(func(l *conn) bool {
+		return l.role() >= wire.Availability_FOLLOWER || l == best && !l.availability.Lagging
+	}), now)
 }
 
 // primary returns the answering primary with the highest epoch, or nil.
 func (s *serverSet) primary() (best *conn) {
 	for _, l := range s.conns {
-		if l.role() == wire.Standing_PRIMARY && (best == nil || l.standing.Epoch > best.standing.Epoch) {
+		if l.role() == wire.Availability_PRIMARY && (best == nil || l.availability.Epoch > best.availability.Epoch) {
 			best = l
 		}
 	}
@@ -70,8 +72,8 @@ func (s *serverSet) writablePrimary() *conn {
 // speak again, and meanwhile its leases run out by themselves.
 func (s *serverSet) grantor() (newest *grantor) {
 	for _, l := range s.conns {
-		if l.standing.GetRole() == wire.Standing_PRIMARY && (newest == nil || l.standing.Epoch > newest.epoch) {
-			newest = &grantor{l.out, l.standing.Epoch}
+		if l.availability.GetRole() == wire.Availability_PRIMARY && (newest == nil || l.availability.Epoch > newest.epoch) {
+			newest = &grantor{l.out, l.availability.Epoch}
 		}
 	}
 	return newest
@@ -81,7 +83,7 @@ func (s *serverSet) grantor() (newest *grantor) {
 // client keeps to one, and they are spread over both.
 func (s *serverSet) farFollower(primary *conn) (chosen *conn) {
 	for _, l := range s.conns {
-		if !primary.near && l.near && l.role() == wire.Standing_FOLLOWER && (chosen == nil || s.prefersSecond) {
+		if !primary.near && l.near && l.role() == wire.Availability_FOLLOWER && (chosen == nil || s.prefersSecond) {
 			chosen = l
 		}
 	}
@@ -113,7 +115,7 @@ func (s *serverSet) choose(fit func(*conn) bool) *conn {
 // bestStale returns the stale server that has the most to show, or nil.
 func (s *serverSet) bestStale() (best *conn) {
 	for _, l := range s.conns {
-		if l.role() == wire.Standing_STALE && (best == nil || compareStale(l.standing, best.standing) > 0) {
+		if l.role() == wire.Availability_STALE && (best == nil || compareStale(l.availability, best.availability) > 0) {
 			best = l
 		}
 	}
@@ -123,7 +125,7 @@ func (s *serverSet) bestStale() (best *conn) {
 // compareStale orders stale servers by their journals, and then by the generations that they
 // can fall back on. One that came back on an empty disk has none, and one that was away for
 // longer than its neighbour has older ones.
-func compareStale(a, b *wire.Standing) int {
+func compareStale(a, b *wire.Availability) int {
 	return cmp.Or(a.Position.Compare(b.Position), cmp.Compare(a.Checkpoint, b.Checkpoint))
 }
 
@@ -132,8 +134,8 @@ func compareStale(a, b *wire.Standing) int {
 func (s *serverSet) leftOut() (some bool) {
 	for _, l := range s.conns {
 		switch {
-		case l.live() && l.standing.LeftOut:
-			some = some || l.role() == wire.Standing_STALE
+		case l.live() && l.availability.LeftOut:
+			some = some || l.role() == wire.Availability_STALE
 		case !l.silent():
 			return false
 		}
@@ -167,13 +169,13 @@ func (s *serverSet) describe() string {
 			state = "is out of reach"
 		case !l.live():
 			state = "does not answer"
-		case l.standing.Writable:
+		case l.availability.Writable:
 			state = "has only just come within reach"
 		case l.diskHung() > 0:
 			state = "has a disk that does not answer"
-		case l.role() == wire.Standing_PRIMARY:
+		case l.role() == wire.Availability_PRIMARY:
 			state = "has too few servers in sync"
-		case l.role() == wire.Standing_NONE:
+		case l.role() == wire.Availability_NONE:
 			state = "is being restored"
 		default:
 			state = "does not hold the lease"

@@ -24,7 +24,7 @@ const (
 	refillAt = wire.RangeSize / 4
 )
 
-// Session is the client's standing at the primary. It owns the client's locks
+// Session is the client's state at the primary. It owns the client's locks
 // and uncommitted uploads, and numbers its inodes and blobs.
 type Session struct {
 	id        uint64

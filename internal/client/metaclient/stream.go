@@ -100,7 +100,7 @@ func (d *dispatcher) runStream(ctx context.Context, l *conn) (served bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if l.out == out {
-		if l.standing != nil {
+		if l.availability != nil {
 			d.log.Info("lost a metadata server", "server", l.name, "error", err)
 			d.probeAll(time.Now())
 		}
@@ -179,7 +179,7 @@ func (d *dispatcher) receive(l *conn, out *outbox, batch *wire.Replies) {
 		d.onLockQuestion(lockQuestion{l.name, batch.LockQuestion})
 	}
 	was := l.role()
-	news := l.state == suspect || batch.Standing != nil || len(d.changes.unsent) > 0
+	news := l.state == suspect || batch.Availability != nil || len(d.changes.unsent) > 0
 	switch {
 	case l.silent() && d.servers.writable.prolonged(now):
 		l.probationEnds = now.Add(probation)
@@ -187,9 +187,9 @@ func (d *dispatcher) receive(l *conn, out *outbox, batch *wire.Replies) {
 	case !l.probationEnds.IsZero() && !now.Before(l.probationEnds):
 		l.probationEnds, news = time.Time{}, true
 	}
-	l.hear(batch.Standing, now)
+	l.hear(batch.Availability, now)
 	d.changes.lastSync = time.Duration(batch.LastSync)
-	if batch.Standing != nil {
+	if batch.Availability != nil {
 		d.leases.follow(d.servers.grantor())
 	}
 	if l.takesChanges() { // otherwise the wait for another primary has begun

@@ -8,13 +8,13 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// reconsider acts on whatever has changed in the servers' standing.
+// reconsider acts on whatever has changed in the servers' availability.
 func (d *dispatcher) reconsider(now time.Time) {
 	d.retireRefusing(now)
 	primary := d.servers.primary()
-	if primary != nil && primary.standing.Sites != 0 {
-		d.sites.Store(primary.standing.Sites)
-		d.inlineLimit.Store(primary.standing.InlineLimit)
+	if primary != nil && primary.availability.Sites != 0 {
+		d.sites.Store(primary.availability.Sites)
+		d.inlineLimit.Store(primary.availability.InlineLimit)
 	}
 	d.servers.noteOutages(now)
 	d.advanceChanges(now)
@@ -81,7 +81,7 @@ func (d *dispatcher) listen(now time.Time) {
 					other.probe(now)
 				}
 			}
-		case l.role() == wire.Standing_PRIMARY && !now.Before(l.idlePingDue()):
+		case l.role() == wire.Availability_PRIMARY && !now.Before(l.idlePingDue()):
 			l.probe(now)
 		}
 	}
@@ -105,7 +105,7 @@ func (d *dispatcher) pause(now time.Time) time.Duration {
 			return tick
 		case !l.asked.IsZero():
 			pause = min(pause, l.asked.Add(suspectAfter).Sub(now))
-		case l.role() == wire.Standing_PRIMARY:
+		case l.role() == wire.Availability_PRIMARY:
 			pause = min(pause, l.idlePingDue().Sub(now))
 		}
 	}

@@ -32,7 +32,7 @@ const (
 	leaving                   // its drop has been proposed, and it gets no more read leases
 )
 
-// syncState is a follower's standing in the membership. It outlasts the follower's restarts.
+// syncState is a follower's place in the membership. It outlasts the follower's restarts.
 type syncState struct {
 	transition transition
 	joinAt     uint64        // if it is joining, the last record that was numbered without it

@@ -29,7 +29,7 @@ func (c *Client) HandleLease(p *Primary, req *wire.LeaseRequest) {
 	}
 	h := c.leaseholder.Load()
 	if h == nil || h.table.Epoch != req.Epoch {
-		return // the standing tells it that this epoch is over
+		return // the availability tells it that this epoch is over
 	}
 	for _, want := range req.Wanted {
 		if want.On != nil && want.On.Seal != h.seal.Dependencies(c.Peer.Holder(), want.On) {

@@ -102,7 +102,7 @@ const maxRepairs = 4
 func (p *Primary) submit(c Call, repairs int) {
 	// A retry goes through, as it may have happened already. So does a change that was written
 	// behind, whose caller has been answered.
-	full := p.lease.replica.Standing().Full
+	full := p.lease.replica.Availability().Full
 	if full && !c.Retry && !c.Delegated.GetBehind() && takesSpace(c.Request) {
 		c.refuse(wire.Errorf(wire.NoSpace, "a metadata server's disk is nearly full"))
 		return

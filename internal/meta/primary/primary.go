@@ -45,9 +45,9 @@ type Replica interface {
 	// Begin and Propose are those of replication.Replica. Propose also tells when it numbered the record.
 	Begin(epoch uint64) (wire.Sites, error)
 	Propose(epoch uint64, changes []byte) (seq uint64, at time.Duration, err error)
-	// Standing is as of the protocol's last step, and must not be changed.
-	Standing() *replication.Standing
-	// AwaitStep returns once any step that is under way has published its standing.
+	// Availability is as of the protocol's last step, and must not be changed.
+	Availability() *replication.Availability
+	// AwaitStep returns once any step that is under way has published its availability.
 	AwaitStep()
 }
 
@@ -159,7 +159,7 @@ func (p *Primary) InlineLimit() uint32 { return p.admission.Limit() }
 func (p *Primary) HasStore(site int) bool { return p.repairer.HasStore(site) }
 
 func (p *Primary) env(peer auth.Identity) namespace.Env {
-	s := p.lease.replica.Standing()
+	s := p.lease.replica.Availability()
 	return p.rules.Env(peer, s.Sites, s.Parted)
 }
 
@@ -209,7 +209,7 @@ func (l writeLease) holds() bool {
 
 // end is zero if the server is not this epoch's primary.
 func (l writeLease) end() time.Duration {
-	if s := l.replica.Standing(); s.Role == wire.Standing_PRIMARY && s.Epoch == l.epoch {
+	if s := l.replica.Availability(); s.Role == wire.Availability_PRIMARY && s.Epoch == l.epoch {
 		return s.Until
 	}
 	return 0
@@ -223,4 +223,4 @@ func (l writeLease) holdsAfterStep() bool {
 }
 
 // sites returns those that a save must reach.
-func (l writeLease) sites() wire.Sites { return l.replica.Standing().Sites }
+func (l writeLease) sites() wire.Sites { return l.replica.Availability().Sites }

@@ -161,7 +161,7 @@ func (s *sequencer) runBatch(first *job) {
 		return
 	}
 	b := &batch{view: s.database.View(metadb.Latest)}
-	tx, env := &s.draft, s.rules.Env(auth.Identity{}, sites, s.replica.Standing().Parted)
+	tx, env := &s.draft, s.rules.Env(auth.Identity{}, sites, s.replica.Availability().Parted)
 	env.Record = b.view.Seq() + 1
 	env.Committed.Epoch, env.Committed.Seq = s.lease.epoch, b.view.Seq() // as it will be, by any reply
 	tx.Restart(b.view)

@@ -27,7 +27,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Clocks tells the time on the steady clocks by which grants and short-lived certificates end. Every
-// metadata server offers it, whatever its standing, to other servers only.
+// metadata server offers it, whatever its availability, to other servers only.
 type ClocksClient interface {
 	Read(ctx context.Context, in *ClockQuery, opts ...grpc.CallOption) (*ClockReadings, error)
 }
@@ -55,7 +55,7 @@ func (c *clocksClient) Read(ctx context.Context, in *ClockQuery, opts ...grpc.Ca
 // for forward compatibility.
 //
 // Clocks tells the time on the steady clocks by which grants and short-lived certificates end. Every
-// metadata server offers it, whatever its standing, to other servers only.
+// metadata server offers it, whatever its availability, to other servers only.
 type ClocksServer interface {
 	Read(context.Context, *ClockQuery) (*ClockReadings, error)
 }

@@ -21,24 +21,24 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Standing_Role int32
+type Availability_Role int32
 
 const (
-	Standing_NONE     Standing_Role = 0 // its disk is empty or half restored: it answers only status
-	Standing_STALE    Standing_Role = 1 // whole but perhaps old: it answers reads that allow that
-	Standing_FOLLOWER Standing_Role = 2 // under a read lease: it answers reads, and they are current
-	Standing_PRIMARY  Standing_Role = 3 // under the write lease
+	Availability_NONE     Availability_Role = 0 // its disk is empty or half restored: it answers only status
+	Availability_STALE    Availability_Role = 1 // whole but perhaps old: it answers reads that allow that
+	Availability_FOLLOWER Availability_Role = 2 // under a read lease: it answers reads, and they are current
+	Availability_PRIMARY  Availability_Role = 3 // under the write lease
 )
 
-// Enum value maps for Standing_Role.
+// Enum value maps for Availability_Role.
 var (
-	Standing_Role_name = map[int32]string{
+	Availability_Role_name = map[int32]string{
 		0: "NONE",
 		1: "STALE",
 		2: "FOLLOWER",
 		3: "PRIMARY",
 	}
-	Standing_Role_value = map[string]int32{
+	Availability_Role_value = map[string]int32{
 		"NONE":     0,
 		"STALE":    1,
 		"FOLLOWER": 2,
@@ -46,30 +46,30 @@ var (
 	}
 )
 
-func (x Standing_Role) Enum() *Standing_Role {
-	p := new(Standing_Role)
+func (x Availability_Role) Enum() *Availability_Role {
+	p := new(Availability_Role)
 	*p = x
 	return p
 }
 
-func (x Standing_Role) String() string {
+func (x Availability_Role) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Standing_Role) Descriptor() protoreflect.EnumDescriptor {
+func (Availability_Role) Descriptor() protoreflect.EnumDescriptor {
 	return file_meta_proto_enumTypes[0].Descriptor()
 }
 
-func (Standing_Role) Type() protoreflect.EnumType {
+func (Availability_Role) Type() protoreflect.EnumType {
 	return &file_meta_proto_enumTypes[0]
 }
 
-func (x Standing_Role) Number() protoreflect.EnumNumber {
+func (x Availability_Role) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Standing_Role.Descriptor instead.
-func (Standing_Role) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Availability_Role.Descriptor instead.
+func (Availability_Role) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{2, 0}
 }
 
@@ -231,14 +231,14 @@ func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{38, 0}
 }
 
-// Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with a Standing.
+// Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with an Availability.
 type Requests struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	Lease    *LeaseRequest          `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	// For a follower at the site that lacks the primary: send Replies.committed as each of these is.
 	Awaited []*Position `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	// On a ping: the client is at work, so for 30 s it is to hear of a new standing at
+	// On a ping: the client is at work, so for 30 s it is to hear of a new availability at
 	// once. Others are told in turn, which among thousands takes up to 2 s.
 	AtWork bool `protobuf:"varint,10,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
 	// The latest Replies.stamp that came while the server was taking changes. The stream's
@@ -323,9 +323,9 @@ func (x *Requests) GetReceipts() []*Receipt {
 }
 
 type Replies struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Replies  []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	Standing *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"` // sent first, on every change, and for a ping
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Replies      []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	Availability *Availability          `protobuf:"bytes,2,opt,name=availability,proto3" json:"availability,omitempty"` // sent first, on every change, and for a ping
 	// The primary's replies that are final once their records are committed. The ordinary ones still follow.
 	Provisional   []*Reply    `protobuf:"bytes,6,rep,name=provisional,proto3" json:"provisional,omitempty"`
 	Committed     *Position   `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`                             // a record that is at both sites
@@ -374,9 +374,9 @@ func (x *Replies) GetReplies() []*Reply {
 	return nil
 }
 
-func (x *Replies) GetStanding() *Standing {
+func (x *Replies) GetAvailability() *Availability {
 	if x != nil {
-		return x.Standing
+		return x.Availability
 	}
 	return nil
 }
@@ -423,10 +423,10 @@ func (x *Replies) GetLockQuestion() uint64 {
 	return 0
 }
 
-// Standing is what a server can do for a client just now.
-type Standing struct {
+// Availability is what a server can do for a client just now.
+type Availability struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	Role        Standing_Role          `protobuf:"varint,1,opt,name=role,proto3,enum=twinfs.v1.Standing_Role" json:"role,omitempty"`
+	Role        Availability_Role      `protobuf:"varint,1,opt,name=role,proto3,enum=twinfs.v1.Availability_Role" json:"role,omitempty"`
 	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Primary     string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`                             // as far as this server knows
 	Sites       uint32                 `protobuf:"varint,4,opt,name=sites,proto3" json:"sites,omitempty"`                                // the Sites that a save must reach
@@ -445,20 +445,20 @@ type Standing struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Standing) Reset() {
-	*x = Standing{}
+func (x *Availability) Reset() {
+	*x = Availability{}
 	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Standing) String() string {
+func (x *Availability) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Standing) ProtoMessage() {}
+func (*Availability) ProtoMessage() {}
 
-func (x *Standing) ProtoReflect() protoreflect.Message {
+func (x *Availability) ProtoReflect() protoreflect.Message {
 	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -470,89 +470,89 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
-func (*Standing) Descriptor() ([]byte, []int) {
+// Deprecated: Use Availability.ProtoReflect.Descriptor instead.
+func (*Availability) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Standing) GetRole() Standing_Role {
+func (x *Availability) GetRole() Availability_Role {
 	if x != nil {
 		return x.Role
 	}
-	return Standing_NONE
+	return Availability_NONE
 }
 
-func (x *Standing) GetEpoch() uint64 {
+func (x *Availability) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Standing) GetPrimary() string {
+func (x *Availability) GetPrimary() string {
 	if x != nil {
 		return x.Primary
 	}
 	return ""
 }
 
-func (x *Standing) GetSites() uint32 {
+func (x *Availability) GetSites() uint32 {
 	if x != nil {
 		return x.Sites
 	}
 	return 0
 }
 
-func (x *Standing) GetWritable() bool {
+func (x *Availability) GetWritable() bool {
 	if x != nil {
 		return x.Writable
 	}
 	return false
 }
 
-func (x *Standing) GetLeftOut() bool {
+func (x *Availability) GetLeftOut() bool {
 	if x != nil {
 		return x.LeftOut
 	}
 	return false
 }
 
-func (x *Standing) GetPosition() *Position {
+func (x *Availability) GetPosition() *Position {
 	if x != nil {
 		return x.Position
 	}
 	return nil
 }
 
-func (x *Standing) GetInlineLimit() uint32 {
+func (x *Availability) GetInlineLimit() uint32 {
 	if x != nil {
 		return x.InlineLimit
 	}
 	return 0
 }
 
-func (x *Standing) GetFull() bool {
+func (x *Availability) GetFull() bool {
 	if x != nil {
 		return x.Full
 	}
 	return false
 }
 
-func (x *Standing) GetLagging() bool {
+func (x *Availability) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
 	}
 	return false
 }
 
-func (x *Standing) GetCheckpoint() uint64 {
+func (x *Availability) GetCheckpoint() uint64 {
 	if x != nil {
 		return x.Checkpoint
 	}
 	return 0
 }
 
-func (x *Standing) GetDiskHungSeconds() uint32 {
+func (x *Availability) GetDiskHungSeconds() uint32 {
 	if x != nil {
 		return x.DiskHungSeconds
 	}
@@ -4691,18 +4691,18 @@ const file_meta_proto_rawDesc = "" +
 	"\aat_work\x18\n" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
-	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceiptsJ\x04\b\x02\x10\x03\"\xd8\x02\n" +
+	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceiptsJ\x04\b\x02\x10\x03\"\xe4\x02\n" +
 	"\aReplies\x12*\n" +
-	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
-	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x122\n" +
+	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
+	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
 	"\vprovisional\x18\x06 \x03(\v2\x10.twinfs.v1.ReplyR\vprovisional\x121\n" +
 	"\tcommitted\x18\a \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\x12+\n" +
 	"\x05lease\x18\x05 \x01(\v2\x15.twinfs.v1.LeaseReplyR\x05lease\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
-	"\rlock_question\x18\x14 \x01(\x04R\flockQuestionJ\x04\b\x03\x10\x04\"\xbb\x03\n" +
-	"\bStanding\x12,\n" +
-	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
+	"\rlock_question\x18\x14 \x01(\x04R\flockQuestionJ\x04\b\x03\x10\x04\"\xc3\x03\n" +
+	"\fAvailability\x120\n" +
+	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aprimary\x18\x03 \x01(\tR\aprimary\x12\x14\n" +
 	"\x05sites\x18\x04 \x01(\rR\x05sites\x12\x1a\n" +
@@ -5104,13 +5104,13 @@ func file_meta_proto_rawDescGZIP() []byte {
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_meta_proto_goTypes = []any{
-	(Standing_Role)(0),      // 0: twinfs.v1.Standing.Role
+	(Availability_Role)(0),  // 0: twinfs.v1.Availability.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
 	(Edit_Kind)(0),          // 2: twinfs.v1.Edit.Kind
 	(Lock_Kind)(0),          // 3: twinfs.v1.Lock.Kind
 	(*Requests)(nil),        // 4: twinfs.v1.Requests
 	(*Replies)(nil),         // 5: twinfs.v1.Replies
-	(*Standing)(nil),        // 6: twinfs.v1.Standing
+	(*Availability)(nil),    // 6: twinfs.v1.Availability
 	(*Request)(nil),         // 7: twinfs.v1.Request
 	(*Expect)(nil),          // 8: twinfs.v1.Expect
 	(*Reply)(nil),           // 9: twinfs.v1.Reply
@@ -5208,12 +5208,12 @@ var file_meta_proto_depIdxs = []int32{
 	53,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
 	54,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
-	6,   // 5: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
+	6,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
 	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
 	53,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
 	55,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
-	0,   // 9: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	53,  // 10: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
+	53,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
 	56,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
 	57,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated

@@ -65,7 +65,7 @@ func (m *Replies) CloneVT() *Replies {
 		return (*Replies)(nil)
 	}
 	r := new(Replies)
-	r.Standing = m.Standing.CloneVT()
+	r.Availability = m.Availability.CloneVT()
 	r.Committed = m.Committed.CloneVT()
 	r.Lease = m.Lease.CloneVT()
 	r.Stamp = m.Stamp
@@ -96,11 +96,11 @@ func (m *Replies) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Standing) CloneVT() *Standing {
+func (m *Availability) CloneVT() *Availability {
 	if m == nil {
-		return (*Standing)(nil)
+		return (*Availability)(nil)
 	}
-	r := new(Standing)
+	r := new(Availability)
 	r.Role = m.Role
 	r.Epoch = m.Epoch
 	r.Primary = m.Primary
@@ -120,7 +120,7 @@ func (m *Standing) CloneVT() *Standing {
 	return r
 }
 
-func (m *Standing) CloneMessageVT() proto.Message {
+func (m *Availability) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1775,7 +1775,7 @@ func (this *Replies) EqualVT(that *Replies) bool {
 			}
 		}
 	}
-	if !this.Standing.EqualVT(that.Standing) {
+	if !this.Availability.EqualVT(that.Availability) {
 		return false
 	}
 	if this.Stamp != that.Stamp {
@@ -1820,7 +1820,7 @@ func (this *Replies) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Standing) EqualVT(that *Standing) bool {
+func (this *Availability) EqualVT(that *Availability) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1865,8 +1865,8 @@ func (this *Standing) EqualVT(that *Standing) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Standing) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Standing)
+func (this *Availability) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Availability)
 	if !ok {
 		return false
 	}
@@ -4803,8 +4803,8 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Standing != nil {
-		size, err := m.Standing.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Availability != nil {
+		size, err := m.Availability.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4828,7 +4828,7 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Standing) MarshalVT() (dAtA []byte, err error) {
+func (m *Availability) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4841,12 +4841,12 @@ func (m *Standing) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Standing) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Availability) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Availability) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -9538,8 +9538,8 @@ func (m *Replies) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Standing != nil {
-		l = m.Standing.SizeVT()
+	if m.Availability != nil {
+		l = m.Availability.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Stamp != 0 {
@@ -9569,7 +9569,7 @@ func (m *Replies) SizeVT() (n int) {
 	return n
 }
 
-func (m *Standing) SizeVT() (n int) {
+func (m *Availability) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -11774,7 +11774,7 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Standing", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Availability", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -11801,10 +11801,10 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Standing == nil {
-				m.Standing = &Standing{}
+			if m.Availability == nil {
+				m.Availability = &Availability{}
 			}
-			if err := m.Standing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Availability.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11993,7 +11993,7 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Standing) UnmarshalVT(dAtA []byte) error {
+func (m *Availability) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12016,10 +12016,10 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Standing: wiretype end group for non-group")
+			return fmt.Errorf("proto: Availability: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Standing: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Availability: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12036,7 +12036,7 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Role |= Standing_Role(b&0x7F) << shift
+				m.Role |= Availability_Role(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

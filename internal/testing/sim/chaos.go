@@ -181,7 +181,7 @@ func (c *chaos) place() membership.Set {
 
 func (c *chaos) loseDisk(one membership.ID, site membership.Set) {
 	for member := range c.impaired.All() {
-		if n := c.nodes[member]; n.process != nil && !n.recovering() && (member == W || n.standing().Current(n.clock())) {
+		if n := c.nodes[member]; n.process != nil && !n.recovering() && (member == W || n.availability().Current(n.clock())) {
 			c.impaired = c.impaired.Without(member)
 		}
 	}
@@ -240,7 +240,7 @@ func (w *World) describe() (text string) {
 	for _, n := range w.nodes[:W] {
 		if n.process != nil {
 			s := n.process.replica.Status(n.clock())
-			text += fmt.Sprintf("\n  %s: %v in epoch %d at %v; %s", s.Server, n.standing().Role, s.Epoch, s.Voters[n.member], s.WaitingFor)
+			text += fmt.Sprintf("\n  %s: %v in epoch %d at %v; %s", s.Server, n.availability().Role, s.Epoch, s.Voters[n.member], s.WaitingFor)
 		}
 	}
 	return text

@@ -99,7 +99,7 @@ func (s story) chooses(member membership.ID) {
 	chosen := s.journals()[member]
 	s.expect(s.Force(member) == nil, "the operator's choice to be taken")
 	s.expect(s.Until(4*site, func() bool {
-		return !slices.ContainsFunc(s.nodes[:W], func(n *node) bool { return !n.standing().Current(n.clock()) })
+		return !slices.ContainsFunc(s.nodes[:W], func(n *node) bool { return !n.availability().Current(n.clock()) })
 	}), "all four to serve")
 	for other, records := range s.journals() {
 		s.expect(startsWith(records, chosen), names[other]+" to have the chosen history")
@@ -251,7 +251,7 @@ func TestAnyDisksFromBackups(t *testing.T) {
 			}
 		}
 		current := func() bool {
-			return !slices.ContainsFunc(c.nodes[:W], func(n *node) bool { return !n.standing().Current(n.clock()) })
+			return !slices.ContainsFunc(c.nodes[:W], func(n *node) bool { return !n.availability().Current(n.clock()) })
 		}
 		if !c.Until(30*time.Second, current) {
 			return errors.New("the grid did not recover")

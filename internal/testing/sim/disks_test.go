@@ -11,7 +11,7 @@ import (
 
 // refusesSpace reports whether some primary would answer a create with ENOSPC.
 func (s story) refusesSpace() bool {
-	return slices.ContainsFunc(s.nodes[:W], func(n *node) bool { return n.process != nil && n.standing().Full })
+	return slices.ContainsFunc(s.nodes[:W], func(n *node) bool { return n.process != nil && n.availability().Full })
 }
 
 // settlesWith waits until just these servers are in sync, and sees that it lasts.

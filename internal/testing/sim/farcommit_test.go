@@ -40,7 +40,7 @@ func TestAnOldDiskIsNotLevelWithoutWhatTheFarSiteCommittedOnItsWord(t *testing.T
 		seq := s.acknowledgeAndForget()
 		s.expect(s.nodes[S1].disk.committed >= seq, "S1 to have committed the record")
 		s.Heal()
-		s.expect(!s.Until(site, func() bool { return s.Role(S2) == wire.Standing_FOLLOWER }), "S2 to get no read lease")
+		s.expect(!s.Until(site, func() bool { return s.Role(S2) == wire.Availability_FOLLOWER }), "S2 to get no read lease")
 		s.StallDisks(false, S2)
 		s.recovers()
 	})
@@ -51,7 +51,7 @@ func TestTheFarSiteCommitsNothingOnTheWordOfAProcessThatHasGone(t *testing.T) {
 		s.Mute(only(N2), only(N1))
 		seq := s.acknowledgeAndForget()
 		s.Mute(only(S2), only(S1)) // or the new process's word would replace the old one's
-		s.expect(s.Until(time.Second, func() bool { return s.Role(S2) == wire.Standing_FOLLOWER }), "S2 to get a read lease")
+		s.expect(s.Until(time.Second, func() bool { return s.Role(S2) == wire.Availability_FOLLOWER }), "S2 to get a read lease")
 		s.Heal() // the primary now passes on that its own site has the record
 		s.Until(site, func() bool { return s.nodes[S1].disk.committed >= seq })
 		s.expect(!membership.InSync(s.Membership()).Has(S2), "no commit while S2 is in sync and lacks the record")

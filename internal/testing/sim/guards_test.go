@@ -138,7 +138,7 @@ func TestAPrimaryThatHangsInAReadHandsOver(t *testing.T) {
 func TestDisksThatAllHangMakeTheGridReadOnly(t *testing.T) {
 	refusesWithin := func(s story, limit time.Duration, members ...membership.ID) {
 		s.StallDisks(true, members...)
-		s.expect(s.Until(limit, func() bool { return !s.nodes[N1].standing().Writable }), "changes to be refused")
+		s.expect(s.Until(limit, func() bool { return !s.nodes[N1].availability().Writable }), "changes to be refused")
 		s.StallDisks(false, members...)
 	}
 	tell(t, func(s story) {

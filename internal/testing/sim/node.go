@@ -53,11 +53,11 @@ func (n *node) clock() time.Duration {
 	return time.Second + time.Duration(float64(n.world.now-n.process.began)*n.rate)
 }
 
-func (n *node) standing() replication.Standing {
+func (n *node) availability() replication.Availability {
 	if n.process == nil || n.process.replica == nil {
-		return replication.Standing{}
+		return replication.Availability{}
 	}
-	return n.process.replica.Standing(n.clock())
+	return n.process.replica.Availability(n.clock())
 }
 
 func (n *node) recovering() bool {

@@ -186,14 +186,14 @@ func (r *referee) inspect(n *node) {
 		r.failf("%s has found a conflict where there is one history", names[n.member])
 	}
 
-	standing := n.standing()
-	if !standing.Current(n.clock()) {
+	availability := n.availability()
+	if !availability.Current(n.clock()) {
 		return
 	}
 	if last := uint64(len(r.commits)); !d.has(r.commits[last-1], last) && !r.forced {
 		r.failf("%s answers as current without committed record %d", names[n.member], last)
 	}
-	if standing.Epoch < r.membership.Epoch {
-		r.failf("%s has a lease in epoch %d, after epoch %d began", names[n.member], standing.Epoch, r.membership.Epoch)
+	if availability.Epoch < r.membership.Epoch {
+		r.failf("%s has a lease in epoch %d, after epoch %d began", names[n.member], availability.Epoch, r.membership.Epoch)
 	}
 }

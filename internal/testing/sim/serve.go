@@ -28,7 +28,7 @@ func (p *process) serve(req *wire.Request, answer func(*wire.Reply)) {
 
 func (p *process) env(sites wire.Sites) namespace.Env {
 	return namespace.Env{
-		Env:  catalog.Env{Now: int64(p.world.now), Sites: sites, Parted: p.standing().Parted, Seal: p.world.seal},
+		Env:  catalog.Env{Now: int64(p.world.now), Sites: sites, Parted: p.availability().Parted, Seal: p.world.seal},
 		Peer: auth.Identity{Role: auth.RoleAdmin, Name: "admin"},
 	}
 }
@@ -36,16 +36,16 @@ func (p *process) env(sites wire.Sites) namespace.Env {
 func refusal(kind wire.Kind) *wire.Reply { return &wire.Reply{Failure: wire.FailureOf(kind)} }
 
 func (p *process) read(req *wire.Request, answer func(*wire.Reply)) {
-	standing := p.standing()
-	env, view := p.env(standing.Listed), p.disk.view()
-	switch current := standing.Current(p.clock()); {
+	availability := p.availability()
+	env, view := p.env(availability.Listed), p.disk.view()
+	switch current := availability.Current(p.clock()); {
 	case current:
 		reply := namespace.Read(view, env, req)
 		p.await(view.needs, func() {
-			reply.Narrow(standing.Listed, p.standing().Listed)
+			reply.Narrow(availability.Listed, p.availability().Listed)
 			answer(reply)
 		})
-	case standing.Role == wire.Standing_NONE:
+	case availability.Role == wire.Availability_NONE:
 		answer(refusal(wire.WrongServer))
 	default:
 		reply := namespace.Read(view, env, req)
@@ -61,7 +61,7 @@ func (p *process) change(req *wire.Request, answer func(*wire.Reply)) {
 		p.world.referee.noteCopies(reply)
 		p.world.referee.ran(req, reply, env.Sites)
 	}, func(epoch, seq uint64) {
-		if errors.Is(reply.Failure.Err(), wire.NeedsRepair) || namespace.Overtaken(req, reply, p.standing().Sites) {
+		if errors.Is(reply.Failure.Err(), wire.NeedsRepair) || namespace.Overtaken(req, reply, p.availability().Sites) {
 			p.upkeep.urge(reply.Attr.Ino) // the client will ask again
 			return
 		}
@@ -94,7 +94,7 @@ func (p *process) update(do func(kv.Txn, namespace.Env), committed func(epoch, s
 		return false
 	}
 	p.await(max(seq, view.needs), func() {
-		if p.replica.ServingEpoch() == epoch && p.standing().Role == wire.Standing_PRIMARY {
+		if p.replica.ServingEpoch() == epoch && p.availability().Role == wire.Availability_PRIMARY {
 			committed(epoch, seq)
 		}
 	})

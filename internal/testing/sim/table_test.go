@@ -84,7 +84,7 @@ func (s story) primaryIs(want membership.ID) {
 func (s story) flagsReads(members ...membership.ID) {
 	s.t.Helper()
 	for _, member := range members {
-		s.expect(s.Role(member) == wire.Standing_STALE, names[member]+" to flag its reads")
+		s.expect(s.Role(member) == wire.Availability_STALE, names[member]+" to flag its reads")
 	}
 }
 
@@ -304,7 +304,7 @@ func TestAJoinerVanishesWhileItsJoinIsProposed(t *testing.T) {
 			s.Cut(Northgate, Southmere)
 			s.saves(north, site, northOnly)
 			s.Heal()
-			s.expect(s.Until(site, func() bool { return s.nodes[N1].standing().Sites == wire.BothSites }), "a join to begin")
+			s.expect(s.Until(site, func() bool { return s.nodes[N1].availability().Sites == wire.BothSites }), "a join to begin")
 			s.Run(delay)
 			s.Cut(Northgate, Southmere)
 			s.Run(site)
@@ -318,7 +318,7 @@ func TestAJoinerVanishesWhileItsJoinIsProposed(t *testing.T) {
 func TestReadLeasesEndWithTheWriteLease(t *testing.T) {
 	tell(t, func(s story) {
 		s.Cut(Northgate, Southmere|Witness) // N1 can still reach N2, and renew it
-		s.expect(s.Until(site, func() bool { return s.Role(N1) != wire.Standing_PRIMARY }), "N1 to lose the lease")
+		s.expect(s.Until(site, func() bool { return s.Role(N1) != wire.Availability_PRIMARY }), "N1 to lose the lease")
 		s.Run(membership.Lease / 16)
 		s.flagsReads(N2)
 	})
@@ -422,7 +422,7 @@ func TestAServerGivesNoFlaggedAnswersAsItStartsToCatchUp(t *testing.T) {
 		held := len(s.nodes[S1].disk.records)
 		s.Heal()
 		s.expect(s.Until(site, func() bool { return len(s.nodes[S1].disk.records) > held }), "S1 to catch up")
-		s.expect(s.Role(S1) != wire.Standing_STALE, "S1 to leave reads to the primary")
+		s.expect(s.Role(S1) != wire.Availability_STALE, "S1 to leave reads to the primary")
 		s.recovers()
 	})
 }

@@ -48,7 +48,7 @@ func (p *process) followEpoch() {
 }
 
 func (p *process) inOffice(do func(*upkeep)) {
-	if p.upkeep != nil && p.standing().Role == wire.Standing_PRIMARY {
+	if p.upkeep != nil && p.availability().Role == wire.Availability_PRIMARY {
 		do(p.upkeep)
 	}
 }
@@ -123,21 +123,21 @@ func (u *upkeep) round() {
 		return
 	}
 	u.after(upkeepEvery, u.round)
-	standing := u.standing()
-	if standing.Role != wire.Standing_PRIMARY {
+	availability := u.availability()
+	if availability.Role != wire.Availability_PRIMARY {
 		return
 	}
 	table, err := catalog.Table(u.state())
 	u.check(err)
 	for _, s := range table {
-		u.keep(s, standing.Sites)
+		u.keep(s, availability.Sites)
 	}
 	u.ripe, err = catalog.LastPlace(u.state())
 	u.check(err)
 
 	var backlog []catalog.QueueEntry
 	for _, need := range []catalog.Need{catalog.Endangered, catalog.Undestaged, catalog.OneSite, catalog.Untidy} {
-		if need == catalog.OneSite && standing.Sites != wire.BothSites {
+		if need == catalog.OneSite && availability.Sites != wire.BothSites {
 			continue
 		}
 		u.check(catalog.EachQueued(u.state(), need, everything, func(d catalog.QueueEntry) bool {
@@ -245,7 +245,7 @@ func (u *upkeep) deleteDead(id uint32, sites wire.Sites) {
 
 // urge makes a file whole for the present mode, for a save that waits.
 func (u *upkeep) urge(ino uint64) {
-	backlog, err := catalog.Shortfalls(u.state(), ino, u.standing().Sites, entriesAtOnce)
+	backlog, err := catalog.Shortfalls(u.state(), ino, u.availability().Sites, entriesAtOnce)
 	u.check(err)
 	u.orderCopies(backlog, true)
 }
@@ -259,7 +259,7 @@ func (u *upkeep) orderCopies(backlog []catalog.QueueEntry, urgent bool) {
 	u.check(err)
 	var orders [storeCount][]*catalog.Blob
 	var surplus []catalog.BlobName
-	sites, first := u.standing().Sites, u.world.random.IntN(storeCount)
+	sites, first := u.availability().Sites, u.world.random.IntN(storeCount)
 	for _, d := range backlog {
 		u.prove(d.Blob)
 		want := wants(d.Blob, table, sites, urgent)

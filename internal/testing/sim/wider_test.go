@@ -48,7 +48,7 @@ func (c *chaos) runWithOneWriter(d time.Duration) {
 	c.Until(d, func() bool {
 		writers := 0
 		for _, n := range c.nodes {
-			if n.standing().Writable {
+			if n.availability().Writable {
 				writers++
 			}
 		}

@@ -167,7 +167,7 @@ func (w *World) logger(member membership.ID) *slog.Logger {
 // Primary returns the server that holds the write lease and takes changes.
 func (w *World) Primary() (membership.ID, bool) {
 	for _, n := range w.nodes {
-		if n.standing().Writable {
+		if n.availability().Writable {
 			return n.member, true
 		}
 	}
@@ -175,7 +175,9 @@ func (w *World) Primary() (membership.ID, bool) {
 }
 
 // Role returns what a server can do for clients just now.
-func (w *World) Role(member membership.ID) wire.Standing_Role { return w.nodes[member].standing().Role }
+func (w *World) Role(member membership.ID) wire.Availability_Role {
+	return w.nodes[member].availability().Role
+}
 
 // Membership returns the newest membership that has been committed.
 func (w *World) Membership() *wire.Membership { return w.referee.membership }
@@ -183,7 +185,7 @@ func (w *World) Membership() *wire.Membership { return w.referee.membership }
 // Healthy reports whether every voter is caught up and every server current.
 func (w *World) Healthy() bool {
 	for _, n := range w.nodes {
-		if n.process == nil || n.recovering() || n.member != W && !n.standing().Current(n.clock()) {
+		if n.process == nil || n.recovering() || n.member != W && !n.availability().Current(n.clock()) {
 			return false
 		}
 	}

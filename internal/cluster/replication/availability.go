@@ -9,9 +9,9 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Standing is what a server may do for clients.
-type Standing struct {
-	Role wire.Standing_Role
+// Availability is what a server may do for clients.
+type Availability struct {
+	Role wire.Availability_Role
 	// Epoch and Primary are those of its lease, or without one, of the last membership that it knows.
 	Epoch   uint64
 	Primary membership.ID
@@ -36,14 +36,14 @@ type Standing struct {
 }
 
 // Current reports whether the server's answers are up to date.
-func (s Standing) Current(now time.Duration) bool {
-	return s.Role >= wire.Standing_FOLLOWER && now < s.Until
+func (s Availability) Current(now time.Duration) bool {
+	return s.Role >= wire.Availability_FOLLOWER && now < s.Until
 }
 
-// Standing returns what the server may do now.
-func (r *Replica) Standing(now time.Duration) Standing {
+// Availability returns what the server may do now.
+func (r *Replica) Availability(now time.Duration) Availability {
 	committed := r.Membership()
-	s := Standing{
+	s := Availability{
 		Epoch: committed.Epoch, Primary: membership.ID(committed.Primary % membership.Voters),
 		Sites: membership.InSync(committed).Sites(), LeftOut: !membership.InSync(committed).Has(r.ID),
 	}
@@ -54,16 +54,16 @@ func (r *Replica) Standing(now time.Duration) Standing {
 	if r.Err() != nil || !r.journal.Whole() || r.lastSeq() == 0 {
 		return s
 	}
-	s.Role = wire.Standing_STALE
+	s.Role = wire.Availability_STALE
 	switch p, f := r.primary, &r.following; {
 	case p != nil && p.phase == serving && now < r.voter.LeaseEnd():
-		s.Role, s.Until = wire.Standing_PRIMARY, r.voter.LeaseEnd()
+		s.Role, s.Until = wire.Availability_PRIMARY, r.voter.LeaseEnd()
 		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now) && !p.isStuck(now), p.full(now)
 	case p == nil && now < f.leaseEnd:
-		s.Role, s.Until = wire.Standing_FOLLOWER, f.leaseEnd
+		s.Role, s.Until = wire.Availability_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
 	case p == nil && now < f.reunionEnd:
-		s.Role = wire.Standing_NONE
+		s.Role = wire.Availability_NONE
 	default:
 		s.Lagging = r.lagsNeighbour(now)
 	}
@@ -92,13 +92,13 @@ func (r *Replica) ServingEpoch() uint64 {
 
 // Status describes the membership and the voters as this server sees them.
 func (r *Replica) Status(now time.Duration) *wire.Status {
-	committed, standing := r.Membership(), r.Standing(now)
+	committed, availability := r.Membership(), r.Availability(now)
 	status := &wire.Status{
-		Server: r.Names[r.ID], Epoch: committed.Epoch, Primary: r.Names[standing.Primary],
-		Serving: standing.Role == wire.Standing_PRIMARY, Writable: standing.Writable,
+		Server: r.Names[r.ID], Epoch: committed.Epoch, Primary: r.Names[availability.Primary],
+		Serving: availability.Role == wire.Availability_PRIMARY, Writable: availability.Writable,
 		Sites: uint32(membership.InSync(committed).Sites()), Events: committed.Events,
-		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, standing),
-		ReadLease: standing.Role == wire.Standing_FOLLOWER, OnlySite: committed.OnlySite, Full: standing.Full,
+		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, availability),
+		ReadLease: availability.Role == wire.Availability_FOLLOWER, OnlySite: committed.OnlySite, Full: availability.Full,
 		Conflict: r.InConflict(),
 	}
 	for member := range membership.ID(membership.Voters) {
@@ -132,7 +132,7 @@ func (r *Replica) Lag(now time.Duration, member membership.ID) time.Duration {
 }
 
 // waitingFor says in plain words why the server takes no changes.
-func (r *Replica) waitingFor(now time.Duration, s Standing) string {
+func (r *Replica) waitingFor(now time.Duration, s Availability) string {
 	var silent []string
 	for member := range membership.ID(membership.Voters) {
 		if !r.voter.Heard(now, member) {
@@ -141,13 +141,13 @@ func (r *Replica) waitingFor(now time.Duration, s Standing) string {
 	}
 	unheard := strings.Join(silent, ", ")
 	switch {
-	case s.Writable || s.Role == wire.Standing_FOLLOWER:
+	case s.Writable || s.Role == wire.Availability_FOLLOWER:
 		return ""
 	case r.voter.Recovering():
 		return fmt.Sprintf("it has restarted, and must hear from more voters before it can trust its disk (silent: %s)", unheard)
-	case s.Role == wire.Standing_PRIMARY && r.primary.writable(now):
+	case s.Role == wire.Availability_PRIMARY && r.primary.writable(now):
 		return "the metadata servers' disks do not answer, so no change can be made safe"
-	case s.Role == wire.Standing_PRIMARY:
+	case s.Role == wire.Availability_PRIMARY:
 		return fmt.Sprintf("too few machines are in sync to make a change safe (silent: %s)", unheard)
 	case r.primary != nil:
 		return "it is taking over, or handing over"

@@ -10,162 +10,147 @@ Entries are numbered in the order in which they were begun.
 
 ## Agreement and failover
 
-- [roster-on-raft](roster-on-raft.md): Raft with no standing leader and no timers, for voters that cannot trust their disks.
-- [promotion](promotion.md): only the server with the newest journal becomes primary.
-- [two-histories](two-histories.md): an empty witness vouches for nobody, and a split brain stops the grid until an operator chooses.
-- [physical-records](physical-records.md): the journal carries keys and values, not operations.
-- [journal-crosses-twice](journal-crosses-twice.md): each far server gets its own stream, since a relay saved 12% of the bytes and no time.
-- [stale-reads-show-the-tail](stale-reads-show-the-tail.md): a server without a lease shows even its uncommitted records, flagged as stale.
-- [checkpoints-for-stale-reads](checkpoints-for-stale-reads.md): a site that is cut off again while it catches up serves the generations that it has.
-- [a-lagging-server-at-a-cut-off-site](a-lagging-server-at-a-cut-off-site.md): flagged reads do not go backwards while the better server restarts.
-- [changes-after-stale-look-ups](changes-after-stale-look-ups.md): a path that was followed during a cut led a change to the wrong file once it healed.
-- [a-disk-that-hangs](a-disk-that-hangs.md): empty records tell one hung disk from several busy ones.
-- [a-site-with-no-stores](a-site-with-no-stores.md): only an operator, never a time-out, drops a site whose stores have all died.
-- [marks-follow-the-record](marks-follow-the-record.md): a save that is in flight when a site is dropped is never reported as being at both.
-- [grants-without-a-primary](grants-without-a-primary.md): grants, passes and the trash do not go by one machine's time of day.
-- [routing-changes](routing-changes.md): a client's changes keep their order through a failover.
-- [changes-that-arrive-late](changes-that-arrive-late.md): a save that failed in a cut could overwrite a later one when the cut healed.
-- [locks-expire-before-sessions](locks-expire-before-sessions.md): a long cut takes a client's locks, but not its open files.
-- [freeing-waits-for-reports](freeing-waits-for-reports.md): a removed file is kept until every client has said whether it has it open.
-- [pauses-after-a-heal](pauses-after-a-heal.md): TCP's back-off outlasted a cut, and a glimpse of the primary restarted a client's wait.
-- [slow-restarts](slow-restarts.md): a metadata server cleared its whole row cache before it answered.
-- [elections-on-slow-disks](elections-on-slow-disks.md): candidates started their own and each other's elections over, and there was never a primary.
-- [outcomes-in-buckets](outcomes-in-buckets.md): a retried change happens once, with nothing to delete afterwards.
+- [8. Raft for voters that cannot trust their disks](008-membership-on-raft.md). Raft with no standing leader and no timers, for voters that cannot trust their disks.
+- [7. Who may become primary](007-promotion.md). Only the server with the newest journal becomes primary.
+- [69. Split brain: preventing it, and keeping both histories when that fails](069-split-brain.md). An empty witness vouches for nobody, and a split brain stops the grid until an operator chooses.
+- [6. The journal carries keys and values, not operations](006-physical-records.md). The journal carries keys and values, not operations.
+- [38. The journal crosses the link twice](038-journal-crosses-twice.md). Each far server gets its own stream, since a relay saved 12% of the bytes and no time.
+- [9. Stale reads: what a server without a lease shows](009-stale-reads.md). A server without a lease shows even its uncommitted records, flagged as stale. Flagged reads do not go backwards while the better server restarts.
+- [67. Checkpoints for stale reads during catch-up](067-checkpoints-for-stale-reads.md). A site that is cut off again while it catches up serves the generations that it has.
+- [63. A change must not rest on a stale look-up](063-changes-after-stale-look-ups.md). A path that was followed during a cut led a change to the wrong file once it healed.
+- [42. Telling a disk that hangs from disks that are busy](042-hung-metadata-disks.md). Empty records tell one hung disk from several busy ones.
+- [47. Forced single-site mode, for a site with no stores](047-forced-single-site-mode.md). Only an operator, never a time-out, drops a site whose stores have all died.
+- [48. Single-site marks follow the save's record](048-single-site-marks.md). A save that is in flight when a site is dropped is never reported as being at both.
+- [61. A grant or a short-lived certificate names the clock that it ends by](061-expiry-by-steady-clocks.md). Grants, passes and the trash do not go by one machine's time of day.
+- [12. Keeping a client's changes in order through a failover](012-ordering-through-failover.md). A client's changes keep their order through a failover.
+- [62. Request deadlines: a change that was given up must not arrive later](062-request-deadlines.md). A save that failed in a cut could overwrite a later one when the cut healed.
+- [77. Locks expire before sessions](077-locks-expire-before-sessions.md). A long cut takes a client's locks, but not its open files.
+- [99. Freeing waits for every client's report](099-freeing-waits-for-reports.md). A removed file is kept until every client has said whether it has it open.
+- [74. Pauses around a cut: TCP's retransmission back-off, and a flapping path](074-pauses-after-a-heal.md). TCP's back-off outlasted a cut, and a glimpse of the primary restarted a client's wait.
+- [75. Slow restarts: a cache that was cleared before it was used](075-slow-restarts.md). A metadata server cleared its whole row cache before it answered.
+- [88. Elections on slow disks](088-elections-on-slow-disks.md). Candidates started their own and each other's elections over, and there was never a primary.
+- [11. Exactly-once retries: remembering outcomes without deleting them](011-exactly-once-retries.md). A retried change happens once, with nothing to delete afterwards.
 
 ## A fast save
 
-- [contents-in-the-journal](contents-in-the-journal.md): small files' contents go in the journal, which saves a round trip, while that is affordable.
-- [applying-in-bulk](applying-in-bulk.md): what made that cheap, and a limit that learns what the disks can take.
-- [receipts-go-to-the-primary](receipts-go-to-the-primary.md): from the far site, a save of up to 256 KiB takes one round trip without the journal.
-- [staged-saves](staged-saves.md): a parallel commit spares the disks and the link, but small saves are slower, so it was not kept.
-- [fewer-wakings](fewer-wakings.md): one reader for the kernel's calls, and no more processors than the load needs.
-- [where-a-save-goes](where-a-save-goes.md): each save's time by stage, the bottlenecks that it showed, and more readers under a backlog.
-- [the-cost-of-a-save](the-cost-of-a-save.md): raw system calls, huge pages and a lazily sorted overlay, and what still limits the number.
-- [one-off-stalls](one-off-stalls.md): four things that happened once in a run, and set its p99.
-- [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.
-- [reserving-a-name](reserving-a-name.md): an open that loses its name to a link cannot lose twice.
-- [leases-on-paths](leases-on-paths.md): mounts could remember the way to a directory; superseded by the next.
-- [leases](leases.md): callbacks under a cache lease, for names, attributes, listings and rights.
-- [range-leases](range-leases.md): overlapping writes of several mounts take effect in the order of their calls.
-- [mapping-leases](mapping-leases.md): so do stores through mappings, as the kernel has pages only under a lease.
-- [the-far-site-commits](the-far-site-commits.md): a change takes one round trip from either site.
-- [attributes-wait-for-close](attributes-wait-for-close.md): under a hold, the mode and times of a new file go with its save, so `tar` pays two round trips and not five.
-- [directory-holds](directory-holds.md): a mount that is alone in filling a directory commits each file with its first save.
-- [write-behind](write-behind.md): a mount that asks for it answers `mkdir`, `rename` and `unlink` at once, under a delegation.
-- [reading-the-leases-afresh](reading-the-leases-afresh.md): what a second reading of leases, holds and creates found.
-- [creating-outside-the-lock](creating-outside-the-lock.md): MKNOD and OPEN in place of CREATE, for directories that many are filling.
-- [calls-that-must-commit](calls-that-must-commit.md): what `cp`, `tar` and `rsync` wait for, call by call.
-- [unsaved-work](unsaved-work.md): layers of edits over a log that streams to the stores.
+- [44. Inline data: small contents in the journal, admission control and destaging](044-inline-data.md). Small files' contents go in the journal, which saves a round trip, while that is affordable. What made that cheap, and a limit that learns what the disks can take. Three ways in which small files could stay in the journal.
+- [95. The stores send their receipts straight to the primary](095-receipts-go-to-the-primary.md). From the far site, a save of up to 256 KiB takes one round trip without the journal.
+- [96. Staged saves were measured, and not kept](096-staged-saves.md). A parallel commit spares the disks and the link, but small saves are slower, so it was not kept.
+- [51. Thread wake-ups, and how many processors to use](051-thread-wake-ups.md). One reader for the kernel's calls, and no more processors than the load needs. A goroutine waiting in the kernel held up all the others.
+- [97. A save's latency, stage by stage](097-save-latency-by-stage.md). Each save's time by stage, the bottlenecks that it showed, and more readers under a backlog.
+- [106. The cost of a save](106-the-cost-of-a-save.md). Raw system calls, huge pages and a lazily sorted overlay, and what still limits the number.
+- [59. Four stalls that each happened once, and set a run's p99](059-one-off-stalls.md). Four things that happened once in a run, and set its p99.
+- [37. Asynchronous creates without a lease](037-asynchronous-creates.md) (superseded). The mount answers plain creates, and look-ups in directories that it made. An open that loses its name to a link cannot lose twice.
+- [32. Leases on paths](032-path-leases.md) (superseded). Mounts could remember the way to a directory; superseded by the next.
+- [84. Callbacks under a cache lease](084-cache-leases.md). Callbacks under a cache lease, for names, attributes, listings and rights.
+- [90. A file with several writers](090-range-leases.md). Overlapping writes of several mounts take effect in the order of their calls.
+- [94. Stores through mappings keep their place among other mounts' writes](094-mapping-leases.md). So do stores through mappings, as the kernel has pages only under a lease.
+- [93. The far site learns of a commit by itself](093-far-site-commits.md). A change takes one round trip from either site.
+- [103. A new file's attributes wait for its close](103-attributes-wait-for-close.md). Under a hold, the mode and times of a new file go with its save, so `tar` pays two round trips and not five.
+- [83. Exclusive leases on directories](083-directory-leases.md). A mount that is alone in filling a directory commits each file with its first save.
+- [105. Write-behind](105-write-behind.md). A mount that asks for it answers `mkdir`, `rename` and `unlink` at once, under a delegation.
+- [87. A review and an audit of the leases](087-audit-of-leases.md). What a second reading of leases, holds and creates found. Warm mounts recorded through faults, four bugs that only reading found, and what is still open.
+- [82. Creating outside the directory's lock](082-creating-outside-the-lock.md). MKNOD and OPEN in place of CREATE, for directories that many are filling.
+- [53. Which calls of cp, tar and rsync wait for a commit](053-calls-that-must-commit.md). What `cp`, `tar` and `rsync` wait for, call by call.
+- [13. Write buffers: how a client keeps what is written but not saved](013-write-buffers.md). Layers of edits over a log that streams to the stores.
 
 ## Metadata
 
-- [inodes-and-directories](inodes-and-directories.md): a directory is two keys, and a name is in its inode.
-- [extents-and-compaction](extents-and-compaction.md): extents in pages, and compaction by tiers.
-- [extents-in-a-tree](extents-in-a-tree.md): a truncation of any size reads a few pages, and the rest is released in steps.
-- [counting-and-the-trash](counting-and-the-trash.md): usage is counted in each change's own transaction.
-- [earlier-versions](earlier-versions.md): a version is a copy of the root of a file's extents, and only what ends is recorded.
-- [journal-segments](journal-segments.md): cheap syncs, and telling a torn tail from damage.
-- [reads-in-bundles](reads-in-bundles.md): what limited the rate of look-ups, with four servers on one machine.
-- [overlay-of-versions](overlay-of-versions.md): reading records that are in memory, and not yet in the key-value store.
-- [index-of-changed-keys](index-of-changed-keys.md): catching up when the journal no longer reaches.
-- [one-crossing-for-a-site](one-crossing-for-a-site.md): a returning site's two servers share one compressed transfer.
-- [a-namespace-larger-than-memory](a-namespace-larger-than-memory.md): memory, queued reads, a slow restart and costly look-ups, at 100 million files.
+- [10. What an inode and a directory are made of](010-inodes-and-directories.md). A directory is two keys, and a name is in its inode.
+- [25. Extents: pages, compaction by tiers, and a B+tree](025-extents.md). Extents in pages, and compaction by tiers. A truncation of any size reads a few pages, and the rest is released in steps.
+- [40. Counting usage, and keeping deleted files](040-quotas-and-trash.md). Usage is counted in each change's own transaction.
+- [113. Earlier versions](113-earlier-versions.md). A version is a copy of the root of a file's extents, and only what ends is recorded.
+- [15. Cheap syncs, and telling a torn tail from damage](015-journal-segments.md). Cheap syncs, and telling a torn tail from damage.
+- [55. Batched look-ups, from all four servers](055-batched-look-ups.md). What limited the rate of look-ups, with four servers on one machine.
+- [16. A multi-version overlay for records that Pebble does not have yet](016-multi-version-overlay.md). Reading records that are in memory, and not yet in the key-value store.
+- [14. Catching up when the journal no longer reaches](014-index-of-changed-keys.md). Catching up when the journal no longer reaches.
+- [58. A site's two servers share one snapshot](058-snapshot-transfer.md). A returning site's two servers share one compressed transfer.
+- [57. A namespace larger than memory](057-a-namespace-larger-than-memory.md). Memory, queued reads, a slow restart and costly look-ups, at 100 million files.
 
 ## Contents and repair
 
-- [packs-are-the-log](packs-are-the-log.md): one sync makes a group of copies and their index entries durable.
-- [harming-every-file](harming-every-file.md): each kind of file on each kind of node is damaged in turn; why metadata needs a scrub too.
-- [copies-are-named-by-serial](copies-are-named-by-serial.md): every upload is a copy of its own.
-- [deleting-copies](deleting-copies.md): an unused upload is deleted only once it can no longer be committed.
-- [comparing-inventories](comparing-inventories.md): which copies exist is measured, not inferred; incarnations, orphans, and the one test for deletion.
-- [a-close-after-an-earlier-save](a-close-after-an-earlier-save.md): a close with nothing left to save still vouches for both copies.
-- [queues-of-missing-copies](queues-of-missing-copies.md): missing copies are listed as they arise, never found by a scan.
-- [blobs-that-never-settle](blobs-that-never-settle.md): three ways in which small files could stay in the journal.
-- [hung-stores-and-slow-links](hung-stores-and-slow-links.md): uploads have no deadline, and the store is watched instead.
-- [one-large-file](one-large-file.md): five bottlenecks at about the same rate, and writing past the page cache.
-- [reading-ahead](reading-ahead.md): three caches, because of files that were written at random.
+- [19. The packs are the store's log](019-packs-are-the-log.md). One sync makes a group of copies and their index entries durable.
+- [76. Corruption tests: damaging each kind of file in turn](076-corruption-tests.md). Each kind of file on each kind of node is damaged in turn; why metadata needs a scrub too.
+- [17. A store names its copies by serial](017-copies-are-named-by-serial.md). Every upload is a copy of its own.
+- [24. Inventories, and when a copy may be deleted](024-inventories-and-deletion.md). An unused upload is deleted only once it can no longer be committed. Which copies exist is measured, not inferred; incarnations, orphans, and the one test for deletion.
+- [79. A close after an earlier save](079-a-close-after-an-earlier-save.md). A close with nothing left to save still vouches for both copies.
+- [26. The replication queue](026-replication-queue.md). Missing copies are listed as they arise, never found by a scan.
+- [18. Telling a hung store from a slow one](018-hung-stores-and-slow-links.md). Uploads have no deadline, and the store is watched instead.
+- [54. The throughput of one large file](054-large-file-throughput.md). Five bottlenecks at about the same rate, and writing past the page cache.
+- [20. Reading ahead, and files that were written at random](020-read-ahead.md). Three caches, because of files that were written at random.
 
 ## The mount
 
-- [only-written-bytes-wait](only-written-bytes-wait.md): MPI jobs lost data to what the mount put off, so it puts off nothing else.
-- [mapped-pages](mapped-pages.md): only the bytes of a page that a program changed are saved, merged at the client.
-- [asking-a-locks-holder](asking-a-locks-holder.md): a lock outlived the `close` that freed it.
-- [direct-io](direct-io.md): reads and writes bypass the page cache.
-- [which-flush-is-the-close](which-flush-is-the-close.md): a shell's `>` must not publish an empty file.
-- [permissions-in-the-mount](permissions-in-the-mount.md): servers check permissions, and the kernel does not.
-- [checks-that-the-kernel-skips](checks-that-the-kernel-skips.md): watches on closed directories, and what is planted in sticky ones.
-- [one-content-cache](one-content-cache.md): contents in memory, on a local disk and in the kernel's pages.
-- [the-kernels-caches](the-kernels-caches.md): caching names in the kernel halves some times, and is not sound.
-- [what-a-mount-may-reuse](what-a-mount-may-reuse.md): three shortcuts that gave wrong answers.
-- [a-mount-that-aged](a-mount-that-aged.md): saves slowed as the kernel kept every inode, so the mount asks it to forget.
+- [73. Only written bytes wait for a save](073-only-written-bytes-wait.md). MPI jobs lost data to what the mount put off, so it puts off nothing else.
+- [72. Only the changed bytes of a mapped page are saved](072-mapped-pages.md). Only the bytes of a page that a program changed are saved, merged at the client.
+- [71. A lock must not outlive the close that freed it](071-lock-release-on-close.md). A lock outlived the `close` that freed it.
+- [21. Reads and writes bypass the page cache](021-direct-io.md). Reads and writes bypass the page cache.
+- [23. Which flush is the close](023-which-flush-is-the-close.md) (superseded). A shell's `>` must not publish an empty file.
+- [22. Permissions in the mount: what the servers check, and what the kernel skips](022-permissions-in-the-mount.md). Servers check permissions, and the kernel does not. Watches on closed directories, and what is planted in sticky ones.
+- [91. One cache of contents, and the kernel's pages](091-content-cache.md). Contents in memory, on a local disk and in the kernel's pages.
+- [92. The kernel still caches no names and no attributes](092-kernel-caches.md). Caching names in the kernel halves some times, and is not sound.
+- [41. Three things that a mount must not reuse](041-what-a-mount-may-reuse.md) (superseded). Three shortcuts that gave wrong answers.
+- [65. Saves grew slower as a mount grew older](065-forgetting-inodes.md). Saves slowed as the kernel kept every inode, so the mount asks it to forget.
 
 ## The network, and scale
 
-- [pacing-the-link](pacing-the-link.md): a coordinator at each site, against each store pacing itself; no compression.
-- [tails-on-a-full-link](tails-on-a-full-link.md): why a few saves were slow while large uploads or repair filled the link.
-- [the-link-on-eight-cores](the-link-on-eight-cores.md): storms and catch-ups with and without pacing, over real packets and at 1% loss.
-- [connections](connections.md): noticing silence, and what made gRPC faster.
-- [a-crowd-of-idle-clients](a-crowd-of-idle-clients.md): ten thousand handshakes caused failovers.
-- [a-crowd-on-the-same-processors](a-crowd-on-the-same-processors.md): write buffers starved the lease; and a gate that was not kept.
-- [many-stores-on-one-machine](many-stores-on-one-machine.md): idle ticks, spare threads and fresh pages.
-- [listing-the-stores](listing-the-stores.md): clients get only what has changed, and write to a few stores each.
-- [the-least-busy-store](the-least-busy-store.md): a client asks three stores before a large upload, since chance alone cost a quarter of the throughput.
-- [redialling-many-stores](redialling-many-stores.md): channels to stores that refuse take turns, so a thousand cost little more than a few.
-- [one-core-machines](one-core-machines.md): a goroutine waiting in the kernel held up all the others.
-- [loading-many-files](loading-many-files.md): filling a grid with a hundred million files, for benchmarks.
+- [39. Pacing the link: one budget for each site, or each store by itself](039-pacing-the-link.md). A coordinator at each site, against each store pacing itself; no compression.
+- [56. Tail latency on a full link](056-tails-on-a-full-link.md). Why a few saves were slow while large uploads or repair filled the link.
+- [66. The link on eight cores, with real packets and with loss](066-pacing-with-real-packets.md). Storms and catch-ups with and without pacing, over real packets and at 1% loss.
+- [3. Connections: noticing silence, and what made gRPC faster](003-connections.md). Noticing silence, and what made gRPC faster.
+- [33. Ten thousand clients: handshakes, idle connections and starved leases](033-ten-thousand-clients.md). Ten thousand handshakes caused failovers. Write buffers starved the lease; and a gate that was not kept.
+- [60. Two hundred stores on one machine](060-many-stores-on-one-machine.md). Idle ticks, spare threads and fresh pages.
+- [52. Listing, choosing and redialling among many stores](052-choosing-stores.md). Clients get only what has changed, and write to a few stores each. A client asks three stores before a large upload, since chance alone cost a quarter of the throughput. Channels to stores that refuse take turns, so a thousand cost little more than a few.
+- [45. Loading a hundred million files](045-namespace-generator.md). Filling a grid with a hundred million files, for benchmarks.
 
 ## Access
 
-- [s3-access-keys](s3-access-keys.md): an S3 gateway holds no secrets, and is in the one binary.
-- [multipart-uploads](multipart-uploads.md): parts are appended to a file with no name, and joined by giving its extents new offsets.
-- [tokens-become-passes](tokens-become-passes.md): a token is exchanged for a short-lived certificate.
-- [commands-through-the-mount](commands-through-the-mount.md): a deployment starts closed, and a centre's users need no credential.
-- [following-a-directory](following-a-directory.md): 40,000 accounts follow LDAP by their entries' ids, one small change each.
-- [default-and-soft-quotas](default-and-soft-quotas.md): defaults are read and not copied, and a grace time starts in the transaction that passes the limit.
-- [rations-by-account](rations-by-account.md): one account cannot exhaust a server.
-- [space-outside-quotas](space-outside-quotas.md): unsaved uploads, old generations of open files and a mount's spool count against a user.
-- [webdav-only-for-xml](webdav-only-for-xml.md): the WebDAV library's handler would have broken promises.
+- [109. S3: access keys, and one binary](109-s3-access-keys.md). An S3 gateway holds no secrets, and is in the one binary.
+- [108. Multipart uploads](108-multipart-uploads.md). Parts are appended to a file with no name, and joined by giving its extents new offsets.
+- [35. Tokens are exchanged for short-lived certificates](035-short-lived-certificates.md). A token is exchanged for a short-lived certificate.
+- [78. Commands go through the mount](078-commands-through-the-mount.md). A deployment starts closed, and a centre's users need no credential.
+- [107. Following a directory](107-following-a-directory.md). 40,000 accounts follow LDAP by their entries' ids, one small change each.
+- [110. Default and soft quotas](110-default-and-soft-quotas.md). Defaults are read and not copied, and a grace time starts in the transaction that passes the limit.
+- [43. One account cannot exhaust a server](043-per-account-limits.md). One account cannot exhaust a server.
+- [49. Space outside quotas](049-space-outside-quotas.md). Unsaved uploads, old generations of open files and a mount's spool count against a user.
+- [36. The WebDAV library only writes the XML](036-webdav-only-for-xml.md). The WebDAV library's handler would have broken promises.
 
 ## Operating
 
-- [status-without-a-primary](status-without-a-primary.md): `twinfs status` asks every metadata server.
-- [status-from-the-rules](status-from-the-rules.md): what `twinfs status` says of saves and remedies is computed, and tested against the protocol.
-- [protocol-versions](protocol-versions.md): every connection agrees on a version in its TLS handshake, and `status` shows who is refused.
-- [watching-without-slowing](watching-without-slowing.md): metrics, the console and the audit log.
-- [following-the-guide](following-the-guide.md): what fresh machines and a real systemd found wrong.
-- [replacing-a-voter](replacing-a-voter.md): a metadata server or witness is replaced through the configuration, since there may be no majority.
-- [fsck-at-one-record](fsck-at-one-record.md): comparing four busy servers without stopping them.
-- [salvage-and-restore](salvage-and-restore.md): finding the files that a forced promotion gave up, and why a restore starts a new history.
-- [copying-can-be-run-again](copying-can-be-run-again.md): `twinfs cp` keeps no state, yet resumes.
-- [copies-keep-or-refuse](copies-keep-or-refuse.md): `cp -a` and `sync` lose nothing in silence, and resume only their own work.
-- [the-file-browser](the-file-browser.md): one static page, tokens in cookies, and how a person gets to see a stale flag.
-- [share-links](share-links.md): a link is its maker's right to read one path, judged afresh at each request.
-- [third-party-copy](third-party-copy.md): WLCG's pull and push, kept to the operator's hosts; why davix got 400.
-- [who-may-record-a-digest](who-may-record-a-digest.md): checksums live in the inode, go with their generation, and only a gateway's word is taken.
-- [a-put-makes-a-new-file](a-put-makes-a-new-file.md): a PUT replaces the name, and inherits who may use the file.
+- [1. `twinfs status`: whom it asks, and how it stays true](001-status.md). `twinfs status` asks every metadata server. What `twinfs status` says of saves and remedies is computed, and tested against the protocol.
+- [68. Every connection agrees on a version](068-protocol-versions.md). Every connection agrees on a version in its TLS handshake, and `status` shows who is refused.
+- [31. Monitoring a grid without slowing it](031-monitoring.md). Metrics, the console and the audit log.
+- [50. Following the guide to the letter](050-testing-the-deployment-guide.md). What fresh machines and a real systemd found wrong.
+- [29. A voter is replaced through the configuration, and not through the membership](029-replacing-a-voter.md). A metadata server or witness is replaced through the configuration, since there may be no majority.
+- [28. fsck compares the servers at one record, and runs on a server](028-fsck-at-one-record.md). Comparing four busy servers without stopping them.
+- [30. What salvage compares, and why a restore starts a new history](030-salvage-and-restore.md). Finding the files that a forced promotion gave up, and why a restore starts a new history.
+- [2. Copying trees: resuming, and what is kept](002-tree-copy.md). `twinfs cp` keeps no state, yet resumes. `cp -a` and `sync` lose nothing in silence, and resume only their own work.
+- [112. The file browser](112-the-file-browser.md). One static page, tokens in cookies, and how a person gets to see a stale flag.
+- [111. Links to share](111-share-links.md). A link is its maker's right to read one path, judged afresh at each request.
+- [104. Third-party copy, and the grids' tools](104-third-party-copy.md). WLCG's pull and push, kept to the operator's hosts; why davix got 400.
+- [102. Who may record a digest](102-who-may-record-a-digest.md). Checksums live in the inode, go with their generation, and only a gateway's word is taken.
+- [70. A whole-file put makes a new file](070-a-put-makes-a-new-file.md). A PUT replaces the name, and inherits who may use the file.
 
 ## The code
 
-- [names-and-size](names-and-size.md): renaming by script, two newcomers' trials, and why the program is two thirds longer.
+- [116. The usual names, and what made the code longer](116-names-and-size.md). Renaming by script, two newcomers' trials, and why the program is two thirds longer.
 
 ## Testing
 
-- [judging-histories](judging-histories.md): how `twinfs check` judges what clients saw: plain rules, then a linearizability search.
-- [two-checkers](two-checkers.md): one table of faults, one client adapter and two checkers, and where each check of the old four went.
-- [auditing-disks-and-limits](auditing-disks-and-limits.md): an independent record of clients through failing disks, and a review of the changed fault tests.
-- [auditing-the-leases](auditing-the-leases.md): warm mounts recorded through faults, four bugs that only reading found, and what is still open.
-- [auditing-one-round-trip](auditing-one-round-trip.md): far replies recorded through faults, and a returning site that a busy grid never let back in.
-- [last-audit](last-audit.md): both kinds of mount, the gateways, S3 and versions, recorded together through faults.
-- [comparing-with-a-local-disk](comparing-with-a-local-disk.md): random calls on several mounts find the old mount's wrong answers within 48 cases, and found three in the new.
-- [what-random-faults-missed](what-random-faults-missed.md): fifty million calls had shown no loss; stricter judges and reading then found many.
-- [broken-invariants](broken-invariants.md): servers check themselves, and one bug must not stop all four in turn.
-- [the-whole-grid-in-virtual-time](the-whole-grid-in-virtual-time.md): the real servers and clients under a seeded scheduler; what it found, and what it has not.
-- [breaking-it-on-purpose](breaking-it-on-purpose.md): guards removed one at a time, to see that the checks can fail.
-- [reading-the-stores-afresh](reading-the-stores-afresh.md): six bugs that random faults of disks had missed, most of them an old record undoing a new one.
-- [attacking-the-gateways](attacking-the-gateways.md): two ways back in after a revocation, a trailer that filled memory, and bad input that changed things.
-- [attacking-versions-and-accounts](attacking-versions-and-accounts.md): ways to destroy versions, pass a quota or publish old contents, no restores with a site down, and a sync that locked everyone out.
-- [checking-changed-fault-tests](checking-changed-fault-tests.md): which changes to fault tests lost strictness, and how it was restored.
-- [earlier-benchmarks](earlier-benchmarks.md): one command now makes the published figures; the older series, and why they missed.
-- [emulated-link](emulated-link.md): the lab's link is a TCP relay; what that gets wrong.
-- [lab-processes](lab-processes.md): how `twinfs up` keeps its processes and ports.
-- [tests-on-two-processors](tests-on-two-processors.md): most of the time goes on compiling.
+- [27. Checking histories: one table of faults, one client adapter, two checkers](027-history-checkers.md). How `twinfs check` judges what clients saw: plain rules, then a linearizability search. One table of faults, one client adapter and two checkers, and where each check of the old four went.
+- [89. An audit of failing disks and of limits](089-audit-of-disks-and-limits.md). An independent record of clients through failing disks, and a review of the changed fault tests.
+- [100. Auditing one round trip from either site](100-auditing-one-round-trip.md). Far replies recorded through faults, and a returning site that a busy grid never let back in.
+- [117. The last audit before the first release](117-last-audit.md). Both kinds of mount, the gateways, S3 and versions, recorded together through faults.
+- [81. Differential testing against a local disk](081-differential-testing.md). Random calls on several mounts find the old mount's wrong answers within 48 cases, and found three in the new.
+- [64. What random faults missed](064-what-random-faults-missed.md). Fifty million calls had shown no loss; stricter judges and reading then found many.
+- [80. A broken invariant stops one server, or one request](080-broken-invariants.md). Servers check themselves, and one bug must not stop all four in turn.
+- [98. Deterministic simulation of the whole grid](098-deterministic-simulation.md). The real servers and clients under a seeded scheduler; what it found, and what it has not.
+- [34. Mutation testing: removing guards to see that the checks can fail](034-mutation-testing.md). Guards removed one at a time, to see that the checks can fail.
+- [86. A review of the stores, the catalog and repair](086-review-of-stores.md). Six bugs that random faults of disks had missed, most of them an old record undoing a new one.
+- [114. Attacking the gateways](114-attacking-the-gateways.md). Two ways back in after a revocation, a trailer that filled memory, and bad input that changed things.
+- [115. Attacking earlier versions, the account sync and the commands](115-attacking-versions-and-accounts.md). Ways to destroy versions, pass a quota or publish old contents, no restores with a site down, and a sync that locked everyone out.
+- [85. Checking the fault tests that were changed](085-checking-changed-fault-tests.md). Which changes to fault tests lost strictness, and how it was restored.
+- [101. Benchmarks of earlier builds, and why they missed](101-earlier-benchmarks.md). One command now makes the published figures; the older series, and why they missed.
+- [4. The emulated link is a TCP relay](004-emulated-link.md). The lab's link is a TCP relay; what that gets wrong.
+- [5. How `twinfs up` keeps its processes and ports](005-lab-processes.md). How `twinfs up` keeps its processes and ports.
+- [46. Tests on two processors](046-tests-on-two-processors.md). Most of the time goes on compiling.

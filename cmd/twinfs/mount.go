@@ -100,7 +100,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	defer procs.Fit(1)()
 	o := f.options
 	// A mount that writes behind answers from memory, so programs wait mostly for it to wake.
-	// It polls instead, if a processor can be spared. See journal/write-behind.md.
+	// It polls instead, if a processor can be spared. See journal/105-write-behind.md.
 	if f.behind && runtime.NumCPU() >= 4 {
 		o.PollFor = 200 * time.Microsecond
 	}

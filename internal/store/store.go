@@ -12,6 +12,9 @@
 //     so stores that forward to one another cannot deadlock.
 //
 // No lock is held while another is taken.
+//
+// Why it is built this way:
+//   - journal/060-many-stores-on-one-machine.md
 package store
 
 import (

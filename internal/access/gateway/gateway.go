@@ -13,6 +13,10 @@
 //   - Work that can be far larger than its request is limited for each user.
 //
 // No lock is held while waiting, or while taking another.
+//
+// Why it is built this way:
+//   - journal/036-webdav-only-for-xml.md
+//   - journal/070-a-put-makes-a-new-file.md
 package gateway
 
 import (

@@ -20,7 +20,7 @@ import (
 // A share link works only while the file that it leads to has its mark: an extended attribute
 // that was set when it was made. So links can be listed and withdrawn, with no table of them, by
 // whoever may write the file, and another file that takes the name is not shared.
-// See journal/share-links.md.
+// See journal/111-share-links.md.
 
 const (
 	linkPrefix = ownPrefix + "link/"

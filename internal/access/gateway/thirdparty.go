@@ -18,7 +18,7 @@ import (
 )
 
 // A third-party copy is WLCG's: a COPY that names another server, with which the gateway then
-// moves one file while the client watches. See journal/third-party-copy.md.
+// moves one file while the client watches. See journal/104-third-party-copy.md.
 
 const (
 	markerEvery = 5 * time.Second

@@ -17,7 +17,7 @@ import (
 // The kernel holds a directory's lock while it waits for a CREATE, which would let one mount
 // make only a hundred files a second there. So the mount does not implement that request. The
 // kernel then sends a MKNOD under the lock, which is answered at once, and an OPEN after it
-// has let go, which waits for the commit. See journal/creating-outside-the-lock.md.
+// has let go, which waits for the commit. See journal/082-creating-outside-the-lock.md.
 
 // A newFile is a MKNOD whose OPEN has yet to come.
 type newFile struct {

@@ -15,7 +15,7 @@ import (
 
 // This file makes the checks that the kernel skips when it leaves permissions to the servers.
 // It sends no request for them, so the look-up of the inode is the only chance, and /proc
-// says what the look-up is for. See journal/checks-that-the-kernel-skips.md.
+// says what the look-up is for. See journal/022-permissions-in-the-mount.md.
 
 // Protected holds the values of Linux's fs.protected_* settings, which keep a program from
 // using what another user has planted under its name in a sticky directory.

@@ -8,7 +8,7 @@ import (
 )
 
 // This file lets the kernel keep a file's pages from one open to the next, while the file
-// is unchanged. See journal/one-content-cache.md.
+// is unchanged. See journal/091-content-cache.md.
 
 // keepAbove is the size of the largest file that is read past the page cache. Through it, each
 // read that reaches a file's end asks for the size, so a smaller file would save no request.

@@ -22,6 +22,12 @@
 // No lock is held while waiting for a server, apart from that of one directory
 // stream, which only its own caller can want. No two locks are nested but that, or
 // the place table's, and those of the nodes, in that order.
+//
+// Why it is built this way:
+//   - journal/021-direct-io.md
+//   - journal/065-forgetting-inodes.md
+//   - journal/071-lock-release-on-close.md
+//   - journal/092-kernel-caches.md
 package mount
 
 import (

@@ -23,7 +23,7 @@ import (
 //	.twinfs-versions/run7@2027-01-05T09.14.02.500Z/       a deleted directory, with what was deleted from it
 //	.twinfs-versions/@2027-01-05T09.00/                   the whole directory as it was then
 //
-// It is read-only. See journal/earlier-versions.md.
+// It is read-only. See journal/113-earlier-versions.md.
 type past struct {
 	fs      *fileSystem
 	nodes   pastTable

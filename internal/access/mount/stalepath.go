@@ -156,7 +156,7 @@ func (c *call) revalidateToRead(n *node) (stale bool, status fuse.Status) {
 
 // revalidateToLook follows a look-up in a directory. A stat, or an open that finds nothing, may end
 // there. Once the mount no longer says that it is stale, its answer must not rest on a stale step.
-// See journal/changes-after-stale-look-ups.md.
+// See journal/063-changes-after-stale-look-ups.md.
 func (c *call) revalidateToLook(dir *node) fuse.Status {
 	if dir.stalePaths.of(c.thread()) == nil || !c.fs.router.Current() || !c.systemCall().statsOrOpens() {
 		return fuse.OK

@@ -81,7 +81,7 @@ type sent struct {
 }
 
 // maxFraming is how much more than twice its length one read of the contents may take of a body. Without
-// a bound, versitygw would gather a trailer of any length in memory. See journal/attacking-the-gateways.md.
+// a bound, versitygw would gather a trailer of any length in memory. See journal/114-attacking-the-gateways.md.
 const maxFraming = 64 << 10
 
 func (s sent) Read(p []byte) (int, error) {

@@ -14,7 +14,7 @@
 //
 // The two sides of a directory are read in order of name and merged, so there is no
 // list of the whole tree. Only files with several names are remembered.
-// journal/copies-keep-or-refuse.md has the reasons.
+// journal/002-tree-copy.md has the reasons.
 package treecopy
 
 import (

@@ -11,7 +11,7 @@
 //   - Each change is to one account, and a plan depends only on the directory and the grid. After
 //     an interruption, the next plan is what was left to do.
 //
-// See journal/following-a-directory.md.
+// See journal/107-following-a-directory.md.
 package directory
 
 import (

@@ -7,6 +7,9 @@
 //   - Changes go on meanwhile, and are never taken for damage.
 //   - Memory does not grow with the namespace, and a server uses one goroutine.
 //   - Whatever was not examined is named in the report.
+//
+// Why it is built this way:
+//   - journal/028-fsck-at-one-record.md
 package fsck
 
 import (

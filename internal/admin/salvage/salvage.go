@@ -9,6 +9,9 @@
 //   - Neither history is changed, and nothing is overwritten.
 //   - A file that cannot be read whole is reported, and leaves nothing behind.
 //   - The cost follows what the old history changed, as long as it has kept track.
+//
+// Why it is built this way:
+//   - journal/030-salvage-and-restore.md
 package salvage
 
 import (

@@ -4,6 +4,9 @@
 // It needs no lease holder. Every metadata server is asked for its own view. A
 // serving primary's view is the truth; without one, the report rests on the
 // newest view that could be had, and the grid counts as read-only.
+//
+// Why it is built this way:
+//   - journal/001-status.md
 package status
 
 import (

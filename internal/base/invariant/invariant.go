@@ -9,7 +9,7 @@
 //
 // Assert only what this process is responsible for. What a client, a peer or a disk hands it is
 // input, to be checked and refused: asserting that would let one sender stop every receiver.
-// See journal/broken-invariants.md.
+// See journal/080-broken-invariants.md.
 package invariant
 
 import (

@@ -8,6 +8,9 @@
 // Nothing that happens here may stop a node: a port that is taken is tried again.
 //
 // Lock order: watching, then the subject's locks.
+//
+// Why it is built this way:
+//   - journal/031-monitoring.md
 package monitor
 
 import (

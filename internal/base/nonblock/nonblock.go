@@ -3,7 +3,7 @@
 // The scheduler takes any system call for one that may block. It wakes its monitor thread, which
 // after 20 µs gives the caller's processor to another thread. A write that wakes its reader takes about
 // that long on a virtual machine, so each small message would wake three threads and not one.
-// See journal/the-cost-of-a-save.md.
+// See journal/106-the-cost-of-a-save.md.
 //
 // Invariant: the descriptor is in non-blocking mode. A call that did block would keep its
 // processor, and stop the whole program at the next collection.

@@ -62,7 +62,7 @@ func garbagePercent(live uint64) int {
 // PreferHugePages asks for huge pages under the heap that a node will grow into, given the size of
 // its cache. A busy node mostly waits for memory, and in good part for page tables and page faults.
 // Go has no setting for this, but the advice outlasts the array that it is given for, and
-// the heap reuses those addresses. It must follow LeaveRoom. See journal/the-cost-of-a-save.md.
+// the heap reuses those addresses. It must follow LeaveRoom. See journal/106-the-cost-of-a-save.md.
 func PreferHugePages(cacheBytes int64) {
 	size := int(cacheBytes + min(cacheBytes, mostRoom) + 2*int64(cmp.Or(leastRoom.Load(), usualRoom)))
 	var array strings.Builder // unlike make, it never clears its memory, so none is spent

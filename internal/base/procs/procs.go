@@ -6,6 +6,9 @@
 // the steps run back to back.
 //
 // Invariant: the number stays between the least that the node asks for and Most.
+//
+// Why it is built this way:
+//   - journal/051-thread-wake-ups.md
 package procs
 
 import (

@@ -11,7 +11,7 @@ const timerSlack = 200 * time.Microsecond
 
 // RelaxTimers lets this process's short sleeps run late. The runtime takes thousands each second, to watch
 // system calls and before it steals work, and on a virtual machine each timer is a call to the host.
-// See journal/the-cost-of-a-save.md.
+// See journal/106-the-cost-of-a-save.md.
 //
 // New threads inherit the setting. For those that exist it needs CAP_SYS_NICE, and without that
 // nothing changes, so the systemd units set it too.

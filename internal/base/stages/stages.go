@@ -3,6 +3,9 @@
 //
 // Only durations cross the network, so no two machines' clocks are compared. Nothing that
 // is measured here decides anything, and nothing is kept that names a user or a path.
+//
+// Why it is built this way:
+//   - journal/097-save-latency-by-stage.md
 package stages
 
 import (

@@ -11,6 +11,9 @@
 //
 // The socket is abstract, and its name is random, so that nobody can take it first. Callers
 // read it from the mount's attribute SocketXattr.
+//
+// Why it is built this way:
+//   - journal/078-commands-through-the-mount.md
 package agent
 
 import (

@@ -11,6 +11,9 @@
 //   - No byte from the disk is used before its checksum has been verified.
 //
 // Lock order: Cache.mu, block.reuse. Neither is held while waiting for a source.
+//
+// Why it is built this way:
+//   - journal/091-content-cache.md
 package blockcache
 
 import (

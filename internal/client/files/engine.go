@@ -31,6 +31,12 @@
 // Lock order: vnode.writing or lockTable.ordering, vnode.mu (a private vnode's before a
 // shared one's), writeBuffer.mu. The vnodeTable's and the cache's are taken last. None is held
 // while waiting for a server. Pages.mu is, and comes before them all.
+//
+// Why it is built this way:
+//   - journal/013-write-buffers.md
+//   - journal/020-read-ahead.md
+//   - journal/073-only-written-bytes-wait.md
+//   - journal/079-a-close-after-an-earlier-save.md
 package files
 
 import (

@@ -15,7 +15,7 @@ import (
 // A shared vnode takes an edit only under a range lease that covers it. Another client's change
 // to those bytes has the lease recalled, and the vnode then saves. So the file's bytes are in
 // the order of the calls that wrote them, whoever closes last. A private vnode needs no lease:
-// its edits take effect together, at its save. See journal/range-leases.md.
+// its edits take effect together, at its save. See journal/090-range-leases.md.
 
 // sharedFor is how long after a recall a vnode does not ask for the whole file.
 const sharedFor = 10 * time.Second

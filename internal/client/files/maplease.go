@@ -14,7 +14,7 @@ import (
 
 // The kernel does not tell of a store through a mapping, but it must read the page first. So
 // it is given pages only under a mapping lease. Another client's write has that recalled, and
-// the pages are then taken back and saved. See journal/mapping-leases.md.
+// the pages are then taken back and saved. See journal/094-mapping-leases.md.
 
 const (
 	// maxGiven bounds the ranges that a lease remembers. Beyond it they become one.

@@ -48,7 +48,7 @@ type mappings struct {
 // fine for extents. So they are merged into the newest generation here, and saved on
 // condition that nobody has changed that range meanwhile.
 //
-// See journal/mapped-pages.md.
+// See journal/072-mapped-pages.md.
 type Pages struct {
 	*mappings
 	dropPages func(ranges.Range) // has the kernel write back and forget some of its pages

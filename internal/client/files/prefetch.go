@@ -15,7 +15,7 @@ import (
 // A program that reads its way through a directory's small files has the others fetched ahead.
 // Few do so in order of name, so every file is a candidate, starting with those that follow.
 // Each file that is read earns credit, and fetching spends it. That bounds the waste when the
-// guess is wrong. See journal/one-content-cache.md.
+// guess is wrong. See journal/091-content-cache.md.
 const (
 	firstCredit   = 64 // given with a directory's second file
 	creditPerRead = 4

@@ -1,6 +1,6 @@
 // Package history makes sense of what a project keeps of its past: it lists a directory's earlier
 // files, says what the directory held at a given time, and puts a tree back as it was then.
-// The mount and the Go package share it. See journal/earlier-versions.md.
+// The mount and the Go package share it. See journal/113-earlier-versions.md.
 //
 // Invariants:
 //   - What it shows for a time never has bytes that were saved after that time.

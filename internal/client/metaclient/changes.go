@@ -208,7 +208,7 @@ func (d *dispatcher) expireChanges(now time.Time) {
 // A provisional reply is one whose record is not yet committed. A client at the site that lacks the
 // primary asks for those. One is final as soon as a server at the client's site says that its record is
 // committed, which is a round trip of the link before the primary's own word could come.
-// See journal/the-far-site-commits.md.
+// See journal/093-far-site-commits.md.
 type provisional struct {
 	call  *Call
 	reply *wire.Reply

@@ -21,7 +21,7 @@ import (
 // a plain create itself, and commit the file together with its first save. Other clients are
 // refused whatever could notice, until they have had the hold ended. This client's own
 // requests are not, so each first commits the new files that it could notice.
-// See journal/directory-holds.md.
+// See journal/083-directory-leases.md.
 
 const (
 	holdIdle     = 5 * time.Second // a hold that is not used for this long is ended

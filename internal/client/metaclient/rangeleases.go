@@ -15,7 +15,7 @@ import (
 )
 
 // This file hears the recalls of range leases, and says when one can be relied on. Package
-// files decides what to lease, and saves what is buffered. See journal/range-leases.md.
+// files decides what to lease, and saves what is buffered. See journal/090-range-leases.md.
 
 const (
 	// A change that is answered shows, as a renewal does, that no recall has been missed. For

@@ -31,6 +31,12 @@
 //   - Every wait is bounded; the bounds are the constants in dispatcher.go.
 //
 // Lock order: the dispatcher's, that of Holds or of rangeLeases, the cache's.
+//
+// Why it is built this way:
+//   - journal/009-stale-reads.md
+//   - journal/012-ordering-through-failover.md
+//   - journal/055-batched-look-ups.md
+//   - journal/062-request-deadlines.md
 package metaclient
 
 import (

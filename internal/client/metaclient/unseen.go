@@ -10,7 +10,7 @@ import (
 
 // A hold also covers the files that were made under it, until their first saves: servers refuse
 // them to every other client. So this client knows their attributes without asking, and may put
-// off changing them. See journal/attributes-wait-for-close.md.
+// off changing them. See journal/103-attributes-wait-for-close.md.
 
 // claimWait bounds the wait for a new hold to be confirmed, which should take one round trip.
 const claimWait = wire.CacheLease / 4

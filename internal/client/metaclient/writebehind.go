@@ -28,7 +28,7 @@ import (
 //     delegation is ended. So a mistake in choosing this way costs only time.
 //
 // No change of a user's is made before all that they were answered earlier, or before they have been told
-// of a loss. So what is lost, if anything, is their last changes. See journal/write-behind.md.
+// of a loss. So what is lost, if anything, is their last changes. See journal/105-write-behind.md.
 
 const (
 	// maxShadowed bounds the bytes in all shadows. It has room for some 250,000 plain files.

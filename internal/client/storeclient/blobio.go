@@ -11,6 +11,10 @@
 //   - Small requests have a connection to themselves, apart from bulk data.
 //
 // Lock order: Client.mu, peer.mu, stream.mu. None is held across the network.
+//
+// Why it is built this way:
+//   - journal/018-hung-stores-and-slow-links.md
+//   - journal/052-choosing-stores.md
 package storeclient
 
 import (

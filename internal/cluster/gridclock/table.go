@@ -13,6 +13,9 @@
 //   - Reading a known clock takes no lock.
 //
 // No lock is held while another is taken.
+//
+// Why it is built this way:
+//   - journal/061-expiry-by-steady-clocks.md
 package gridclock
 
 import (

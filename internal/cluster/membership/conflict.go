@@ -13,7 +13,7 @@ import (
 // every voter stops backing any primary, and the journals stay as they are until an operator
 // chooses. The voters' own logs are merged as usual: they hold no user's data.
 //
-// See journal/two-histories.md.
+// See journal/069-split-brain.md.
 
 // maxLineage is how many epochs a membership remembers. Histories that parted longer ago than
 // that are found out by their journals instead (see ReportConflict).

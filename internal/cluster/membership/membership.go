@@ -22,6 +22,11 @@
 //     disk is empty.
 //   - A voter that has seen two committed memberships contradict each other, or has been
 //     told so, grants no lease until an operator has chosen between their histories.
+//
+// Why it is built this way:
+//   - journal/008-membership-on-raft.md
+//   - journal/029-replacing-a-voter.md
+//   - journal/088-elections-on-slow-disks.md
 package membership
 
 import (

@@ -9,7 +9,7 @@ import (
 // usually one at the far site. Left to the primary, the news would cross the link and come back.
 // So the primary passes on what its own site has synced, the far servers tell each other, and
 // each of them makes the primary's own calculation. The primary is then the last to know, and
-// must answer reads as a follower does. See journal/the-far-site-commits.md.
+// must answer reads as a follower does. See journal/093-far-site-commits.md.
 
 // relay tells the far followers how much the primary's site has synced, if that has risen.
 func (p *primary) relay() {

@@ -142,7 +142,7 @@ func (p *primary) reviewTransition(now time.Duration, f *follower, listed, fault
 		p.waitFor = p.waitFor.With(f.member)
 		f.syncState = syncState{transition: joining, joinAt: p.lastSeq(), joinBegan: now}
 		// Under load it is always a round trip short of the newest commit. It can get level
-		// only now that commits wait for it, so that is no fault. See journal/auditing-one-round-trip.md.
+		// only now that commits wait for it, so that is no fault. See journal/100-auditing-one-round-trip.md.
 		f.lacks = false
 		if p.drafting {
 			f.joinAt++ // that record's saves are being checked against the sites as they were

@@ -31,6 +31,12 @@
 //   - A journal with commits that the primary lacks is never cut or overwritten. It is
 //     set aside if an operator has given it up, and until then it stops the grid.
 //   - A malformed record stops only the server that made it. Followers drop it, and say so.
+//
+// Why it is built this way:
+//   - journal/007-promotion.md
+//   - journal/038-journal-crosses-twice.md
+//   - journal/042-hung-metadata-disks.md
+//   - journal/047-forced-single-site-mode.md
 package replication
 
 import (

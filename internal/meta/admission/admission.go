@@ -6,6 +6,9 @@
 // Invariants:
 //   - The limit is advice to clients. A save is turned away only while admission control is shut.
 //   - Nothing here reads a clock or takes a lock.
+//
+// Why it is built this way:
+//   - journal/044-inline-data.md
 package admission
 
 import (

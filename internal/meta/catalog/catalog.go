@@ -41,6 +41,11 @@
 //	T                      which stores are troubled
 //	K site                 nothing may be deleted at this site
 //	L                      the operator's policy for the link
+//
+// Why it is built this way:
+//   - journal/025-extents.md
+//   - journal/026-replication-queue.md
+//   - journal/048-single-site-marks.md
 package catalog
 
 import (

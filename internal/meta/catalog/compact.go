@@ -21,7 +21,7 @@ const (
 )
 
 // The parts of a multipart upload are left as they are: a file of no more than someBlobs
-// has no blob merged that has largePart in use. See journal/multipart-uploads.md.
+// has no blob merged that has largePart in use. See journal/108-multipart-uploads.md.
 const (
 	largePart = 5 << 20
 	someBlobs = 1 << 14

@@ -15,7 +15,7 @@ const MaxJoined = 1 << 15
 
 // Join makes a file's next generation out of ranges of the last, one after another. No byte
 // is copied: the extents only get new offsets. It trusts nothing in the ranges, and a failure
-// leaves c as it was. See journal/multipart-uploads.md.
+// leaves c as it was. See journal/108-multipart-uploads.md.
 func Join(tx kv.Txn, env Env, ino uint64, c *Contents, ranges []*wire.Join_Range) error {
 	if err := checkDisjoint(ranges, c.Size); err != nil {
 		return err

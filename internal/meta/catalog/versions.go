@@ -16,7 +16,7 @@ import (
 //
 // Repair treats a retired blob like any other. But it has a table and a tally of its own, so that
 // the state of an old version never holds up a save, nor changes where the file is said to be.
-// See journal/earlier-versions.md.
+// See journal/113-earlier-versions.md.
 
 // A revert rewrites a version's extents in one transaction, so these bound it as a save's limits do.
 const (

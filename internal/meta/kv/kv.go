@@ -8,6 +8,9 @@
 // A key's first byte says who owns it: lower-case letters belong to the
 // namespace, upper-case letters to the catalog, and bytes below '0' to the
 // database's own bookkeeping.
+//
+// Why it is built this way:
+//   - journal/006-physical-records.md
 package kv
 
 import "bytes"

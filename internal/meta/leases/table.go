@@ -5,7 +5,7 @@
 // The cache lease says that a client has heard every recall so far, and without one it uses
 // nothing that it has cached. So a change waits for each holder only until that holder has
 // answered, or until the lease that it had at the time of the recall is over. The design is
-// that of AFS's callbacks and of volume leases; see journal/leases.md.
+// that of AFS's callbacks and of volume leases; see journal/084-cache-leases.md.
 //
 // Invariants:
 //   - A callback is granted only if no change to its subject has been admitted since the
@@ -53,7 +53,7 @@ type Table[C any] struct {
 
 	// bulk is where requests that can touch thousands of callbacks queue, so that only one
 	// waits for mu. Every client makes one after a failover. If they all queued for mu, so
-	// would changes, renewals and the server's own heartbeat. See journal/leases.md.
+	// would changes, renewals and the server's own heartbeat. See journal/084-cache-leases.md.
 	bulk sync.Mutex
 
 	mu        sync.Mutex

@@ -20,6 +20,13 @@
 //
 // Lock order: the trimmer's, the writer's, the history's. Only the first two are held
 // during I/O. No other lock is taken under a bucket of rows.
+//
+// Why it is built this way:
+//   - journal/014-index-of-changed-keys.md
+//   - journal/016-multi-version-overlay.md
+//   - journal/057-a-namespace-larger-than-memory.md
+//   - journal/067-checkpoints-for-stale-reads.md
+//   - journal/075-slow-restarts.md
 package metadb
 
 import (

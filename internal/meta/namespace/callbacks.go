@@ -12,7 +12,7 @@ import (
 // This file says which subjects an answer rests on, and which a change touches. A cache is
 // right only if they agree: a change that would alter an answer must touch one of its subjects.
 // The primary's own transactions are exempt, as they alter only layouts, which are hints,
-// and inodes with no name, which are never cached. See journal/leases.md.
+// and inodes with no name, which are never cached. See journal/084-cache-leases.md.
 
 // Callbacks is the primary's record of what its clients have cached.
 type Callbacks interface {

@@ -22,7 +22,7 @@ import (
 //
 // So whoever looks sees every change that the holder has answered, or else a prefix of them, to which
 // no more will be added. A directory's mark is not cleared when the delegation ends, so that ending
-// one costs the same however much it covers. See journal/write-behind.md.
+// one costs the same however much it covers. See journal/105-write-behind.md.
 
 const (
 	// maxDelegations bounds a session's. A mount has one for each user who is at work.

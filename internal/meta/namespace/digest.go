@@ -8,7 +8,7 @@ import (
 )
 
 // The servers never see a file's contents, so they cannot check a digest, and it matters
-// whose word they take. See journal/who-may-record-a-digest.md.
+// whose word they take. See journal/102-who-may-record-a-digest.md.
 
 // digests are the known digests of one generation of a file. They name it so that no rule
 // that makes another generation has to remember to drop them.

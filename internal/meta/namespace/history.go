@@ -14,7 +14,7 @@ import (
 // A project's history is its trash, and two kinds of record that expire as the trash does. A former
 // entry says which file a name belonged to, and when. A version (versions.go) says what a file held,
 // and when. Only what ends is recorded: when the present name and contents began is stamped in the
-// inode, so making a file writes no more keys than it would without. See journal/earlier-versions.md.
+// inode, so making a file writes no more keys than it would without. See journal/113-earlier-versions.md.
 
 // stamps are an inode's times that no program can set. Zero is before it was in a project.
 type stamps struct {

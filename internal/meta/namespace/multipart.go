@@ -18,7 +18,7 @@ import (
 // An unfinished multipart upload is an orphan that is in use, so it counts against its quotas, and
 // that nothing reclaims until it is aborted or expires. All its parts are appended to that one
 // inode, since a blob cannot pass from one inode to another. Its parent and name say where it is
-// meant for, which is what a token's scopes go by. See journal/multipart-uploads.md.
+// meant for, which is what a token's scopes go by. See journal/108-multipart-uploads.md.
 
 const (
 	// MultipartLife is how long an unfinished upload is kept after its last part.

@@ -14,6 +14,10 @@
 //     a change to a sibling writes, so it need not wait for that change to commit.
 //
 // keys.go lists the keys.
+//
+// Why it is built this way:
+//   - journal/010-inodes-and-directories.md
+//   - journal/011-exactly-once-retries.md
 package namespace
 
 import (

@@ -9,7 +9,7 @@ import (
 // A whole file is saved by putting a new inode under its name, never by writing to
 // the inode that had the name when the upload began. That one may have been renamed
 // since, or have other names, and whoever holds it expects it to stay as it is.
-// See journal/a-put-makes-a-new-file.md.
+// See journal/070-a-put-makes-a-new-file.md.
 
 // mayReplace decides whether a new inode of the given kind may take a name that is in use.
 func (c *call) mayReplace(p place, kind uint32, how wire.Create_Replace) error {

@@ -16,7 +16,7 @@ import (
 // All else comes from the latest state: which names exist, and whom to refuse. A file
 // that the site has in no state is shown as it is, and cannot be read.
 //
-// See journal/checkpoints-for-stale-reads.md.
+// See journal/067-checkpoints-for-stale-reads.md.
 func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.Reply {
 	req = pastHolds(req)
 	reply := Read(states[0], env, req)

@@ -11,7 +11,7 @@ import (
 
 // A listing of the trash must show the removals that have been written behind, but it names only a directory
 // above them. So a delegation records its projects, and a listing begins with pages that show nothing and
-// recall those delegations, one each. See journal/write-behind.md.
+// recall those delegations, one each. See journal/105-write-behind.md.
 
 // maxDelegatedProjects bounds a delegation's record. Its holder is strict in any further project.
 const maxDelegatedProjects = 64

@@ -15,7 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// See journal/attacking-versions-and-accounts.md for the limits on restoring.
+// See journal/115-attacking-versions-and-accounts.md for the limits on restoring.
 
 // A save keeps the generation that it replaces if the file's last version is at least a spacing
 // old. Sooner than that, it spends from a token bucket that gains one in each spacing. So a person's

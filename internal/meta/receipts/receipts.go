@@ -7,6 +7,10 @@
 //     one that is lost or late costs only time.
 //   - Each wait ends exactly once, and within Patience.
 //   - Waiting takes nothing away: no client can spoil another's save by naming its blob.
+//
+// Why it is built this way:
+//   - journal/095-receipts-go-to-the-primary.md
+//   - journal/096-staged-saves.md
 package receipts
 
 import (

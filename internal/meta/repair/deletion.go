@@ -166,7 +166,7 @@ func (k *storeWorker) askOthers(ctx context.Context, candidates []catalog.Candid
 // othersStillAnswer fails unless each store whose copy was read through answers again, in
 // the incarnation that it had before. The reading and the commit can each take many
 // seconds, and a disk that has gone meanwhile must stop the order to delete.
-// See journal/the-whole-grid-in-virtual-time.md.
+// See journal/098-deterministic-simulation.md.
 func (k *storeWorker) othersStillAnswer(ctx context.Context, before *clusterState, candidates []catalog.Candidate) error {
 	others := make(map[uint32]*catalog.Store)
 	for _, c := range candidates {

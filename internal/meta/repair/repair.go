@@ -17,6 +17,9 @@
 //
 // No lock here is held while another is taken, or across a call to the Primary
 // or a store.
+//
+// Why it is built this way:
+//   - journal/024-inventories-and-deletion.md
 package repair
 
 import (

@@ -6,15 +6,18 @@
 // A silent session loses its locks after session_timeout, because others wait for them. It
 // ends then too, unless it may have files open: nobody waits for its uploads or for the
 // generations that it reads, so those are kept until session_autoclose.
-// See journal/locks-expire-before-sessions.md.
+// See journal/077-locks-expire-before-sessions.md.
 //
 // Opening a file tells the primary nothing: clients report their open files every few seconds.
 // So nothing that has lost its name or been replaced is freed until every session has reported
-// since. See journal/freeing-waits-for-reports.md.
+// since. See journal/099-freeing-waits-for-reports.md.
 //
 // None of this knowledge is durable. A new primary starts every clock afresh, and
 // counts every file as held until each session has reported or ended. So a
 // failover can only make a session, a lock or a file last longer.
+//
+// Why it is built this way:
+//   - journal/049-space-outside-quotas.md
 package sessions
 
 import (

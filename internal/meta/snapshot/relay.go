@@ -10,6 +10,9 @@
 //     and neither server holds up the other for more than a bounded time.
 //
 // There are no locks.
+//
+// Why it is built this way:
+//   - journal/058-snapshot-transfer.md
 package snapshot
 
 import (

@@ -11,6 +11,9 @@
 //   - When a Pool is short, the person who has least of it is served first.
 //   - One person's requests are served in order.
 //   - Nothing is kept for a person who has used nothing of late.
+//
+// Why it is built this way:
+//   - journal/043-per-account-limits.md
 package limits
 
 import (

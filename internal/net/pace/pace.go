@@ -13,6 +13,11 @@
 //   - Every class that wants the link gets some of it.
 //
 // No lock is held while another is taken, or across the network.
+//
+// Why it is built this way:
+//   - journal/039-pacing-the-link.md
+//   - journal/056-tails-on-a-full-link.md
+//   - journal/066-pacing-with-real-packets.md
 package pace
 
 import (

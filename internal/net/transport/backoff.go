@@ -14,7 +14,7 @@ import (
 // new one is quicker. A peer that is only busy or paused is safe, as its kernel answers.
 //
 // Both ends must look. A client cannot see that a server's replies are held up behind one
-// keep-alive that was sent into the cut. See journal/pauses-after-a-heal.md.
+// keep-alive that was sent into the cut. See journal/074-pauses-after-a-heal.md.
 const maxTimeouts = 3
 
 // A backoffWatch resets a socket on which TCP has backed off too far.

@@ -6,6 +6,11 @@
 // They also agree on a version of the protocol, or no call is made (version.go).
 // What a client can make a server buffer is bounded for each account. What a
 // peer's role lets it do is for each service to decide, from Peer.
+//
+// Why it is built this way:
+//   - journal/003-connections.md
+//   - journal/033-ten-thousand-clients.md
+//   - journal/068-protocol-versions.md
 package transport
 
 import (

@@ -23,6 +23,11 @@
 //
 // Lock order: reclaimer.mu, copySet.deleting, packLog.mu, index.writing, the rest.
 // journal/a-disk-that-describes-itself.md says why it is built this way.
+//
+// Why it is built this way:
+//   - journal/017-copies-are-named-by-serial.md
+//   - journal/019-packs-are-the-log.md
+//   - journal/054-large-file-throughput.md
 package disk
 
 import (

@@ -10,6 +10,9 @@
 //
 // Every save has a number of its own, from which all its bytes follow. A reader
 // can thus tell, with no other knowledge, which save it got and that it is whole.
+//
+// Why it is built this way:
+//   - journal/027-history-checkers.md
 package check
 
 import (

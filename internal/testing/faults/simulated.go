@@ -341,7 +341,7 @@ func (c *chaosRun) breakAnyDisk() {
 
 // wrongDisk runs a store on its spare disk for a while. Only one runs so at a time, so a save
 // very seldom has all its copies on disks that will be taken out again. One that does is lost,
-// and fails the seed: see journal/the-whole-grid-in-virtual-time.md.
+// and fails the seed: see journal/098-deterministic-simulation.md.
 func (c *chaosRun) wrongDisk() {
 	if store := c.anyStore(); !slices.Contains(c.swapped, store) {
 		c.swapped = append(c.swapped, store)

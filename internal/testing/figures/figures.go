@@ -3,7 +3,7 @@
 // An Experiment starts grids of its own, loads them by running the commands of twinfs-test,
 // and records figures. Each experiment has a CSV file with a line for every figure of every
 // run. Tables and plots are made from those files alone, so they show nothing that was not recorded.
-// See journal/earlier-benchmarks.md.
+// See journal/101-earlier-benchmarks.md.
 package figures
 
 import (

@@ -36,7 +36,7 @@ type packRecord struct {
 
 // piecesOn yields the canaries' pieces that are on a disk, but for those in copies that its
 // store has deleted. Their bytes stay until the pack is rewritten, and keep no file safe
-// (journal/the-whole-grid-in-virtual-time.md).
+// (journal/098-deterministic-simulation.md).
 func piecesOn(disk *simdisk.Disk) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		deleted := deletedCopies(disk)

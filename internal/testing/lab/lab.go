@@ -17,6 +17,9 @@
 // never restarts one by itself: that would hide a crash.
 //
 // Lock order: lab.faults, then process.mu, then lab.outMu.
+//
+// Why it is built this way:
+//   - journal/005-lab-processes.md
 package lab
 
 import (

@@ -17,6 +17,9 @@
 // A mount is free to save or catch up sooner than it must. Calls are given one at
 // a time, in the order in which they happened. The cost of a check grows with the
 // file's history, so a long test should go on to new files.
+//
+// Why it is built this way:
+//   - journal/081-differential-testing.md
 package visibility
 
 import (

@@ -1,5 +1,5 @@
 // Package page is the gateway's file browser: one document, the same for every address and every user.
-// Its script asks the gateway for all that it shows. See journal/the-file-browser.md.
+// Its script asks the gateway for all that it shows. See journal/112-the-file-browser.md.
 //
 // Invariants:
 //   - Nothing from a request or from the grid is ever put in the document.

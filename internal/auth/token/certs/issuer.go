@@ -7,6 +7,9 @@
 //   - A share link may outlast its proof, but allows only reading, and is revoked with it.
 //   - Neither is ever a proof for another of its kind, so it cannot prolong itself.
 //   - Giving one out changes nothing, so a site that is cut off can do it too.
+//
+// Why it is built this way:
+//   - journal/035-short-lived-certificates.md
 package certs
 
 import (

@@ -13,7 +13,7 @@ import (
 
 // An S3 gateway is never told a secret, and is told nothing at all about a key until it shows
 // a request that was signed with it. So whoever steals one can be only the users who come
-// through it. See journal/s3-access-keys.md.
+// through it. See journal/109-s3-access-keys.md.
 
 // Keys finds an access key that has not been revoked, and whom it stands for.
 type Keys func(id string) (*wire.AccessKey, auth.Identity, error)

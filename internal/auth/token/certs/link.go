@@ -15,7 +15,7 @@ import (
 // A share link is a proof that a metadata server seals for a user: whoever brings it to a gateway may
 // read one path as that user, until a set time. It gives no right of its own, so it ends with the
 // user's access to the path, and with a revocation of what they proved themselves by.
-// See journal/share-links.md.
+// See journal/111-share-links.md.
 
 // maxLinkPath keeps a link short enough for an address.
 const maxLinkPath = 1024

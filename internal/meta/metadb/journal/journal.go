@@ -16,6 +16,9 @@
 // Write, Sync, Cut, Reset and Close are for one goroutine at a time, and after
 // one of them fails only Close may follow. DropOldest and Provision are for one
 // more. Anyone may call the rest. The only lock is never held during I/O.
+//
+// Why it is built this way:
+//   - journal/015-journal-segments.md
 package journal
 
 import (

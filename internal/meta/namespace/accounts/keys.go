@@ -15,7 +15,7 @@ import (
 )
 
 // An access key is how an S3 client proves who it is. Its maker chooses its id and secret, since
-// nothing here draws random numbers. No reply shows a secret. See journal/s3-access-keys.md.
+// nothing here draws random numbers. No reply shows a secret. See journal/109-s3-access-keys.md.
 
 const (
 	keyTable      = 'k'

@@ -9,7 +9,7 @@ import (
 )
 
 // This file lets accounts follow a directory. A change is to one account and of bounded size,
-// however large the directory. See journal/following-a-directory.md.
+// however large the directory. See journal/107-following-a-directory.md.
 
 // MaxOriginID is the longest id that a directory entry may have.
 const MaxOriginID = 256

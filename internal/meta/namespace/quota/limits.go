@@ -7,7 +7,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// See journal/default-and-soft-quotas.md.
+// See journal/110-default-and-soft-quotas.md.
 
 const (
 	// unlimited is a stored limit that says "none", where zero would leave it to the defaults.
@@ -17,7 +17,7 @@ const (
 	maxGrace   = int64(3650 * 24 * time.Hour)
 
 	// A limit on files allows this many records of history for each, and spareRecords more, since
-	// one busy file can have thousands. See journal/earlier-versions.md.
+	// one busy file can have thousands. See journal/113-earlier-versions.md.
 	recordsPerFile = 16
 	spareRecords   = 1 << 16
 )

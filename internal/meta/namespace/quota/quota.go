@@ -8,6 +8,9 @@
 // Keys are a letter, a kind (1 byte) and a number (8):
 //
 //	q   an account, or under the number wire.DefaultQuota, the default limits
+//
+// Why it is built this way:
+//   - journal/040-quotas-and-trash.md
 package quota
 
 import (

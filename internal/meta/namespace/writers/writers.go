@@ -14,7 +14,7 @@
 //   - A lease that has lapsed never grows, and is never live again.
 //   - A file with no lease has no key, and nothing here scans.
 //
-// See journal/range-leases.md.
+// See journal/090-range-leases.md.
 package writers
 
 import (

@@ -9,6 +9,9 @@
 // Each direction between two sites is a path, with one queue for all its
 // connections. Each direction of a connection is a flow. No lock is held while
 // another is taken.
+//
+// Why it is built this way:
+//   - journal/004-emulated-link.md
 package link
 
 import (

@@ -1,0 +1,42 @@
+# 67. Checkpoints for stale reads during catch-up
+
+*2027-01-05.*
+
+## The problem
+Metadata catches up in a moment, and contents take as long as the link needs. A review cut the link, overwrote 40 files of
+1 MiB, healed a 20 Mbit/s link for three seconds, and cut it again. The cut-off site had served all 40 before the heal. Now it knew
+only their new generations, and gave `EIO` for them, with the old copies still on its disks. After two days away, that window is hours long.
+
+An earlier fix had stopped the primary from streaming to a site that it cannot hear. That was one case of this.
+
+## Options (reasoned, except the last)
+1. **Hold the metadata back until the contents are there.** The site could not rejoin, so new saves would stay single-site for hours.
+2. **The catalog keeps each file's last generation that the absent site had.** That is replicated, so even a wiped server would have it.
+   But most programs put a *new inode* under the name, some remove the old one first, and some replace the directory. Each needs a hook in
+   the namespace's rules. A fragmented file's layout is too large to copy in one transaction. And every save at the sole site pays for it.
+3. **Each server keeps the old value of every key as it catches up.** It costs a read for each changed key, of which there may be 200 million,
+   and fetching the whole state would need a comparison.
+4. **Keep the last whole state, and serve only that.** Saves are confirmed at both sites during the hours of catching up. They would vanish at the cut.
+5. **Keep a checkpoint for each absence, and choose for each file.** Chosen. It changes no save, key or current read, and does not care whether
+   the server catches up from the journal, from changed keys or from a whole state. It is hard links, and took 12 to 18 ms on a small namespace. It was not timed on a large one.
+
+## The rule
+*A flagged answer about a file comes from the newest state in which the server's own site has that file's contents* (`namespace.ReadStale`).
+An older state is asked by name, then by whole path, then by inode. Those are ordinary requests, so both the latest state and the older one must allow the caller.
+Which names exist is always the latest state's word: a file that is known to be removed does not come back.
+
+- **When.** The primary marks its messages to a server that the membership does not list. The server takes no record after such a mark until it has its
+  checkpoint. We first thought of "any record taken without a lease", which needs no mark, but that would put a flush into every failover.
+- **What.** The checkpoint includes the journal's uncommitted end, [as flagged answers do](009-stale-reads.md).
+- **Until when.** Until the site lacks nothing that the other could give it (`catalog.Behind`). The same test holds back deletion at that site.
+  The old rule kept a copy while *its own file* lacked one. With checkpoints and that rule, the test below still got `EIO` for the file replaced by
+  rename and the one in a replaced directory: their old inodes were gone, so they lacked nothing.
+
+## What it costs, and where it ends
+- A catching-up site frees no space, and each checkpoint pins the tables that compaction has since replaced. Saves matter more than stale reads, so a store
+  with under a tenth free deletes as before, and a server that is down to its reserve drops its checkpoints.
+- There are at most 16. Beyond that the second oldest goes. A file is then shown older than need be, or gives `EIO` if no other checkpoint has it.
+- A server that comes back on an empty disk has no checkpoint. Of two servers with the same journal, clients ask the one that has.
+- A file that was created during the absence has no older generation. It is listed, and gives `EIO`, which is truer than `ENOENT`.
+
+`TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas` changes files in four ways through two short heals, one of them by changed keys, and restarts the site.

@@ -1,58 +1,0 @@
-# Which copies exist: compare inventories, and judge at the moment of deleting
-
-## The problem
-
-The catalog inferred what a disk held from about ten fields: a low-water mark, a swept mark, spans of lost serials, a count of writes,
-spared uploads and more. All assumed that a store's disks are prefixes of one history. A review broke that four ways, each with a test:
-
-- A real disk that returned after an empty one was never taken back: 40 of 40 files lost, with 80 intact copies.
-- After a second swap the catalog counted a copy that was not there.
-- A store that had been given up returned with the last copy of a file. The recorded holders had burnt, but were only marked down,
-  so the copy was deleted as surplus.
-- `close` accepted a receipt from a store that had been known to be dead for twelve seconds.
-
-## Options
-
-All were reasoned; only the last was built.
-
-- **Patch each case.** Each patch needs another field, and the next order of disks breaks it.
-- **Copies belong to a disk's identity.** That tells disks apart, but not a disk from its backup or its clone, so an inventory is needed anyway.
-  Serials already begin with an incarnation that the primary grants, so they are unique across disks without it.
-- **A whole inventory at every start,** as HDFS's block reports. The simplest, but after a power cut it reads the index of every copy
-  in the grid, and until then no file could be appended to.
-- **A digest of the serials, kept on both sides.** It would prove an ordinary restart in one message. But a deletion in flight at a crash
-  spoils it, and the disk's engine would have to keep it through every kind of recovery.
-- **Chosen: one number for each store, the serial through which index and disk have been compared.** A stamp on the disk says only how far to set it
-  back. A wrong guess there is found by the audit, which compares everything again, slowly, for ever.
-
-[docs/repair.md](../docs/repair.md#which-copies-exist) has the rules. A restart, a wipe, a rollback, a swap, a restore and giving a store up are now one
-operation, `endIncarnation`, followed by the same comparison.
-
-## What needed care
-
-- **The index is read before the store is asked.** In the other order, a copy that is made and committed in between looks missing.
-- **Stale answers.** A list from before a deletion would bring the deleted copy back. The store's row has a revision, which every comparison and deletion
-  checks and raises. The simulation does such work late and twice on purpose.
-- **A condemned copy that is needed after all.** The order to delete it may still be on its way. Orders name an incarnation, so the catalog ends the
-  incarnation, compares again, and only then takes the copy back.
-- **A copy that is taken back may be torn,** if repair was writing it at a crash. Reading each through first would keep a returned disk's files unreadable for days.
-  So it joins the layout at once, where readers check every block, and counts only after it has been read.
-- **Surplus copies.** "Up" is up to three seconds old and says nothing of rot. So the copies that are to stay are read through before another is deleted.
-  That costs two reads of each blob that a returning site catches up on, in the background.
-- **Giving up.** One running store used to be enough to give up all the others at its site. Now the running ones must be at least as many as the silent ones,
-  like Ceph's `mon_osd_min_in_ratio`. The price: two dead stores of three wait for an operator.
-
-## Saves on a base that is in doubt
-
-With any store down, each save and open looked at every blob of its file: 240 ms of the sequencer for 60,000 blobs. Now the file's head has a bit for
-each store that it uses, and one key has a bit for each troubled store. If they meet and the file has more than 64 blobs, the look is taken outside the
-sequencer, and its finding is recorded until some store or blob gets worse. In a file of 4,096 blobs on 1,000 stores, a save and an open
-together read at most 20 keys in each of these cases (`TestASaveOrAnOpenNeverLooksAtEveryBlobOfALargeFile`).
-
-Saves that wait for a copy used to poll every 10 ms each, and went on waiting when the store came back. Now one of them works for all that wait on the file,
-and news of any store makes it look again.
-
-## Left open
-
-- The audit's place is in memory, so each new primary starts from the first serial. At its slowest, in a grid of 1,000 stores, it compares 20,000 copies a second.
-- A store whose disk is read-only is treated as down, though its copies could be read.

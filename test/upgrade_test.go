@@ -1,0 +1,77 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// A grid of the last release is filled, and then upgraded to this build one node at a
+// time, while programs use mounts that are still the release's.
+func TestALoadedGridIsUpgradedFromTheLastRelease(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.New(t)
+	version, released := buildLastRelease(t)
+	g.Program = released
+	g.Up()
+
+	north := g.Mount(gridtest.North)
+	name := func(size int) string { return "old-" + strconv.Itoa(size) }
+	for _, size := range sampleSizes {
+		succeed(t, os.WriteFile(filepath.Join(north, name(size)), contentsOf(name(size), size), 0o644))
+	}
+	g.Run("user", "add", "ada", "--home", "/ada")
+	g.Run("quota", "set", "user", "ada", "--bytes", "2TiB")
+
+	clients := []string{"southmere-mount"}
+	for _, n := range g.Status().Nodes {
+		if _, isServer := g.Config().Node(n.Name); !isServer {
+			clients = append(clients, n.Name)
+		}
+	}
+	succeed(t, g.Lab.Install(t.Context(), gridtest.Binary(t), append(clients, gridtest.North, gridtest.South, gridtest.Witness)...))
+	restartEachServerUnderLoad(t, g)
+	g.Program = ""
+	g.Terminate(clients...)
+	g.Start(clients...)
+
+	g.WaitFor("every node to run the new build", func(r *status.Report) bool {
+		return !slices.ContainsFunc(r.Nodes, func(n status.Node) bool { return n.Version == version })
+	})
+	for _, size := range sampleSizes {
+		got, err := os.ReadFile(filepath.Join(g.Mount(gridtest.South), name(size)))
+		if err != nil || !bytes.Equal(got, contentsOf(name(size), size)) {
+			t.Errorf("%s, which the release saved, now has %d bytes (%v)", name(size), len(got), err)
+		}
+	}
+	wantPhrases(t, g.Run("quota"), "ada", "2.0 TiB")
+	g.Run("fsck")
+}
+
+// buildLastRelease builds the commit that gave the changelog its newest version.
+func buildLastRelease(t *testing.T) (version, program string) {
+	gridtest.Need(t, "git", "tar")
+	heading := regexp.MustCompile(`(?m)^## (\d\S*) `).FindStringSubmatch(fileText(t, "../CHANGELOG.md"))
+	if heading == nil {
+		t.Fatal("the changelog names no release")
+	}
+	commits, err := exec.Command("git", "log", "--reverse", "--format=%H", "-S", heading[0], "--", "../CHANGELOG.md").Output()
+	commit, _, _ := strings.Cut(string(commits), "\n")
+	if err != nil || commit == "" {
+		t.Skip("this copy of the source has no history")
+	}
+	source := t.TempDir()
+	runTool(t, "", "sh", "-c", `git -C .. archive "$0" | tar -x -C "$1"`, commit, source)
+	runTool(t, "", "go", "build", "-C", source, "-ldflags=-w -X github.com/twinfs/twinfs/internal/net/transport.release="+heading[1], "./cmd/twinfs")
+	return heading[1], filepath.Join(source, "twinfs")
+}

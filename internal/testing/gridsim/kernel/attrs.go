@@ -128,6 +128,9 @@ func (t *Thread) Setxattr(path, name string, value []byte, flags uint32) error {
 
 // ReadDir lists the rest of an open directory, without "." and "..".
 func (f *File) ReadDir(t *Thread) (names []string, err error) {
+	if !f.inode.is(unix.S_IFDIR) {
+		return nil, unix.ENOTDIR
+	}
 	const header = 24 // of a fuse_dirent
 	for more := true; more && err == nil; {
 		err = t.call(unix.SYS_GETDENTS64, [6]uint64{}, func() error {

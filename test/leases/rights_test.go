@@ -53,9 +53,12 @@ func TestAWarmCacheGivesNobodyARightThatTheyLack(t *testing.T) {
 	} {
 		const recalls = "twinfs_recalls_total"
 		before := g.Metric("northgate-meta1", recalls)
-		// Until a change needs a recall, nothing that it touches had been cached.
+		// Until a change needs a recall, nothing that it touches had been cached. What keeps changing is
+		// never cached, so each try reads for longer than the last.
+		warmUp := 100
 		gridtest.Eventually(t, "a recall for "+change.what, func() error {
-			if !reads(ada, 200) {
+			warmUp *= 2
+			if !reads(ada, warmUp) {
 				return fmt.Errorf("ada cannot read before a change to %s", change.what)
 			}
 			if reads(bob, 1) {

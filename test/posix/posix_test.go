@@ -72,8 +72,8 @@ func runEach(t *testing.T, mounts twins, tests []twinTest) {
 func runPosixtest(t *testing.T, mounts twins) {
 	for name, run := range posixtest.All {
 		// The one demands that a process conflict with its own fcntl lock, which
-		// POSIX forbids. The other needs O_TMPFILE; see docs/posix.md.
-		if name == "FcntlFlockLocksFile" || name == "Tmpfile" {
+		// POSIX forbids. The other needs O_TMPFILE; see docs/posix.md. FdLeak runs by itself.
+		if name == "FcntlFlockLocksFile" || name == "Tmpfile" || name == "FdLeak" {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
@@ -83,6 +83,11 @@ func runPosixtest(t *testing.T, mounts twins) {
 			run(t, mounts.fresh(t).here)
 		})
 	}
+}
+
+// It counts the descriptors of this whole process, so no other test may run beside it.
+func TestReadingLeaksNoDescriptor(t *testing.T) {
+	posixtest.FdLeak(t, gridtest.Start(t, "--rtt=1ms").Mount(gridtest.South))
 }
 
 // failer is what these helpers need of a test, or of one run of a property.

@@ -28,3 +28,14 @@ shared right would, with no lease, no recall and nothing promised early. It serv
 **Why not one trip.** If neither the open nor the write waits, two mounts can each make the name and write to it within one trip of each other.
 A program that knows which came second, by a message of its own, expects the second's truncation to erase the first's bytes. The primary may
 hear of them in the other order, and could only guess or fail one of them. A local disk does neither.
+
+## Later: the second try may end at another name
+
+Racing calls once got `ESTALE` from an open that creates, just after a failover. We first suspected [stale steps](063-changes-after-stale-look-ups.md),
+but a new primary served within 2 s, and answers turn stale only after 4. The second try reserved only the name that the first had lost. If a symbolic link
+had led there and was then removed, the second try ended at the link's own name, unreserved, and could lose again. Now it reserves whichever name it finds free.
+A test of that race failed 8 of 11 runs before, and none of 11 after. That it was also the first failure's cause is inferred.
+
+A look-up now also asks whether it belongs to a second try before it waits, since a failover can outlast the record of that. No test covers this.
+
+Still open, from reading alone: a call whose first `ESTALE` came from a stale path gets no reservation, so one lost race after that reaches the program.

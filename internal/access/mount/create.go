@@ -114,7 +114,12 @@ func (fs *fileSystem) creationStatus(made *newFile, err error) fuse.Status {
 	default:
 		return fs.dirStatus(err)
 	}
-	fs.retries.begin(made.thread, made.name, retryLife)
+	name := made.name
+	if flags&unix.O_CREAT != 0 && !exclusive && made.thread != 0 {
+		// A symbolic link may have led here, and be gone by the second try. See journal/082-creating-outside-the-lock.md.
+		name = ""
+	}
+	fs.retries.begin(made.thread, name, retryLife)
 	return fuse.Status(unix.ESTALE)
 }
 
@@ -138,7 +143,7 @@ type retries struct {
 }
 
 type retry struct {
-	name  string // empty once that has turned out to be a symbolic link, which may lead anywhere
+	name  string // empty while the call may end at any name, as it follows symbolic links
 	until time.Time
 }
 

@@ -43,11 +43,12 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 
 func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
 	op := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}
+	sought := c.fs.retries.seeks(c.from.Pid, name) // now, since a failover can outlast the record of the try
 	reply, err := c.ask(dir, &wire.Request{Op: op})
 	if reply.GetStale() && c.isLastTryToCreate() { // no try is left in case the answer proves wrong
 		reply, err = c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: op})
 	}
-	if (err == nil || errors.Is(err, wire.NotFound)) && c.fs.retries.seeks(c.from.Pid, name) {
+	if (err == nil || errors.Is(err, wire.NotFound)) && (sought || c.fs.retries.seeks(c.from.Pid, name)) {
 		if taken := c.lookUpAgain(dir, name, reply.GetAttr()); taken != nil && err != nil {
 			return taken, false, nil
 		}

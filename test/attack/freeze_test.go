@@ -4,9 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -48,6 +50,18 @@ func (s *speaker) flood(times int, op operation) {
 	succeed(s.t, s.stream.Send(&batch))
 }
 
+// keepAliveThrough keeps the session from expiring, as a real client would, on another's stream.
+func (s *speaker) keepAliveThrough(other *speaker) {
+	other.session, other.secret = s.session, s.secret
+	var sending sync.WaitGroup
+	s.t.Cleanup(sending.Wait)
+	sending.Go(func() {
+		for wait.Sleep(s.t.Context(), 2*time.Second) {
+			other.do(&wire.KeepAlive{})
+		}
+	})
+}
+
 func timed(do func()) time.Duration {
 	began := time.Now()
 	do()
@@ -84,6 +98,7 @@ func TestOneUsersChangesHoldUpNothingElseOnASharedStream(t *testing.T) {
 	g := newTarget(t)
 	g.Run("centre", "map", "harwell", "ada", "502")
 	mount := g.connect(t, "harwell")
+	mount.keepAliveThrough(g.connect(t, "harwell"))
 	// Each of these rewrites 64 KiB, and together they fit a client's window.
 	const waiting = 8000
 	file := mount.must(&wire.Create{Dir: root, Name: []byte("f"), Ino: wire.FirstIno(mount.session) + 1, Mode: 0o600}).Attr.Ref()

@@ -42,7 +42,7 @@ func benchCommand(a *app) *cobra.Command {
 		Example: benchExamples,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	cmd.AddCommand(benchToolsCommand(a), benchMetaCommand(a), benchFailoverCommand(a), benchCrowdCommand(a), stormCommand(a), catchUpCommand(a))
+	cmd.AddCommand(benchToolsCommand(a), benchMetaCommand(a), benchSoakCommand(a), benchFailoverCommand(a), benchCrowdCommand(a), stormCommand(a), catchUpCommand(a))
 	o := bench.Options{Workload: "save"}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&o.On, "on", nil, "`mounts` to write through")

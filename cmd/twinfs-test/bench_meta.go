@@ -28,6 +28,7 @@ func benchMetaCommand(a *app) *cobra.Command {
 	flags.IntVar(&o.Files, "files", 100000, "files to read among")
 	flags.IntVar(&o.Dirs, "dirs", 200, "directories that share the files")
 	flags.IntVar(&o.Workers, "workers", 1024, "parallel callers")
+	flags.Float64Var(&o.Rate, "rate", 0, "operations offered a second, each timed from when it is due (default: flat out)")
 	flags.DurationVar(&o.Limit, "limit", 10*time.Second, "how long to measure for")
 	flags.BoolVar(&o.Uniform, "uniform", false, "with --loaded, read every file equally often")
 	loaded := flags.Int("loaded", 0, "read among the `COUNT` files of twinfs-test load, by their whole paths")

@@ -99,3 +99,29 @@ func TestTrafficIsUneven(t *testing.T) {
 		t.Errorf("of %d files, %d are tiny and %d are in the first directory", files, tiny, inFirst)
 	}
 }
+
+func TestASoakReportsEveryRoundAndLeavesNothing(t *testing.T) {
+	o := small(t, "")
+	o.Rate, o.Limit = 200, 50*time.Millisecond
+	calls := map[string]int{}
+	err := Soak(t.Context(), o, 3*o.Limit, func(r Round) error {
+		for kind, latency := range r.Latencies {
+			calls[kind] += latency.Count
+		}
+		return nil
+	})
+	if err != nil || calls["save"] != 30 || calls["read"] != 30 || calls["remove"] != 30 {
+		t.Errorf("three rounds of 10 files made the calls %v: %v", calls, err)
+	}
+	if left, err := os.ReadDir(o.On[0]); err != nil || len(left) > 0 {
+		t.Errorf("it left %v: %v", left, err)
+	}
+}
+
+func TestASoakEndsWhenAFileCannotBeReadBack(t *testing.T) {
+	o := small(t, "")
+	o.Rate, o.Limit, o.From = 200, 50*time.Millisecond, []string{t.TempDir()}
+	if err := Soak(t.Context(), o, time.Hour, func(Round) error { return nil }); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -55,7 +55,7 @@ func (l *load) work(stop context.Context) error {
 			for stop.Err() == nil && errs[i] == nil {
 				n, due := int(next.Add(1)-1), time.Now()
 				if l.Rate > 0 {
-					due = start.Add(time.Duration(float64(n) / l.Rate * float64(time.Second)))
+					due = dueAt(start, n, l.Rate)
 				}
 				if sleep(stop, time.Until(due)) == nil {
 					errs[i] = l.saveOne(w, n, due)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +32,7 @@ type MetadataOptions struct {
 	Files   int
 	Dirs    int
 	Workers int
+	Rate    float64 // operations offered a second, each timed from when it is due; 0 is flat out
 	Limit   time.Duration
 	Seed    uint64
 	// If Loaded is set, its files get all the reads and half the changes: a few far
@@ -54,6 +56,8 @@ type MetadataResult struct {
 type metadataRun struct {
 	MetadataOptions
 	dirs, files []*wire.Attr
+
+	offered atomic.Int64 // operations that workers have taken, if there is a rate
 
 	mu             sync.Mutex
 	reads, changes []time.Duration
@@ -127,6 +131,12 @@ func (r *metadataRun) work(ctx context.Context, router Router, worker int, began
 	v, steps := &visitor{metadataRun: r, router: router, random: random}, 0
 	for n := random.IntN(10); err == nil && time.Since(began) < r.Limit; n++ {
 		start, times := time.Now(), &reads
+		if r.Rate > 0 {
+			start = dueAt(began, int(r.offered.Add(1)-1), r.Rate)
+			if err = sleep(ctx, time.Until(start)); err != nil {
+				break
+			}
+		}
 		switch {
 		case n%20 == 0 && v.file != nil:
 			err, times = v.touch(ctx), &changes

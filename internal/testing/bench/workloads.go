@@ -59,7 +59,7 @@ func (r *run) save(ctx context.Context) error {
 	saved, took, err := each(ctx, r.workers, files, limit, func(w *worker, n int) error {
 		due := time.Now()
 		if r.Rate > 0 {
-			due = start.Add(time.Duration(float64(n) / r.Rate * float64(time.Second)))
+			due = dueAt(start, n, r.Rate)
 			if err := sleep(ctx, time.Until(due)); err != nil {
 				return err
 			}
@@ -172,6 +172,11 @@ func (r *run) appendLog(ctx context.Context) error {
 	err = w.check(r.path(w.from, 0), 0, end)
 	r.result.add("checked", 1, int64(end), time.Since(start))
 	return err
+}
+
+// dueAt returns when call number n is due, at so many a second from start.
+func dueAt(start time.Time, n int, rate float64) time.Time {
+	return start.Add(time.Duration(float64(n) / rate * float64(time.Second)))
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

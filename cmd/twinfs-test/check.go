@@ -195,8 +195,14 @@ The record of one that was killed can be judged too.`,
 	duration := cmd.Flags().Duration("for", time.Minute, "how long to work")
 	cmd.Flags().IntVar(&load.Workers, "workers", 8, "workers")
 	cmd.Flags().Uint64Var(&load.Seed, "seed", 1, "decides the work, along with the name")
+	behind := cmd.Flags().String("behind", "", "the same `folder` in a mount with --write-behind, to work through that too")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return recording.run(cmd.Context(), args[0], func(clients []*adapter.Client, r *check.Recorder) error {
+			if *behind != "" {
+				c := adapter.Mount(recording.name+"-behind", a.site, adapter.Local(*behind))
+				c.WritesBehind = true
+				clients = append(clients, c)
+			}
 			load.Clients, load.Recorder = clients, r
 			stop, err := load.Start(cmd.Context())
 			if err != nil {

@@ -35,15 +35,20 @@ func Fetch(ctx context.Context, addresses []string) (*Report, error) {
 		if err != nil {
 			return nil, fmt.Errorf("cannot read the saves of %s: %w", address, err)
 		}
-		for i, band := range one.Bands {
-			all.Bands[i].add(band, 1)
-		}
 		for i := range one.Slowest {
 			one.Slowest[i].Mount = address
 		}
-		all.Slowest = slowest(slices.Concat(all.Slowest, one.Slowest))
+		all.Add(one)
 	}
 	return all, nil
+}
+
+// Add counts another mount's saves too.
+func (r *Report) Add(other *Report) {
+	for i, band := range other.Bands {
+		r.Bands[i].add(band, 1)
+	}
+	r.Slowest = slowest(slices.Concat(r.Slowest, other.Slowest))
 }
 
 func fetchOne(ctx context.Context, url string) (*Report, error) {

@@ -38,6 +38,8 @@ type Options struct {
 	Limit  time.Duration // start no new work in a phase after this long; reading back is never cut short
 	Settle time.Duration // wait before reading back, for systems that finish a close after it returns
 	Seed   uint64
+	// Revision changes the contents, and leaves the names and sizes as they are.
+	Revision uint64
 }
 
 // ErrWrongAnswer means that the file system returned other than what was saved.

@@ -51,11 +51,15 @@ type Latency struct {
 }
 
 func (r *Result) add(name string, count int, bytes int64, took time.Duration) {
+	r.Phases = append(r.Phases, newPhase(name, count, bytes, took))
+}
+
+func newPhase(name string, count int, bytes int64, took time.Duration) Phase {
 	rate := func(amount float64) float64 { return math.Round(amount/took.Seconds()*10) / 10 }
-	r.Phases = append(r.Phases, Phase{
+	return Phase{
 		Name: name, Count: count, Seconds: float64(took.Milliseconds()) / 1000,
 		PerSecond: rate(float64(count)), MBPerSecond: rate(float64(bytes) / 1e6),
-	})
+	}
 }
 
 func summarize(workers []*worker) map[string]Latency {

@@ -60,7 +60,7 @@ func (o *Options) path(folder string, n int) string {
 // it that holds length bytes of file number n from offset at.
 func (o *Options) generate(buffer []byte, n, at, length int) []byte {
 	const golden = 0x9e3779b97f4a7c15
-	file, skip := scramble(o.Seed+uint64(n)), at%8
+	file, skip := scramble(o.Seed+uint64(n))+scramble(o.Revision), at%8
 	for i := 0; i < skip+length; i += 8 {
 		binary.LittleEndian.PutUint64(buffer[i:], scramble(file+uint64((at+i)/8)*golden))
 	}

@@ -145,6 +145,7 @@ Entries are numbered in the order in which they were begun.
 - [64. What random faults missed](064-what-random-faults-missed.md). Fifty million calls had shown no loss; stricter judges and reading then found many.
 - [80. A broken invariant stops one server, or one request](080-broken-invariants.md). Servers check themselves, and one bug must not stop all four in turn.
 - [98. Deterministic simulation of the whole grid](098-deterministic-simulation.md). The real servers and clients under a seeded scheduler; what it found, and what it has not.
+- [128. The last failing seeds](128-the-last-failing-seeds.md). What each turned out to be, in the system or in the judge.
 - [34. Mutation testing: removing guards to see that the checks can fail](034-mutation-testing.md). Guards removed one at a time, to see that the checks can fail.
 - [86. A review of the stores, the catalog and repair](086-review-of-stores.md). Six bugs that random faults of disks had missed, most of them an old record undoing a new one.
 - [114. Attacking the gateways](114-attacking-the-gateways.md). Two ways back in after a revocation, a trailer that filled memory, and bad input that changed things.

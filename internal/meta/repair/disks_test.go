@@ -334,6 +334,25 @@ func TestExpediteLetsALargeFileBeChangedAtOneSite(t *testing.T) {
 	})
 }
 
+// A store that lost power has left a dead connection behind.
+func TestAComparisonWhoseFirstOrderFailsIsTriedAgainAtOnce(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "data", north1, south1)
+		failed := make(chan struct{})
+		var once sync.Once
+		g.plant(func(cmd *wire.StoreCommand) {
+			if cmd.GetList().GetThrough() > 0 && cmd.Incarnation == 2 {
+				once.Do(func() { cmd.Epoch = 0; close(failed) }) // which the rig answers with Unreachable
+			}
+		})
+		g.locked(func() { g.disks[north1].life = 0 })
+		<-failed
+		if time.Sleep(5 * roundTrip); g.backlog().StoresInSurvey != 0 {
+			g.Errorf("backlog: %v", g.backlog())
+		}
+	})
+}
+
 func TestAComparisonDoesNotWaitForADeletion(t *testing.T) {
 	withRig(t, func(g *rig) {
 		u := g.write(file, "data", north1, south1)

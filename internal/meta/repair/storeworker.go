@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -94,7 +95,13 @@ func (k *storeWorker) round(ctx context.Context) {
 	if s == nil {
 		return
 	}
-	k.note(ctx, "comparing a store's inventory", k.resolveDoubt(ctx, s))
+	err := k.resolveDoubt(ctx, s)
+	if errors.Is(err, wire.Unreachable) {
+		// A store that lost power has not closed its old connection, so the first order fails on that.
+		// The next makes a new one, and saves may be waiting (journal/128-the-last-failing-seeds.md).
+		err = k.resolveDoubt(ctx, s)
+	}
+	k.note(ctx, "comparing a store's inventory", err)
 	k.note(ctx, "draining a store", k.markLeaving(ctx, s))
 	if s.State != catalog.Up || s.InDoubt() {
 		return

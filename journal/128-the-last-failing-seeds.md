@@ -1,0 +1,30 @@
+# 128. The last failing seeds
+
+*2027-01-05.*
+
+## The problem
+About one new seed in a thousand [failed](098-deterministic-simulation.md#the-last-run-and-what-is-open), and CI runs a hundred new ones each time.
+Each was replayed with prints, to learn whether the system or the judge was wrong.
+
+## A mark just after a store's restart
+Seed 7000074 at 7e0df17. `site-fills` restarted a site's stores 23 ms after a save began. The file had a good copy at each site. Its mark was read 6 ms
+after the restart, when one copy was in doubt, and so named one site. Both the system and the judge could do better.
+
+**The doubt lasted 537 ms, and nearly all of that was a wasted round.** The stores had lost power, so the primary's first order to list their copies went down a dead
+connection and was reset. The next round came half a second later; with a thousand stores it would come after two. Saves that build on such a copy wait meanwhile.
+The order is now tried once more at once, and in the same story the doubt lasts 21 ms.
+
+**No speed would have saved that mark,** which was read before the registration had even been answered. The options were:
+
+- *Count the copies in doubt.* That claims what has not been measured: the store may have come back on an old disk.
+- *Have the mark wait for the comparison.* Every open carries the mark, and a large store's comparison can be long.
+- *Let `site-fills` allow any single-site mark.* Then a full site could lower the promise unseen, which is what that fault is for. Other faults restart stores too.
+- *Tell the judges of each restart.* Chosen. A mark may leave out a site only if a store there stopped after the save began, and started before the mark was read.
+  Both judges had the old rule. They cannot tell which store has the copy. The simulation's search of the raw disks still checks such a save.
+
+## A store that is cut from its own site
+Seed 9010089 at bb913d8. The read tried both copies. One was across the cut link, and the other on the store that `chaos` had also cut from its own site.
+That is a site's fault and a store's together, which no promise covers, and the judge already excused it when the store was dead.
+It now also does so while a cut lies between the reader and a store of its site. Counting any cut between machines as an outage was rejected, since that excuses a whole episode.
+
+With only the judges changed, both seeds pass, and their traces are the same line for line.

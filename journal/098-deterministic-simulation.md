@@ -142,7 +142,7 @@ Two seeds lost files, and in both the faults had taken away every copy. Seeds th
 | the sixth | 2,015 | 4 | 2 |
 | the seventh | 1,426 | 1 | 1 |
 | the eighth, at 7e0df17: 109 hours and 36 million calls | 2,182 | 3 | 1 |
-| **the last**, at bb913d8: 173 hours, on the 12 machines of 16 that had finished | 3,457 | 2, and 1 on another machine | 1, and probably 2 |
+| **the last**, at bb913d8: 173 hours, on the 12 machines of 16 that had finished | 3,457 | 2, and 1 on another machine | 2 |
 
 So about one seed in a thousand still fails, and CI, which runs new seeds, will now and then. Each of the four machines that had not finished was probably held up by a slow seed, which was not examined.
 The first three rows below are the last run's.
@@ -150,10 +150,10 @@ The first three rows below are the last run's.
 | seen | what is known |
 |---|---|
 | Seed 9030014: two files were lost in `chaos`. **Open.** | Both their copies were on spare disks that the fault had pulled, the first of them before the second was in. It looks like seed 6000048 below. |
-| Seed 9010089: a cut-off site's read gave `EIO`. | One of that site's stores was cut off from it too, which the judge overlooks. That this store had the site's copy was inferred, not checked. |
+| Seed 9010089: a cut-off site's read gave `EIO`. | The site's copy was on a store that was cut off from it too. The judge overlooked that, and [no longer does](128-the-last-failing-seeds.md#a-store-that-is-cut-from-its-own-site). |
 | Seed 9100093: a mount panicked. Fixed. | The simulated kernel asked it to list a regular file, which Linux never does. |
 | Seed 7130084: `ENOENT` from beyond a directory that had been shut, with no flag seen. | A wrong answer, [since fixed](063-changes-after-stale-look-ups.md#later-two-more-ways). One step of the path was answered by a site that was back from a backup, and the last by the new primary. The mount was not flagged before the call, nor after it. |
-| Seed 7000074: a file was marked single-site just after a two-site save. | The save was at both sites. `site-fills` then restarted all of one site's stores. A restart puts a store's recent copies in doubt until its inventory has been compared, which took half a second, and a mark leaves out such copies. So it claimed too little, as "safe is measured" asks, and no promise was lowered. The judge allows no such mark in that fault, so other seeds can fail in the same way. |
+| Seed 7000074: a file was marked single-site just after a two-site save. | A store's restart had put one copy in doubt, so the mark rightly claimed too little. [The judges now know of restarts](128-the-last-failing-seeds.md#a-mark-just-after-a-stores-restart), and the doubt lasts 21 ms where it lasted 537. |
 | Seed 7060032: a mount's save gave `ESTALE` after 11 s of cuts and brief heals. | A wrong error, [since fixed](063-changes-after-stale-look-ups.md#later-two-more-ways). An open needed a third try, and the kernel gives two. Nothing was lost. |
 | Calls took 78 s after the link had fallen to 2 Mbit/s (one seed). | The coordinator's guess of the rate stayed high, and one store queued 35 s of bytes. Probes give up after 1.5 s, so it never saw that queue. Keeping the last rate while no probe returns did not stop the bursts. The simulated link's queue has no limit, as a real one's has. |
 | Seed 6000048 at 58a53a2: six files were lost in `chaos`. | The fault took away both disks that held them, which no promise covers; no store deleted a copy of theirs. They were small files, saved inline at a sole site whose three stores ran on spare disks in turn. Repair destaged each to two of the spares. But when it dropped the inline bytes, the first of the two stores had been dead for 1.6 or 1.9 s, and was not yet missed. **That is still open:** unlike a deletion, dropping inline bytes trusts a receipt until its store is marked down, so for those seconds it can leave one running copy. Asking the stores first should have saved these files; it has not been built. Allowing only one spare disk would hide such things, so the fault has been left. |

@@ -85,6 +85,7 @@ type checker struct {
 
 	mu         sync.Mutex
 	periods    []*period
+	restarts   []faults.Restart
 	facts      map[string][]version // what each name that was left alone may hold
 	trashed    map[string]version   // what was left in the trash
 	counts     map[string]int

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -58,6 +59,23 @@ func (w workload) Window(window faults.Window) {
 		w.c.window = faults.Window{}
 	}
 	w.c.followFault()
+}
+
+func (w workload) Restart(r faults.Restart) {
+	w.c.mu.Lock()
+	defer w.c.mu.Unlock()
+	w.c.restarts = append(w.c.restarts, r)
+}
+
+// markFits reports whether a mark names the wanted sites, for a save that began at some time. It may
+// lack a site where a store has since stopped and started, whose copy is in doubt for a moment.
+func (c *checker) markFits(a answer, want string, began time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return a.mark() == strings.Join(slices.DeleteFunc(strings.Split(want, ","), func(site string) bool {
+		restarted := func(r faults.Restart) bool { return r.Site == site && r.Stopped >= began.UnixNano() }
+		return !slices.Contains(a.Sites, site) && slices.ContainsFunc(c.restarts, restarted)
+	}), ",")
 }
 
 // followFault begins a period with what the present fault allows and forbids.

@@ -74,7 +74,7 @@ func burst(c *checker, maker *adapter.Client, dir string) {
 				if w == 0 && i == 10 {
 					d = pick(c.clients) // a second author arrives in mid-burst
 				}
-				path, first := fmt.Sprintf("%s/%d-%d", dir, w, i), c.now()
+				path, first, began := fmt.Sprintf("%s/%d-%d", dir, w, i), c.now(), time.Now()
 				v, ok := c.save(d, path, version{})
 				if !ok {
 					return
@@ -84,7 +84,7 @@ func burst(c *checker, maker *adapter.Client, dir string) {
 				}
 				reader := pick(c.clients)
 				a, current := c.expect(reader, path, "just saved by "+d.Name, v)
-				if s := c.since(first); current && len(s) == 1 && s[0].mark != "" && a.mark() != s[0].mark {
+				if s := c.since(first); current && len(s) == 1 && s[0].mark != "" && !c.markFits(a, s[0].mark, began) {
 					c.violation("%s says that %s, of %d bytes, is at %q, not %q", reader.Name, path, v.size, a.Sites, s[0].mark)
 				}
 			}

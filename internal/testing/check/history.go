@@ -144,6 +144,7 @@ type History struct {
 	Rounds   []*Round
 	Episodes []faults.Episode
 	Windows  []faults.Window
+	Restarts []faults.Restart
 	Failures []string // what was seen to go wrong, other than by a call
 }
 
@@ -155,6 +156,7 @@ type entry struct {
 	Round   *Round          `json:"round,omitempty"`
 	Episode *faults.Episode `json:"episode,omitempty"`
 	Window  *faults.Window  `json:"window,omitempty"`
+	Restart *faults.Restart `json:"restart,omitempty"`
 	Failure string          `json:"failure,omitempty"`
 }
 
@@ -168,6 +170,8 @@ func (h *History) add(e entry) {
 		h.Episodes = append(h.Episodes, *e.Episode)
 	case e.Window != nil:
 		h.Windows = append(h.Windows, *e.Window)
+	case e.Restart != nil:
+		h.Restarts = append(h.Restarts, *e.Restart)
 	case e.Failure != "":
 		h.Failures = append(h.Failures, e.Failure)
 	}

@@ -162,12 +162,24 @@ func (j *judge) call(c *Call) {
 		j.broke(Whole, "%v: %s", c, c.Torn)
 	case c.Stale && !j.allowed(c, func(a faults.Allowance) bool { return excusesFlag(a, c) }):
 		j.broke(Available, "with a lease holder in reach, %v", c)
-	case c.Op == Mark && len(c.Sites) != 2 && !j.allowed(c, func(a faults.Allowance) bool { return a.SingleSite }):
+	case c.Op == Mark && j.markedOrInDoubt(c) != 2 && !j.allowed(c, func(a faults.Allowance) bool { return a.SingleSite }):
 		j.broke(Marked, "with both sites up, %v", c)
 	}
 	if time.Duration(c.End-c.Start) > patience {
 		j.broke(Available, "a call hung: %v", c)
 	}
+}
+
+// markedOrInDoubt counts the sites that a mark names, and those that it may leave out: a store
+// there ran during the save, and had been started again by the time that the mark was read.
+func (j *judge) markedOrInDoubt(mark *Call) int {
+	sites := slices.Clone(mark.Sites)
+	for _, r := range j.Restarts {
+		if mark.Start-j.skew <= r.Stopped && r.Started <= mark.End+j.skew && !slices.Contains(sites, r.Site) {
+			sites = append(sites, r.Site)
+		}
+	}
+	return len(sites)
 }
 
 // lostToRival reports whether a save failed as docs/posix.md says that it must: its mount was

@@ -51,6 +51,11 @@ func (h *History) in(a faults.Allowance) *History {
 	return h
 }
 
+func (h *History) restarting(site string, stopped, started int64) *History {
+	h.Restarts = append(h.Restarts, faults.Restart{Site: site, Stopped: ms(stopped), Started: ms(started)})
+	return h
+}
+
 const sound Promise = ""
 
 var (
@@ -167,6 +172,10 @@ var histories = []struct {
 	{"the close of a create under a hold", Durable, calls(at(1, 2, Empty, 0, unique), at(3, 4, Save, 7, unique)).with(faults.Window{End: ms(10), ReadOnly: true})},
 	{"a save with too few machines", Durable, calls(at(1, 2, Save, 7)).with(faults.Window{End: ms(10), ReadOnly: true})},
 	{"a quiet single-site save", Marked, calls(at(101, 102, Mark, 0, marked("north"))).in(aPause)},
+	{"a mark leaves out a store that has restarted", sound, calls(at(101, 109, Mark, 0, marked("north"))).in(aPause).restarting("south", 103, 105)},
+	{"the store restarted at the other site", Marked, calls(at(101, 109, Mark, 0, marked("north"))).in(aPause).restarting("north", 103, 105)},
+	{"the store stopped before the save", Marked, calls(at(101, 109, Mark, 0, marked("north"))).in(aPause).restarting("south", 100, 105)},
+	{"the store started after the mark", Marked, calls(at(101, 109, Mark, 0, marked("north"))).in(aPause).restarting("south", 103, 110)},
 	{"a mark names a dead site", Marked, calls(at(1, 2, Mark, 0, marked("north", "south"))).with(faults.Window{End: ms(10), Down: "south"})},
 	{"a save skips a site that is up", Marked, calls(at(101, 102, Mark, 0, marked("north"))).in(singleSite).with(faults.Window{End: ms(200), BothSites: true})},
 	{"no recovery", Recovers, &History{Failures: []string{"waited"}}},

@@ -144,6 +144,7 @@ type workload struct {
 
 func (w workload) Now() int64               { return w.recorder.now() }
 func (w workload) Failed(what string)       { w.recorder.failf("%s", what) }
+func (w workload) Restart(r faults.Restart) { w.recorder.add(entry{Restart: &r}) }
 func (w workload) Hold(faults.Window) error { return nil }
 
 func (w workload) Episode(e faults.Episode) {

@@ -87,6 +87,14 @@ type Window struct {
 	Complete  string `json:"complete,omitempty"`   // this site is alone, and has all that was confirmed
 }
 
+// A Restart is the end of one run of a store, and the start of the next. The copies that it had
+// lately made are then in doubt, and no mark counts them, until its inventory has been compared.
+type Restart struct {
+	Site    string `json:"site"`
+	Stopped int64  `json:"stopped"` // it had ended by then
+	Started int64  `json:"started"` // it did not run again before then
+}
+
 // Outcome is a way for a call to end, that a fault waits to see.
 type Outcome string
 
@@ -112,6 +120,8 @@ type Workload interface {
 	Episode(Episode)
 	// Window is told when one opens and when it closes.
 	Window(Window)
+	// Restart is told just before a store that was killed or stopped runs again.
+	Restart(Restart)
 	// Failed is told of a broken promise that no call shows.
 	Failed(what string)
 

@@ -54,7 +54,8 @@ type Injector struct {
 	random   *rand.Rand
 	damage   *rand.Rand // for draws whose number depends on what is on a disk
 	out      io.Writer
-	link     link.Conditions // the grid's own
+	link     link.Conditions  // the grid's own
+	stopped  map[string]int64 // when each store that has been killed or stopped had ended
 	err      error
 
 	// As the present fault began:
@@ -75,6 +76,7 @@ func NewInjector(ctx context.Context, g Grid, w Workload, seed uint64, out io.Wr
 	n := &Injector{
 		ctx: ctx, grid: g.Config, cluster: g.Cluster, router: g.Router, settle: g.Settle, clients: g.Clients, workload: w, out: out,
 		random: rand.New(rand.NewPCG(seed, 0)), damage: rand.New(rand.NewPCG(seed, 1)), link: state.Link,
+		stopped: map[string]int64{},
 	}
 	for _, c := range g.Clients {
 		isProcess := slices.ContainsFunc(state.Processes, func(p lab.ProcessState) bool { return p.Name == c.Name })
@@ -136,7 +138,27 @@ func (n *Injector) Step(what string, do func() error) {
 
 // Do is the Step of acting on processes.
 func (n *Injector) Do(action lab.Action, targets ...string) {
-	n.Step(fmt.Sprint(action, " ", strings.Join(targets, " ")), func() error { return n.cluster.Do(n.ctx, action, targets...) })
+	n.Step(fmt.Sprint(action, " ", strings.Join(targets, " ")), func() error { return n.do(n.ctx, action, targets) })
+}
+
+// do also tells the workload of the stores that restart.
+func (n *Injector) do(ctx context.Context, action lab.Action, targets []string) error {
+	stores := slices.DeleteFunc(slices.Clone(n.grid.Nodes), func(node config.Node) bool {
+		return node.Role != config.RoleStore || !slices.Contains(targets, node.Name) && !slices.Contains(targets, node.Site)
+	})
+	for _, store := range stores {
+		if at, stopped := n.stopped[store.Name]; stopped && action == lab.Start {
+			delete(n.stopped, store.Name)
+			n.workload.Restart(Restart{Site: store.Site, Stopped: at, Started: n.workload.Now()})
+		}
+	}
+	err := n.cluster.Do(ctx, action, targets...)
+	for _, store := range stores {
+		if _, stopped := n.stopped[store.Name]; !stopped && (action == lab.Kill || action == lab.Stop) {
+			n.stopped[store.Name] = n.workload.Now()
+		}
+	}
+	return err
 }
 
 func (n *Injector) cut(a, b string) {
@@ -342,7 +364,7 @@ func (n *Injector) allow(a Allowance) {
 func (n *Injector) undo(ctx context.Context) error {
 	servers := []string{n.grid.Sites[0], n.grid.Sites[1], witness}
 	return errors.Join(n.cluster.Heal(ctx), n.cluster.SetLink(ctx, n.link), n.cluster.BreakDisk(ctx, faultfs.None, servers...),
-		n.cluster.Do(ctx, lab.Resume, slices.Concat(servers, names(n.killable))...), n.cluster.Do(ctx, lab.Start, servers...))
+		n.cluster.Do(ctx, lab.Resume, slices.Concat(servers, names(n.killable))...), n.do(ctx, lab.Start, servers))
 }
 
 // Mend undoes every fault, and waits until each file is back at both sites.

@@ -102,6 +102,7 @@ type workload struct {
 func (w *workload) Now() int64             { return time.Now().UnixNano() }
 func (w *workload) Episode(faults.Episode) {}
 func (w *workload) Window(faults.Window)   {}
+func (w *workload) Restart(faults.Restart) {}
 func (w *workload) Failed(string)          {}
 func (w *workload) Recovered() error       { return nil }
 

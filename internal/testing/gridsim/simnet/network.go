@@ -67,6 +67,9 @@ func (n *Network) Heal() {
 // Whole reports whether there is no cut.
 func (n *Network) Whole() bool { return len(n.cuts) == 0 }
 
+// Parted reports whether a cut, either way, keeps two machines from talking.
+func (n *Network) Parted(a, b *Machine) bool { return n.isCut(a, b) || n.isCut(b, a) }
+
 func (n *Network) isCut(from, to *Machine) bool {
 	return len(n.cuts) > 0 && (n.cuts[path{from.Site, to.Site}] || n.cuts[path{from.Name, to.Name}] ||
 		n.cuts[path{from.Site, to.Name}] || n.cuts[path{from.Name, to.Site}])
@@ -167,7 +170,7 @@ func (m *Machine) Dial(ctx context.Context, address string) (net.Conn, error) {
 		to, wait, answered := n.machines[address], localRoundTrip, true
 		if to != nil {
 			wait = 2 * time.Until(n.arrival(m, to, 0))
-			if answered = !to.off && !n.isCut(m, to) && !n.isCut(to, m); !answered {
+			if answered = !to.off && !n.Parted(m, to); !answered {
 				wait = time.Second
 			}
 		}

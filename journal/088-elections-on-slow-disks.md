@@ -38,3 +38,15 @@ The last took two elections, and is not in the test.
 
 The real test now passes with 50 ms added to each `fsync` (one run). At 75 ms and more it still fails, though no election is started over: opening the disks,
 the promise and one election then take longer than the 5 s that its client waits.
+
+## Later: switchovers
+
+On an overloaded machine a check once met `EROFS` in a switchover. In the simulation a switchover takes ten writes of the membership, and one election, until a write takes 400 ms.
+Each figure is the worst of three seeds.
+
+| a write takes, in ms | 1 | 20 | 50 | 100 | 200 | 300 | 400 | 600 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| seconds without a primary | 0.08 | 0.27 | 0.57 | 1.1 | 2.1 | 3.1 | 4.9 | 45 |
+
+At 600 ms it took two or three elections, and once the lease ended where it had begun. That costs time and no right answer, and is [a limit](../docs/limits.md#3-at-most-one-site-takes-writes).
+Saving the membership with one `fsync` would halve it, but changes a stored format, and was not tried.

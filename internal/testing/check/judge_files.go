@@ -107,13 +107,27 @@ func (j *judge) withoutReadingOn(calls []*Call, saves map[uint64]*Call) []*Call 
 		last := len(c.Records) - 1
 		head, tail := saves[c.Value], saves[c.Records[last]]
 		// Only where the head cannot have been written over the tail, which explainsTails judges.
-		if head != nil && tail != nil && j.before(head, tail) && !tail.refused() && !j.before(c, tail) && j.orderedBy(tail) >= c.Start {
+		if head != nil && tail != nil && !tail.refused() && !j.before(c, tail) && j.orderedBy(tail) >= c.Start &&
+			(j.before(head, tail) || !head.InPlace && !j.shownToFollow(head, tail, calls)) {
 			first := *c
 			first.Records = c.Records[:last]
 			calls[i] = &first
 		}
 	}
 	return calls
+}
+
+// shownToFollow reports whether one save was begun, or read, after another had been confirmed or read.
+func (j *judge) shownToFollow(later, earlier *Call, calls []*Call) bool {
+	madeBy := j.orderedBy(earlier)
+	for _, c := range calls {
+		if c.Op == Read && c.current() && c.Value == earlier.Value {
+			madeBy = min(madeBy, c.End+j.skew)
+		}
+	}
+	return madeBy < later.Start || slices.ContainsFunc(calls, func(c *Call) bool {
+		return c.Op == Read && c.current() && c.Value == later.Value && madeBy < c.Start
+	})
 }
 
 // explainsTails checks that each save whose end a read saw had been made, and that the one

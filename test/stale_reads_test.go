@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -154,12 +155,15 @@ func TestACutOffSiteServesTheVersionsThatItHas(t *testing.T) {
 	file := g.Mount(gridtest.North) + "/p/f"
 	succeed(t, os.Mkdir(filepath.Dir(file), 0o755))
 	g.Run("versions", "on", "/p", "--keep", "1h")
+	// Another process writes. A descriptor of this one's would be closed, and the half-written file
+	// saved as a version, by each program that a parallel test starts.
 	overwrite := func(size int) []byte {
 		data := noise(size)
-		f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE, 0o644)
-		succeed(t, err)
-		_, err = f.Write(data)
-		succeed(t, errors.Join(err, f.Close()))
+		dd := exec.Command("dd", "of="+file, fmt.Sprint("bs=", size), "iflag=fullblock", "conv=notrunc")
+		dd.Stdin = bytes.NewReader(data)
+		if output, err := dd.CombinedOutput(); err != nil {
+			t.Fatalf("dd: %v\n%s", err, output)
+		}
 		return data
 	}
 	cut := func() {

@@ -99,7 +99,8 @@ again, and that restoration too: it only narrows excuses and puts checks back. S
 ## After write-behind, S3 and versions
 
 One reviewer, who wrote none of these, read them. Four excuses or changes were wider than their reasons, and *Narrow three excuses of the judges, and give
-metadata-fills its clients back* mends them. That only takes excuses away and restores work, and 98 simulated seeds pass with it. It has had no second reader.
+metadata-fills its clients back* mends them. That only takes excuses away and restores work, and 98 simulated seeds pass with it. A second reader has since
+found it as strict as it says.
 
 | commit | outcome |
 |---|---|
@@ -116,6 +117,37 @@ metadata-fills its clients back* mends them. That only takes excuses away and re
 | *Read an empty mark as naming no site*; *Judge a read of tails with no head as broken*; *Count a returning site as up only once both its servers can vote*; *Clear the checker's shared buffer after a read that failed* | As strict, or stricter |
 | *Name the scrub's metric rightly in the test of damaged files* | The test was wrong: no metric had that name. Nothing else changes |
 | the other commits of that time that touch tests | Only their removed lines were read. They follow renamed things, or add cases. A `COPY` to another host now expects 403, where it was 502 |
+
+## After release 0.1.0
+
+The first three were read by somebody who did not write them.
+
+| commit | outcome |
+|---|---|
+| *Mend two tests that a quick machine made fail* | As strict. Only the warming of the cache grows, and the count of descriptors has the same limit |
+| *Keep the bare client's session alive in the test of a shared stream* | As strict. The added keep-alives are no changes and go on another stream, so they cannot move an answer forward |
+| *Let the simulated kernel refuse to list a file* | Linux does the same. The caller was the walk of a write-behind folder as the grid restarted, which begins again after any error, as it does on a real mount |
+| *Let the judge see a mount read on from a save that overlaps the next* | **A wider excuse.** A mount read a 96-byte save, and then the end of a longer one that replaced it. The judge allowed that only if the first save had returned before the second began, and they overlapped by 7 ms. It now allows it unless the record shows the other order |
+| *Write the versions of a cut-off site from another process* | The load was wrong: each program that a parallel test started saved the half-written file. With such a neighbour the old test failed 3 runs of 3, and the new passed all. The checks are the same |
+
+### Refusals after a restore
+
+The second checker loses all the metadata, restores it, and puts clients to work as the servers start. It allowed no error, and failed on a busy machine.
+Killing, wiping and restoring had taken 3.4 s, where 0.4 is usual; the restore syncs 65 times. The servers took their usual 2.2 s, of which 1.6 is the lease that a
+starting voter must assume it has granted. After 5 s without a lease holder, the clients that had lived through it gave `EROFS`, as promise 3 demands.
+A real restore takes minutes, so the test was wrong: it passed only with a quick operator.
+
+| option | |
+|---|---|
+| Skip the lease after a restore | Unsafe: a wiped voter cannot know what it granted |
+| Let clients wait longer | They must refuse within 10 s. It would only move the cliff |
+| Start the load when the grid is two-site | It would no longer test calls that wait for the first primary |
+| Allow `EROFS` until 5 s after the servers start | Less strict: the old test gave the servers only what the operator had left of 5 s, at most 4.6 |
+| **Give the servers 4 s, and excuse only what the operator's time explains** | Chosen |
+
+A refusal is excused only if it is `EROFS`, to a client that lived through the outage and has had no change confirmed since, at least 5 s after the kill, and within 4 s of the servers'
+start. So with an operator who takes under a second nothing is excused, as before. What the test no longer bounds is the time of `twinfs restore` itself, which nothing promises.
+With 3, 4 and 20 s added before the start it passes. With the servers delayed by 3.5 s it fails, and so it does with 4 s added and the servers delayed by 2.5.
 
 ## What it taught
 

@@ -77,6 +77,7 @@ type checker struct {
 	window   faults.Window // the open one
 	faulty   atomic.Bool   // from the start of a fault until every client has recovered
 	outcomes outcomeLog
+	outage   *outage // nil until a restore; set while there is no load
 
 	stopping atomic.Bool
 	load     sync.WaitGroup
@@ -228,6 +229,9 @@ func (c *checker) judgeError(d *adapter.Client, periods []*period, what string, 
 // confirmed notes a change that succeeded.
 func (c *checker) confirmed(d *adapter.Client, began time.Time) {
 	c.changes.Add(1)
+	if c.outage != nil {
+		c.outage.confirmed(d.Name, time.Now())
+	}
 	c.judgeDuration(d, began)
 	c.outcomes.add(d.Site, faults.Saved, began)
 }
@@ -245,6 +249,8 @@ func (c *checker) change(d *adapter.Client, what string, expected error, do func
 		if len(periods) == 1 && slices.Contains(periods[0].refusing, d.Site) {
 			c.violation("%s confirmed %s, at a site that may not write", d.Name, what)
 		}
+	case c.outage != nil && c.outage.excuses(d.Name, began, time.Now(), err):
+		c.count("refused after a long outage")
 	case !errors.Is(err, expected):
 		c.judgeError(d, periods, what, err)
 	}

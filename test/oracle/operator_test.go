@@ -193,9 +193,11 @@ func backUpAndRestore(c *checker, site string) {
 	c.strike("all the metadata is lost")
 	metas := []string{north + "-meta1", north + "-meta2", south + "-meta1", south + "-meta2"}
 	mounts := []string{north + "-mount", north + "-mount2", south + "-mount", south + "-mount2"}
+	stopped := time.Now()
 	c.Kill(slices.Concat(metas, mounts, []string{witness})...)
 	c.Wipe(metas...)
 	c.Run("restore", backup, site+"-meta2")
+	c.outage = &outage{stopped: stopped, started: time.Now(), restarted: mounts, wrote: map[string]time.Time{}}
 	c.rejoin(func() { c.Start(north, south, witness); c.Start(mounts...); c.start() })
 	c.stop()
 	c.removeLost()

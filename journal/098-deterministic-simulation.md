@@ -48,6 +48,19 @@ seeds, which made the same 167,939 calls each time, on two rented machines for e
 Over thousands of seeds the gain did not show: they averaged 23 s before it, and 25 s after. By then there were longer faults and more checks, and the machines were others,
 whose speeds differ by up to twice. TLS handshakes take 6%. They were left real.
 
+**A seed that seemed to hang** (179914691467353 at 6b4991f) had only outgrown its memory. It drew the busy load, the largest files and an outage of ten minutes.
+The disks are in memory, and once they and the clients' caches passed the soft limit of 1 GiB, the collector ran without a pause. The seed was ended after 12 minutes.
+The earlier runs' unexamined slow seeds were probably the same. No node leaked: the heap's growth was packs, and caches within their bounds.
+
+| tried on that seed | result |
+|---|---|
+| a soft limit of 3 GiB | the same, later |
+| no soft limit: the collector runs by the heap's growth, above a ballast (kept) | out of memory at 6 GiB, in the final reading of every file |
+| and the simulated disk commits old changes to folders by itself, which frees removed scratch files | the same; a twentieth less memory, for a more forgiving disk, so not kept |
+| and once the disks hold 512 MiB, the load's new files are small (kept) | it passes, in 5 minutes, with as many calls a second |
+
+A seed whose disks held that much was already near the old limit, so the seeds that used to finish run as they did.
+
 ## What it found
 | bug | cure |
 |---|---|

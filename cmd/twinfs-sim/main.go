@@ -39,7 +39,7 @@ func main() {
 	flag.IntVar(&o.seeds, "seeds", 0, "how many seeds to run")
 	flag.DurationVar(&o.lasting, "for", 0, "start new seeds for this long")
 	flag.IntVar(&o.jobs, "jobs", runtime.NumCPU(), "how many seeds run at once")
-	flag.Uint64Var(&o.memory, "memory", 1024, "how many `MiB` each seed may fill; up to 3072, more makes it quicker")
+	flag.Uint64Var(&o.memory, "memory", 1024, "about how many `MiB` a usual seed fills; up to 3072, more makes it quicker")
 	flag.IntVar(&o.failures, "failures", 20, "stop after this many seeds have failed")
 	flag.BoolVar(&o.twice, "twice", false, "run each seed twice, and fail it if the runs differ")
 	flag.BoolVar(&o.verbose, "v", false, "print what each seed cost")

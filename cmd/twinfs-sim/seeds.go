@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"strings"
 	"sync"
@@ -28,7 +29,12 @@ const (
 // runChild runs one seed in the working directory. Its trace goes to standard error,
 // where a panic would follow it, and its result to standard output.
 func runChild(o options) error {
-	memoryLimit := o.memory<<20 + spareMemory
+	// The collector runs when the heap has grown by a third. Memory that is never touched, and so costs
+	// nothing, makes that seldom. A soft limit would too, until the simulated disks outgrew it: the
+	// collector would then never stop.
+	ballast := make([]byte, o.memory<<20*3/2)
+	defer runtime.KeepAlive(ballast)
+	memoryLimit := o.memory<<20 + spareMemory + uint64(len(ballast))
 	if err := syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: memoryLimit, Max: memoryLimit}); err != nil {
 		return err
 	}
@@ -82,7 +88,7 @@ func runSeed(o options, seed uint64, live io.Writer) (out outcome) {
 	// One processor is a must. The rest only makes a seed cheaper.
 	cmd.Env = []string{
 		"GOMAXPROCS=1", "TZ=UTC", "GOCOVERDIR=" + o.cover,
-		"GOGC=800", fmt.Sprint("GOMEMLIMIT=", o.memory, "MiB"), "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1,adaptivestackstart=0",
+		"GOGC=33", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1,adaptivestackstart=0",
 	}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	result, err := cmd.Output()

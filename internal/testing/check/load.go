@@ -44,8 +44,8 @@ type Load struct {
 	Recorder *Recorder
 	// StepGap is the least time from one step of a worker to its next, by default 10 ms.
 	StepGap time.Duration
-	// LargestFile, if set, limits the size of new files.
-	LargestFile int
+	// LargestFile, if set, gives the present limit on the size of new files.
+	LargestFile func() int
 
 	callers []caller
 
@@ -250,7 +250,12 @@ func (w *worker) size() int { return w.limit(blockBytes + w.random.IntN(128<<w.r
 
 func (w *worker) limit(size int) int { return w.load.limit(size) }
 
-func (l *Load) limit(size int) int { return min(size, cmp.Or(l.LargestFile, size)) }
+func (l *Load) limit(size int) int {
+	if l.LargestFile == nil {
+		return size
+	}
+	return min(size, l.LargestFile())
+}
 
 func (w *worker) newName() string {
 	w.made++

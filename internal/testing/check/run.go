@@ -19,7 +19,7 @@ type Options struct {
 	// Workers, StepGap and LargestFile are as in a Load.
 	Workers     int
 	StepGap     time.Duration
-	LargestFile int
+	LargestFile func() int
 	// Faults are inflicted in order. If there are none, they are drawn for Duration,
 	// from Deck or else the whole table.
 	Faults, Deck []faults.Fault

@@ -95,6 +95,9 @@ type run struct {
 	firstSaved map[string]time.Time // of the probes' files
 	lockTurns  int
 	sharings   int
+
+	stored    int64 // on all disks, at weighedAt
+	weighedAt time.Time
 }
 
 func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
@@ -103,12 +106,12 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 		return 0, err
 	}
 	w := drawWorld(slices.Concat(options.Deck, options.Faults))
-	options.Workers, options.StepGap, options.LargestFile = w.Workers, w.StepGap, w.LargestFile
 	t.printf("seed %d: %+v", o.Seed, w)
 	r := &run{firstSaved: map[string]time.Time{}}
 	if r.cluster, err = newCluster(o.Dir, w, t); err != nil {
 		return 0, err
 	}
+	options.Workers, options.StepGap, options.LargestFile = w.Workers, w.StepGap, r.largestFile
 	target, err := r.boot(ctx)
 	if err != nil {
 		return 0, err
@@ -122,6 +125,24 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 		t.printf("fsck: %v", r.examine(ctx))
 	}
 	return len(history.Calls), err
+}
+
+// largestFile keeps the load's files small once the disks hold much, since they are in memory.
+// Only a busy load that goes on through an outage of many minutes gets that far.
+func (r *run) largestFile() int {
+	const affordable, small = 512 << 20, 4 << 10
+	if time.Since(r.weighedAt) > 10*time.Second {
+		r.weighedAt, r.stored = time.Now(), 0
+		for _, m := range r.machines {
+			if m.isServer() {
+				r.stored += m.disk.Stored()
+			}
+		}
+	}
+	if r.stored > affordable {
+		return small
+	}
+	return r.world.LargestFile
 }
 
 // boot starts the servers, and a mount and a Go client at each site, and a mount that writes behind at one.

@@ -135,6 +135,9 @@ func (d *Disk) syncDir(dir *inode) {
 	d.pending = rest
 }
 
+// Stored returns how many bytes its files hold, leaving out pages of zeros.
+func (d *Disk) Stored() int64 { return d.root.stored() }
+
 // Files returns the paths of the files under a folder that are not empty, in order.
 func (d *Disk) Files(dir string) (paths []string) {
 	switch n, _ := d.find("", dir); {

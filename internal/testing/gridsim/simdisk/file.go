@@ -49,6 +49,18 @@ func (n *inode) used() int64 {
 	return total
 }
 
+func (n *inode) stored() (total int64) {
+	for _, p := range n.pages {
+		if p != nil {
+			total += pageSize
+		}
+	}
+	for _, child := range n.entries {
+		total += child.stored()
+	}
+	return total
+}
+
 func copyOf(p *page) *page {
 	if p == nil {
 		return new(page)

@@ -41,3 +41,5 @@ the file of the first, which had never been committed. After the heal that step 
 takes no flagged answer: it waits as a change does, or fails with `EROFS`. Doing so for every open that writes would be simpler, but
 at a cut-off site it would refuse a FIFO, or a link that leads out of the mount. Only the seed's replay has checked this. A call whose first `ESTALE` came from a
 stale path can still meet another, if a second cut hides a second change to that path.
+
+What this section leaves open [has since been mended](120-the-last-try-and-the-flag.md).

@@ -38,4 +38,4 @@ A test of that race failed 8 of 11 runs before, and none of 11 after. That it wa
 
 A look-up now also asks whether it belongs to a second try before it waits, since a failover can outlast the record of that. No test covers this.
 
-Still open, from reading alone: a call whose first `ESTALE` came from a stale path gets no reservation, so one lost race after that reaches the program.
+A call whose first `ESTALE` came from a stale path got no reservation, so one lost race after that reached the program. [Now it does](120-the-last-try-and-the-flag.md).

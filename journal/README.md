@@ -18,6 +18,7 @@ Entries are numbered in the order in which they were begun.
 - [9. Stale reads: what a server without a lease shows](009-stale-reads.md). A server without a lease shows even its uncommitted records, flagged as stale. Flagged reads do not go backwards while the better server restarts.
 - [67. Checkpoints for stale reads during catch-up](067-checkpoints-for-stale-reads.md). A site that is cut off again while it catches up serves the generations that it has.
 - [63. A change must not rest on a stale look-up](063-changes-after-stale-look-ups.md). A path that was followed during a cut led a change to the wrong file once it healed.
+- [120. The last try, and the flag after a heal](120-the-last-try-and-the-flag.md). Why a thread's flag is kept for a second, and why any `ESTALE` makes the next try the last.
 - [42. Telling a disk that hangs from disks that are busy](042-hung-metadata-disks.md). Empty records tell one hung disk from several busy ones.
 - [47. Forced single-site mode, for a site with no stores](047-forced-single-site-mode.md). Only an operator, never a time-out, drops a site whose stores have all died.
 - [48. Single-site marks follow the save's record](048-single-site-marks.md). A save that is in flight when a site is dropped is never reported as being at both.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"math"
 
@@ -66,6 +67,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fuse.OK
 	}
 	reply, err := c.getAttr(n, false)
+	if status := c.revalidateToShow(n); !status.Ok() {
+		return status
+	}
 	if err == nil {
 		err = fs.engine.AwaitSave(c, reply.Attr)
 	}
@@ -90,7 +94,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 
 // getAttr needs no permission beyond the node's handle signature, and so no groups.
 func (c *call) getAttr(n *node, sites bool) (*wire.Reply, error) {
-	reply, err := c.fs.router.Do(c, &wire.Request{
+	reply, err := c.do(&wire.Request{
 		Caller: c.callerWithoutGroups(),
 		Op:     &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref(), Sites: sites}},
 	})
@@ -208,14 +212,14 @@ func (fs *fileSystem) attrChange(in *fuse.SetAttrIn) (*wire.AttrChange, error) {
 
 // Access is access(2), and the check before a chdir.
 func (fs *fileSystem) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	if in.Mask == fuse.F_OK {
-		return fuse.OK // the look-up has just found it
-	}
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
-	_, err := c.ask(n, &wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: n.ref(), Mask: in.Mask}}})
-	return fs.status(err)
+	var err error
+	if in.Mask != fuse.F_OK { // the look-up has just found it
+		_, err = c.ask(n, &wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: n.ref(), Mask: in.Mask}}})
+	}
+	return cmp.Or(c.revalidateToShow(n), fs.status(err))
 }
 
 // StatFs reports room for files, each of which needs two copies.

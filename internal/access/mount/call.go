@@ -37,6 +37,7 @@ type call struct {
 	from        fuse.Caller
 	patience    patience
 	interrupted <-chan struct{}
+	lookedUp    string         // the name, if it is a look-up
 	lockChecks  []func() error // see guard
 
 	mu      sync.Mutex
@@ -175,7 +176,7 @@ func groupsMatter(a *wire.Attr, uid uint32) bool {
 // ask sends a request whose permission depends on one node.
 func (c *call) ask(n *node, request *wire.Request) (reply *wire.Reply, err error) {
 	err = c.asCaller(n, func(caller *wire.Caller) error {
-		reply, err = c.fs.router.Do(c, &wire.Request{Caller: caller, Op: request.Op})
+		reply, err = c.do(&wire.Request{Caller: caller, Op: request.Op})
 		return err
 	})
 	return reply, err
@@ -185,5 +186,5 @@ func (c *call) ask(n *node, request *wire.Request) (reply *wire.Reply, err error
 // permission bits: a second directory's, an owner, or a set-group-ID bit.
 func (c *call) askWithGroups(request *wire.Request) (*wire.Reply, error) {
 	request.Caller = c.caller()
-	return c.fs.router.Do(c, request)
+	return c.do(request)
 }

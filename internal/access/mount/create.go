@@ -2,8 +2,6 @@ package mount
 
 import (
 	"errors"
-	"maps"
-	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -62,7 +60,7 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	attr := made.Attr()
 	if !opens { // as far as can be told, so no OPEN can be counted on
 		if attr, err = made.Wait(c); err != nil {
-			return fs.creationStatus(made, err)
+			return c.creationStatus(made, err)
 		}
 	}
 	n := fs.fillEntry(out, dir, name, attr, false)
@@ -92,7 +90,7 @@ func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenO
 	inKernel := time.Since(made.answered)
 	handle, err := made.Open(c, openFlags(in.Flags))
 	if err != nil {
-		return c.fs.creationStatus(made, err)
+		return c.creationStatus(made, err)
 	}
 	n.attr.Store(handle.Attr())
 	f := c.fillOpen(out, n, handle, in.Flags)
@@ -104,7 +102,7 @@ func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenO
 }
 
 // creationStatus has the kernel start the call again, with ESTALE, if it might then succeed.
-func (fs *fileSystem) creationStatus(made *newFile, err error) fuse.Status {
+func (c *call) creationStatus(made *newFile, err error) fuse.Status {
 	flags, _ := made.call.openFlags()
 	exclusive := flags&unix.O_EXCL != 0 || made.call.number == unix.SYS_MKNODAT
 	switch {
@@ -112,114 +110,13 @@ func (fs *fileSystem) creationStatus(made *newFile, err error) fuse.Status {
 		// Another machine took the name after the look-up. The kernel knows what to make of that.
 	case errors.Is(err, wire.AccessDenied) && made.caller.GetGroupsLeftOut(), errors.Is(err, files.ErrTryAgain):
 	default:
-		return fs.dirStatus(err)
+		return c.fs.dirStatus(err)
 	}
 	name := made.name
 	if flags&unix.O_CREAT != 0 && !exclusive && made.thread != 0 {
 		// A symbolic link may have led here, and be gone by the second try. See journal/082-creating-outside-the-lock.md.
-		name = ""
+		name = anyName
 	}
-	fs.retries.begin(made.thread, name, retryLife)
-	return fuse.Status(unix.ESTALE)
-}
-
-const (
-	// retryLife bounds the time that the kernel takes to follow a path again, which may include a failover.
-	retryLife = 10 * time.Second
-	// briefRetryLife is for a try that may end unnoticed, after which it would reserve the name in vain.
-	briefRetryLife = 2 * time.Second
-)
-
-// retries has the threads whose creating call is starting again. The kernel gives a call
-// only that one more try, so it must not lose a second race: if it finds the name free,
-// that is reserved for it.
-//
-// Threads outside the mount's process namespace all have the number zero. Their tries are kept
-// by name, and end only with time, or one thread would end another's.
-type retries struct {
-	mu       sync.Mutex
-	byThread map[uint32]retry
-	unseen   map[string]time.Time
-}
-
-type retry struct {
-	name  string // empty while the call may end at any name, as it follows symbolic links
-	until time.Time
-}
-
-func (r *retries) begin(thread uint32, name string, life time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.byThread, func(_ uint32, old retry) bool { return time.Now().After(old.until) })
-	maps.DeleteFunc(r.unseen, func(_ string, since time.Time) bool { return time.Since(since) > briefRetryLife })
-	if r.byThread == nil {
-		r.byThread, r.unseen = map[uint32]retry{}, map[string]time.Time{}
-	}
-	switch {
-	case thread != 0:
-		r.byThread[thread] = retry{name, time.Now().Add(life)}
-	case name != "":
-		r.unseen[name] = time.Now()
-	}
-}
-
-// seeks reports whether a thread's call may end at a name.
-func (r *retries) seeks(thread uint32, name string) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if thread == 0 {
-		return time.Since(r.unseen[name]) <= briefRetryLife
-	}
-	try, ok := r.byThread[thread]
-	return ok && time.Now().Before(try.until) && (try.name == name || try.name == "")
-}
-
-// has reports whether a thread's call may be a second try.
-func (r *retries) has(thread uint32) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Now().Before(r.byThread[thread].until)
-}
-
-// isLastTryToCreate reports whether the thread is in an open that creates, which has had its one ESTALE.
-func (c *call) isLastTryToCreate() bool {
-	if !c.fs.retries.has(c.from.Pid) {
-		return false
-	}
-	flags, _ := c.systemCall().openFlags()
-	return flags&unix.O_CREAT != 0
-}
-
-// end reports whether the thread's call was a second try.
-func (r *retries) end(thread uint32) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	_, was := r.byThread[thread]
-	delete(r.byThread, thread)
-	return was
-}
-
-// lookUpAgain follows the look-up of a name at which a second try may end. It returns what
-// has the name, having reserved it if it is free. If that fails, the creation will too.
-func (c *call) lookUpAgain(dir *node, name string, found *wire.Attr) *wire.Attr {
-	in := c.systemCall()
-	if flags, _ := in.openFlags(); flags&unix.O_CREAT == 0 && in.letsGo() {
-		c.fs.retries.end(c.from.Pid) // it has gone on to another call
-		return found
-	}
-	if found == nil {
-		reserve := &wire.Reserve{Dir: dir.ref(), Name: []byte(name), Brief: in == unknownCall}
-		reply, _ := c.ask(dir, &wire.Request{Op: &wire.Request_Reserve{Reserve: reserve}})
-		found = reply.GetAttr()
-	}
-	switch kind := found.GetMode() & unix.S_IFMT; {
-	case kind == unix.S_IFLNK:
-		c.fs.retries.begin(c.from.Pid, "", retryLife)
-	case kind == unix.S_IFREG && c.from.Pid != 0:
-		// The OPEN ends it, but if the kernel knew the name for another file it first asks once more.
-		c.fs.retries.begin(c.from.Pid, name, briefRetryLife)
-	case found != nil && kind != unix.S_IFDIR:
-		c.fs.retries.end(c.from.Pid)
-	}
-	return found
+	c.fs.retries.begin(made.thread, made.call, name, retryLife)
+	return startAgain
 }

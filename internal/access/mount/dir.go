@@ -51,6 +51,7 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 		stream := &dirStream{node: n, grant: reply.Grant}
 		stream.losses.Store(fs.router.Losses())
 		stream.note(stale || reply.Stale)
+		fs.untold.take(c.thread()) // the stream has it
 		out.Fh = fs.streams.add(stream)
 	}
 	return fs.dirStatus(err)
@@ -87,6 +88,7 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 		func(after []byte) ([]*wire.Entry, bool, error) {
 			reply, err := c.readDir(stream.node, &wire.ReadDir{After: after, Held: stream.grant})
 			stream.note(reply.GetStale())
+			fs.untold.take(c.thread())
 			return reply.GetEntries(), reply.GetMore(), err
 		},
 		func(e *wire.Entry) bool {

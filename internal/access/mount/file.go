@@ -61,7 +61,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		return err
 	})
 	if err != nil {
-		return fs.status(err)
+		return c.lookStatus(err)
 	}
 	if flags.Truncate {
 		n.size.Store(0)

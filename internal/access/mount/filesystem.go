@@ -47,6 +47,7 @@ type fileSystem struct {
 	locked    fileSet // through which a lock has been asked for
 	retries   retries
 	following stalePaths // to the name after a symbolic link
+	untold    untoldFlags
 	saves     stages.Log
 
 	calls    atomic.Int64   // in progress

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,10 +15,17 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	dir := fs.nodes.get(in.NodeId)
+	c.lookedUp = name
 	toLink := c.linkBehind(dir, name)
+	sought := fs.retries.seeks(in.Pid, name) // now, since a failover can outlast the record of the try
 	attr, stale, err := c.lookup(dir, name)
 	if status := c.revalidateToLook(dir); !status.Ok() {
 		return status
+	}
+	if (err == nil || errors.Is(err, wire.NotFound)) && (sought || fs.retries.seeks(in.Pid, name)) {
+		if taken := c.lookUpAgain(dir, name, attr); taken != nil && err != nil {
+			attr, stale, err = taken, false, nil
+		}
 	}
 	if err == nil {
 		err = fs.engine.AwaitSave(c, attr)
@@ -43,15 +51,10 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 
 func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
 	op := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}
-	sought := c.fs.retries.seeks(c.from.Pid, name) // now, since a failover can outlast the record of the try
+	last := c.isLastTryToChange()
 	reply, err := c.ask(dir, &wire.Request{Op: op})
-	if reply.GetStale() && c.isLastTryToCreate() { // no try is left in case the answer proves wrong
+	if reply.GetStale() && last { // no try is left in case the answer proves wrong
 		reply, err = c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: op})
-	}
-	if (err == nil || errors.Is(err, wire.NotFound)) && (sought || c.fs.retries.seeks(c.from.Pid, name)) {
-		if taken := c.lookUpAgain(dir, name, reply.GetAttr()); taken != nil && err != nil {
-			return taken, false, nil
-		}
 	}
 	return reply.GetAttr(), reply.GetStale(), err
 }
@@ -183,5 +186,5 @@ func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byt
 	}
 	c.follow(n)
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
-	return reply.GetData(), fs.status(err)
+	return reply.GetData(), cmp.Or(c.revalidateToShow(n), fs.status(err))
 }

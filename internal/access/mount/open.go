@@ -83,6 +83,7 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 		released: make(chan struct{}),
 	}
 	f.losses.Store(fs.router.Losses())
+	fs.untold.take(c.thread()) // the handle has it
 	moves := handle.Moves()
 	f.keeps = !f.writable && kernelFlags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && c.keepPages(f)
 	n.opensAsOf(moves, f.keeps)

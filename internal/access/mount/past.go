@@ -312,12 +312,13 @@ func (p *past) getXattr(cancel <-chan struct{}, in *fuse.InHeader, name string, 
 }
 
 func (c *call) getPastXattr(n *pastNode, name string) ([]byte, error) {
+	untold := name == staleXattr && c.takeUntoldFlag(c.systemCall(), n.Attr)
 	switch {
 	case name == capabilityXattr:
 		return nil, wire.NoAttribute
 	case name == generationXattr:
 		return strconv.AppendUint(nil, n.Attr.Generation, 10), nil
-	case name == staleXattr && (n.stale.Load() || n.staleOpens.Load() > 0):
+	case name == staleXattr && (untold || n.stale.Load() || n.staleOpens.Load() > 0):
 		return []byte("1"), nil
 	case name == staleXattr:
 		return []byte("0"), nil

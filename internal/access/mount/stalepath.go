@@ -127,9 +127,10 @@ var errPathChanged = wire.Errorf(wire.Gone, "the name that led here belongs to s
 // revalidateToChange comes before a change to some nodes. It waits for current answers
 // for as long as the change would.
 func (c *call) revalidateToChange(nodes ...*node) fuse.Status {
+	c.fs.untold.take(c.thread()) // whatever comes of it rests on no stale answer
 	for _, n := range nodes {
 		if _, err := c.revalidate(n.stalePaths.of(c.thread()), true); err != nil {
-			return c.fs.status(err)
+			return c.changeStatus(err)
 		}
 	}
 	return fuse.OK
@@ -138,7 +139,7 @@ func (c *call) revalidateToChange(nodes ...*node) fuse.Status {
 // revalidateToCreate is revalidateToChange for an open, which follows a link to a free name.
 func (c *call) revalidateToCreate(dir *node, name string) fuse.Status {
 	if _, err := c.revalidate(c.linkBehind(dir, name), true); err != nil {
-		return c.fs.status(err)
+		return c.changeStatus(err)
 	}
 	return c.revalidateToChange(dir)
 }
@@ -151,17 +152,27 @@ func (c *call) revalidateToRead(n *node) (stale bool, status fuse.Status) {
 		return t != nil, fuse.OK
 	}
 	stale, err := c.revalidate(t, false)
-	return stale, c.fs.status(err)
+	return stale, c.lookStatus(err)
 }
 
 // revalidateToLook follows a look-up in a directory. A stat, or an open that finds nothing, may end
 // there. Once the mount no longer says that it is stale, its answer must not rest on a stale step.
 // See journal/063-changes-after-stale-look-ups.md.
-func (c *call) revalidateToLook(dir *node) fuse.Status {
-	if dir.stalePaths.of(c.thread()) == nil || !c.fs.router.Current() || !c.systemCall().statsOrOpens() {
+func (c *call) revalidateToLook(dir *node) fuse.Status { return c.revalidateIf(systemCall.looks, dir) }
+
+// revalidateToShow is the same for a question about the node at which a path ends.
+func (c *call) revalidateToShow(n *node) fuse.Status {
+	return c.revalidateIf(systemCall.looksByPath, n)
+}
+
+func (c *call) revalidateIf(applies func(systemCall) bool, n *node) fuse.Status {
+	if n.stalePaths.of(c.thread()) == nil || !applies(c.systemCall()) {
 		return fuse.OK
 	}
-	_, status := c.revalidateToRead(dir)
+	stale, status := c.revalidateToRead(n)
+	if stale {
+		c.noteAnswer(stale)
+	}
 	return status
 }
 

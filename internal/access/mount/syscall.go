@@ -67,14 +67,35 @@ func (c systemCall) openFlags() (flags uint64, opens bool) {
 	return c.args[2], true
 }
 
-// statsOrOpens reports whether the call is stat, access or open. These start again after ESTALE
-// from any look-up, which mkdir and its like do not.
-func (c systemCall) statsOrOpens() bool {
+// looks reports whether the call opens, or only asks about, what a path leads to. These start
+// again after ESTALE from any request, which mkdir and its like do not.
+func (c systemCall) looks() bool {
 	switch c.number {
-	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_OPENAT:
+	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_OPENAT, unix.SYS_READLINKAT,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR:
 		return true
 	}
 	return false
+}
+
+func (c systemCall) mayGetXattr() bool {
+	return c == unknownCall || c.getsXattrOfPath() || c.number == unix.SYS_FGETXATTR || c.number == unix.SYS_GETXATTRAT
+}
+
+func (c systemCall) opensToWrite() bool {
+	flags, _ := c.openFlags()
+	return flags&(unix.O_CREAT|unix.O_TRUNC|unix.O_ACCMODE) != 0
+}
+
+// looksByPath is looks, for a call that cannot be about a descriptor alone, as fstat is.
+func (c systemCall) looksByPath() bool {
+	switch c.number {
+	case unix.SYS_STATX:
+		return c.args[2]&unix.AT_EMPTY_PATH == 0
+	case unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT2:
+		return c.args[3]&unix.AT_EMPTY_PATH == 0
+	}
+	return c.looks()
 }
 
 // readsLink reports whether the call is readlink.

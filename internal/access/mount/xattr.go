@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -38,7 +39,13 @@ func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	if strings.HasPrefix(name, wire.StateXattrs) {
 		get = c.getState
 	}
-	value, err := get(fs.nodes.get(in.NodeId), name)
+	n := fs.nodes.get(in.NodeId)
+	value, err := get(n, name)
+	if name != staleXattr { // which tells of a stale path itself
+		if status := c.revalidateToShow(n); !status.Ok() {
+			return 0, status
+		}
+	}
 	if err != nil {
 		return 0, fs.status(err)
 	}
@@ -67,7 +74,9 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 		return strconv.AppendUint(nil, generation, 10), nil
 	}
 	flagged := n.flagged() && !(in.getsXattrOfPath() && n.attr.Load().Mode&unix.S_IFMT == unix.S_IFDIR)
-	if flagged && name == staleXattr { // even if the file has since turned out not to exist
+	untold := name == staleXattr && c.takeUntoldFlag(in, n.attr.Load())
+	// It is flagged even if the file has since turned out not to exist.
+	if name == staleXattr && (flagged || untold || c.cameByStalePath(in, n)) {
 		return []byte("1"), nil
 	}
 	reply, err := c.getAttr(n, name == sitesXattr)
@@ -81,6 +90,7 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 		return c.fs.siteList(wire.Sites(reply.Layout.GetSites())), nil
 	case staleXattr:
 		if reply.Stale {
+			c.fs.untold.take(c.thread()) // it is told now
 			return []byte("1"), nil
 		}
 		return []byte("0"), nil
@@ -101,7 +111,9 @@ func (fs *fileSystem) siteList(sites wire.Sites) []byte {
 func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
-	return c.listXattr(fs.nodes.get(in.NodeId), dest)
+	n := fs.nodes.get(in.NodeId)
+	size, status := c.listXattr(n, dest)
+	return size, cmp.Or(c.revalidateToShow(n), status)
 }
 
 func (c *call) listXattr(n *node, dest []byte) (uint32, fuse.Status) {

@@ -19,7 +19,7 @@ const (
 	hang = membership.Lease
 	// prompt is how soon a server that is not slow syncs a record.
 	prompt = 500 * time.Millisecond
-	// calm is how long after several servers were slow together none counts as alone.
+	// calm is how long after several servers were slow together none is dropped for being slow alone.
 	calm = 5 * time.Second
 	// letGo is how long a successor waits before it drops a primary whose disk hung.
 	letGo = 300 * time.Millisecond
@@ -34,7 +34,7 @@ const (
 // diskWatch is what a primary knows of slow disks.
 type diskWatch struct {
 	laggard   membership.Set // the one server that is slow alone, if any
-	busyUntil time.Duration  // until then none counts as slow alone; see calm
+	busyUntil time.Duration  // until then the laggard's disk is not taken to hang; see calm
 	// frozenUntil is stall after all the disks last stood still together. The first to move
 	// again must not find the others too slow for the time that it lost itself.
 	frozenUntil time.Duration
@@ -72,14 +72,14 @@ func (p *primary) watchDisks(now time.Duration) {
 	if slow.Count() > 1 {
 		p.busyUntil = now + calm
 	}
-	if slow == 0 || now < p.busyUntil || p.waitFor.Count() < 3 || !p.staysAt(member.Neighbour()) {
+	if slow.Count() != 1 || p.waitFor.Count() < 3 || !p.staysAt(member.Neighbour()) {
 		return
 	}
 	if f := p.peers[member]; member != p.ID && f.lastAck.GetLast().GetSeq() <= f.synced {
 		return // the record has not reached it, so this is no news of its disk
 	}
 	p.laggard = slow
-	if !p.drafting && p.waited(now, p.lastSeq()-1) >= membership.Beat && p.waited(now, p.syncedAt(member)) < stall {
+	if now >= p.busyUntil && !p.drafting && p.waited(now, p.lastSeq()-1) >= membership.Beat && p.waited(now, p.syncedAt(member)) < stall {
 		p.number(now, nil)
 		p.stream(now)
 	}
@@ -102,7 +102,7 @@ func (p *primary) tryStalledDisks(now time.Duration) {
 
 // hangs reports whether a server's disk alone has held up commits for too long.
 func (p *primary) hangs(now time.Duration, member membership.ID) bool {
-	return p.laggard.Has(member) && p.waited(now, p.syncedAt(member)) > hang
+	return p.laggard.Has(member) && now >= p.busyUntil && p.waited(now, p.syncedAt(member)) > hang
 }
 
 // tooSlow reports whether a server has used up the time that any has to sync a record.

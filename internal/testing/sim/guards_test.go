@@ -109,6 +109,18 @@ func TestDisksThatAreBusyTogetherCauseNoFailover(t *testing.T) {
 	})
 }
 
+// Such a server is not dropped until the others have been calm for 5 s. By then its read lease must be over.
+func TestADiskThatHangsAfterAllWereBusyCostsNoSecondWait(t *testing.T) {
+	tell(t, func(s story) {
+		s.StallDisks(true, N1, N2, S1, S2)
+		s.Run(time.Second)
+		s.StallDisks(false, N1, N2, S1, S2)
+		s.Run(2500 * time.Millisecond)
+		s.StallDisks(true, N2)
+		s.saves(south, server, wire.BothSites)
+	})
+}
+
 func TestASitesLastServerIsGivenLongerForItsDisk(t *testing.T) {
 	tell(t, func(s story) {
 		s.Kill(S2)

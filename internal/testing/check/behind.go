@@ -198,7 +198,9 @@ func (w *behindWorker) call(what string, do func() error, effects ...effect) boo
 	for _, e := range effects {
 		next, want = next.after(e)
 	}
-	got, slow := w.timed(do)
+	var looking sync.WaitGroup
+	defer looking.Wait() // last, since the looks may outlast the mount's flag
+	got, slow := w.timed(do, &looking)
 	w.round.Calls, w.round.Last = w.round.Calls+1, what
 	if got == "" && want == "" {
 		w.states = append(w.states, next)
@@ -220,9 +222,7 @@ func (w *behindWorker) call(what string, do func() error, effects ...effect) boo
 }
 
 // timed has other clients look if a call is slow.
-func (w *behindWorker) timed(do func() error) (errno string, slow bool) {
-	var looking sync.WaitGroup
-	defer looking.Wait()
+func (w *behindWorker) timed(do func() error, looking *sync.WaitGroup) (errno string, slow bool) {
 	looking.Add(1)
 	timer := time.AfterFunc(slowCall, func() {
 		defer looking.Done()

@@ -155,10 +155,11 @@ Two seeds lost files, and in both the faults had taken away every copy. Seeds th
 | the sixth | 2,015 | 4 | 2 |
 | the seventh | 1,426 | 1 | 1 |
 | the eighth, at 7e0df17: 109 hours and 36 million calls | 2,182 | 3 | 1 |
-| **the last**, at bb913d8: 173 hours, on the 12 machines of 16 that had finished | 3,457 | 2, and 1 on another machine | 2 |
+| the ninth, at bb913d8: 173 hours, on the 12 machines of 16 that had finished | 3,457 | 2, and 1 on another machine | 2 |
+| **the last**, at 6b4991f: 217 hours; 22 more seeds were killed for want of memory | 4,374 | 2, [both since cured](128-the-last-failing-seeds.md#a-disk-that-hangs-just-after-others-were-slow) | 1 |
 
-So about one seed in a thousand still fails, and CI, which runs new seeds, will now and then. Each of the four machines that had not finished was probably held up by a slow seed, which was not examined.
-The first three rows below are the last run's.
+So about one seed in two thousand still failed, and CI, which runs new seeds, will now and then. Each of the four machines that had not finished the ninth run was probably held up by a slow seed, which was not examined.
+The first three rows below are the ninth run's.
 
 | seen | what is known |
 |---|---|

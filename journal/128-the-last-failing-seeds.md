@@ -28,3 +28,22 @@ That is a site's fault and a store's together, which no promise covers, and the 
 It now also does so while a cut lies between the reader and a store of its site. Counting any cut between machines as an outage was rejected, since that excuses a whole episode.
 
 With only the judges changed, both seeds pass, and their traces are the same line for line.
+
+## A disk that hangs just after others were slow
+This seed and the next were the only failures among 4,374 new ones at 6b4991f.
+
+In seed 11230103 a follower's disk hung, and saves waited 3.4 s, where 3 are allowed. Two servers' disks had been slow until 3 s earlier, so the primary
+[did not yet trust](042-hung-metadata-disks.md) that one was slow alone, and dropped it after 2.1 s. But it had also gone on giving it read leases, and commits waited 1.3 s more for the last.
+
+- *Trust sooner.* That invites failovers on busy disks, and was not tried.
+- *Give no lease to a server that is slow alone, whether or not it may be dropped yet.* Chosen. At worst its reads go to its neighbour for a while.
+
+A disk that hangs within 2 s of several being slow still holds saves up for over 3 s, and for up to 5. The judge does not excuse that. Faults are seldom so close together.
+
+## A flag that was read too late
+In seed 11080239 `mkdir b/b` gave `ENOENT` on the mount that writes behind, though `b` existed. The sole site had lost power, and the other had come back from a backup and gave
+a flagged answer, as it may. The judge read the mount's flag only after its other clients' looks had ended, 1.1 s later, and by then there was a primary. It now reads the flag at once.
+
+## What a seed costs
+Three seeds' profiles showed little of the simulator's own. The search of the raw disks takes 2 to 6%, and the collector 13%. The dearest seed spent a quarter of
+its time in Pebble's compactions, which are the real system's. Nothing was changed.

@@ -33,7 +33,7 @@ const (
 
 // diskWatch is what a primary knows of slow disks.
 type diskWatch struct {
-	laggard   membership.Set // the one server that is slow alone, if any
+	laggard   membership.Set // the one server that is slow alone, if any; see journal/128-the-last-failing-seeds.md
 	busyUntil time.Duration  // until then the laggard's disk is not taken to hang; see calm
 	// frozenUntil is stall after all the disks last stood still together. The first to move
 	// again must not find the others too slow for the time that it lost itself.

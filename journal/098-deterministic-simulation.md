@@ -163,14 +163,14 @@ The first three rows below are the ninth run's.
 
 | seen | what is known |
 |---|---|
-| Seed 9030014: two files were lost in `chaos`. **Open.** | Both their copies were on spare disks that the fault had pulled, the first of them before the second was in. It looks like seed 6000048 below. |
+| Seed 9030014: two files were lost in `chaos`. [Since fixed](118-inline-bytes-wait-for-answers.md). | Both their copies were on spare disks that the fault had pulled, the first of them before the second was in. The cause was that of seed 6000048 below. |
 | Seed 9010089: a cut-off site's read gave `EIO`. | The site's copy was on a store that was cut off from it too. The judge overlooked that, and [no longer does](128-the-last-failing-seeds.md#a-store-that-is-cut-from-its-own-site). |
 | Seed 9100093: a mount panicked. Fixed. | The simulated kernel asked it to list a regular file, which Linux never does. |
 | Seed 7130084: `ENOENT` from beyond a directory that had been shut, with no flag seen. | A wrong answer, [since fixed](063-changes-after-stale-look-ups.md#later-two-more-ways). One step of the path was answered by a site that was back from a backup, and the last by the new primary. The mount was not flagged before the call, nor after it. |
 | Seed 7000074: a file was marked single-site just after a two-site save. | A store's restart had put one copy in doubt, so the mark rightly claimed too little. [The judges now know of restarts](128-the-last-failing-seeds.md#a-mark-just-after-a-stores-restart), and the doubt lasts 21 ms where it lasted 537. |
 | Seed 7060032: a mount's save gave `ESTALE` after 11 s of cuts and brief heals. | A wrong error, [since fixed](063-changes-after-stale-look-ups.md#later-two-more-ways). An open needed a third try, and the kernel gives two. Nothing was lost. |
 | Calls took 78 s after the link had fallen to 2 Mbit/s (one seed). | The coordinator's guess of the rate stayed high, and one store queued 35 s of bytes. Probes give up after 1.5 s, so it never saw that queue. Keeping the last rate while no probe returns did not stop the bursts. The simulated link's queue has no limit, as a real one's has. |
-| Seed 6000048 at 58a53a2: six files were lost in `chaos`. | The fault took away both disks that held them, which no promise covers; no store deleted a copy of theirs. They were small files, saved inline at a sole site whose three stores ran on spare disks in turn. Repair destaged each to two of the spares. But when it dropped the inline bytes, the first of the two stores had been dead for 1.6 or 1.9 s, and was not yet missed. **That is still open:** unlike a deletion, dropping inline bytes trusts a receipt until its store is marked down, so for those seconds it can leave one running copy. Asking the stores first should have saved these files; it has not been built. Allowing only one spare disk would hide such things, so the fault has been left. |
+| Seed 6000048 at 58a53a2: six files were lost in `chaos`. | The fault took away both disks that held them, which no promise covers; no store deleted a copy of theirs. They were small files, saved inline at a sole site whose three stores ran on spare disks in turn. Repair destaged each to two of the spares. But when it dropped the inline bytes, the first of the two stores had been dead for 1.6 or 1.9 s, and was not yet missed. Unlike a deletion, dropping inline bytes trusted a receipt until its store was marked down. That has [since been fixed](118-inline-bytes-wait-for-answers.md), and the fault left as it was. |
 | Seed 5020094 at cbaf8c2: a site's last copy was deleted, while the other site had one. Fixed. | The copy that made it needless was read through, a hung follower held the deletion's record up for 1.5 s, and the fault pulled that copy's disk 0.5 s before the order went out. Nothing bounded the age of the proof. Now the other copies' stores must answer again, in the same incarnation, after the commit. That costs one small request to each, for a batch that has surplus copies. A disk can still go between that answer and the order's arrival, which is as if it had gone just after. |
 | A save waits over 60 s for a file's repair, in `chaos`. | Not met again, and its seed was not kept. In 160 seeds aimed at it, with narrow links and stores that were down, hung or cut off, no wait for a repair reached 30 s. A save whose base cannot be copied fails in under 25 s. |
 | A save is marked single-site outside a fault that allows it; a stepped clock is blamed for a failover. | Not seen again, so its cause is not known: 171 seeds aimed at stepped clocks and at faults' tails passed. One way to the mark [was found and closed](042-hung-metadata-disks.md#later-several-disks-that-hang). Earlier ones were a fault's tail, after its episode had ended. |

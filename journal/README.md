@@ -74,6 +74,7 @@ Entries are numbered in the order in which they were begun.
 - [76. Corruption tests: damaging each kind of file in turn](076-corruption-tests.md). Each kind of file on each kind of node is damaged in turn; why metadata needs a scrub too.
 - [17. A store names its copies by serial](017-copies-are-named-by-serial.md). Every upload is a copy of its own.
 - [24. Inventories, and when a copy may be deleted](024-inventories-and-deletion.md). An unused upload is deleted only once it can no longer be committed. Which copies exist is measured, not inferred; incarnations, orphans, and the one test for deletion.
+- [118. Inline bytes wait for the stores' answers](118-inline-bytes-wait-for-answers.md). A receipt says that a copy was made, and not that its store still runs.
 - [79. A close after an earlier save](079-a-close-after-an-earlier-save.md). A close with nothing left to save still vouches for both copies.
 - [26. The replication queue](026-replication-queue.md). Missing copies are listed as they arise, never found by a scan.
 - [18. Telling a hung store from a slow one](018-hung-stores-and-slow-links.md). Uploads have no deadline, and the store is watched instead.

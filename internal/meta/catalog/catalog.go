@@ -15,6 +15,7 @@
 //   - A copy is deleted only on the word of judge, which Condemn commits. It is then
 //     at or below its store's Compared, where a receipt is believed only for an orphan
 //     in the index. So a receipt can never bring back a deleted copy.
+//   - Inline bytes are given up only for copies that are available, and have just Answered.
 //
 // A blob's record lists its copies, but only the table of stores knows which can be counted.
 // A copy is good if it is neither damaged nor leaving a drained store; available if it is known

@@ -8,10 +8,18 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// AddCopies records the copies that repair has made, and gives up those that
-// they make needless. A receipt that is of no use is passed over, and an inventory
+// Answered reports whether a copy's store has just answered for it. Inline bytes are given
+// up only for such copies: the table of stores may not know yet that one has died.
+// See journal/118-inline-bytes-wait-for-answers.md.
+type Answered func(Copy) bool
+
+// NoAnswers is for a caller that has asked no store. It keeps all inline bytes.
+func NoAnswers(Copy) bool { return false }
+
+// AddCopies records the copies that repair has made, and gives up what they
+// make needless. A receipt that is of no use is passed over, and an inventory
 // will find its copy. It returns how many files are no longer short of a copy.
-func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err error) {
+func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt, answered Answered) (mended int, err error) {
 	k := writing(tx)
 	// A file's receipts are taken together, so that it is read and written once.
 	receipts = slices.SortedStableFunc(slices.Values(receipts), func(a, b *wire.Receipt) int { return cmp.Compare(a.Ino, b.Ino) })
@@ -22,7 +30,7 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err er
 			r := receipts[0]
 			if b := f.anyBlob(IDOf(r.Blob)); b != nil && b.matches(r) {
 				if c, ok := k.committable(r); ok {
-					f.addCopy(env, b, c)
+					f.addCopy(env, b, c, answered)
 					changed = true
 				}
 			}
@@ -35,13 +43,13 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err er
 	return mended, k.close()
 }
 
-func (f *file) addCopy(env Env, b *Blob, c Copy) {
+func (f *file) addCopy(env Env, b *Blob, c Copy, answered Answered) {
 	f.change(b, func() {
 		if f.makeRoomOn(b, c.Store) {
 			b.Copies = append(b.Copies, c)
 			f.index(b, c)
 		}
-		f.tidy(env, b)
+		f.tidy(env, b, answered)
 	})
 }
 
@@ -94,7 +102,7 @@ func Prove(tx kv.Txn, env Env, readings []Reading) error {
 			f.change(b, func() {
 				sound := f.makeRoomOn(b, r.Copy.Store)
 				b.Copies[i].Damaged, b.Copies[i].Unproven = !sound, false
-				f.tidy(env, b)
+				f.tidy(env, b, NoAnswers)
 			})
 			f.flush()
 		}
@@ -103,23 +111,23 @@ func Prove(tx kv.Txn, env Env, readings []Reading) error {
 }
 
 // Tidy gives up the blobs' needless copies and inline bytes, where that is safe.
-func Tidy(tx kv.Txn, env Env, names []BlobName) error {
+func Tidy(tx kv.Txn, env Env, names []BlobName, answered Answered) error {
 	k := writing(tx)
 	for _, name := range names {
 		f, b := k.openBlob(name)
 		if b == nil {
 			continue
 		}
-		if _, drop := f.needless(env, b); len(drop) > 0 || f.destaged(env, b) {
-			f.change(b, func() { f.tidy(env, b) })
+		if _, drop := f.needless(env, b); len(drop) > 0 || f.destaged(env, b, answered) {
+			f.change(b, func() { f.tidy(env, b, answered) })
 			f.flush()
 		}
 	}
 	return k.close()
 }
 
-func (f *file) tidy(env Env, b *Blob) {
-	if f.destaged(env, b) {
+func (f *file) tidy(env Env, b *Blob, answered Answered) {
+	if f.destaged(env, b, answered) {
 		b.Inline = 0
 		f.tx.Delete(inlineKey(f.ino, b.ID))
 	}
@@ -136,8 +144,8 @@ func (f *file) tidy(env Env, b *Blob) {
 // destaged reports whether an inline blob is on enough stores to do without its
 // bytes. One that was saved at both sites stays inline while either is away:
 // the site that returns would otherwise lose it by catching up.
-func (f *file) destaged(env Env, b *Blob) bool {
-	return b.Inline != 0 && b.covers(b.Inline|env.Sites, f.available)
+func (f *file) destaged(env Env, b *Blob, answered Answered) bool {
+	return b.Inline != 0 && b.covers(b.Inline|env.Sites, func(c Copy) bool { return f.available(c) && answered(c) })
 }
 
 // trusted reports whether a copy is available, sound, and will stay.

@@ -151,7 +151,7 @@ func TestADamagedCopyStaysUntilItIsReplaced(t *testing.T) {
 	for _, r := range u.Receipts {
 		w.update(func(tx kv.Txn) error { return MarkDamaged(tx, nameOf(u), r.Copy) })
 	}
-	w.update(func(tx kv.Txn) error { return Tidy(tx, w.env, []BlobName{nameOf(u)}) })
+	w.update(func(tx kv.Txn) error { return Tidy(tx, w.env, []BlobName{nameOf(u)}, anyCopy) })
 	if backlog := w.backlog(); backlog.DeadCopies != 0 || len(w.layout(ino, 0).Blobs[0].Copies) != 2 {
 		t.Errorf("backlog: %v", backlog)
 	}

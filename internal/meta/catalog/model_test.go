@@ -167,7 +167,7 @@ func (m *model) repair() {
 			for _, store := range m.twoStores() {
 				m.addCopy(store, d.BlobName, data)
 			}
-			m.update(func(tx kv.Txn) error { return Tidy(tx, m.env, []BlobName{d.BlobName}) })
+			m.update(func(tx kv.Txn) error { return Tidy(tx, m.env, []BlobName{d.BlobName}, anyCopy) })
 		}
 	}
 }

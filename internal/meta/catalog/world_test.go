@@ -256,7 +256,7 @@ func (w *world) queued(need Need) (backlog []QueueEntry) {
 func (w *world) addCopy(store uint32, name BlobName, data []byte) {
 	r := w.put(store, name, data)
 	w.update(func(tx kv.Txn) error {
-		_, err := AddCopies(tx, w.env, []*wire.Receipt{r})
+		_, err := AddCopies(tx, w.env, []*wire.Receipt{r}, anyCopy)
 		return err
 	})
 }

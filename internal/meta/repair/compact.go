@@ -138,7 +138,12 @@ func (r *Repairer) compose(ctx context.Context, m *catalog.Merge, id catalog.Blo
 		})
 	}
 	group.Wait()
-	return receipts, errors.Join(errs...)
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	// The sources are about to be given up, and one store may have finished long before the other.
+	_, err := r.askAgain(ctx, sc, map[uint32]bool{stores[0].Id: true, stores[1].Id: true})
+	return receipts, err
 }
 
 func (r *Repairer) composeOn(ctx context.Context, store *wire.StoreInfo, recipe *wire.ComposeBlob) (*wire.Receipt, error) {

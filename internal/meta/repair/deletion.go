@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -168,24 +166,12 @@ func (k *storeWorker) askOthers(ctx context.Context, candidates []catalog.Candid
 // seconds, and a disk that has gone meanwhile must stop the order to delete.
 // See journal/098-deterministic-simulation.md.
 func (k *storeWorker) othersStillAnswer(ctx context.Context, before *clusterState, candidates []catalog.Candidate) error {
-	others := make(map[uint32]*catalog.Store)
+	others := make(map[uint32]bool)
 	for _, c := range candidates {
 		for _, other := range c.Others {
-			s := before.stores[other.Store]
-			if s == nil {
-				return wire.Errorf(wire.Changed, "store %d has only just registered", other.Store)
-			}
-			others[s.ID] = s
+			others[other.Store] = true
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, s := range others {
-		group.Go(func() error {
-			return k.contain(func() error {
-				_, err := k.order(ctx, s, 0, &wire.StoreCommand{List: &wire.ListCopies{After: s.Compared, Limit: 1}})
-				return err
-			})
-		})
-	}
-	return group.Wait()
+	_, err := k.askAgain(ctx, before, others)
+	return err
 }

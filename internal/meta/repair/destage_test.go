@@ -3,6 +3,7 @@ package repair
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,4 +113,76 @@ func (g *rig) randomFault(random *rand.Rand, store uint32) {
 	case 9:
 		g.locked(func() { g.mislays = random.IntN(2) })
 	}
+}
+
+// inlineOrAtBothSites reports whether a file's bytes are still in the catalog, or are intact on a
+// running store at each site.
+func (g *rig) inlineOrAtBothSites(blob catalog.BlobName) (safe bool) {
+	if _, layout := g.read(blob.Ino); layout.Blobs[0].Inline != nil {
+		return true
+	}
+	g.locked(func() {
+		var sites wire.Sites
+		for id, d := range g.disks {
+			for _, h := range d.copies {
+				if h.name == blob && !h.rotten && !d.off {
+					sites |= wire.SiteSet(int(id-1) / 3)
+				}
+			}
+		}
+		safe = sites == wire.BothSites
+	})
+	return safe
+}
+
+func TestInlineBytesAreKeptIfTheFirstCopyIsLostBeforeTheSecondIsMade(t *testing.T) {
+	for name, harm := range map[string]func(*disk){
+		"burnt":   func(d *disk) { d.off, d.copies = true, map[uint64]*held{} },
+		"swapped": func(d *disk) { *d = disk{copies: map[uint64]*held{}} },
+		"rotten": func(d *disk) {
+			for _, h := range d.copies {
+				h.rotten = true
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(g *rig) {
+				g.power(false, south1, south2, south3)
+				blob := catalog.BlobName{Ino: file, ID: catalog.IDOf(g.write(file, "inline").Id)}
+				time.Sleep(watchEvery)
+				_, layout := g.read(file)
+				g.locked(func() { harm(g.disks[layout.Blobs[0].Copies[0].Store]) })
+				g.power(true, south1, south2, south3)
+				g.wantDestagedSafely(blob)
+			})
+		})
+	}
+}
+
+func TestInlineBytesAreKeptIfOneStoreDiesWhileTheOtherIsSlowToTakeThem(t *testing.T) {
+	withRig(t, func(g *rig) {
+		var orders atomic.Int32
+		g.plant(func(cmd *wire.StoreCommand) {
+			if len(cmd.GetPut()) == 0 || orders.Add(1) != 2 {
+				return
+			}
+			time.Sleep(time.Second)
+			g.locked(func() {
+				for _, d := range g.disks {
+					d.off = len(d.copies) > 0
+				}
+			})
+		})
+		g.wantDestagedSafely(catalog.BlobName{Ino: file, ID: catalog.IDOf(g.write(file, "inline").Id)})
+	})
+}
+
+func (g *rig) wantDestagedSafely(blob catalog.BlobName) {
+	g.Helper()
+	for range 4 * downAfter / roundTrip {
+		if time.Sleep(roundTrip); !g.inlineOrAtBothSites(blob) {
+			g.Fatal("the inline bytes were given up while a site had no copy")
+		}
+	}
+	g.wantDestaged()
 }

@@ -10,7 +10,8 @@
 // Whether a copy may be deleted is for catalog.Condemn to say, in a transaction just
 // before the order. This package supplies what the catalog cannot know: that the copy
 // has been dead for a grace period, whether a client may still use it, and whether
-// the blob's other copies can be read.
+// the blob's other copies can be read. Inline bytes, and the sources of a merge, are
+// likewise given up only once the stores with their replacements have just answered.
 //
 // A bug fails the piece of work that met it, and nothing else: every goroutine here
 // runs under contain.
@@ -20,6 +21,7 @@
 //
 // Why it is built this way:
 //   - journal/024-inventories-and-deletion.md
+//   - journal/118-inline-bytes-wait-for-answers.md
 package repair
 
 import (

@@ -47,6 +47,7 @@ func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, 
 			surplus = append(surplus, d.BlobName)
 		}
 	}
+	ordered := time.Now()
 	var group sync.WaitGroup
 	for _, o := range p.orders {
 		group.Go(func() { o.err = r.contain(func() error { return r.carryOut(ctx, p.clusterState, o, urgent) }) })
@@ -65,16 +66,21 @@ func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, 
 	if len(receipts)+len(surplus) == 0 {
 		return failure
 	}
+	answered := catalog.Answered(catalog.NoAnswers)
+	if !urgent { // a save that waits needs only the copies, and destaging will come to the rest
+		answered, err = r.confirmCopies(ctx, p.clusterState, ordered, short, receipts)
+		failure = cmp.Or(failure, err)
+	}
 	// Transactions run one at a time, and saves wait behind this one.
 	_ = r.primary.View(ctx, func(rd kv.Reader) error {
 		catalog.PrefetchCopies(rd, receipts)
 		return nil
 	})
 	mended, err := update(ctx, r, func(tx kv.Txn, env catalog.Env) (int, error) {
-		if err := catalog.Tidy(tx, env, surplus); err != nil {
+		if err := catalog.Tidy(tx, env, surplus, answered); err != nil {
 			return 0, err
 		}
-		return catalog.AddCopies(tx, env, receipts)
+		return catalog.AddCopies(tx, env, receipts, answered)
 	})
 	if err == nil {
 		r.progress.add(bytes, mended)

@@ -226,13 +226,13 @@ func (k *storeWorker) compare(ctx context.Context, span catalog.Span) (*catalog.
 }
 
 // order is command for work that only the incarnation in the given row may do.
-func (k *storeWorker) order(ctx context.Context, s *catalog.Store, items int, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+func (r *Repairer) order(ctx context.Context, s *catalog.Store, items int, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
 	if s.GivenUp() {
 		// Its disk is read-only, so it has no incarnation and cannot record an epoch. It will only list.
-		return k.client.Command(ctx, s.Info(), cmd)
+		return r.client.Command(ctx, s.Info(), cmd)
 	}
 	cmd.Incarnation = s.Incarnation
-	return k.command(ctx, s.Info(), items, cmd)
+	return r.command(ctx, s.Info(), items, cmd)
 }

@@ -276,7 +276,7 @@ func (u *upkeep) orderCopies(backlog []catalog.QueueEntry, urgent bool) {
 		}
 	}
 	if len(surplus) > 0 {
-		u.commit(func(tx kv.Txn, env catalog.Env) error { return catalog.Tidy(tx, env, surplus) })
+		u.commit(func(tx kv.Txn, env catalog.Env) error { return catalog.Tidy(tx, env, surplus, allAnswer) })
 	}
 	for i, blobs := range orders {
 		if len(blobs) > 0 {
@@ -284,6 +284,9 @@ func (u *upkeep) orderCopies(backlog []catalog.QueueEntry, urgent bool) {
 		}
 	}
 }
+
+// allAnswer takes every store to have answered, so the catalog's own knowledge must be enough.
+func allAnswer(catalog.Copy) bool { return true }
 
 // prove has a blob's unproven copies read through.
 func (u *upkeep) prove(b *catalog.Blob) {
@@ -307,7 +310,10 @@ func (u *upkeep) replicate(id uint32, blobs []*catalog.Blob) {
 			}
 		}
 		return func() {
-			u.commit(func(tx kv.Txn, env catalog.Env) error { _, err := catalog.AddCopies(tx, env, receipts); return err })
+			u.commit(func(tx kv.Txn, env catalog.Env) error {
+				_, err := catalog.AddCopies(tx, env, receipts, allAnswer)
+				return err
+			})
 		}
 	})
 }

@@ -1,0 +1,89 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// askAgain sends each store one small request, and returns those that answer in the
+// incarnation that sc has. The error is that of any other. It is the last step before
+// bytes are given up for copies elsewhere: a store counts as up for seconds after its death.
+func (r *Repairer) askAgain(ctx context.Context, sc *clusterState, stores map[uint32]bool) (answered map[uint32]bool, failure error) {
+	answered = make(map[uint32]bool, len(stores))
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	for id := range stores {
+		group.Go(func() {
+			err := r.contain(func() error {
+				s := sc.stores[id]
+				if s == nil {
+					return wire.Errorf(wire.Changed, "store %d has only just registered", id)
+				}
+				_, err := r.order(ctx, s, 0, &wire.StoreCommand{List: &wire.ListCopies{After: s.Compared, Limit: 1}})
+				return err
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			answered[id], failure = err == nil, cmp.Or(failure, err)
+		})
+	}
+	group.Wait()
+	return answered, failure
+}
+
+// A copyID names a copy, whatever its state.
+type copyID struct {
+	store  uint32
+	serial uint64
+}
+
+// promptly is how soon after their orders receipts must have come, to be as good as asking again.
+const promptly = 100 * time.Millisecond
+
+// confirmCopies finds the copies for which a batch's inline bytes may be given up. One that the
+// batch has made has its receipt, and an earlier one is read through. Then their stores are asked
+// again, unless all have only just given receipts, in the incarnations that sc had before the orders.
+func (r *Repairer) confirmCopies(ctx context.Context, sc *clusterState, ordered time.Time, backlog []catalog.QueueEntry, receipts []*wire.Receipt) (catalog.Answered, error) {
+	made, fresh := make(map[catalog.BlobName][]copyID, len(backlog)), time.Since(ordered) < promptly
+	for _, receipt := range receipts {
+		name, c := catalog.BlobName{Ino: receipt.Ino, ID: catalog.IDOf(receipt.Blob)}, copyID{receipt.Copy.GetStore(), receipt.Copy.GetSerial()}
+		made[name] = append(made[name], c)
+		s := sc.stores[c.store]
+		fresh = fresh && s != nil && s.Incarnation == c.serial>>wire.IncarnationShift
+	}
+	intact, stores := make(map[copyID]bool, len(receipts)), make(map[uint32]bool)
+	var earlier []catalog.Reading
+	for _, d := range backlog {
+		if d.Inline == 0 || len(d.Copies)+len(made[d.BlobName]) < 2 {
+			continue
+		}
+		for _, c := range made[d.BlobName] {
+			intact[c], stores[c.store] = true, true
+		}
+		for _, c := range d.Copies {
+			if !c.Damaged {
+				earlier = append(earlier, catalog.Reading{BlobName: d.BlobName, Copy: c})
+			}
+		}
+	}
+	if fresh && len(earlier) == 0 {
+		return func(c catalog.Copy) bool { return intact[copyID{c.Store, c.Serial}] }, nil
+	}
+	readings := r.readThrough(ctx, earlier, false)
+	for _, reading := range readings {
+		if c := reading.Copy; reading.Intact {
+			intact[copyID{c.Store, c.Serial}], stores[c.Store] = true, true
+		}
+	}
+	if err := r.record(ctx, slices.DeleteFunc(readings, func(reading catalog.Reading) bool { return reading.Intact })); err != nil {
+		return catalog.NoAnswers, err
+	}
+	answered, err := r.askAgain(ctx, sc, stores)
+	return func(c catalog.Copy) bool { return intact[copyID{c.Store, c.Serial}] && answered[c.Store] }, err
+}

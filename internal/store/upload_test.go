@@ -93,6 +93,23 @@ func TestUploadOutlivesAFailingHop(t *testing.T) {
 	}
 }
 
+func TestAnUploadDoesNotCountAStoreThatDiedBeforeTheOtherCopyWasMade(t *testing.T) {
+	r := newRig(t, 0, 0, 1)
+	r.sites.Store(uint32(wire.SiteSet(0)))
+	data := random(small)
+	have := r.save(data)
+	dead := have.Receipts[0].Copy.Store
+	have.Receipts = have.Receipts[:1]
+	r.nodes[dead].stop()
+
+	r.sites.Store(uint32(wire.BothSites))
+	u := r.upload(whole(data))
+	u.ID = have.Id
+	topped, err := r.client.TopUp(t.Context(), u, have)
+	r.check(err)
+	r.expectCopies(topped, data, dead^1, 2)
+}
+
 func TestSmallSavesPassOverHungStores(t *testing.T) {
 	r := newRig(t, 0, 0, 1, 1)
 	r.nodes[0].frozen.Store(true)

@@ -31,7 +31,7 @@ type Upload struct {
 	Source Source
 	// User is whose file it is, for when the grant is a shared session's.
 	User uint32
-	// TellPrimary has the stores send a small blob's receipts to the primary as well.
+	// TellPrimary has the stores send a small blob's receipts to the primary as well, at the first attempt.
 	TellPrimary bool
 	// Postponed, if set, is called when there is no room to send the source as it grows. Nothing
 	// is then sent until it is final, so its writer must not wait for that to begin.
@@ -96,6 +96,7 @@ type uploader struct {
 	receipts []*wire.Receipt
 	donors   []*wire.Receipt // copies that another store could be made to fetch
 	full     [2][]uint32     // at each site, the stores that had no room
+	earlier  []uint32        // the stores with a copy that took no part in the last attempt
 }
 
 // A finalError ends an upload, where others lead to another attempt.
@@ -222,7 +223,8 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	}
 	missing := u.missing(l, sites)
 	if len(missing) == 0 {
-		return true, nil
+		err := u.askEarlierStores(ctx, l, sites)
+		return err == nil, err
 	}
 	first, err := u.pick(l, missing[0], c.ownWindow(), u.holders())
 	if err != nil {
@@ -250,6 +252,38 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	return false, u.send(ctx, first, second)
 }
 
+// askEarlierStores gives up the receipt of a store that no longer answers. It may have died
+// before the last copy was made, and the primary would believe its receipt for seconds yet.
+// See journal/118-inline-bytes-wait-for-answers.md.
+func (u *uploader) askEarlierStores(ctx context.Context, l *listing, sites wire.Sites) error {
+	for _, id := range u.earlier {
+		store := l.byID[id]
+		if store == nil || !sites.Has(int(store.Site)) {
+			continue
+		}
+		if err := u.ping(ctx, store); err != nil {
+			its := func(r *wire.Receipt) bool { return r.GetCopy().GetStore() == id }
+			u.receipts, u.donors = slices.DeleteFunc(u.receipts, its), slices.DeleteFunc(u.donors, its)
+			u.earlier = u.holders()
+			u.client.backOff(store)
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *uploader) ping(ctx context.Context, store *wire.StoreInfo) error {
+	ctx, cancel := u.client.whileRequired(ctx, int(store.Site))
+	defer cancel()
+	op, err := u.client.begin(ctx, store)
+	if err != nil {
+		return err
+	}
+	defer op.end()
+	_, err = op.peer.quick.Ping(op, &wire.StorePing{})
+	return op.outcome(err)
+}
+
 func (u *uploader) pick(l *listing, site, window int, not []uint32) (*wire.StoreInfo, error) {
 	store, err := u.client.pick(l, placement{site: site, size: u.size, window: window, not: not, refused: u.full[site]})
 	if errors.Is(err, wire.NoSpace) {
@@ -272,6 +306,8 @@ func (c *Client) whileRequired(ctx context.Context, site int) (context.Context, 
 // send uploads from the source to first, which forwards to second if there is one.
 func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) error {
 	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User, TellPrimary: u.TellPrimary}
+	// The primary must not pair the receipts of different attempts, as it asks no store again.
+	u.earlier, u.TellPrimary = u.holders(), false
 	if second != nil {
 		header.Forward = &second.Id
 	}
@@ -301,6 +337,7 @@ func (u *uploader) fetch(ctx context.Context, to *wire.StoreInfo) error {
 	}
 	defer op.end()
 	donor := u.donors[0]
+	u.earlier = slices.DeleteFunc(u.holders(), func(id uint32) bool { return id == donor.GetCopy().GetStore() })
 	placed, err := op.peer.quick.TopUp(op, &wire.TopUpRequest{Grant: u.Grant(), From: donor})
 	if err = op.outcome(err); placed.GetFailure() == nil {
 		return u.note(to, placed.GetReceipt(), err)

@@ -43,6 +43,7 @@ var Simulated = []Fault{
 	{"store-stays-away", singleSite, storeStaysAway},
 	{"store-loses-index", singleSite, storeLosesIndex},
 	{"store-drained", aPause, storeDrained},
+	{"spare-disks-in-turn", Allowance{SingleSite: true, Refusals: true, NoReads: true}, spareDisksInTurn},
 	{"node-replaced", Allowance{SingleSite: true, OldDisks: true}, nodeReplaced},
 	{"long-outage", refusals, longOutage},
 	{"sole-site-promoted", Anything, soleSitePromoted},
@@ -198,6 +199,31 @@ func storeDrained(n *Injector) {
 	n.undrain(store)
 }
 
+// spareDisksInTurn stops every store that saves could use, and runs each alone on a spare disk, which is
+// then taken out. Each is dead before the next starts, though not yet missed, so no save may rest on two of them.
+func spareDisksInTurn(n *Injector) {
+	site := n.anySite()
+	stores := n.nodes(config.RoleStore, site)
+	if n.chance(0.6) {
+		n.siteDown(n.other(site), lab.Kill)
+	} else {
+		stores = slices.Concat(stores, n.nodes(config.RoleStore, n.other(site)))
+		n.random.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	}
+	n.Do(lab.Kill, stores...)
+	for _, store := range stores {
+		n.swapDisk(store)
+		n.Do(lab.Start, store)
+		n.wait(500*time.Millisecond, 2*time.Second)
+		n.Do(lab.Kill, store)
+		n.swapDisk(store)
+	}
+}
+
+func (n *Injector) swapDisk(store string) {
+	n.Step("disk swap "+store, func() error { return n.cluster.SwapDisk(n.ctx, store) })
+}
+
 func nodeReplaced(n *Injector) {
 	node := n.anyServer()
 	n.Do(lab.Action(n.pick("kill", "stop")), node)
@@ -339,9 +365,9 @@ func (c *chaosRun) breakAnyDisk() {
 	}
 }
 
-// wrongDisk runs a store on its spare disk for a while. Only one runs so at a time, so a save
-// very seldom has all its copies on disks that will be taken out again. One that does is lost,
-// and fails the seed: see journal/098-deterministic-simulation.md.
+// wrongDisk runs a store on its spare disk for a while. Only one runs so at a time, and a file
+// rests only on copies whose stores ran together, so one of them is on a disk that stays.
+// See journal/118-inline-bytes-wait-for-answers.md.
 func (c *chaosRun) wrongDisk() {
 	if store := c.anyStore(); !slices.Contains(c.swapped, store) {
 		c.swapped = append(c.swapped, store)
@@ -351,10 +377,6 @@ func (c *chaosRun) wrongDisk() {
 		c.linger()
 		c.Do(lab.Kill, store)
 	}
-}
-
-func (c *chaosRun) swapDisk(store string) {
-	c.Step("disk swap "+store, func() error { return c.cluster.SwapDisk(c.ctx, store) })
 }
 
 func (c *chaosRun) worsenLink() {

@@ -166,6 +166,8 @@ func measureCatchUp(b *testing.B, files int, byIndex bool) catchUpCost {
 	}
 	b.Logf("two-site after %v, all files at both sites after %v, tidy after %v; %.0f bytes of state were sent",
 		rejoined.Round(100*time.Millisecond), safe.Round(100*time.Millisecond), time.Since(began).Round(time.Second), state)
+	b.ReportMetric(rejoined.Seconds(), "two-site-s")
+	b.ReportMetric(safe.Seconds(), "all-at-both-sites-s")
 	b.ReportMetric(cost.keysRead, "keys-read")
 	b.ReportMetric(cost.bytesSent, "bytes-sent")
 	b.ReportMetric(0, "ns/op")
@@ -259,6 +261,7 @@ func BenchmarkCreateAndDelete(b *testing.B) {
 	b.Logf("wrote %s and kept %s; %v after the last deletion, the stores use %s and the metadata servers %s", human.Bytes(written),
 		human.Bytes(live), time.Since(began).Round(time.Second), human.Bytes(used[config.RoleStore]), human.Bytes(used[config.RoleMeta]))
 	b.ReportMetric(float64(used[config.RoleStore])/float64(2*live), "used/live")
+	b.ReportMetric(float64(used[config.RoleMeta]>>20), "metadata-MiB")
 	b.ReportMetric(0, "ns/op")
 	g.readAll(gridtest.South)
 	g.wantSound()

@@ -56,6 +56,7 @@ func benchCommand(a *app) *cobra.Command {
 	flags.BoolVar(&o.Zipf, "zipf", false, "put most files in a few of the directories")
 	flags.BoolVar(&o.Own, "own", false, "for save: make and fill each directory through one mount only")
 	flags.BoolVar(&o.Publish, "publish", false, "for save: create with O_EXCL under another name, close, and rename")
+	flags.BoolVar(&o.Fsync, "fsync", false, "sync each file before closing it, for a system whose close does not wait for the disks")
 	flags.IntVar(&o.Workers, "workers", 64, "parallel callers")
 	flags.Float64Var(&o.Rate, "rate", 0, "files offered a second, each timed from when it is due (default: flat out)")
 	flags.DurationVar(&o.Limit, "limit", 30*time.Second, "start no new work after this long")

@@ -35,6 +35,7 @@ anything grows.`,
 	flags.IntVar(&o.Dirs, "dirs", 64, "directories that share a round's files")
 	flags.IntVar(&o.Workers, "workers", 128, "parallel callers, for each of saving, reading and removing")
 	flags.DurationVar(&o.Limit, "round", 15*time.Second, "the length of a round")
+	flags.BoolVar(&o.Fsync, "fsync", false, "sync each file before closing it")
 	size := flags.String("size", "64KiB", "the largest file")
 	total := flags.Duration("for", time.Hour, "how long to save for")
 	asJSON := flags.Bool("json", false, "print a line of JSON for each round")

@@ -32,6 +32,7 @@ type Options struct {
 	Zipf      bool // a few directories get most of the files
 	Own       bool // for save, each directory is made and filled through one mount only
 	Publish   bool // for save, each file is made under another name with O_EXCL, and then renamed
+	Fsync     bool // each file is synced before it is closed, for systems whose close does not wait for the disks
 	Workers   int  // parallel callers
 
 	Rate   float64       // for save, files offered a second; 0 is flat out

@@ -59,6 +59,9 @@ func (w *worker) create(path string, n, flag int) error {
 	}
 	err = w.fill(fd, n, 0, w.sizeOf(n))
 	defer w.since("close", time.Now())
+	if err == nil && w.Fsync {
+		_, err = uninterrupted(func() (int, error) { return 0, syscall.Fsync(fd) })
+	}
 	if err = cmp.Or(err, syscall.Close(fd)); err != nil {
 		return fmt.Errorf("save %s: %w", path, err)
 	}

@@ -2,6 +2,7 @@ package figures
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"gonum.org/v1/plot"
@@ -14,9 +15,9 @@ import (
 // A chart plots one figure of an experiment: the median of its runs, and their range.
 type chart struct {
 	figure string
-	// bars draws the newest build, whose cases are named "GROUP: SERIES". Otherwise cases
-	// start with an offered rate, and each build gets a line.
-	bars bool
+	// With an axis to go along, each build gets a line through the cases that are a number and the unit.
+	// Without one the newest build gets bars, and its cases are named "GROUP: SERIES".
+	along, unit string
 }
 
 const chartWidth, chartHeight, barWidth = 18 * vg.Centimeter, 8 * vg.Centimeter, 4 * vg.Millimeter
@@ -25,7 +26,7 @@ func (c chart) save(t table, path string) error {
 	p := plot.New()
 	p.Y.Label.Text, p.Legend.Top, p.Legend.Left = c.figure, true, true
 	fill := c.drawLines
-	if c.bars {
+	if c.along == "" {
 		fill = c.drawBars
 	}
 	if err := fill(p, t); err != nil {
@@ -46,16 +47,15 @@ func (r *ranges) add(x float64, s spread) {
 }
 
 func (c chart) drawLines(p *plot.Plot, t table) error {
-	p.X.Label.Text, p.Y.Scale, p.Y.Tick.Marker = "files offered a second", plot.LogScale{}, plot.TickerFunc(logTicks)
+	p.X.Label.Text, p.Y.Scale, p.Y.Tick.Marker = c.along, plot.LogScale{}, plot.TickerFunc(logTicks)
 	p.Add(plotter.NewGrid())
 	var lines []any
 	for _, build := range t.builds {
 		var points ranges
 		for _, which := range t.cases {
-			var rate float64
-			_, err := fmt.Sscan(which, &rate)
-			if runs := t.runs[cell{build, which, c.figure}]; err == nil && len(runs) > 0 && strings.HasSuffix(which, "a second") {
-				points.add(rate, spreadOf(runs))
+			x, err := strconv.ParseFloat(strings.TrimSuffix(which, c.unit), 64)
+			if runs := t.runs[cell{build, which, c.figure}]; err == nil && len(runs) > 0 {
+				points.add(x, spreadOf(runs))
 			}
 		}
 		if points.XYs.Len() > 0 {

@@ -1,12 +1,19 @@
 package figures
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/testing/bench"
 	pausebench "github.com/twinfs/twinfs/internal/testing/bench/pauses"
 	isolationbench "github.com/twinfs/twinfs/internal/testing/isolation"
@@ -24,6 +31,7 @@ func pauses(t *trial) {
 		for _, r := range g.failover() {
 			t.record(r.Fault, "longest write, s", r.Write[0])
 			t.record(r.Fault, "longest read, s", r.Read[0])
+			t.record(r.Fault, "longest call in the recovery, s", r.Recovery[0])
 			t.record(r.Fault, "calls that failed", float64(len(r.Errors)))
 			for _, seconds := range r.ReadOnly {
 				t.record(r.Fault, "EROFS at the stranded site after, s", seconds)
@@ -47,6 +55,67 @@ func faultsUnderLoad(t *trial) {
 			t.record(fault[0], "longest save, ms", through().Latencies["save"].Max)
 			t.record(fault[0], "p99 from 10 s later, ms", after.Latencies["save"].P99)
 		})
+	}
+}
+
+// siteOutage is the one fault that can be inflicted on any file system, by whoever knows how.
+func siteOutage(t *trial) {
+	switch {
+	case t.Given == nil:
+		t.onGrid(func(g grid) {
+			lab := strings.Join(g.command(t.Twinfs, "lab"), " ")
+			g.saveThrough(fmt.Sprintf("%[1]s kill %[2]s && sleep 10 && %[1]s start %[2]s", lab, near))
+		}, "--mounts=1")
+	case t.Given.Outage == "":
+		fmt.Fprintln(t.Progress, "  skipped, since no command for the outage was given")
+	default:
+		t.onMounts(func(m mounts) { m.saveThrough(t.Given.Outage) })
+	}
+}
+
+// saveThrough saves and syncs one file after another at the other site, for as long as a command runs.
+func (m mounts) saveThrough(command string) {
+	name := func(place string, n int) string { return fmt.Sprint(m.mount(place, 1), "/f", n) }
+	var saved int
+	var longest time.Duration
+	saving, stop := context.WithCancel(m.ctx)
+	var saver errgroup.Group
+	saver.Go(func() (err error) {
+		for ; err == nil && wait.Sleep(saving, 25*time.Millisecond); saved++ {
+			longest = max(longest, timed(func() { err = writeAndSync(name(far, saved), strconv.Itoa(saved)) }))
+		}
+		return err
+	})
+	m.sleep(time.Second)
+	m.exec("sh", "-c", command)
+	stop()
+	m.check(saver.Wait())
+	for n := 0; n < saved && m.err == nil; n++ {
+		m.expect(name(near, n), strconv.Itoa(n))
+	}
+	m.record("the primary's site dies", "longest save at the other, s", longest.Seconds())
+}
+
+func writeAndSync(path, text string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// replaceFile saves a file under another name, and renames it into place.
+func replaceFile(path, text string) error {
+	if err := writeAndSync(path+".new", text); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+func (t *trial) expect(path, want string) {
+	if got, err := os.ReadFile(path); err != nil || string(got) != want {
+		t.check(fmt.Errorf("%s has %q, %v; want %q", path, got, err, want))
 	}
 }
 

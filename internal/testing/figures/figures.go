@@ -1,8 +1,9 @@
-// Package figures measures what docs/benchmarks.md publishes, and keeps the results.
+// Package figures measures what docs/benchmarks.md, docs/scale.md and docs/repair.md publish, and keeps the results.
 //
 // An Experiment starts grids of its own, loads them by running the commands of twinfs-test,
-// and records figures. Each experiment has a CSV file with a line for every figure of every
-// run. Tables and plots are made from those files alone, so they show nothing that was not recorded.
+// and records figures. One that needs only mounts can be given those of any file system instead.
+// Each experiment has a CSV file with a line for every figure of every run. Tables and plots are
+// made from those files alone, so they show nothing that was not recorded.
 // See journal/101-earlier-benchmarks.md.
 package figures
 
@@ -15,6 +16,8 @@ import (
 type Experiment struct {
 	Name  string
 	About string
+	// AnyMounts means that it can run on a Given file system.
+	AnyMounts bool
 
 	run  func(*trial)
 	plot *chart // nil if it has none
@@ -22,25 +25,25 @@ type Experiment struct {
 
 // Experiments are all that are published.
 var Experiments = []Experiment{
-	{Name: "one-writer", run: oneWriter, plot: &chart{bars: true, figure: "p50, ms"},
+	{Name: "one-writer", AnyMounts: true, run: oneWriter, plot: &chart{figure: "p50, ms"},
 		About: "One caller at a time, at the primary's site, at the other site, and at a centre that is a round trip from both."},
-	{Name: "own-directories", run: ownDirectories, plot: &chart{figure: "p99, ms"},
+	{Name: "own-directories", AnyMounts: true, run: ownDirectories, plot: &chart{figure: "p99, ms", along: "files offered a second", unit: " a second"},
 		About: "512 callers save small files at a fixed rate through two mounts at each site. Each mount fills its own directories."},
-	{Name: "shared-directories", run: sharedDirectories, plot: &chart{figure: "p99, ms"},
+	{Name: "shared-directories", AnyMounts: true, run: sharedDirectories, plot: &chart{figure: "p99, ms", along: "files offered a second", unit: " a second"},
 		About: "The same, but every mount saves into all 64 directories."},
-	{Name: "own-for-long", run: ownForLong,
+	{Name: "own-for-long", AnyMounts: true, run: ownForLong,
 		About: "Each mount fills its own directories for 30 s."},
-	{Name: "shared-for-long", run: sharedForLong,
+	{Name: "shared-for-long", AnyMounts: true, run: sharedForLong,
 		About: "All mounts fill shared directories for 60 s."},
-	{Name: "one-site", run: oneSite,
+	{Name: "one-site", AnyMounts: true, run: oneSite,
 		About: "Shared directories, through four mounts at the primary's site."},
-	{Name: "flat-out", run: flatOut,
+	{Name: "flat-out", AnyMounts: true, run: flatOut,
 		About: "Small files as fast as they are taken."},
-	{Name: "reread", run: reread,
+	{Name: "reread", AnyMounts: true, run: reread,
 		About: "One reader lists, examines and reads 2,000 small files that were saved elsewhere, twice."},
-	{Name: "large-file", run: largeFile,
+	{Name: "large-file", AnyMounts: true, run: largeFile,
 		About: "One file of 2 GiB, by dd, and appends to files of two sizes."},
-	{Name: "programs", run: programs,
+	{Name: "programs", AnyMounts: true, run: programs,
 		About: "cp -a, tar, rsync -a, git clone, unzip, zarr and rm -rf on 200 files of 4 KiB in five directories, and python -m venv."},
 	{Name: "write-behind", run: writeBehind,
 		About: "Through mounts with --write-behind: the same programs, publishing by rename, and rm -rf of 16,000 files in 1,640 directories."},
@@ -58,12 +61,36 @@ var Experiments = []Experiment{
 		About: "A node or a site is killed while 10,000 small files a second are offered."},
 	{Name: "site-dies-under-load", run: siteDiesUnderLoad,
 		About: "Either site's servers are killed while both sites save 10,000 small files a second, each mount in its own directories. Every file is read back, and a call that fails ends the run."},
+	{Name: "site-outage", AnyMounts: true, run: siteOutage,
+		About: "The primary's site dies and returns, while one program at the other saves and syncs small files."},
 	{Name: "storm", run: storm,
 		About: "64 writers offer the link far more than it can carry, while a bystander saves 100 small files a second."},
 	{Name: "catch-up", run: catchUp,
 		About: "A site returns, and is sent the files that were saved while it was away."},
 	{Name: "isolation", run: isolation,
 		About: "One user's saves, on a quiet grid and then while another does her worst."},
+	{Name: "burst", AnyMounts: true, run: burst,
+		About: "1,024 writers save 200,000 files of 4 KiB through all mounts, each in its own directories."},
+	{Name: "doubling", run: doubling, plot: &chart{figure: "small files a second", along: "stores at each site, and as many mounts", unit: " at each site"},
+		About: "The rate of saves as stores and mounts double, on one machine. Each mount has 16 writers of small files, and then 2 of 16 MiB."},
+	{Name: "many-stores", run: manyStores,
+		About: "256 writers on a grid with 100 stores at each site, and on one with 3."},
+	{Name: "idle-crowd", run: idleCrowd,
+		About: "What 10,000 idle clients and 1,000 more stores cost the primary, and a failover."},
+	{Name: "one-program", AnyMounts: true, run: oneProgram,
+		About: "100 mounts at a centre start one Python program at the same moment, while one of its files is being replaced."},
+	{Name: "soak", AnyMounts: true, run: soak, plot: &chart{figure: "p99 of saves, ms", along: "minutes", unit: " minutes"},
+		About: "3,000 small files a second are saved, read back and removed for half an hour."},
+	{Name: "many-files", run: manyFiles,
+		About: "Rates, memory and restarts with a made-up namespace, and with one a hundredth of its size."},
+	{Name: "long-outage", run: longOutage,
+		About: "A site returns under load, having missed two fifths of a made-up namespace."},
+	{Name: "catch-up-cost", run: goBenchmark("test", "CatchUp", 1),
+		About: "What a site's return costs after 100,000 files were overwritten, by its path and the size of the namespace."},
+	{Name: "space", run: goBenchmark("test", "CreateAndDelete", 1),
+		About: "The disk that is in use after 200,000 files were saved, and four in five removed."},
+	{Name: "full-store", run: goBenchmark("internal/store/disk", "FillAndRestart", 10_000_000),
+		About: "A store with 10 million copies starts, with none of them in the kernel's cache."},
 }
 
 // A Rig is what experiments run on.
@@ -73,6 +100,8 @@ type Rig struct {
 	StartGrid func(dir string, flags ...string) (stop func(), err error)
 	Scratch   string // the folder for the grids, which decides their disk
 	Plots     string // the folder for plots of single runs
+	Given     *Given // if set, no grid is started
+	Namespace int    // how many files the made-up namespace has
 	// Quick shrinks every load to a tenth. That tries the experiments out, and measures nothing.
 	Quick    bool
 	Progress io.Writer

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,40 +29,38 @@ var small = []string{"--census", "--size=64KiB"}
 
 // A grid is a running `twinfs up`.
 type grid struct {
-	*trial
+	mounts
 	dir string
 }
 
 // onGrid does some work on a new grid, which has four mounts at each site unless the flags say otherwise.
 func (t *trial) onGrid(work func(grid), flags ...string) {
-	g := grid{t, t.tempDir(t.Scratch)}
-	defer os.RemoveAll(g.dir)
+	dir := t.tempDir(t.Scratch)
+	defer os.RemoveAll(dir)
+	t.onGridIn(dir, work, flags...)
+}
+
+// onGridIn is onGrid for a folder of the caller's. A grid that is there resumes with its data.
+func (t *trial) onGridIn(dir string, work func(grid), flags ...string) {
 	if t.err != nil {
 		return
 	}
-	stop, err := t.StartGrid(g.dir, append([]string{"--mounts=4"}, flags...)...)
+	stop, err := t.StartGrid(dir, append([]string{"--mounts=4"}, flags...)...)
 	if t.check(err); err != nil {
 		return
 	}
 	defer stop()
-	if len(bench.Mounts(g.dir, near)) == 0 {
-		t.check(fmt.Errorf("the grid in %s has no mounts; this needs FUSE", g.dir))
+	g := grid{mounts{t, map[string][]string{}}, dir}
+	for _, p := range places {
+		g.at[p.name] = bench.Mounts(dir, p.name)
+	}
+	if !g.has(near) {
+		t.check(fmt.Errorf("the grid in %s has no mounts; this needs FUSE", dir))
 		return
 	}
 	t.sleep(time.Second) // for the work of starting to end
 	work(g)
 }
-
-// mount returns the path of a place's nth mount, from 1.
-func (g grid) mount(place string, n int) string {
-	if n > 1 {
-		place = fmt.Sprint(place, "-", n)
-	}
-	return filepath.Join(g.dir, "mnt", place)
-}
-
-// mounts lists all of a place's mounts, for --on and --from.
-func (g grid) mounts(place string) string { return strings.Join(bench.Mounts(g.dir, place), ",") }
 
 func (g grid) command(program string, words ...string) []string {
 	return append([]string{program, flag("config", filepath.Join(g.dir, config.FileName))}, words...)
@@ -78,36 +75,6 @@ func (g grid) benchCommand(words ...string) []string {
 // bench runs `twinfs-test bench`, and decodes its result.
 func (g grid) bench(result any, words ...string) {
 	g.decode(g.exec(g.benchCommand(append(words, "--json")...)...), result)
-}
-
-// startLoad starts a workload through some mounts. The function that it returns waits for the result.
-func (g grid) startLoad(workload, on, from string, flags ...string) (finish func() loadResult) {
-	output := g.start(g.benchCommand(append([]string{workload, "--json", flag("on", on), flag("from", from)}, flags...)...)...)
-	return func() (r loadResult) {
-		g.decode(output(), &r)
-		return r
-	}
-}
-
-func (g grid) load(workload, on, from string, flags ...string) loadResult {
-	return g.startLoad(workload, on, from, flags...)()
-}
-
-type loadResult struct{ bench.Result }
-
-func (r loadResult) phase(name string) bench.Phase {
-	if i := slices.IndexFunc(r.Phases, func(p bench.Phase) bool { return p.Name == name }); i >= 0 {
-		return r.Phases[i]
-	}
-	return bench.Phase{}
-}
-
-// rate returns the files a second of a phase.
-func (r loadResult) rate(phase string) float64 { return r.phase(phase).PerSecond }
-
-func (r loadResult) bytes(phase string) float64 {
-	p := r.phase(phase)
-	return p.MBPerSecond * 1e6 * float64(p.Count) / p.PerSecond
 }
 
 func (g grid) do(action lab.Action, target string) {
@@ -132,9 +99,21 @@ func (g grid) process(name string) lab.ProcessState {
 	return lab.ProcessState{}
 }
 
-func (g grid) primary() string {
-	var report status.Report
+func (g grid) status() (report status.Report) {
 	g.decode(g.twinfs("status", "--json"), &report)
+	return report
+}
+
+// awaitHealthy returns how long it was until every node was up and in sync.
+func (g grid) awaitHealthy() time.Duration {
+	return g.await("a healthy grid", func() bool {
+		report := g.status()
+		return report.Healthy()
+	})
+}
+
+func (g grid) primary() string {
+	report := g.status()
 	if report.Primary == "" {
 		g.check(errors.New("the grid has no primary"))
 	}
@@ -158,6 +137,15 @@ func (g grid) metric(process, name string) (sum float64) {
 		sum += cmp.Or(m.GetCounter().GetValue(), m.GetGauge().GetValue())
 	}
 	return sum
+}
+
+// peakMemory returns the most that a process has had resident, in bytes.
+func (g grid) peakMemory(process string) (bytes float64) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", g.process(process).PID))
+	_, rest, _ := strings.Cut(string(text), "VmHWM:")
+	_, scanErr := fmt.Sscan(rest, &bytes)
+	g.check(cmp.Or(err, scanErr))
+	return bytes * 1024
 }
 
 const cpuSeconds, residentBytes = "process_cpu_seconds_total", "process_resident_memory_bytes"

@@ -1,11 +1,11 @@
 package figures
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +16,7 @@ import (
 
 func recalls(t *trial) {
 	t.onGrid(func(g grid) {
-		c := cachers{g, g.mount(near, 1), bench.Mounts(g.dir, centre)}
+		c := cachers{g, g.mount(near, 1), g.at[centre]}
 		c.replace("overwrite", c.save)
 		c.replace("rename", func(path, text string) {
 			c.save(path+".new", text)
@@ -126,12 +126,7 @@ func (g grid) withCrowd(processes int) {
 		g.benchCommand("crowd", flag("caching", directories), flag("users", g.scale(40_000)))...)
 	g.exec(append(command, "--clients=0", "--for=1ms")...) // makes the users and directories
 
-	running, stop := context.WithCancel(g.ctx)
-	clients := &trial{Rig: g.Rig, ctx: running, err: g.err}
-	for range processes {
-		defer clients.start(append(command, flag("clients", each), "--for=1h")...)()
-	}
-	defer stop()
+	defer g.inBackground(slices.Repeat([][]string{append(command, flag("clients", each), "--for=1h")}, processes)...)()
 
 	which := fmt.Sprint(processes*each, " clients, on processors of their own")
 	primary, epoch, began := g.primary(), g.epoch(), time.Now()
@@ -156,6 +151,7 @@ func (g grid) measurePrimary(which string, watch time.Duration) {
 	epoch := g.epoch()
 	for _, result := range g.failover("kill-primary") {
 		g.record(which, "longest write when the primary is killed, s", result.Write[0])
+		g.record(which, "calls that failed then", float64(len(result.Errors)))
 	}
 	g.record(which, "failovers that followed", g.epoch()-epoch)
 }

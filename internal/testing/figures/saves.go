@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/testing/bench"
@@ -21,19 +20,19 @@ var (
 )
 
 func oneWriter(t *trial) {
-	t.onGrid(func(g grid) {
-		for _, p := range places {
-			oneWriterAt(g, p)
+	t.onMounts(func(m mounts) {
+		for _, p := range m.among(places) {
+			oneWriterAt(m, p)
 		}
 	}, "--centres=1")
 }
 
-func oneWriterAt(g grid, p place) {
-	calls, on := g.scale(40), g.mount(p.name, 1)
-	record := func(what string, p50 float64) { g.record(what+": "+p.label, "p50, ms", p50) }
+func oneWriterAt(m mounts, p place) {
+	calls, on := m.scale(40), m.mount(p.name, 1)
+	record := func(what string, p50 float64) { m.record(what+": "+p.label, "p50, ms", p50) }
 	load := func(workload string, flags ...string) float64 {
 		flags = append(flags, "--workers=1", "--dirs=1", flag("files", calls))
-		return g.load(workload, on, g.mount(p.other, 1), flags...).Latencies[workload].P50
+		return m.load(workload, on, m.mount(p.other, 1), flags...).Latencies[workload].P50
 	}
 	record("small file", load("save", small...))
 	record("64 KiB", load("save", "--size=64KiB"))
@@ -41,13 +40,13 @@ func oneWriterAt(g grid, p place) {
 	record("publish", load("save", append(small, "--publish")...))
 	record("append", load("append", "--size=1MiB"))
 
-	root := g.tempDir(on)
-	g.makeTree(root, 1, calls)
+	root := m.tempDir(on)
+	m.makeTree(root, 1, calls)
 	name := func(prefix string, n int) string { return fmt.Sprint(root, "/", prefix, n) }
 	median := func(call func(n int) error) float64 {
 		var took []float64
-		for n := 0; n < calls && g.err == nil; n++ {
-			took = append(took, ms(timed(func() { g.check(call(n)) })))
+		for n := 0; n < calls && m.err == nil; n++ {
+			took = append(took, ms(timed(func() { m.check(call(n)) })))
 		}
 		return spreadOf(took).median
 	}
@@ -75,25 +74,26 @@ func (t *trial) steady(rate, seconds int) []string {
 	return append(small, "--workers=512", "--dirs=64", flag("rate", rate), flag("files", rate*seconds), flag("limit", time.Duration(seconds+2)*time.Second))
 }
 
-// bothSites returns two mounts at each site to write through, and one more at each to read through.
-func (g grid) bothSites() (on, from string) {
-	return strings.Join([]string{g.mount(near, 1), g.mount(near, 2), g.mount(far, 1), g.mount(far, 2)}, ","), g.mount(far, 3) + "," + g.mount(near, 3)
-}
-
-func (g grid) nearSite() (on, from string) { return g.mounts(near), g.mounts(far) }
-
-// sweep offers each rate to a new grid.
-func sweep(t *trial, mounts func(grid) (on, from string), rates []int, seconds int, flags ...string) {
+// sweep offers each rate in turn. On a grid of its own it also records what a file costs.
+func sweep(t *trial, through func(mounts) (on, from string), rates []int, seconds int, flags ...string) {
 	for _, rate := range rates {
-		t.onGrid(func(g grid) {
-			on, from := mounts(g)
-			before, written, crossed := g.cpu(), g.written(), g.crossed()
-			result := g.load("save", on, from, append(t.steady(rate, seconds), flags...)...)
-			saves, which := result.Latencies["save"], fmt.Sprint(rate, " a second")
+		which := fmt.Sprint(rate, " a second")
+		offer := func(m mounts) loadResult {
+			on, from := through(m)
+			result := m.load("save", on, from, append(t.steady(rate, seconds), flags...)...)
 			t.record(which, "saved a second", result.rate("saved"))
-			t.record(which, "p50, ms", saves.P50)
-			t.record(which, "p99, ms", saves.P99)
-			t.record(which, "processor time for a file, ms", 1000*(g.cpu()-before)/float64(saves.Count))
+			t.record(which, "p50, ms", result.Latencies["save"].P50)
+			t.record(which, "p99, ms", result.Latencies["save"].P99)
+			return result
+		}
+		if t.Given != nil {
+			t.onMounts(func(m mounts) { offer(m) })
+			continue
+		}
+		t.onGrid(func(g grid) {
+			before, written, crossed := g.cpu(), g.written(), g.crossed()
+			result := offer(g.mounts)
+			t.record(which, "processor time for a file, ms", 1000*(g.cpu()-before)/float64(result.Latencies["save"].Count))
 			t.record(which, "written to disk, times the files' size", (g.written()-written)/result.bytes("saved"))
 			t.record(which, "sent over the link, likewise", (g.crossed()-crossed)/result.bytes("saved"))
 		})
@@ -101,37 +101,37 @@ func sweep(t *trial, mounts func(grid) (on, from string), rates []int, seconds i
 }
 
 func ownDirectories(t *trial) {
-	sweep(t, grid.bothSites, []int{2000, 4000, 7000, 10000, 20000}, 4, "--own")
+	sweep(t, mounts.bothSites, []int{2000, 4000, 7000, 10000, 20000}, 4, "--own")
 }
 
-func sharedDirectories(t *trial) { sweep(t, grid.bothSites, []int{500, 2000, 4000, 7000, 10000}, 4) }
+func sharedDirectories(t *trial) { sweep(t, mounts.bothSites, []int{500, 2000, 4000, 7000, 10000}, 4) }
 
 // The next two run for as long as the goals say, so that the first moments do not set the p99.
-func ownForLong(t *trial) { sweep(t, grid.bothSites, []int{7000, 10000}, t.scale(30), "--own") }
+func ownForLong(t *trial) { sweep(t, mounts.bothSites, []int{7000, 10000}, t.scale(30), "--own") }
 
-func sharedForLong(t *trial) { sweep(t, grid.bothSites, []int{10000}, t.scale(60)) }
+func sharedForLong(t *trial) { sweep(t, mounts.bothSites, []int{10000}, t.scale(60)) }
 
-func oneSite(t *trial) { sweep(t, grid.nearSite, []int{2000, 4000, 6000, 8000, 10000, 14000}, 8) }
+func oneSite(t *trial) { sweep(t, mounts.nearSite, []int{2000, 4000, 6000, 8000, 10000, 14000}, 8) }
 
 func flatOut(t *trial) {
-	t.onGrid(func(g grid) {
+	t.onMounts(func(m mounts) {
 		measure := func(which, on, from string, flags ...string) {
 			flags = append(flags, flag("files", t.scale(200_000)), "--limit=2s")
-			t.record(which, "saved a second", g.load("save", on, from, flags...).rate("saved"))
+			t.record(which, "saved a second", m.load("save", on, from, flags...).rate("saved"))
 		}
 		for _, p := range sites {
-			measure("512 writers, one directory: "+p.label, g.mount(p.name, 1), g.mount(p.other, 1), "--workers=512", "--dirs=1")
+			measure("512 writers, one directory: "+p.label, m.mount(p.name, 1), m.mount(p.other, 1), "--workers=512", "--dirs=1")
 		}
-		measure("64 writers publish in one directory", g.mount(near, 1), g.mount(far, 1), "--workers=64", "--dirs=1", "--publish")
-		on, from := g.bothSites()
+		measure("64 writers publish in one directory", m.mount(near, 1), m.mount(far, 1), "--workers=64", "--dirs=1", "--publish")
+		on, from := m.bothSites()
 		measure("512 writers at both sites, 64 shared directories", on, from, append(small, "--workers=512")...)
 	})
 }
 
 func reread(t *trial) {
-	t.onGrid(func(g grid) {
-		for _, p := range places[1:] {
-			result := g.load("reread", g.mount(near, 1), g.mount(p.name, 1), append(small, "--workers=1", "--dirs=40", flag("files", t.scale(2000)))...)
+	t.onMounts(func(m mounts) {
+		for _, p := range m.among(places[1:]) {
+			result := m.load("reread", m.mount(near, 1), m.mount(p.name, 1), append(small, "--workers=1", "--dirs=40", flag("files", t.scale(2000)))...)
 			t.record("first: "+p.label, "files a second", result.rate("first"))
 			t.record("again: "+p.label, "files a second", result.rate("again"))
 		}
@@ -144,38 +144,43 @@ func largeFile(t *trial) {
 		took := timed(func() { t.exec(append([]string{"dd", "bs=1M", fmt.Sprint("count=", mebibytes)}, words...)...) })
 		t.record(which, "MB/s", float64(mebibytes<<20)/1e6/took.Seconds())
 	}
-	t.onGrid(func(g grid) {
-		dd("written", "if=/dev/zero", "of="+g.mount(near, 1)+"/f", "conv=fsync")
-		dd("read at the other site", "if="+g.mount(far, 1)+"/f", "of=/dev/null")
-		dd("written to the bare disk", "if=/dev/zero", "of="+g.dir+"/f", "conv=fsync")
+	t.onMounts(func(m mounts) {
+		dd("written", "if=/dev/zero", "of="+m.mount(near, 1)+"/f", "conv=fsync")
+		dd("read at the other site", "if="+m.mount(far, 1)+"/f", "of=/dev/null")
 		for _, mebibytes := range []int{1, 1024} {
-			result := g.load("append", g.mount(near, 1), g.mount(far, 1), "--workers=1", "--dirs=1", "--files=100", flag("size", t.scale(mebibytes)<<20))
+			result := m.load("append", m.mount(near, 1), m.mount(far, 1), "--workers=1", "--dirs=1", "--files=100", flag("size", t.scale(mebibytes)<<20))
 			t.record(fmt.Sprintf("append 4 KiB to %d MiB", mebibytes), "p50, ms", result.Latencies["append"].P50)
 		}
 	})
+	if t.Given != nil {
+		return
+	}
 	t.onGrid(func(g grid) {
+		dd("written to the bare disk", "if=/dev/zero", "of="+g.dir+"/f", "conv=fsync")
 		dd("written over a link of 250 MB/s", "if=/dev/zero", "of="+g.mount(near, 1)+"/f", "conv=fsync")
 	}, "--mbit=2000")
 }
 
 func programs(t *trial) {
-	t.onGrid(func(g grid) {
-		for _, p := range places {
-			programsAt(g, p)
+	t.onMounts(func(m mounts) {
+		for _, p := range m.among(places) {
+			programsAt(m, p)
 		}
 	}, "--centres=1")
 }
 
-// programsAt runs the named programs, or else all.
-func programsAt(g grid, p place, names ...string) {
+// programsAt runs the named programs, or else all. Then it publishes files by rename.
+func programsAt(m mounts, p place, names ...string) {
 	var times []bench.ToolTime
-	words := []string{"tools", flag("on", g.mount(p.name, 1)), flag("from", g.mount(p.other, 1)), flag("files", g.scale(200)), "--dirs=5"}
-	g.bench(&times, append(words, names...)...)
+	on, from := m.mount(p.name, 1), m.mount(p.other, 1)
+	m.decode(m.startBench("tools", on, from, append(names, flag("files", m.scale(200)), "--dirs=5")...)(), &times)
 	for _, took := range times {
 		if !took.Missing {
-			g.record(took.Tool+": "+p.label, "ms a file", took.MsPerFile())
+			m.record(took.Tool+": "+p.label, "ms a file", took.MsPerFile())
 		}
 	}
+	published := m.load("save", on, from, append(small, "--publish", "--workers=1", "--dirs=1", flag("files", m.scale(100)))...)
+	m.record("publish: "+p.label, "ms a file", 1000/published.rate("saved"))
 }
 
 func writeBehind(t *trial) {
@@ -190,9 +195,7 @@ func writeBehind(t *trial) {
 		}
 		for _, p := range places {
 			on, from := g.mount(p.name, 1), g.mount(p.other, 1)
-			programsAt(g, p, "cp", "tar", "rsync", "git")
-			one := g.load("save", on, from, append(small, "--publish", "--workers=1", "--dirs=1", flag("files", t.scale(100)))...)
-			t.record("publish: "+p.label, "ms a file", 1000/one.rate("saved"))
+			programsAt(g.mounts, p, "cp", "tar", "rsync", "git")
 			many := g.load("save", on, from, "--publish", "--workers=64", "--dirs=1", flag("files", t.scale(200_000)), "--limit=2s")
 			t.record("64 writers publish in one directory: "+p.label, "files a second", many.rate("saved"))
 

@@ -44,7 +44,20 @@ func (t *trial) scale(amount int) int {
 func (t *trial) sleep(d time.Duration) {
 	if t.err == nil {
 		wait.Sleep(t.ctx, d)
+		t.check(nil)
 	}
+}
+
+// await returns how long it was until something had happened.
+func (t *trial) await(what string, happened func() bool) time.Duration {
+	const poll, patience = 100 * time.Millisecond, 30 * time.Minute
+	began := time.Now()
+	for t.err == nil && !happened() {
+		if t.sleep(poll); time.Since(began) > patience {
+			t.check(fmt.Errorf("waited %v for %s", patience, what))
+		}
+	}
+	return time.Since(began)
 }
 
 // timed returns how long some work took.

@@ -62,8 +62,11 @@ func main() {
 	// The first signal asks for an orderly end. A second one is not caught.
 	context.AfterFunc(ctx, stop)
 	root := rootCommand()
-	if name := filepath.Base(os.Args[0]); strings.HasPrefix(name, "mount.") {
+	switch name := filepath.Base(os.Args[0]); {
+	case strings.HasPrefix(name, "mount."):
 		root = mountHelper(name)
+	case strings.HasPrefix(name, "umount."):
+		root = unmountHelper(name)
 	}
 	if cmd, err := root.ExecuteContextC(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), oneLine(err))

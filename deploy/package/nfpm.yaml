@@ -16,6 +16,8 @@ contents:
   - {src: dist/bin/*, dst: /usr/bin/}
   - {src: /usr/bin/twinfs, dst: /sbin/mount.fuse.twinfs, type: symlink, packager: deb}
   - {src: /usr/bin/twinfs, dst: /usr/sbin/mount.fuse.twinfs, type: symlink, packager: rpm}
+  - {src: /usr/bin/twinfs, dst: /sbin/umount.fuse.twinfs, type: symlink, packager: deb}
+  - {src: /usr/bin/twinfs, dst: /usr/sbin/umount.fuse.twinfs, type: symlink, packager: rpm}
   - {src: deploy/systemd/*, dst: /usr/lib/systemd/system/}
   - {src: dist/man/*, dst: /usr/share/man/man1/}
   - {src: dist/completion/bash, dst: /usr/share/bash-completion/completions/twinfs}

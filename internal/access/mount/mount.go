@@ -28,6 +28,7 @@
 //   - journal/065-forgetting-inodes.md
 //   - journal/071-lock-release-on-close.md
 //   - journal/092-kernel-caches.md
+//   - journal/120-the-last-try-and-the-flag.md
 package mount
 
 import (
@@ -68,8 +69,8 @@ const (
 
 	// drainTime is how long an unmount waits for the calls in progress.
 	drainTime = 3 * time.Second
-	// lastChangesTime is how long it then waits for what was written behind, which may take a failover.
-	lastChangesTime = 10 * time.Second
+	// LastChangesTime is how long it then waits for what was written behind, which may take a failover.
+	LastChangesTime = 10 * time.Second
 )
 
 // Options configures a mount.
@@ -130,6 +131,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 		fs.serve()
 		threads.close()
 	}()
+	if o.Router.WritesBehind() && !o.ReadOnly {
+		enterInUtab(ctx, o.Name, dir, o.Log)
+	}
 	o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
 	if o.Mounted != nil {
 		o.Mounted()
@@ -138,12 +142,13 @@ func Run(ctx context.Context, dir string, o Options) error {
 	select {
 	case <-served:
 	case <-ctx.Done():
+		o.Router.SuspendWriteBehind() // for good: programs that are in the mount can use it until the process ends
 		err = Detach(dir)
 		if drained := fs.drain(served); !drained {
 			o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
 		}
 	}
-	last, cancel := context.WithTimeout(context.Background(), lastChangesTime)
+	last, cancel := context.WithTimeout(context.Background(), LastChangesTime)
 	defer cancel()
 	return errors.Join(err, o.Router.Drain(last))
 }
@@ -240,7 +245,7 @@ func isMounted(dir string) bool {
 		return false
 	}
 	defer table.Close()
-	escaped := strings.NewReplacer(`\`, `\134`, " ", `\040`, "\t", `\011`, "\n", `\012`).Replace(dir)
+	escaped := escapeForTable(dir)
 	ours := false
 	for lines := bufio.NewScanner(table); lines.Scan(); {
 		if fields := strings.Split(lines.Text(), " "); len(fields) > 2 && fields[1] == escaped {
@@ -252,6 +257,9 @@ func isMounted(dir string) bool {
 
 // Detach unmounts dir, even if it is in use or its process has died.
 func Detach(dir string) error { return device.Detach(dir) }
+
+// Unmount is umount(2). With force it fails the calls in progress, and if lazy it leaves those who use the mount to finish.
+func Unmount(dir string, force, lazy bool) error { return device.Unmount(dir, force, lazy) }
 
 // inTime returns the answer to a question that the kernel may sit on, or false
 // if none comes in time. The question's goroutine ends when the kernel lets it.

@@ -45,6 +45,10 @@ func restrictions(o Options) (options []string) {
 	if o.ReadOnly {
 		options = append(options, "ro")
 	}
+	// This one only tells whoever reads the table of mounts, as an unmount does, that nothing is written behind.
+	if o.ReadOnly || !o.Router.WritesBehind() {
+		options = append(options, "dirsync")
+	}
 	if o.NoExec {
 		options = append(options, "noexec")
 	}

@@ -7,6 +7,7 @@
 //   - A caller gets no more than the mount gives the same user, and is refused if the mount would refuse.
 //   - Only the requests that quota, trash and versions need are passed on, with nothing of the caller's
 //     envelope but its condition, and only about inodes that a look-up has led to.
+//   - Only root, or whoever made the mount, can have it drained for an unmount.
 //   - Each user has a bounded number of connections, and each connection one bounded request at a time.
 //
 // The socket is abstract, and its name is random, so that nobody can take it first. Callers
@@ -14,6 +15,7 @@
 //
 // Why it is built this way:
 //   - journal/078-commands-through-the-mount.md
+//   - journal/121-unmounting.md
 package agent
 
 import (

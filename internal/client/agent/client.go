@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -29,6 +30,18 @@ type Client struct {
 
 // Dial finds a mount's agent.
 func Dial(ctx context.Context, m Mount) (*Client, error) {
+	c, err := connect(m)
+	if err != nil {
+		return nil, err
+	}
+	body, err := c.call(ctx, http.MethodGet, sessionPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	return c, json.Unmarshal(body, &c.Session)
+}
+
+func connect(m Mount) (*Client, error) {
 	value := make([]byte, 64)
 	n, err := unix.Getxattr(m.Dir, SocketXattr, value)
 	if err != nil {
@@ -38,17 +51,12 @@ func Dial(ctx context.Context, m Mount) (*Client, error) {
 	if !strings.HasPrefix(socket, socketPrefix) {
 		return nil, fmt.Errorf("%s is not a twinfs mount", m.Dir)
 	}
-	c := &Client{Mount: m, web: &http.Client{Transport: &http.Transport{
+	return &Client{Mount: m, web: &http.Client{Transport: &http.Transport{
 		MaxConnsPerHost: clientConnections, MaxIdleConnsPerHost: clientConnections,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", socket)
 		},
-	}}}
-	body, err := c.call(ctx, http.MethodGet, sessionPath, nil)
-	if err != nil {
-		return nil, err
-	}
-	return c, json.Unmarshal(body, &c.Session)
+	}}}, nil
 }
 
 // Close disconnects.
@@ -58,6 +66,17 @@ func (c *Client) Close() error {
 }
 
 func (c *Client) call(ctx context.Context, method, target string, body []byte) ([]byte, error) {
+	answer, err := c.open(ctx, method, target, body)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	return io.ReadAll(answer)
+}
+
+var errNoSuchCall = errors.New("the mount is of an older release")
+
+func (c *Client) open(ctx context.Context, method, target string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://agent"+target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -66,11 +85,14 @@ func (c *Client) call(ctx context.Context, method, target string, body []byte) (
 	if err != nil {
 		return nil, fmt.Errorf("the mount on %s does not answer: %w", c.Mount.Dir, err)
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("the mount on %s answered %s", c.Mount.Dir, response.Status)
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
 	}
-	return io.ReadAll(response.Body)
+	response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, errNoSuchCall
+	}
+	return nil, fmt.Errorf("the mount on %s answered %s", c.Mount.Dir, response.Status)
 }
 
 // Status returns what `twinfs status` prints, as seen from the mount.

@@ -11,6 +11,8 @@ import (
 type Mount struct {
 	Dir   string
 	Bound string // the part of the mount that Dir shows: "/", unless this is a bind mount
+
+	WritesBehind bool // it is not marked as dirsync
 }
 
 // Mounts lists the twinfs mounts that this process can see.
@@ -20,10 +22,30 @@ func Mounts() (mounts []Mount) {
 	for line := range strings.Lines(string(table)) {
 		where, what, _ := strings.Cut(line, " - ")
 		if fields := strings.Split(where, " "); len(fields) > 4 && strings.HasPrefix(what, "fuse.twinfs ") {
-			mounts = append(mounts, Mount{Dir: unescape(fields[4]), Bound: unescape(fields[3])})
+			options := strings.Split(what[strings.LastIndexByte(what, ' '):], ",")
+			mounts = append(mounts, Mount{Dir: unescape(fields[4]), Bound: unescape(fields[3]), WritesBehind: !slices.Contains(options, "dirsync")})
 		}
 	}
 	return mounts
+}
+
+// MountedOn returns the last twinfs mount that was made on a directory. It examines
+// that only if it must, since a mount may be unable to answer.
+func MountedOn(dir string) (Mount, bool) {
+	mounts := Mounts()
+	slices.Reverse(mounts)
+	dir, _ = filepath.Abs(dir) // if that fails, nothing is found
+	parent, _ := filepath.EvalSymlinks(filepath.Dir(dir))
+	on := func(dir string) int { return slices.IndexFunc(mounts, func(m Mount) bool { return m.Dir == dir }) }
+	i := on(filepath.Join(parent, filepath.Base(dir)))
+	if i < 0 {
+		target, _ := filepath.EvalSymlinks(dir)
+		i = on(target)
+	}
+	if i < 0 {
+		return Mount{}, false
+	}
+	return mounts[i], true
 }
 
 // Locate returns the mount that a local path is on, and the path below it, which need not

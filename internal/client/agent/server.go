@@ -60,6 +60,7 @@ func Start(o Options) (*Server, error) {
 	mux.HandleFunc("GET "+sessionPath, s.session)
 	mux.HandleFunc("GET "+statusPath, s.status)
 	mux.HandleFunc("POST "+requestPath, s.request)
+	mux.HandleFunc("POST "+drainPath, s.drain)
 	s.web = &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 4 << 10,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),

@@ -137,3 +137,53 @@ func (r *Router) AwaitAnswered(ctx context.Context) {
 		_ = b.w.awaitCommit(ctx, d, number)
 	}
 }
+
+// SuspendWriteBehind has servers answer all changes, until resume is called.
+func (r *Router) SuspendWriteBehind() (resume func()) {
+	w := r.behind
+	if w == nil {
+		return func() {}
+	}
+	count := func(more int) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.suspensions += more
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// WritesBehind reports whether changes may be answered before they are committed.
+func (r *Router) WritesBehind() bool { return r.behind != nil }
+
+// Drain ends all delegations, and is the barrier of an unmount. It waits for a primary until ctx ends, and then
+// fails with Unreachable if some change may yet be made. Any other failure is a loss that no fsync has reported.
+func (r *Router) Drain(ctx context.Context) error {
+	w := r.behind
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var ending []*delegation
+	for u := range w.atWork {
+		u.delegation.end()
+		ending = append(ending, u.delegation)
+	}
+	unsafe := 0
+	for _, d := range ending {
+		for d.state != over && ctx.Err() == nil {
+			_ = w.await(ctx, d, 0)
+		}
+		unsafe += len(d.queue)
+	}
+	if unsafe > 0 {
+		return wire.Errorf(wire.Unreachable, "no primary has confirmed the last %d changes", unsafe)
+	}
+	for _, u := range w.users {
+		if u.loss.forSync {
+			return u.loss.err
+		}
+	}
+	return nil
+}

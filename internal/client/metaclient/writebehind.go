@@ -52,6 +52,8 @@ type writeBehind struct {
 	atWork map[*user]bool // those who have a delegation
 	lost   []*wire.LostChange
 	stats  WriteBehindStats
+
+	suspensions int // while there are any, servers answer all changes
 }
 
 // WriteBehindStats are the figures of a client that writes behind.
@@ -237,6 +239,8 @@ func (w *writeBehind) tryChange(ctx context.Context, u *user, session *Session, 
 		}
 		var err error
 		switch {
+		case w.suspensions > 0:
+			return nil, nil, nil
 		case d != nil && (d.state > active || d.session != session):
 			err = w.awaitEnd(ctx, d)
 		case d != nil && (d.state == beginning || r != nil && r.who == nil):
@@ -494,33 +498,6 @@ func (r *Router) LetPass(caller *wire.Caller, file *wire.Ref, save Deferred) boo
 	}
 	d.passed[file.Ino] = save
 	return true
-}
-
-// Drain ends all delegations. It fails if some change that was answered is not known to be safe, and its
-// user has not been told.
-func (r *Router) Drain(ctx context.Context) (err error) {
-	w := r.behind
-	if w == nil {
-		return nil
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	var ending []*delegation
-	for u := range w.atWork {
-		u.delegation.end()
-		ending = append(ending, u.delegation)
-	}
-	for _, d := range ending {
-		if ended := w.awaitEnd(ctx, d); len(d.queue) > 0 {
-			err = wire.Errorf(wire.Unknown, "%d changes that were written behind are not known to be made: %v", len(d.queue), ended)
-		}
-	}
-	for _, u := range w.users {
-		if u.loss.forClose {
-			err = cmp.Or(err, u.loss.err)
-		}
-	}
-	return err
 }
 
 // lostLately returns the changes that the grid's status is to name.

@@ -61,6 +61,8 @@ const (
 
 	// stopPatience is how long a process has to end in good order.
 	stopPatience = 8 * time.Second
+	// behindPatience is that for a mount that writes behind, which may wait for a failover.
+	behindPatience = 20 * time.Second
 )
 
 // Options say what grid to run.
@@ -108,8 +110,8 @@ type lab struct {
 	out   io.Writer
 }
 
-// Up runs a grid until ctx ends, and then stops all of it.
-func Up(ctx context.Context, o Options) error {
+// Up runs a grid until ctx ends, and then stops all of it. It fails if a mount could not make its last changes safe.
+func Up(ctx context.Context, o Options) (err error) {
 	if err := o.validate(); err != nil {
 		return err
 	}
@@ -134,7 +136,7 @@ func Up(ctx context.Context, o Options) error {
 		return err
 	}
 	defer stopServing()
-	defer l.stop()
+	defer func() { err = errors.Join(err, l.stop()) }()
 
 	l.printf("starting %d servers in %s, with a link of %v", len(l.servers), dir, o.Link)
 	if err := l.boot(ctx); ctx.Err() == nil && err != nil {
@@ -283,8 +285,8 @@ func (l *lab) announce(ready func(*config.Grid, []string)) {
 }
 
 // stop ends the mounts while the servers can still hear their last words, and
-// then the servers.
-func (l *lab) stop() {
+// then the servers. It returns the failures of mounts that write behind.
+func (l *lab) stop() (unsafe error) {
 	l.faults.Lock()
 	defer l.faults.Unlock()
 	l.stopped = true
@@ -293,7 +295,18 @@ func (l *lab) stop() {
 		p.disk.Set(faultfs.None)
 	}
 	signalAll(l.servers, syscall.SIGCONT)
+	behind := map[*process]*incarnation{}
+	for _, p := range l.mounts {
+		if current := p.alive(); p.writesBehind && current != nil {
+			behind[p] = current
+		}
+	}
 	err := errors.Join(terminate(l.clients()), Unmount(l.grid.Dir))
+	for p, last := range behind {
+		if !last.ended() || !last.succeeded {
+			unsafe = errors.Join(unsafe, fmt.Errorf("%s may have lost changes that it wrote behind; see %s", p.name, p.logPath))
+		}
+	}
 	// No site is a majority, so with every path cut the last servers to stop
 	// cannot take the others' going for a failure and change the membership.
 	for _, p := range l.link.Paths() {
@@ -302,6 +315,7 @@ func (l *lab) stop() {
 	if err = errors.Join(err, terminate(l.servers)); err != nil {
 		l.printf("while stopping: %v", err)
 	}
+	return unsafe
 }
 
 func (l *lab) printf(format string, args ...any) {

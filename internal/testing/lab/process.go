@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -49,7 +50,9 @@ type process struct {
 type incarnation struct {
 	process *os.Process
 	over    chan struct{}
-	crash   error // set before over is closed
+	// These are set before over is closed.
+	crash     error
+	succeeded bool
 
 	paused, doomed bool // guarded by process.mu
 }
@@ -150,6 +153,7 @@ func (p *process) start() (*incarnation, error) {
 func (p *process) exited(l *incarnation, how *os.ProcessState, logStart int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	l.succeeded = how.Success()
 	if !l.doomed {
 		l.crash = fmt.Errorf("%s exited (%v)%s; its log is %s", p.name, how, lastWords(p.logPath, logStart), p.logPath)
 		p.crashed(l.crash)
@@ -250,7 +254,11 @@ func kill(processes []*process) error {
 func terminate(processes []*process) error {
 	lives := signalAll(processes, syscall.SIGTERM)
 	signalAll(processes, syscall.SIGCONT)
-	if awaitEnd(lives, stopPatience) {
+	patience := stopPatience
+	if slices.ContainsFunc(processes, func(p *process) bool { return p.writesBehind }) {
+		patience = behindPatience
+	}
+	if awaitEnd(lives, patience) {
 		return nil
 	}
 	var slow []string
@@ -259,7 +267,7 @@ func terminate(processes []*process) error {
 			slow = append(slow, p.name)
 		}
 	}
-	return errors.Join(fmt.Errorf("killed %s after %v", strings.Join(slow, ", "), stopPatience), kill(processes))
+	return errors.Join(fmt.Errorf("killed %s after %v", strings.Join(slow, ", "), patience), kill(processes))
 }
 
 // pause returns when no thread of the processes runs. A signal is delivered

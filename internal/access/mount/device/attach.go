@@ -49,7 +49,7 @@ func widenReadAhead(dir string, bytes int) {
 }
 
 // mountFlags are the options that mount(2) takes as flags.
-var mountFlags = map[string]uintptr{"ro": unix.MS_RDONLY, "noexec": unix.MS_NOEXEC}
+var mountFlags = map[string]uintptr{"ro": unix.MS_RDONLY, "noexec": unix.MS_NOEXEC, "dirsync": unix.MS_DIRSYNC}
 
 func attachAsRoot(dir, source, subtype, options string) (int, error) {
 	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
@@ -102,11 +102,21 @@ func attachByHelper(dir, source, subtype, options string) (int, error) {
 }
 
 // Detach unmounts dir, even if it is in use or its process has died.
-func Detach(dir string) (err error) {
+func Detach(dir string) error { return Unmount(dir, false, true) }
+
+// Unmount is umount(2). Only root can force it.
+func Unmount(dir string, force, lazy bool) (err error) {
+	flags, option := unix.UMOUNT_NOFOLLOW, "-u"
+	if lazy {
+		flags, option = flags|unix.MNT_DETACH, "-uz"
+	}
+	if force {
+		flags |= unix.MNT_FORCE
+	}
 	if os.Geteuid() == 0 {
-		err = unix.Unmount(dir, unix.MNT_DETACH)
+		err = unix.Unmount(dir, flags)
 	} else {
-		err = run(exec.Command(helper, "-u", "-z", "--", dir))
+		err = run(exec.Command(helper, option, "--", dir))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot unmount %s: %w", dir, err)

@@ -1,0 +1,43 @@
+package mount
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+)
+
+const (
+	unmountHelper = "/sbin/umount.fuse." + subtype
+	// utab is where util-linux keeps the options that the kernel does not.
+	utab = "/run/mount/utab"
+	// utabPatience is for its lock.
+	utabPatience = 5 * time.Second
+)
+
+// enterInUtab makes sure that umount(8) will find unmountHelper. Given an absolute path that has no entry there, it
+// asks statfs for the type, and so learns only "fuse". See journal/121-unmounting.md.
+//
+// An entry may outlive its mount, and then serves the next one on that directory.
+func enterInUtab(ctx context.Context, source, dir string, log *slog.Logger) {
+	if _, err := os.Stat(unmountHelper); err != nil {
+		log.Info("umount will not wait for what is written behind; use `twinfs unmount`", "missing", unmountHelper)
+		return
+	}
+	entries, _ := os.ReadFile(utab) // there may be none yet
+	if os.Geteuid() != 0 || strings.Contains(string(entries), " TARGET="+escapeForTable(dir)+" ") {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, utabPatience)
+	defer cancel()
+	// The option also has systemd unmount it while there is still a network.
+	record := exec.CommandContext(ctx, "mount", "--fake", "--internal-only", "--no-canonicalize", "-t", "fuse."+subtype, "-o", "_netdev", "--", source, dir)
+	if said, err := record.CombinedOutput(); err != nil {
+		log.Warn("umount may not wait for what is written behind; use `twinfs unmount`", "error", err, "mount_said", string(said))
+	}
+}
+
+// escapeForTable writes a path as tables of mounts do.
+var escapeForTable = strings.NewReplacer(`\`, `\134`, " ", `\040`, "\t", `\011`, "\n", `\012`).Replace

@@ -1,0 +1,207 @@
+package writebehind
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/client/agent"
+	"github.com/twinfs/twinfs/internal/testing/lab"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// The helper is installed in a mount namespace, so the machine's /sbin is not touched. The mount is made
+// there too. Its process is killed the moment that umount returns, so it cannot send again what a primary had not committed when it died.
+const umountScript = `
+set -eu
+mount --bind "$1/sbin" /sbin
+mkdir -p /run/mount
+mount -t tmpfs utab /run/mount
+cd "$1"
+"$2" mount grid --config "$3" --site southmere --write-behind 2>log &
+server=$!
+trap 'kill -9 $server 2>/dev/null || true' EXIT
+until grep -q msg=mounted log; do kill -0 $server; sleep 0.1; done
+mkdir grid/umount grid/umount/first
+(
+	cd grid/umount
+	mkdir $(seq 100 149)
+	kill -STOP $4
+	mkdir $(seq 150 199) &
+	sleep 0.2
+	kill -9 $4
+	wait
+)
+umount "$1/grid"
+kill -9 $server 2>/dev/null || true
+`
+
+func TestUnmounting(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=100ms")
+	for name, stop := range map[string]func(*ownMount) error{
+		"by the command": func(m *ownMount) error { _, err := g.Try("unmount", m.dir, "--lazy"); return err },
+		"by SIGTERM":     func(m *ownMount) error { return errors.Join(m.Process.Signal(syscall.SIGTERM), m.Wait()) },
+	} {
+		t.Run(name, func(t *testing.T) { nothingSlipsPast(t, g, stop) })
+	}
+	t.Run("no change is written behind meanwhile", func(t *testing.T) { itStaysStrict(t, g) })
+	t.Run("when it has died", func(t *testing.T) {
+		m := startMount(t, g)
+		m.kill()
+		m.wantRefusal(t, g, "had died", false)
+	})
+	t.Run("in a cut", func(t *testing.T) { aCutKeepsItMounted(t, g) })
+	t.Run("by umount", func(t *testing.T) { umountWaits(t, g) })
+}
+
+func umountWaits(t *testing.T, g *gridtest.Grid) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		gridtest.Skip(t, "it needs a mount namespace, and so root: %v", err)
+	}
+	dir := t.TempDir()
+	succeed(t, os.Mkdir(dir+"/sbin", 0o755), os.Mkdir(dir+"/grid", 0o755), os.Symlink(gridtest.Binary(t), dir+"/sbin/umount.fuse.twinfs"))
+	primary, processes := g.Status().Primary, g.State().Processes
+	pid := processes[slices.IndexFunc(processes, func(p lab.ProcessState) bool { return p.Name == primary })].PID
+	script := exec.Command("unshare", "--mount", "sh", "-c", umountScript, "sh", dir, gridtest.Binary(t), g.ConfigPath(), fmt.Sprint(pid))
+	if said, err := script.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	if got := names(t, g.Mount(gridtest.North)+"/umount"); len(got) != 101 {
+		t.Errorf("%d of 101 directories are left", len(got))
+	}
+}
+
+// An ownMount writes behind, and is the test's to stop.
+type ownMount struct {
+	*exec.Cmd
+	dir, work, strict string // work is a directory of its own, which strict shows through another mount
+}
+
+func startMount(t *testing.T, g *gridtest.Grid) *ownMount {
+	name, dir := fmt.Sprint("d", time.Now().UnixNano()), t.TempDir()
+	m := &ownMount{g.Command("mount", dir, "--site", gridtest.South, "--write-behind"), dir, filepath.Join(dir, name), filepath.Join(g.Mount(gridtest.North), name)}
+	var log bytes.Buffer
+	m.Stderr = &log
+	succeed(t, m.Start())
+	t.Cleanup(func() {
+		m.kill()
+		if _ = unix.Unmount(dir, unix.MNT_DETACH); t.Failed() {
+			t.Log(&log)
+		}
+	})
+	gridtest.Eventually(t, "the mount", func() error { _, err := unix.Getxattr(dir, agent.SocketXattr, nil); return err })
+	succeed(t, os.Mkdir(m.work, 0o755))
+	return m
+}
+
+func (m *ownMount) kill() { _, _ = m.Process.Kill(), m.Wait() }
+
+func (m *ownMount) wantRefusal(t *testing.T, g *gridtest.Grid, reason string, staysMounted bool) {
+	t.Helper()
+	said, err := g.Try("unmount", m.dir)
+	if _, mounted := agent.MountedOn(m.dir); err == nil || !strings.Contains(said+err.Error(), reason) || mounted != staysMounted {
+		t.Errorf("unmounting gave %v (%s), and that it is still mounted is %v", err, said, mounted)
+	}
+}
+
+// A program goes on making changes through a descriptor. All that returned before the unmount did must be there.
+func nothingSlipsPast(t *testing.T, g *gridtest.Grid, stop func(*ownMount) error) {
+	m := startMount(t, g)
+	dir, err := os.Open(m.work)
+	succeed(t, err)
+	defer dir.Close()
+	var mu sync.Mutex
+	var made []string
+	soFar := func() []string {
+		mu.Lock()
+		defer mu.Unlock()
+		return made
+	}
+	var maker sync.WaitGroup
+	maker.Go(func() {
+		for i := 0; unix.Mkdirat(int(dir.Fd()), fmt.Sprintf("%06d", i), 0o755) == nil; i++ {
+			mu.Lock()
+			made = append(made, fmt.Sprintf("%06d", i))
+			mu.Unlock()
+			time.Sleep(time.Millisecond)
+		}
+	})
+	gridtest.Eventually(t, "some changes", func() error {
+		if len(soFar()) < 50 {
+			return errors.New("there are too few")
+		}
+		return nil
+	})
+	err = stop(m)
+	want := soFar()
+	m.kill()
+	maker.Wait()
+	succeed(t, err)
+	if got := names(t, m.strict); len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
+		t.Errorf("%d of %d directories are left", len(got), len(want))
+	}
+}
+
+// A strict change cannot return in less than a round trip.
+func itStaysStrict(t *testing.T, g *gridtest.Grid) {
+	m := startMount(t, g)
+	mounted, _ := agent.MountedOn(m.dir)
+	resume, err := agent.Drain(t.Context(), mounted, gridtest.Patience)
+	defer resume()
+	succeed(t, err)
+	for i := range 4 {
+		began := time.Now()
+		if succeed(t, os.Mkdir(fmt.Sprint(m.work, "/", i), 0o755)); time.Since(began) < 90*time.Millisecond {
+			t.Fatal("a change was written behind")
+		}
+	}
+}
+
+// Both mounts have changes on their way when the cut comes. Another client then takes the directory of one.
+func aCutKeepsItMounted(t *testing.T, g *gridtest.Grid) {
+	kept, lost := startMount(t, g), startMount(t, g)
+	var makers, refusals sync.WaitGroup
+	var madeKept, madeLost atomic.Int64
+	for m, made := range map[*ownMount]*atomic.Int64{kept: &madeKept, lost: &madeLost} {
+		makers.Go(func() {
+			for os.Mkdir(fmt.Sprint(m.work, "/", made.Load()), 0o755) == nil {
+				made.Add(1)
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	gridtest.Eventually(t, "both to write behind", func() error {
+		if min(madeKept.Load(), madeLost.Load()) < 100 {
+			return errors.New("they have made too little")
+		}
+		return nil
+	})
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	refusals.Go(func() { kept.wantRefusal(t, g, "is still mounted", true) })
+	names(t, lost.strict)
+	makers.Wait()
+	refusals.Wait()
+	g.Heal()
+	g.WaitHealthy()
+	g.Run("unmount", kept.dir)
+	kept.kill()
+	if got := len(names(t, kept.strict)); int64(got) < madeKept.Load() {
+		t.Errorf("%d of %d directories are left", got, madeKept.Load())
+	}
+	lost.wantRefusal(t, g, "changes may be lost", false)
+}

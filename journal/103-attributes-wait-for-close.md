@@ -66,3 +66,14 @@ now count the first as `confirm`, and the test counts neither.
 **A lock that outlived its process.** While this was tested, the differential test once found the lock of a killed process that had mapped its file. The first guess, that
 `ps` had held its memory, would not reproduce. The case's last ten calls did, a third of the time, and on older builds too. Since Linux 6.17 a process that has lately started threads
 keeps its memory for about 70 ms after it ends, while the kernel replaces its table of futexes. A local disk keeps the lock just as long, so the test's processes now do without that table.
+
+## Later: `venv` and zarr
+
+These two were missing from the first table. They were traced in the same way, once, at the primary's site with a round trip of 30 ms.
+
+| | calls that waited for the link |
+|---|---|
+| `python -m venv`: 1,474 files in 182 directories | Each of 714 compiled files takes three: the create with `O_EXCL`, `close` and `rename`. Each other file takes one, its `close`, and each directory its `mkdir`. Only 93 plain creates waited, and some 30 other calls. |
+| zarr: 100 chunks | Two for each: `close`, and the `rename` of the closed file. |
+
+Success means safe, which needs all of those but the plain creates, which are 3% of `venv`'s waits. Why those had no hold was not examined.

@@ -167,12 +167,20 @@ func testCopyAndMove(t *testing.T, w *world) {
 	ada.want(201, "MKCOL /tree", "")
 	ada.want(201, "MKCOL /tree/sub", "")
 	ada.want(201, "PUT /tree/sub/f", "leaf")
-	succeed(t, w.Client(gridtest.North).Symlink(t.Context(), "/tree", "/alias"))
+	succeed(t, w.ClientOf("ada", gridtest.North).Symlink(t.Context(), "/tree", "/alias"))
+	succeed(t, w.ClientOf("ada", gridtest.North).Symlink(t.Context(), "/alias/sub/f", "/latest"))
 	for _, method := range []string{"COPY", "MOVE"} {
 		ada.want(403, method+" /tree/sub", "", "Destination: /tree")
 		ada.want(403, method+" /alias/sub/f", "", "Destination: /tree")
 		ada.want(403, method+" /tree", "", "Destination: /alias/sub/inside")
+		// A client sees a link as what it leads to, and cannot tell that these overlap.
+		ada.want(403, method+" /latest", "", "Destination: /tree")
+		ada.want(403, method+" /latest", "", "Destination: /tree/sub/f")
+		ada.want(403, method+" /alias", "", "Destination: /tree")
 	}
+	ada.want(201, "COPY /latest", "", "Destination: /leaf")
+	ada.want(201, "MOVE /latest", "", "Destination: /tree/latest")
+	ada.holds("/leaf", "leaf")
 	ada.want(502, "MOVE /tree", "", "Destination: https://example.org/tree")
 	ada.want(403, "COPY /tree", "", "Destination: https://example.org/tree")
 	ada.want(201, "COPY /tree", "", "Destination: /twin")

@@ -17,6 +17,7 @@ import (
 const (
 	copiesAtOnce = 8
 	maxCopyDepth = 64
+	maxSymlinks  = 40 // as in Linux
 )
 
 // A destination is where a COPY or MOVE leads.
@@ -25,6 +26,8 @@ type destination struct {
 	overwrite bool
 	old       *client.Info // nil if the name is free
 }
+
+var errOverlap = refuse(http.StatusForbidden, "the source and the destination overlap")
 
 // destination refuses one that holds the source, which making way would delete, or
 // that lies in it, which would be copied without end.
@@ -40,7 +43,7 @@ func (x *exchange) destination(source string) (to destination, err error) {
 		return to, creating(err, false)
 	}
 	if within(source, to.path) || within(to.path, source) {
-		return to, refuse(http.StatusForbidden, "the source and the destination overlap")
+		return to, errOverlap
 	}
 	to.overwrite = !strings.EqualFold(x.Header.Get("Overwrite"), "F")
 	if to.old, err = x.look(x.grid.Lstat, to.path); to.old != nil && !to.overwrite {
@@ -66,10 +69,48 @@ func (x *exchange) resolve(p string) (string, error) {
 	return path.Join(dir.Path(), path.Base(p)), nil
 }
 
+// follow takes all the symbolic links out of a path.
+func (x *exchange) follow(p string) (string, error) {
+	for range maxSymlinks + 1 {
+		if dir, err := x.grid.OpenDir(x.ctx, p); err == nil {
+			return dir.Path(), nil
+		} else if !errors.Is(err, wire.NotDirectory) {
+			return "", err
+		}
+		parent, name := path.Split(p) // not cleaned, as ".." may come after a link
+		dir, err := x.grid.OpenDir(x.ctx, parent)
+		if err != nil {
+			return "", err
+		}
+		if p, err = dir.Readlink(x.ctx, name); errors.Is(err, wire.Invalid) { // it is no link
+			return path.Join(dir.Path(), name), nil
+		} else if err != nil {
+			return "", err
+		}
+		if !path.IsAbs(p) {
+			p = dir.Path() + "/" + p
+		}
+	}
+	return "", wire.SymlinkLoop
+}
+
+// checkLinkMove keeps a symbolic link from taking the place of what it leads to.
+// A client sees the two as equal files, and would be left with neither.
+func (x *exchange) checkLinkMove(link, to string) error {
+	switch target, err := x.follow(link); {
+	case leadsNowhere(err) && !errors.Is(err, client.ErrStale):
+		return nil
+	case err == nil && within(target, to):
+		return errOverlap
+	default:
+		return err
+	}
+}
+
 // move replaces a file with a file in one step. WebDAV also has a directory give way,
 // which happens only once the rename has been refused for that reason alone.
 func (x *exchange) move() error {
-	_, version, err := x.source(x.grid.Lstat)
+	info, version, err := x.source(x.grid.Lstat)
 	if err != nil {
 		return err
 	}
@@ -78,6 +119,9 @@ func (x *exchange) move() error {
 		return err
 	}
 	to, err := x.destination(from)
+	if err == nil && info.Type() == fs.ModeSymlink {
+		err = x.checkLinkMove(from, to.path)
+	}
 	if err != nil {
 		return err
 	}
@@ -115,7 +159,7 @@ func (x *exchange) copyHere() error {
 	if depth != "" && depth != "0" && depth != "infinity" {
 		return refuse(http.StatusBadRequest, "send Depth: 0 or Depth: infinity")
 	}
-	from, err := x.realSource(info)
+	from, err := x.follow(x.path)
 	if err != nil {
 		return err
 	}
@@ -142,18 +186,6 @@ func (x *exchange) copyHere() error {
 		err = work()
 	}
 	return cmp.Or(creating(err, !to.overwrite), x.made(to.old != nil))
-}
-
-// realSource returns the source's path, with no link in it that leads to a directory.
-func (x *exchange) realSource(info *client.Info) (string, error) {
-	if !info.IsDir() {
-		return x.resolve(x.path)
-	}
-	dir, err := x.grid.OpenDir(x.ctx, x.path)
-	if err != nil {
-		return "", err
-	}
-	return dir.Path(), nil
 }
 
 func (x *exchange) checkReadable(p string, info *client.Info) error {

@@ -171,3 +171,52 @@ func FuzzChange(f *testing.F) {
 		}
 	})
 }
+
+const keyID = "AAAAAAAAAAAAAAAA"
+
+// makeKey makes a key for Ada.
+func (f *fixture) makeKey(maker auth.Identity) {
+	f.Helper()
+	add := &wire.KeyChange{Add: &wire.AccessKey{Id: keyID, Secret: keyID + keyID, Root: "/"}}
+	if err := f.Update(func(tx kv.Txn) error { return ChangeKeys(tx, maker, Principal{UID: firstNumber}, 0, add) }); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) useKey(want error) {
+	f.Helper()
+	if _, _, err := Key(f, keyID); !errors.Is(err, want) {
+		f.Fatalf("using the key: got %v, want %v", err, want)
+	}
+}
+
+// Whoever had Ada's number at the centre by mistake must not keep her files once that is put right.
+func TestAKeyFromACentreEndsWithItsUsersNumberThere(t *testing.T) {
+	unmap := mapUser("ada", 0)
+	unmap.GetMap().Remove = true
+	for _, correction := range [][]*wire.AccountChange{{mapUser("ada", 501)}, {unmap, mapUser("ada", 500)}} {
+		f := newFixture(t)
+		f.makeKey(harwell)
+		f.expect(nil, mapUser("ada", 500))
+		f.useKey(nil)
+		f.expect(nil, correction...)
+		f.useKey(wire.Unauthorized)
+
+		f.makeKey(ada)
+		f.expect(nil, unmap)
+		f.useKey(nil)
+	}
+}
+
+func TestAKeyStaysEndedLongAfterItsRevokedMakerHasExpired(t *testing.T) {
+	f := newFixture(t)
+	stolen := issue("user/ada", ada.Serial)
+	stolen.GetIssue().Expires = 1
+	f.expect(nil, stolen)
+	f.makeKey(ada)
+	f.expect(nil, revoke("user/ada", ada.Serial))
+	if err := f.Update(func(tx kv.Txn) error { return Change(tx, admin, 2*int64(forgetAfter), issue("user/ada", "2")) }); err != nil {
+		t.Fatal(err)
+	}
+	f.useKey(wire.Unauthorized)
+}

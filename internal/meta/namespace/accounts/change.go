@@ -331,6 +331,11 @@ func (e editor) setMapping(op *wire.AccountChange_Map) error {
 	if err != nil {
 		return err
 	}
+	if i := localIndex(user.Locals, op.Centre); op.Remove || i < 0 || user.Locals[i].Id != op.Local {
+		if err := e.revokeKeysFrom(op.Centre, user.Name); err != nil {
+			return err
+		}
+	}
 	if user.Locals, err = e.remap(user.Locals, user.Uid, op); err != nil {
 		return err
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// forgetAfter is how long a certificate stays listed once it has expired. It is
-// generous, so that a wrong clock does not undo a revocation.
+// forgetAfter is how long a certificate stays listed once it has expired. One that is
+// revoked stays for good, since the access keys that it made would otherwise work again.
 const forgetAfter = 366 * 24 * time.Hour
 
 func loadHolder(r kv.Reader, name string) (*wire.Holder, error) {
@@ -73,7 +73,7 @@ func (e editor) editHolder(name string, edit func(*wire.Holder) error) error {
 		return err
 	}
 	holder.Certificates = slices.DeleteFunc(holder.Certificates, func(c *wire.Certificate) bool {
-		return c.Expires != 0 && c.Expires < e.now-int64(forgetAfter)
+		return !c.Revoked && c.Expires != 0 && c.Expires < e.now-int64(forgetAfter)
 	})
 	if err := edit(holder); err != nil {
 		return err

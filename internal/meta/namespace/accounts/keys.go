@@ -205,3 +205,16 @@ func (e editor) revokeKeys(owner string) {
 		e.deleteKey(owner, id)
 	}
 }
+
+// revokeKeysFrom ends the keys that a centre made for a user. Whoever had the user's
+// number there made them, and may have been somebody else.
+func (e editor) revokeKeysFrom(centre, user string) error {
+	owner := auth.Identity{Role: auth.RoleUser, Name: user}.Account()
+	keys, err := keysOf(e.tx, auth.Identity{}, owner) // with no subject, it is shown them all
+	for _, key := range keys {
+		if auth.Role(key.Maker.GetRole()) == auth.RoleCentre && key.Maker.Name == centre {
+			e.deleteKey(owner, key.Id)
+		}
+	}
+	return err
+}

@@ -25,3 +25,16 @@ leaves no versions. Reading found nothing in the login, the page, or third-party
 - Only a quota on files bounds how many unfinished uploads a user has, and the search for idle ones reads them all.
 - Three clients that each put and deleted a key in one otherwise empty directory had 14% of their puts refused with `SlowDown`, as the directory went under them. Clients try again, but send the whole object again.
 - A `PUT` through S3 keeps its MD5 as the ETag and not as a digest, so the first `Want-Digest` reads the file.
+
+## Later: a second reading
+
+Another reader went through the gateways, credentials, tokens and tree copy, looking at where features meet. Each of these failed a test first.
+
+| found | now |
+|---|---|
+| A `COPY` or `MOVE` of a symbolic link onto its target, or a directory above that, deleted the target to make way. | The overlap is judged by where the link leads. |
+| A key from a centre was only suspended while its user was off the map, so putting a wrong number right left its holder in. | Such keys are deleted when the number changes. Recording the number in the key would not have covered those that exist. |
+| A revoked certificate was forgotten a year after it expired, and its keys worked again. | Revoked ones stay listed. |
+| A listing took a revocation for a directory that it may not read, and gave 2 keys of 40 as the whole. | Only a mode, an ACL or a scope leaves anything out. |
+| A listing kept a whole path at each level, with no limit on depth. | It fails beyond 4,096 bytes. Leaving such directories out would have a sync delete their copies. |
+| An implied directory went with its last key even after a `chmod`, or once it was a project, and came back open and with no trash. | It goes only if it has just what a new one would get. Having the servers drop its mark would have taught them about S3. |

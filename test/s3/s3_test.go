@@ -102,6 +102,8 @@ func TestS3(t *testing.T) {
 			})
 		}
 	})
+	t.Run("a directory that has been set up stays", w.testSetUpDirectories)
+	t.Run("a listing is whole or fails", w.testWholeListings)
 	t.Run("when strangers crowd in", func(t *testing.T) { w.boto3(t, "Crowding") })
 	t.Run("when a site is cut off", func(t *testing.T) {
 		gridtest.Long(t)

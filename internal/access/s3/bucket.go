@@ -99,7 +99,7 @@ func (backend) DeleteBucket(ctx context.Context, name string) error {
 			return err
 		}
 		if err = x.grid.RemoveDir(x.ctx, path.Join(x.root, name)); errors.Is(err, wire.NotEmpty) {
-			if err = x.pruneBelow(bucket, 0); err == nil {
+			if err = x.pruneBelow(bucket); err == nil {
 				err = x.grid.RemoveDir(x.ctx, path.Join(x.root, name))
 			}
 		}

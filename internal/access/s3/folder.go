@@ -5,14 +5,17 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // S3 has no directories: a prefix exists while some key has it. So a directory that was made only
-// to hold a key goes with the last of them. One that anybody asked for stays, with its rights and quota.
+// to hold a key goes with the last of them. One that anybody asked for stays, and so does one that has
+// been given rights or a quota of its own.
 
 // folderXattr has the folderKind of a directory that was made through S3, as JSON.
 const folderXattr = "user.s3.folder"
@@ -94,10 +97,49 @@ func (x *exchange) prune(bucket *client.Dir, key string) {
 		if empty, err := dir.IsEmpty(x.ctx); err != nil || !empty {
 			return
 		}
+		if same, err := x.isAsMade(bucket, above, entry); err != nil || !same {
+			return
+		}
 		if err := bucket.RemoveDir(x.ctx, above); err != nil && !absent(err) {
 			return
 		}
 	}
+}
+
+// isAsMade reports whether a directory has just what it would get if it were made again for another key.
+func (x *exchange) isAsMade(bucket *client.Dir, name string, entry *client.Entry) (bool, error) {
+	parent, err := x.lookUp(bucket, path.Dir(name))
+	if err != nil {
+		return false, err
+	}
+	inherited, inheritedErr := x.aclOf(parent, acl.DefaultXattr)
+	defaults, defaultsErr := x.aclOf(entry, acl.DefaultXattr)
+	access, accessErr := x.aclOf(entry, acl.AccessXattr)
+	project, err := bucket.ProjectOf(x.ctx, name)
+	if err := cmp.Or(inheritedErr, defaultsErr, accessErr, err); err != nil {
+		return false, err
+	}
+	wantMode, wantAccess := fs.ModePerm&^umask, acl.List(nil)
+	if inherited != nil {
+		wantMode = fs.FileMode(inherited.Mode())
+	}
+	if inherited.Extended() {
+		wantAccess = inherited
+	}
+	info := entry.Info()
+	isProject := project != nil && project.ID == info.Inode()
+	return !isProject && info.Mode().Perm() == wantMode && slices.Equal(access, wantAccess) && slices.Equal(defaults, inherited), nil
+}
+
+// aclOf returns nil if there is none.
+func (x *exchange) aclOf(entry *client.Entry, xattr string) (acl.List, error) {
+	value, err := entry.Xattr(x.ctx, xattr)
+	if errors.Is(err, wire.NoAttribute) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return acl.Parse(value)
 }
 
 // asImplied returns nil unless an entry is an implied directory.
@@ -108,9 +150,18 @@ func (x *exchange) asImplied(entry *client.Entry) (*client.Dir, error) {
 	return entry.Dir(x.ctx)
 }
 
-// pruneBelow removes the implied directories whose keys have gone by another way. It fails
+// pruneBelow removes the implied directories that are left in a bucket. If there is anything
+// else, it fails with wire.NotEmpty and leaves them, as some may have rights of their own.
+func (x *exchange) pruneBelow(bucket *client.Dir) error {
+	if err := x.eachImplied(bucket, 0, func(*client.Dir, string) error { return nil }); err != nil {
+		return err
+	}
+	return x.eachImplied(bucket, 0, func(dir *client.Dir, name string) error { return dir.RemoveDir(x.ctx, name) })
+}
+
+// eachImplied visits the implied directories below dir, from the leaves up. It fails
 // with wire.NotEmpty at the first thing that is not one.
-func (x *exchange) pruneBelow(dir *client.Dir, depth int) error {
+func (x *exchange) eachImplied(dir *client.Dir, depth int, visit func(parent *client.Dir, name string) error) error {
 	for info, err := range dir.ReadDir(x.ctx, ".") {
 		if err != nil {
 			return err
@@ -119,10 +170,10 @@ func (x *exchange) pruneBelow(dir *client.Dir, depth int) error {
 		if below == nil || depth > maxKeyLength/2 {
 			return cmp.Or(err, error(wire.NotEmpty))
 		}
-		if err := x.pruneBelow(below, depth+1); err != nil {
+		if err := x.eachImplied(below, depth+1, visit); err != nil {
 			return err
 		}
-		if err := dir.RemoveDir(x.ctx, info.Name()); err != nil {
+		if err := visit(dir, info.Name()); err != nil {
 			return err
 		}
 	}

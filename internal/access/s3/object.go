@@ -221,7 +221,7 @@ func plainETag(info *client.Info) string {
 // readXattr decodes an attribute's JSON. It leaves into alone if there is none that the caller can read.
 func (x *exchange) readXattr(entry *client.Entry, name string, into any) error {
 	value, err := entry.Xattr(x.ctx, name)
-	if x.isAbsent(err) || errors.Is(err, syscall.ENODATA) || errors.Is(err, fs.ErrPermission) {
+	if x.isAbsent(err) || errors.Is(err, syscall.ENODATA) || errors.Is(err, wire.AccessDenied) {
 		return nil
 	} else if err != nil {
 		return err

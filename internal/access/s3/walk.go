@@ -7,11 +7,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/versity/versitygw/s3err"
+
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // walkLimit bounds the work of one page, which may pass over any number of files that it does not list.
 const walkLimit = 45 * time.Second
+
+// maxWalkedPath is Linux's limit on a path. It bounds a walk's memory, as each level and each key holds its whole path.
+const maxWalkedPath = 4096
 
 // A walk finds one page of a listing, in S3's order: by the bytes of the whole key. It
 // starts where the last page ended, so a page costs the same wherever it is.
@@ -109,6 +115,9 @@ func (w *walk) isListed(entry *client.Entry, dir *client.Dir) (bool, error) {
 
 // contents lists what is in the directory whose keys begin with base.
 func (w *walk) contents(dir *client.Dir, base string) error {
+	if len(dir.Path()) > maxWalkedPath {
+		return s3err.GetKeyTooLongErr(int64(len(dir.Path())), maxWalkedPath)
+	}
 	// A directory's keys begin with its name and a slash, and so come after "NAME-2" and "NAME.txt".
 	// Those that wait are each a prefix of the next, so the last is always due first.
 	var waiting []*client.Info
@@ -155,7 +164,7 @@ func (w *walk) visit(dir *client.Dir, info *client.Info, key string) (err error)
 			w.add(key, entry)
 		}
 	}
-	if w.x.isAbsent(err) || errors.Is(err, fs.ErrPermission) {
+	if w.x.isAbsent(err) || errors.Is(err, wire.AccessDenied) { // not a revocation, which must fail the page
 		return nil
 	}
 	return err

@@ -76,7 +76,7 @@ With 10,000 clients on 16 processors and the grid on the other 16, run in turn: 
 
 **The goal is still missed.** After about a minute the primary had 14 to 16 of the 20 million callbacks, and used 4.7 to 5.3 cores and 2.9 to 3.2 GiB. All 32 processors
 were busy. Two fifths of the primary's time went on listing the same directory: clients that are waiting for callbacks seem to ask again each time that they use it.
-So the steady state was not seen. The trial of a failover then ended with an error in all three runs, within about 20 s. Its text was not kept, and its cause is not known.
+So the steady state was not seen. The trial of a failover then ended with an error in all three runs, within about 20 s. Its text was not kept. [The cause was found later](127-a-crowd-and-the-lease.md).
 
 Smaller crowds, once each on a busy machine, filled their caches in 2 to 3 s. With 250 clients the primary used 0.24 cores, and a failover took 2.0 s; with 1,000, 0.45 cores
 and 2.5 s; with none, 0.09 and 1.8 s. At that slope 10,000 would need about 3 cores even with full caches, and a crowd does slow a failover. Starting again after a failover,

@@ -102,6 +102,7 @@ Entries are numbered in the order in which they were begun.
 - [66. The link on eight cores, with real packets and with loss](066-pacing-with-real-packets.md). Storms and catch-ups with and without pacing, over real packets and at 1% loss.
 - [3. Connections: noticing silence, and what made gRPC faster](003-connections.md). Noticing silence, and what made gRPC faster.
 - [33. Ten thousand clients: handshakes, idle connections and starved leases](033-ten-thousand-clients.md). Ten thousand handshakes caused failovers. Write buffers starved the lease; and a gate that was not kept.
+- [127. A crowd of caching clients must not cost the lease](127-a-crowd-and-the-lease.md). Go's run queue, keep-alives and listings turned overload into failovers.
 - [60. Two hundred stores on one machine](060-many-stores-on-one-machine.md). Idle ticks, spare threads and fresh pages.
 - [52. Listing, choosing and redialling among many stores](052-choosing-stores.md). Clients get only what has changed, and write to a few stores each. A client asks three stores before a large upload, since chance alone cost a quarter of the throughput. Channels to stores that refuse take turns, so a thousand cost little more than a few.
 - [45. Loading a hundred million files](045-namespace-generator.md). Filling a grid with a hundred million files, for benchmarks.

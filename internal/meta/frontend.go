@@ -28,8 +28,6 @@ const (
 
 	// replyBatchBytes is where a batch of replies is split.
 	replyBatchBytes = 1 << 20
-	// keepAlive is how often a client that is kept waiting hears from the server.
-	keepAlive = 200 * time.Millisecond
 )
 
 // The frontend serves the clients' streams. It charges for each request, and passes it to whoever answers it.
@@ -45,6 +43,7 @@ type frontend struct {
 	tasks      *tasks
 	names      *auditNames
 
+	keepAlives  keepAlivePacer
 	subscribers *subscribers
 	lockHolders lockHolders
 	streams     atomic.Uint64 // ever opened
@@ -337,14 +336,22 @@ func (f *frontend) change(c call) {
 // send writes replies as they become ready, and the availability when it changes.
 func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 	told, toldLimit := f.driver.availability.Load(), uint32(0)
+	inCrowd := !c.Peer.Role.Server() // a store that was kept waiting would count as down
+	if inCrowd {
+		f.readers.turnstile.streams.Add(1)
+		defer f.readers.turnstile.streams.Add(-1)
+	}
 	for {
+		if inCrowd {
+			f.readers.turnstile.pass()
+		}
 		c.mu.Lock()
 		replies, provisional, cost, tell := c.replies, c.provisional, c.cost, c.pinged
 		c.replies, c.provisional, c.cost, c.pinged = nil, nil, 0, false
 		c.mu.Unlock()
 
 		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(f.now())}
-		batch.LastSync = int64(f.database.LastSync())
+		batch.LastSync, batch.KeepAliveStretch = int64(f.database.LastSync()), int64(f.keepAlives.stretch(time.Duration(batch.Stamp)))
 		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
 			told, batch.Availability = now, f.driver.describe(now, f.database)
 			toldLimit = batch.Availability.InlineLimit
@@ -361,8 +368,10 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		case <-c.Wake:
 		case <-c.quiet.C:
 			if c.waiting.Load() > 0 {
+				now := f.now()
+				f.keepAlives.book(now)
 				c.queue(nil, 0)
-				c.quiet.Reset(keepAlive)
+				c.quiet.Reset(keepAlive + f.keepAlives.stretch(now))
 			}
 		case <-c.Ctx.Done():
 			return context.Cause(c.Ctx)
@@ -377,7 +386,7 @@ func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, r
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
-		batch = &wire.Replies{Stamp: batch.Stamp, LastSync: batch.LastSync}
+		batch = &wire.Replies{Stamp: batch.Stamp, LastSync: batch.LastSync, KeepAliveStretch: batch.KeepAliveStretch}
 	}
 	return nil
 }

@@ -28,14 +28,18 @@ type readers struct {
 	now      func() time.Duration
 	tasks    *tasks
 
-	queue chan []call
+	turnstile turnstile // of the streams that send the answers
+
+	// A listing can cost a hundred other reads, which must not wait behind thousands of them.
+	queue, listings chan []call
+
 	cold  coldness
 	stall commitStall
 }
 
 // start starts their goroutines. There are more of them than processors, since some wait for the disk.
 func (r *readers) start() {
-	r.queue = make(chan []call, readQueue)
+	r.queue, r.listings = make(chan []call, readQueue), make(chan []call, readQueue)
 	for range 4 * procs.Most() {
 		r.tasks.start(func(ctx context.Context) {
 			ctx, cancel := context.WithCancel(ctx) // a shared one's channel would be contended
@@ -44,9 +48,12 @@ func (r *readers) start() {
 				select {
 				case reads := <-r.queue:
 					r.answerReads(reads)
+				case listing := <-r.listings:
+					r.answerReads(listing)
 				case <-ctx.Done():
 					return
 				}
+				r.turnstile.giveWay()
 			}
 		})
 	}
@@ -91,6 +98,10 @@ func (b *bundler) handOver() {
 		return
 	}
 	r, ctx, who := b.readers, reads[0].from.Ctx, reads[0].person()
+	queue := r.queue
+	if reads[0].GetReadDir() != nil {
+		queue = r.listings
+	}
 	switch {
 	case !r.turns.TryAcquire(who, 1):
 		r.tasks.Go(func() { // the stream may have others' requests behind these
@@ -100,11 +111,11 @@ func (b *bundler) handOver() {
 				refuseAll(reads)
 			}
 		})
-	case b.batch == 1 && reads[0].GetReadDir() == nil && !r.cold.holds():
+	case b.batch == 1 && queue != r.listings && !r.cold.holds():
 		r.answerReads(reads)
 	default:
 		select {
-		case r.queue <- reads:
+		case queue <- reads:
 		case <-ctx.Done():
 			r.turns.Release(who, 1)
 			refuseAll(reads)

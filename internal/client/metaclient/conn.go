@@ -48,6 +48,8 @@ type conn struct {
 	echoed        time.Time // when a ping last put off the deadline of the changes in flight
 	probationEnds time.Time // from when a word from it ends its probation; zero if it is on none
 
+	stretch time.Duration // of its keep-alives, when it last spoke
+
 	calls        map[uint64]*Call // in flight
 	changes      int              // how many of them are changes
 	busySince    time.Time        // when calls was last empty
@@ -171,6 +173,15 @@ func (l *conn) renewEcho(now time.Time) {
 		l.echoed, l.out.ping = now, true
 		l.out.ready.Notify()
 	}
+}
+
+// pingDue returns when a server that has calls to answer will have been silent for too long.
+// A crowded one that has spoken during the wait has said that it will be slow to speak again.
+func (l *conn) pingDue() time.Time {
+	if l.heard.After(l.busySince) {
+		return l.heard.Add(pingAfter + 2*l.stretch)
+	}
+	return l.busySince.Add(pingAfter)
 }
 
 func (l *conn) idlePingDue() time.Time { return wait.Floor(l.heard.Add(idlePing)) }

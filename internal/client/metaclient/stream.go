@@ -188,6 +188,7 @@ func (d *dispatcher) receive(l *conn, out *outbox, batch *wire.Replies) {
 		l.probationEnds, news = time.Time{}, true
 	}
 	l.hear(batch.Availability, now)
+	l.stretch = time.Duration(batch.KeepAliveStretch)
 	d.changes.lastSync = time.Duration(batch.LastSync)
 	if batch.Availability != nil {
 		d.leases.follow(d.servers.grantor())

@@ -74,7 +74,7 @@ func (d *dispatcher) listen(now time.Time) {
 			}
 		case !l.probationEnds.IsZero() && !now.Before(l.probationEnds):
 			l.probe(now)
-		case len(l.calls) > 0 && now.Sub(later(l.heard, l.busySince)) >= pingAfter:
+		case len(l.calls) > 0 && !now.Before(l.pingDue()):
 			// If this one is gone, the next choice should not cost another second.
 			for _, other := range d.servers.conns {
 				if now.Sub(other.heard) >= pingAfter {

@@ -327,14 +327,17 @@ type Replies struct {
 	Replies      []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Availability *Availability          `protobuf:"bytes,2,opt,name=availability,proto3" json:"availability,omitempty"` // sent first, on every change, and for a ping
 	// The primary's replies that are final once their records are committed. The ordinary ones still follow.
-	Provisional   []*Reply    `protobuf:"bytes,6,rep,name=provisional,proto3" json:"provisional,omitempty"`
-	Committed     *Position   `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`                             // a record that is at both sites
-	Lease         *LeaseReply `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                     // takes effect before the replies
-	Stamp         int64       `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
-	LastSync      int64       `protobuf:"varint,14,opt,name=last_sync,json=lastSync,proto3" json:"last_sync,omitempty"`             // the nanoseconds that the latest sync of its journal took
-	LockQuestion  uint64      `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Provisional  []*Reply    `protobuf:"bytes,6,rep,name=provisional,proto3" json:"provisional,omitempty"`
+	Committed    *Position   `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`                             // a record that is at both sites
+	Lease        *LeaseReply `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                     // takes effect before the replies
+	Stamp        int64       `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
+	LastSync     int64       `protobuf:"varint,14,opt,name=last_sync,json=lastSync,proto3" json:"last_sync,omitempty"`             // the nanoseconds that the latest sync of its journal took
+	LockQuestion uint64      `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
+	// The nanoseconds by which the server has lengthened the gap between its words to a waiting client,
+	// as it does while a crowd is waiting. Pings would only add to its work.
+	KeepAliveStretch int64 `protobuf:"varint,21,opt,name=keep_alive_stretch,json=keepAliveStretch,proto3" json:"keep_alive_stretch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Replies) Reset() {
@@ -419,6 +422,13 @@ func (x *Replies) GetLastSync() int64 {
 func (x *Replies) GetLockQuestion() uint64 {
 	if x != nil {
 		return x.LockQuestion
+	}
+	return 0
+}
+
+func (x *Replies) GetKeepAliveStretch() int64 {
+	if x != nil {
+		return x.KeepAliveStretch
 	}
 	return 0
 }
@@ -4691,7 +4701,7 @@ const file_meta_proto_rawDesc = "" +
 	"\aat_work\x18\n" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
-	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceiptsJ\x04\b\x02\x10\x03\"\xe4\x02\n" +
+	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceiptsJ\x04\b\x02\x10\x03\"\x92\x03\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
@@ -4700,7 +4710,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05lease\x18\x05 \x01(\v2\x15.twinfs.v1.LeaseReplyR\x05lease\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
-	"\rlock_question\x18\x14 \x01(\x04R\flockQuestionJ\x04\b\x03\x10\x04\"\xc3\x03\n" +
+	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\x12,\n" +
+	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretchJ\x04\b\x03\x10\x04\"\xc3\x03\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

@@ -71,6 +71,7 @@ func (m *Replies) CloneVT() *Replies {
 	r.Stamp = m.Stamp
 	r.LastSync = m.LastSync
 	r.LockQuestion = m.LockQuestion
+	r.KeepAliveStretch = m.KeepAliveStretch
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -1808,6 +1809,9 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		return false
 	}
 	if this.LockQuestion != that.LockQuestion {
+		return false
+	}
+	if this.KeepAliveStretch != that.KeepAliveStretch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4753,6 +4757,13 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepAliveStretch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepAliveStretch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.LockQuestion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockQuestion))
@@ -9565,6 +9576,9 @@ func (m *Replies) SizeVT() (n int) {
 	if m.LockQuestion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockQuestion))
 	}
+	if m.KeepAliveStretch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepAliveStretch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11967,6 +11981,25 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LockQuestion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepAliveStretch", wireType)
+			}
+			m.KeepAliveStretch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepAliveStretch |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

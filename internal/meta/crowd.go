@@ -1,0 +1,72 @@
+package meta
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// This file keeps a crowd of clients from costing an overloaded server its lease. Neither part
+// does anything for fewer than a thousand. See journal/127-a-crowd-and-the-lease.md.
+const (
+	crowdSize = 1000
+
+	// keepAlive is how often a client that is kept waiting hears from the server.
+	// For a crowd of them it stretches, up to longestKeepAlive.
+	keepAlive        = 200 * time.Millisecond
+	longestKeepAlive = time.Second
+
+	// passesInTurn is how many go through a turnstile before it yields.
+	passesInTurn = 512
+)
+
+// A turnstile keeps Go's run queue short. That queue has no priorities, and a renewal of the
+// write lease waits in it several times. Behind the turnstile, streams wait without being in it.
+type turnstile struct {
+	streams atomic.Int64 // that use it
+
+	mu     sync.Mutex
+	passed uint
+}
+
+func (t *turnstile) crowded() bool { return t.streams.Load() > crowdSize }
+
+// giveWay is for a goroutine that always has more to do, and would keep its processor for 10 ms at a time.
+func (t *turnstile) giveWay() {
+	if t.crowded() {
+		runtime.Gosched()
+	}
+}
+
+// pass lets one caller by at a time. Now and then one goes to the back of the run queue, and
+// the rest wait for it. So they pass no faster than the processors do their work.
+func (t *turnstile) pass() {
+	if !t.crowded() {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.passed++
+	if t.passed%passesInTurn == 0 {
+		runtime.Gosched()
+	}
+}
+
+// A keepAlivePacer holds the keep-alives of all streams to about the rate that crowdSize would need.
+// Otherwise they, and the pings of clients for which they come late, would leave a server that
+// has fallen behind no time in which to catch up.
+type keepAlivePacer struct {
+	bookedUntil atomic.Int64 // by the server's clock
+}
+
+// book counts a keep-alive. One that is lost in a race does no harm.
+func (p *keepAlivePacer) book(now time.Duration) {
+	until := max(time.Duration(p.bookedUntil.Load()), now) + keepAlive/crowdSize
+	p.bookedUntil.Store(int64(min(until, now+longestKeepAlive)))
+}
+
+// stretch returns how much longer than keepAlive a waiting client is to go without one.
+func (p *keepAlivePacer) stretch(now time.Duration) time.Duration {
+	return max(time.Duration(p.bookedUntil.Load())-now-keepAlive, 0)
+}

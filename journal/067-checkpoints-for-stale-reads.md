@@ -40,3 +40,15 @@ Which names exist is always the latest state's word: a file that is known to be 
 - A file that was created during the absence has no older generation. It is listed, and gives `EIO`, which is truer than `ENOENT`.
 
 `TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas` changes files in four ways through two short heals, one of them by changed keys, and restarts the site.
+
+## Later: a checkpoint must not undo what the site took part in
+A simulated power loss left a checkpoint that could not be opened. It was one that had been dropped: the removal was not synced, and came back in part.
+It could as well come back whole, so the removal is now synced. Asking what harm that would do showed two answers that broke promise 5 with any checkpoint.
+
+- "Has the contents" went by the catalog's copies. A file saved at both sites after the return, whose copy was then in doubt because its store had restarted, was
+  shown as it was before the absence. Now only a generation that was *saved without the site* is passed over (`catalog.Missed`). Any other is shown, and read if it can be.
+- An inode that is gone from the latest state was looked for in the older ones, since it may have been given in place of its successor. That is true only of files.
+  A program still in a removed directory saw its old entries.
+
+One case is left, and [listed](../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up): a file whose contents are still owed is renamed over another.
+The name shows the older file, although the site took part in the rename.

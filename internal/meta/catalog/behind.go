@@ -21,9 +21,10 @@ func (k *txnContext) keepsReplaced(s *Store) bool {
 	return k.behind(s.Site) && !s.Full && s.Free >= min(s.Capacity/10, 4*wire.MaxBlob)
 }
 
-// ReadableAt reports whether whoever has this state can read the whole of a file
-// without leaving the given site. Inline bytes are part of the state.
-func ReadableAt(r kv.Reader, site int, ino uint64, c Contents) (bool, error) {
-	sites, err := Sites(r, Env{Sites: wire.BothSites}, ino, c)
-	return sites.Has(site), err
+// Missed reports whether a file was last saved without a site, which does not have all its
+// contents yet. Inline bytes are part of the state. A save that reached the site was not
+// missed, whatever has become of its copies there since.
+func Missed(r kv.Reader, site int, ino uint64, c Contents) (bool, error) {
+	f := reading(peekingStores{r}).openContents(ino, c)
+	return !f.savedAt.Has(site) && !f.sites(Env{Sites: wire.BothSites}).Has(site), f.close()
 }

@@ -213,8 +213,8 @@ func (c *Checkpoints) Drop() {
 	}
 }
 
-// remove needs changing. What a failure or a crash leaves of one
-// cannot be opened, and so goes at the next start.
+// remove needs changing. It syncs, or a power loss could bring back one whose contents have been
+// deleted. What a failure or a crash leaves of one cannot be opened, and so goes at the next start.
 func (c *Checkpoints) remove(name string) {
 	var err error
 	if i := slices.IndexFunc(c.list, func(old checkpoint) bool { return old.name == name }); i >= 0 {
@@ -222,7 +222,7 @@ func (c *Checkpoints) remove(name string) {
 		c.set(slices.Concat(c.list[:i], c.list[i+1:]))
 		err = db.Close()
 	}
-	if err := errors.Join(err, c.fs.RemoveAll(c.path(name))); err != nil {
+	if err := errors.Join(err, c.fs.RemoveAll(c.path(name)), durable.SyncDirVia(c.fs.OpenDir, c.dir)); err != nil {
 		c.log.Warn("a checkpoint cannot be removed", "name", name, "error", err)
 	}
 }

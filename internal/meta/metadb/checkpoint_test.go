@@ -53,6 +53,9 @@ func TestACheckpointOutlastsRecordsImportsAndPowerLosses(t *testing.T) {
 	if left, _ := disk.List(l.path(checkpointDir)); len(left)+len(kept(t, l)) > 0 {
 		t.Errorf("dropping left %v", left)
 	}
+	if back := kept(t, openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small)); len(back) > 0 {
+		t.Errorf("a power loss brought back %d that had been dropped", len(back))
+	}
 }
 
 func TestTooManyCheckpointsLeaveTheOldestAndTheNewest(t *testing.T) {

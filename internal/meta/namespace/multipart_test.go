@@ -282,3 +282,15 @@ func TestAnAccessKeyAllowsNoMoreThanItsMaker(t *testing.T) {
 	other.refused(wire.Unauthorized, lookupOf("f"))
 	reader.refused(wire.Unauthorized, lookupOf("f"))
 }
+
+func TestAJoinWaitsForASiteThatReturnsBeforeItIsConfirmed(t *testing.T) {
+	g := newReturning(t)
+	g.leave()
+	upload := g.beginUpload("d", "joined")
+	g.addTo(upload, 7)
+	req := g.request(g.joinOf(upload, "d", "joined", 1, &wire.Join_Range{Length: 7}))
+	reply, err := g.send(req)
+	g.must(err)
+	equal(t, "its being overtaken with one site", Overtaken(req, reply, wire.SiteSet(0)), false)
+	equal(t, "its being overtaken with both", Overtaken(req, reply, wire.BothSites), true)
+}

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -12,7 +13,8 @@ import (
 // The states are its latest and then its checkpoints, newest first.
 //
 // A site that catches up learns of generations long before it has their contents. So
-// a file is shown as it was in the newest state in which the site has its contents.
+// a file is shown as it was in the newest state whose contents have reached the site.
+// A copy that is lost or in doubt afterwards is no reason to go back on a confirmed save.
 // All else comes from the latest state: which names exist, and whom to refuse. A file
 // that the site has in no state is shown as it is, and cannot be read.
 //
@@ -23,7 +25,7 @@ func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.R
 	f := fallback{latest: states[0], older: states[1:], site: site, env: env, req: req}
 	switch {
 	case len(f.older) == 0:
-	case wire.KindOf(reply.Failure.Err()) == wire.Gone:
+	case wire.KindOf(reply.Failure.Err()) == wire.Gone && f.wasFile(req.Refs()[0].GetIno()):
 		// An earlier answer may have given this inode in place of the one that replaced it.
 		return ReadStale(f.older, site, env, req)
 	case reply.Failure != nil:
@@ -52,7 +54,7 @@ type fallback struct {
 
 func isFile(attr *wire.Attr) bool { return attr.GetMode()&typeMask == typeFile }
 
-// lacks reports whether attr is of a file whose contents, in that state, are not all at the site.
+// lacks reports whether attr is of a file whose contents, in that state, have yet to reach the site.
 func (f fallback) lacks(state kv.Reader, attr *wire.Attr) bool {
 	if !isFile(attr) {
 		return false
@@ -61,8 +63,16 @@ func (f fallback) lacks(state kv.Reader, attr *wire.Attr) bool {
 	if err != nil {
 		return true
 	}
-	readable, err := catalog.ReadableAt(state, f.site, n.ino, n.contents)
-	return err != nil || !readable
+	missed, err := catalog.Missed(state, f.site, n.ino, n.contents)
+	return err != nil || missed
+}
+
+// wasFile reports whether an older state has the inode, as a regular file.
+func (f fallback) wasFile(ino uint64) bool {
+	return slices.ContainsFunc(f.older, func(state kv.Reader) bool {
+		n, err := loadInode(state, ino)
+		return err == nil && n.kind() == typeFile
+	})
 }
 
 // replace returns an older answer in place of the latest, if there is a better one.

@@ -39,8 +39,10 @@ func (g *returning) leave() {
 func (g *returning) rejoin() { g.env.Sites = wire.BothSites }
 
 // add appends bytes that are on the stores of the sites in sync.
-func (g *returning) add(p string, size uint64) {
-	file, holders := g.ref(p), g.stores[0][:]
+func (g *returning) add(p string, size uint64) { g.addTo(g.ref(p), size) }
+
+func (g *returning) addTo(file *wire.Ref, size uint64) {
+	holders := g.stores[0][:]
 	if g.env.Sites == wire.BothSites {
 		holders = slices.Concat(holders, g.stores[1][:1])
 	}
@@ -165,4 +167,38 @@ func TestAnOlderStateUndoesNoRemovalAndWidensNoAccess(t *testing.T) {
 	equal(t, "a grant", g.ask(stranger, lookup).Grant, nil)
 	failsWith(t, g.ask(stranger, &wire.Open{File: g.ref("d/f"), Read: true}).Failure.Err(), wire.AccessDenied)
 	equal(t, "the size", g.ask(stranger, &wire.Lookup{Dir: g.ref("private"), Names: lookup.Names[1:]}).Attr.GetSize(), 7)
+}
+
+// The newest copy at the site is in doubt from when its store restarts until its disk has been listed.
+func TestAStaleReadUndoesNoSaveThatItsSiteTookPartIn(t *testing.T) {
+	for name, missesAnother := range map[string]bool{"the newest save": false, "one between two absences": true} {
+		t.Run(name, func(t *testing.T) {
+			g := newReturning(t)
+			g.leave()
+			g.overwrite("d/f", 7)
+			g.rejoin()
+			g.overwrite("d/f", 8)
+			g.update(func(tx kv.Txn) error {
+				_, err := catalog.Register(tx, "south1", 1, &wire.RegisterStore{Boot: 2, Stamp: 1, LastSerial: g.stores[1][0].Began() | g.next()})
+				return err
+			})
+			if missesAnother {
+				g.leave()
+				g.overwrite("d/f", 9)
+			}
+			equal(t, "the size", g.ask(g.client, lookupOf("d/f")).Attr.GetSize(), 8)
+		})
+	}
+}
+
+func TestAnOlderStateBringsNoRemovedDirectoryBack(t *testing.T) {
+	g := newReturning(t)
+	dir := g.ref("d")
+	g.leave()
+	g.rejoin()
+	g.ok(g.removeOf("d/f", false))
+	g.ok(g.removeOf("d", true))
+	g.reclaimAll()
+	failsWith(t, g.ask(g.client, &wire.ReadDir{Dir: dir}).Failure.Err(), wire.Gone)
+	failsWith(t, g.ask(g.client, &wire.Lookup{Dir: dir, Names: [][]byte{[]byte("f")}}).Failure.Err(), wire.Gone)
 }

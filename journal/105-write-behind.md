@@ -97,3 +97,11 @@ whose save leaves them. Only set-group-ID without the group's execute bit, which
 
 Two costs are left. A holder that keeps renewing its lease can take 5 s over every recall, and is not barred for it, since barring it would lose its other users' changes.
 And each delegation of a dead mount costs its first visitor 1.5 s, however long ago the mount died.
+
+## Later: a holder that will not let go
+A third reader found two ways in which a client that lies could keep everyone out of a directory. Each has a test that failed first.
+
+| what was wrong | now |
+|---|---|
+| A number whose delegation had ended could begin another. Every directory that still had that mark was then delegated again, with no check of rights or of who else wanted it. | The number is retired, as a reclaimed inode's is. |
+| A holder that kept ending its delegation and beginning another was never there to be recalled, so the directory was never noted as wanted. | A request to end a delegation notes the directory if it is delegated at all. So a stranger who guesses its number can keep it from the next delegation, which costs only speed. |

@@ -163,7 +163,7 @@ func (c *call) delegate(op *wire.Delegate) error {
 	switch {
 	case !numbers(c.r, c.session, op.GetId()) || len(op.Dirs) > wire.MaxDelegateDirs:
 		return wire.Invalid
-	case !op.First && !c.lasts(op.Id):
+	case !c.lasts(op.Id) && (!op.First || isRetired(c.r, c.session, op.Id)):
 		return wire.Errorf(wire.Changed, "the delegation has ended")
 	}
 	count, err := loadNumber(c.r, key(delegationTable, c.session, nil))
@@ -299,19 +299,23 @@ func (c *call) describeStored(e *wire.StoredEntry, entry []byte) error {
 }
 
 func (c *call) endDelegation(op *wire.EndDelegation) error {
-	if err := c.checkSignature(&wire.Ref{Ino: op.GetId(), Signature: op.GetSignature()}); err != nil || !c.lasts(op.Id) {
+	if err := c.checkSignature(&wire.Ref{Ino: op.GetId(), Signature: op.GetSignature()}); err != nil {
 		return err
+	}
+	// This keeps the directory from being delegated again at once, even if its holder has just
+	// exchanged that delegation for another. It is a client's word, and must reach no other's hold.
+	if dir, err := loadInode(c.r, op.Dir); err == nil && c.isDelegated(dir) {
+		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Dir))
+	}
+	if !c.lasts(op.Id) {
+		return nil
 	}
 	session := sessionOf(c.r, op.Id)
 	count, err := loadNumber(c.r, key(delegationTable, session, nil))
 	if err != nil {
 		return err
 	}
-	// Both numbers are a client's word, and must not reach another's hold.
-	if dir, err := loadInode(c.r, op.Dir); err == nil && dir.delegation == op.Id {
-		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Dir))
-	}
-	_, isInode := c.r.Get(inodeKey(op.Id))
+	_, isInode := c.r.Get(inodeKey(op.Id)) // its holder chose the number, which may be a held directory's
 	switch {
 	case !op.Vacate || session != c.session || isInode:
 		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Id))
@@ -322,5 +326,5 @@ func (c *call) endDelegation(op *wire.EndDelegation) error {
 	c.tx.Delete(madeKey(session, op.Id))
 	c.tx.Delete(warningsKey(session, op.Id))
 	storeNumber(c.tx, key(delegationTable, session, nil), max(count, 1)-1)
-	return nil
+	return retire(c.tx, op.Id) // its directories keep their marks
 }

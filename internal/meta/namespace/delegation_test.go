@@ -190,3 +190,43 @@ func TestAListingOfTheTrashRecallsTheDelegationsOfItsProjects(t *testing.T) {
 	slices.Sort(recalled)
 	equal(t, "the delegations recalled", fmt.Sprint(recalled), fmt.Sprint(want))
 }
+
+func (c *client) endDelegation(op *wire.EndDelegation) {
+	c.Helper()
+	req := c.request(new(wire.Access))
+	req.Op = &wire.Request_EndDelegation{EndDelegation: op}
+	_, err := c.send(req)
+	c.must(err)
+}
+
+// Directories keep the mark of a delegation that has ended, and would all be its again with no check.
+func TestADelegationThatHasEndedCannotBeginAgain(t *testing.T) {
+	g, _ := newHoldingGrid(t)
+	ada, bob := g.connect(auth.RoleAdmin, "ada"), g.connect(auth.RoleAdmin, "bob")
+	ada.create("/shared", typeDir|0o777)
+	own := ada.create("/own", typeDir|0o755).Attr.Ref()
+	h := ada.delegate("/shared")
+	ada.endDelegation(&wire.EndDelegation{Id: h.id, Vacate: true})
+
+	again := ada.request(new(wire.Access))
+	again.Op = &wire.Request_Delegate{Delegate: &wire.Delegate{Id: h.id, First: true, Dirs: []*wire.Ref{own}}}
+	_, err := ada.send(again)
+	failsWith(t, err, wire.Changed)
+	bob.create("/shared/file", 0o644)
+}
+
+// Otherwise a holder that kept exchanging one delegation for another would keep everyone out.
+func TestADirectoryIsWantedEvenIfItsDelegationHasBeenReplaced(t *testing.T) {
+	g, table := newHoldingGrid(t)
+	ada, bob := g.connect(auth.RoleAdmin, "ada"), g.connect(auth.RoleAdmin, "bob")
+	ada.create("/shared", typeDir|0o777)
+	h := ada.delegate("/shared")
+	refusal, err := bob.do(lookupOf("/shared/file"))
+	failsWith(t, err, wire.Held)
+	ada.endDelegation(&wire.EndDelegation{Id: h.id, Vacate: true})
+	ada.delegate("/shared")
+
+	table.touched = nil
+	bob.endDelegation(refusal.Recall)
+	equal(t, "noted as wanted", slices.Contains(table.touched, wire.HoldSubject(h.dir.Ino)), true)
+}

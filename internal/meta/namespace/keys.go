@@ -26,7 +26,7 @@ const (
 	holderTable     = 'h' // holder: how many sessions it has
 	lowWaterTable   = 'f' // session: the highest low-water mark that it has shown
 	outcomeTable    = 'o' // session, bucket: outcomes of changes
-	retiredTable    = 'r' // session, ino of the first bit: which of a live session's inodes were reclaimed
+	retiredTable    = 'r' // session, ino of the first bit: which of a live session's inodes and delegations are over
 	delegationTable = 'e' // session: how many delegations it has; session, id: its projects; session, id, 0 or 1: its counts
 )
 

@@ -101,8 +101,8 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	return true, retire(tx, ino)
 }
 
-// A reclaimed inode leaves one bit behind for as long as its session lives, so
-// that the session cannot use the number again. A key holds this many bits.
+// A reclaimed inode, or a delegation that has ended, leaves one bit behind for as long as its session
+// lives, so that the session cannot use the number again. A key holds this many bits.
 const retiredPerKey = 512
 
 func retiredBit(session, ino uint64) (k []byte, index uint64, bit byte) {

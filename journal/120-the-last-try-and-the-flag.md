@@ -36,3 +36,18 @@ covers a second cut during the last try of any change, which now waits for curre
 
 A call that only reads must take flagged answers on its last try, or a cut-off site could not be read. So it could still meet `ESTALE` twice, if within the one call two cuts
 each hid a change to its path and each healed between two of the kernel's requests. That has not been seen.
+
+## Later: four ways to miss the flag
+
+A second reading found that the flag could still be `0` where [the documents](../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up) say `1`:
+
+- The program asked for the attribute's size first, as most C programs do, and that used the flag up. Now only the value does.
+- It asked about the directory of a file that `stat` had found, with no look-up on the way: `.`, a descriptor, or the mount's root. Now the directory's inode is kept too.
+- It asked at once, but the question's own look-ups waited for over a second, as they can while a cut heals. That time no longer counts.
+- The old answer was a `getxattr`'s `ENOENT`, whose look-ups had been taken for those of the question.
+
+It also found a way to be told another task's flag. The look-ups of a `getxattr` of some other attribute marked the flag as asked for, and the thread's next question got it,
+whatever that was about. Such a call now replaces the flag, like any other.
+
+A thread that serves several tasks can still be told another's flag, for the same file or directory, within a second of an answer that was stale. That errs on the safe side. The checker's judge allows
+no flag after a fault has ended, and can be given none: it asks only about its top folder, and its load asks about nothing directly in that.

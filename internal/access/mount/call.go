@@ -33,11 +33,13 @@ const signalCheckEvery = 200 * time.Millisecond
 // something asks for Done. That is also the moment to let other requests by.
 type call struct {
 	fs          *fileSystem
-	unique, ino uint64
+	unique      uint64
+	nodeID, ino uint64
 	from        fuse.Caller
 	patience    patience
 	interrupted <-chan struct{}
 	lookedUp    string         // the name, if it is a look-up
+	wantsSize   bool           // of an extended attribute, and not its value
 	lockChecks  []func() error // see guard
 
 	mu      sync.Mutex
@@ -57,7 +59,7 @@ var over = func() context.Context {
 func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, p patience) *call {
 	fs.calls.Add(1)
 	kernelCalls.Inc()
-	return &call{fs: fs, unique: header.Unique, ino: fs.inoOf(header.NodeId), from: header.Caller, patience: p, interrupted: interrupted}
+	return &call{fs: fs, unique: header.Unique, nodeID: header.NodeId, ino: fs.inoOf(header.NodeId), from: header.Caller, patience: p, interrupted: interrupted}
 }
 
 func (c *call) end() {

@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// flagKept is how long a flag waits to be asked for.
+// flagKept is how long a flag waits to be asked for. The time that the mount takes over the question does not count.
 const flagKept = time.Second
 
 // An untoldFlag is that of a thread's last call, if its answer was possibly stale. A stat or an errno cannot
@@ -24,8 +26,10 @@ const flagKept = time.Second
 type untoldFlag struct {
 	since time.Time
 	ino   uint64    // of the last request
+	dir   uint64    // in which a path found that, unless the request was a look-up
 	names [2]string // the last on the path, which may lead to other inodes by now
 	asked bool      // the path of a question has had one of them
+	held  bool      // a look-up is under way, which may be the question's
 }
 
 // untoldFlags holds an untoldFlag for each of some threads.
@@ -41,7 +45,7 @@ func (u *untoldFlags) update(t thread, change func(*untoldFlag)) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	now := leaseclock.Now()
-	expired := func(_ thread, f untoldFlag) bool { return now.Sub(f.since) > flagKept }
+	expired := func(_ thread, f untoldFlag) bool { return !f.held && now.Sub(f.since) > flagKept }
 	f := u.byThread[t]
 	if expired(t, f) {
 		f = untoldFlag{}
@@ -70,44 +74,81 @@ func (u *untoldFlags) take(t thread) (taken untoldFlag) {
 	return taken
 }
 
+// beginLookup keeps the thread's flag from expiring until end is called. As a cut heals, a look-up can wait for seconds.
+func (c *call) beginLookup(name string) (end func()) {
+	c.lookedUp = name
+	if !c.fs.untold.some.Load() {
+		return func() {}
+	}
+	began := leaseclock.Now()
+	c.fs.untold.update(c.thread(), func(f *untoldFlag) { f.held = true })
+	return func() {
+		c.fs.untold.update(c.thread(), func(f *untoldFlag) {
+			if f.held {
+				f.since, f.held = f.since.Add(leaseclock.Now().Sub(began)), false
+			}
+		})
+	}
+}
+
+// beginGetXattr is told at last which attribute a path's look-ups were for, and how much room there is for it.
+func (c *call) beginGetXattr(name string, room int) {
+	c.wantsSize = room == 0
+	if name != staleXattr && strings.HasPrefix(name, "user.") { // the kernel asks for others by itself
+		c.fs.untold.take(c.thread())
+	}
+}
+
 // do sends a request, whose answer the program may be shown.
 func (c *call) do(request *wire.Request) (*wire.Reply, error) {
 	reply, err := c.fs.router.Do(c, request)
-	if reply != nil {
-		c.noteAnswer(reply.Stale)
-	}
+	c.noteAnswer(answer{stale: reply.GetStale(), failed: err != nil})
 	return reply, err
 }
 
+// An answer is what a flag depends on.
+type answer struct{ stale, failed bool }
+
 // noteAnswer keeps the flag of the thread's latest answer, unless that leads up to a question about the flag.
-func (c *call) noteAnswer(stale bool) {
-	if !stale && !c.fs.untold.some.Load() {
+func (c *call) noteAnswer(a answer) {
+	if !a.stale && !c.fs.untold.some.Load() {
 		return
 	}
-	mayAsk := c.systemCall().mayGetXattr()
+	in, dir := c.systemCall(), uint64(0)
+	if n := c.fs.nodes.get(c.nodeID); n != nil && c.lookedUp == "" && in.looksByPath() {
+		dir = cmp.Or(n.parent.Load(), n).ino
+	}
 	c.fs.untold.update(c.thread(), func(f *untoldFlag) {
 		switch {
-		case mayAsk && c.lookedUp != "":
+		case in.mayGetXattr() && c.lookedUp != "" && !a.failed:
 			f.asked = f.asked || slices.Contains(f.names[:], c.lookedUp)
-		case stale:
-			f.since, f.ino = leaseclock.Now(), c.ino
+		case a.stale:
+			f.since, f.ino, f.dir, f.held = leaseclock.Now(), c.ino, dir, false
 			if c.lookedUp != "" && c.lookedUp != f.names[1] {
-				f.names, f.asked = [2]string{f.names[1], c.lookedUp}, false
+				f.names = [2]string{f.names[1], c.lookedUp}
 			}
-		case !mayAsk:
+			f.asked = f.asked && c.lookedUp == ""
+		case !in.mayGetXattr():
 			*f = untoldFlag{}
+		case c.lookedUp != "": // the path has led nowhere
+			f.asked = false
 		}
 	})
 }
 
 // takeUntoldFlag is for a question about a node's flag, which may be meant for the thread's
 // last call. A regular file's descriptor has a flag of its own.
-func (c *call) takeUntoldFlag(in systemCall, a *wire.Attr) bool {
-	if in.number == unix.SYS_FGETXATTR && a.Mode&unix.S_IFMT == unix.S_IFREG {
+func (c *call) takeUntoldFlag(in systemCall, a *wire.Attr) (meant bool) {
+	if in.number == unix.SYS_FGETXATTR && a.Mode&unix.S_IFMT == unix.S_IFREG || !c.fs.untold.some.Load() {
 		return false
 	}
-	f := c.fs.untold.take(c.thread())
-	return f.asked || f.ino == c.ino
+	c.fs.untold.update(c.thread(), func(f *untoldFlag) {
+		meant = f.asked || f.ino == c.ino || f.dir == c.ino
+		if !c.wantsSize { // many programs ask for that first
+			*f = untoldFlag{}
+		}
+	})
+	return meant
 }
 
 // cameByStalePath reports whether the path of a call led to its node by a step that is not known to hold.

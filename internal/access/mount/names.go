@@ -15,7 +15,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	dir := fs.nodes.get(in.NodeId)
-	c.lookedUp = name
+	defer c.beginLookup(name)()
 	toLink := c.linkBehind(dir, name)
 	sought := fs.retries.seeks(in.Pid, name) // now, since a failover can outlast the record of the try
 	attr, stale, err := c.lookup(dir, name)

@@ -304,6 +304,7 @@ func (p *past) access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 func (p *past) getXattr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	c, n := p.begin(cancel, in)
 	defer c.end()
+	c.beginGetXattr(name, len(dest))
 	value, err := c.getPastXattr(n, name)
 	if err != nil {
 		return 0, p.fs.status(err)

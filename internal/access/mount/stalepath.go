@@ -171,7 +171,7 @@ func (c *call) revalidateIf(applies func(systemCall) bool, n *node) fuse.Status 
 	}
 	stale, status := c.revalidateToRead(n)
 	if stale {
-		c.noteAnswer(stale)
+		c.noteAnswer(answer{stale: true})
 	}
 	return status
 }

@@ -35,6 +35,7 @@ func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	}
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
+	c.beginGetXattr(name, len(dest))
 	get := c.getXattr
 	if strings.HasPrefix(name, wire.StateXattrs) {
 		get = c.getState

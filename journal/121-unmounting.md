@@ -38,4 +38,7 @@ way of every other FUSE file system on the machine.
 
 The first test passed without the helper too: changes are sent at once, so they had left the machine before the kill. Now the primary that they were sent to dies with them.
 
+**Found later.** `mount` gives its helper no `PATH`. So a mount that it had started could not run `mount --fake`, and unless its options included `_netdev` or the like,
+`umount` did not wait. The program now supplies the usual `PATH` if it has none. Sixty entries made at once all arrived, since `mount` locks the file, and a read-only `/run` costs only a warning.
+
 **Not tried:** systemd itself, only the command that it runs; and a mount made by an ordinary user.

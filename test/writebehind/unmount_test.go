@@ -65,6 +65,7 @@ func TestUnmounting(t *testing.T) {
 		m.wantRefusal(t, g, "had died", false)
 	})
 	t.Run("in a cut", func(t *testing.T) { aCutKeepsItMounted(t, g) })
+	t.Run("umount finds the helper of what mount has mounted", func(t *testing.T) { umountFindsTheHelper(t, g) })
 	t.Run("by umount", func(t *testing.T) { umountWaits(t, g) })
 }
 
@@ -82,6 +83,34 @@ func umountWaits(t *testing.T, g *gridtest.Grid) {
 	}
 	if got := names(t, g.Mount(gridtest.North)+"/umount"); len(got) != 101 {
 		t.Errorf("%d of 101 directories are left", len(got))
+	}
+}
+
+// mount(8) gives its helper no PATH. With these options it makes no entry in utab by itself.
+const mountAndUmountScript = `
+set -eu
+mount --bind "$1/sbin" /sbin
+mkdir -p /run/mount
+mount -t tmpfs utab /run/mount
+mount -t fuse.twinfs -o "site=southmere,write_behind,log=$1/log" "$2" "$1/grid"
+umount "$1/grid"
+`
+
+func umountFindsTheHelper(t *testing.T, g *gridtest.Grid) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		gridtest.Skip(t, "it needs a mount namespace, and so root: %v", err)
+	}
+	dir := t.TempDir()
+	helper := fmt.Sprintf("#!/bin/sh\n: >'%s/ran'\nexec '%s' unmount \"$1\"\n", dir, gridtest.Binary(t))
+	succeed(t, os.Mkdir(dir+"/sbin", 0o755), os.Mkdir(dir+"/grid", 0o755), os.Symlink(gridtest.Binary(t), dir+"/sbin/mount.fuse.twinfs"))
+	// A child writes it, since a file that a parallel test's fork has open for writing cannot be run.
+	succeed(t, exec.Command("sh", "-c", `printf %s "$1" >"$2" && chmod +x "$2"`, "sh", helper, dir+"/sbin/umount.fuse.twinfs").Run())
+	if said, err := exec.Command("unshare", "--mount", "sh", "-c", mountAndUmountScript, "sh", dir, g.ConfigPath()).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	if _, err := os.Stat(dir + "/ran"); err != nil {
+		log, _ := os.ReadFile(dir + "/log")
+		t.Errorf("umount did not run the helper; the mount said: %s", log)
 	}
 }
 

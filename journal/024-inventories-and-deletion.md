@@ -33,7 +33,7 @@ the store is given up or rolled back further. They cost space, and are never rea
 a disk that has made fewer: see [entry 34](034-mutation-testing.md).
 
 **Later still.** The low-water mark, the spared uploads and the count of writes are gone. Copies were still deleted on inference, and
-some were the last: see [entry 24](024-inventories-and-deletion.md).
+some were the last: see the next section.
 
 ## Which copies exist: compare inventories, and judge at the moment of deleting (2027-01-05)
 

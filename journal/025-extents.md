@@ -38,7 +38,7 @@ as they did in the plan, so it needs no lock against saves.
 The first merge of runs never ended. It replaced extents one by one, and they were joined only within a page, so it
 left a short extent in each page: a new run. They are now joined before they are spliced in.
 
-**Later.** The flat list of pages is now a tree: see [entry 25](025-extents.md).
+**Later.** The flat list of pages is now a tree: see the next section.
 
 ## Extents in a B+tree, so that a cut costs what was asked (2027-01-05)
 

@@ -70,7 +70,7 @@ that mended and the crowd under `nice`, at a higher load, the only failover was 
 the crowd's stores counted as down. The two changes were not tried apart. Nothing inside a process can make up for its
 getting no processor, so give metadata servers their own machines, or priority.
 
-**Later.** The main cause was inside the process after all: see [entry 33](033-ten-thousand-clients.md).
+**Later.** The main cause was inside the process after all: see the next section, and [entry 127](127-a-crowd-and-the-lease.md).
 
 ## A crowd on the servers' own processors (2027-01-04)
 

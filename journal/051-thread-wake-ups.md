@@ -77,4 +77,4 @@ set.
 
 The last row is from a newer build, with pacing on. How much of the gain is the threads' was not measured apart.
 
-**Later.** A mount's reader no longer waits in the kernel, and the number follows the load: see [entry 51](051-thread-wake-ups.md).
+**Later.** A mount's reader no longer waits in the kernel, and the number follows the load: see the first section.

@@ -48,7 +48,7 @@ var harms = map[string]harm{
 // Each kind of file that a node has on its disk is harmed in turn. The kinds are found by
 // looking, so a new one cannot be forgotten. Each time, the grid must mend itself, and when
 // status then says that all is safe, that is put to the proof at once: every file is read
-// with nothing running but what depends on the harmed node.
+// with nothing running but what depends on the harmed node. See journal/076-corruption-tests.md.
 func TestEachKindOfFileOnEachKindOfNodeIsHarmedInTurn(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()

@@ -3,6 +3,7 @@
 //
 // A test binary that uses it calls Main from its TestMain. Tests wait for
 // conditions and never for a time, so a slow machine only makes them slow.
+// See journal/046-tests-on-two-processors.md.
 package gridtest
 
 import (

@@ -9,6 +9,7 @@ const roomyDescriptors = 1 << 14
 // it when it is full, at 64, 128 and so on, and each time makes the caller wait for
 // every processor to pass a quiet point. That takes about 30 ms, and would otherwise
 // fall on a commit that begins a journal file. A failure costs only that.
+// See journal/059-one-off-stalls.md.
 func WidenDescriptors() {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {

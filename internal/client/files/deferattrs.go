@@ -11,7 +11,7 @@ import (
 
 // Copying tools set a new file's times, owner and mode before they close it. While a hold keeps
 // everyone else from the file, those changes wait for its save, as its bytes do.
-// See journal/103-attributes-wait-for-close.md.
+// See journal/103-attributes-wait-for-close.md, and journal/053-calls-that-must-commit.md for what cannot wait.
 
 // deferredAttrs is the change of attributes that a dirty set's save is to make after its edits.
 // It is guarded by vnode.mu.

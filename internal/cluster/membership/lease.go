@@ -11,8 +11,8 @@ import (
 // promise is a voter's share of a write lease. While it lasts, the voter takes no part in
 // anyone else's election. It is not saved: a voter that starts assumes that it has made one.
 type promise struct {
-	to    ID // nobody, for the one that is assumed
-	epoch uint64
+	to    ID            // nobody, for the one that is assumed
+	epoch uint64        // of the primary that it is made to
 	ask   int64         // when the primary asked, by its clock, from which the primary times it
 	until time.Duration // by this voter's clock, from when the ask arrived, and so no sooner
 }

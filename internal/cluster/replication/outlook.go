@@ -10,10 +10,10 @@ import (
 // no decision rests on it. It follows membership's rule for recovering, unfit, and mayShrinkTo,
 // and internal/testing/sim holds it to what the protocol does, for every set of stopped voters.
 type Outlook struct {
-	InSync     membership.Set
+	InSync     membership.Set // listed by the membership
 	Running    membership.Set // taken to reach one another
-	Recovering membership.Set
-	Blank      membership.Set
+	Recovering membership.Set // they have restarted, and do not vote until they have caught up
+	Blank      membership.Set // they started on an empty disk
 	Unvouched  membership.Set // they have not been level with a primary since they started
 	Short      membership.Set // their journals are known to lack commits
 }

@@ -43,7 +43,7 @@ const (
 // primary is a replica's state for one epoch as primary.
 type primary struct {
 	*Replica
-	epoch uint64
+	epoch uint64 // in which it was elected; it is primary in no other
 	phase phase
 	since time.Duration // when the phase began
 	// leased means that it has had the write lease. Until then, the grants are still on their
@@ -72,8 +72,8 @@ type primary struct {
 // numbered is a record of this epoch that is not committed.
 type numbered struct {
 	seq  uint64
-	size int
-	at   time.Duration
+	size int           // in bytes, which count against the window
+	at   time.Duration // when it was numbered
 }
 
 func (r *Replica) becomePrimary(now time.Duration) {

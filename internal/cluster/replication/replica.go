@@ -87,9 +87,9 @@ type Host interface {
 // Config is what a replica starts from.
 type Config struct {
 	ID    membership.ID
-	Boot  uint64
-	Saved *wire.MembershipLog
-	Names [membership.Voters]string
+	Boot  uint64                    // random, not zero, and new at each start
+	Saved *wire.MembershipLog       // what the voter's disk holds: nil if it is empty
+	Names [membership.Voters]string // by ID
 	Log   *slog.Logger
 	// EndCacheLeases, if set, stops the host from granting its clients any more under the
 	// write lease, and returns when those that they still have will be over.

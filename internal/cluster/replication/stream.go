@@ -77,8 +77,8 @@ type follower struct {
 
 // A flight is a batch that has been sent and not synced.
 type flight struct {
-	through uint64
-	size    int
+	through uint64 // its last record
+	size    int    // in bytes
 }
 
 // meet forgets all that a restarted follower has said: its disk may be old.

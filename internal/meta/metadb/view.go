@@ -31,7 +31,10 @@ func newBase(db *engine.Engine, lifetime *engine.Lifetime, p position) *base {
 
 // release does nothing if there is no base yet.
 func (b *base) release() {
-	if b != nil && b.holders.Add(-1) == 0 {
+	if b == nil {
+		return
+	}
+	if left := b.holders.Add(-1); left == 0 {
 		_ = b.snapshot.Close() // it cannot fail
 		b.lifetime.Leave()
 	}

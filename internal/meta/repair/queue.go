@@ -135,8 +135,10 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 	}
 	q.visited(through, time.Since(start))
 	return slices.DeleteFunc(batch, func(d catalog.QueueEntry) bool {
-		if !r.expedited.has(d.BlobName) && r.busy.take(d.BlobName) {
-			return false
+		if !r.expedited.has(d.BlobName) {
+			if taken := r.busy.take(d.BlobName); taken {
+				return false
+			}
 		}
 		q.skip(d.Place)
 		return true

@@ -202,7 +202,10 @@ func (r *Repairer) watch(ctx context.Context) {
 		r.note(ctx, "reading the table of stores", r.observe(ctx, &deaths, &reports))
 
 		for _, s := range r.clusterState.Load().stores {
-			if r.verdict(s) != nil && judging.take(s.ID) {
+			if r.verdict(s) == nil {
+				continue
+			}
+			if taken := judging.take(s.ID); taken {
 				r.tasks.Go(func() {
 					defer judging.drop(s.ID)
 					r.keepRunning(ctx, func(ctx context.Context) { r.judge(ctx, s.ID) })

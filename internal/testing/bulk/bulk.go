@@ -9,6 +9,7 @@
 //
 // Each project is made in memory by itself, and written straight into the database's
 // tables. So all processors work, and memory does not grow with the number of files.
+// See journal/045-namespace-generator.md.
 package bulk
 
 import (

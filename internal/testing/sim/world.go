@@ -5,6 +5,8 @@
 // replays a run exactly. The clocks drift, the network loses, repeats and reorders,
 // and the disks lose what was not synced and can be emptied or rolled back.
 // The stores also fill up and rot.
+//
+// journal/034-mutation-testing.md lists the broken guards that it was shown to catch.
 package sim
 
 import (

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 
@@ -60,40 +59,64 @@ func faultsUnderLoad(t *trial) {
 
 // siteOutage is the one fault that can be inflicted on any file system, by whoever knows how.
 func siteOutage(t *trial) {
+	const which, size = "the primary's site dies", 4 << 10
 	switch {
 	case t.Given == nil:
-		t.onGrid(func(g grid) {
-			lab := strings.Join(g.command(t.Twinfs, "lab"), " ")
-			g.saveThrough(fmt.Sprintf("%[1]s kill %[2]s && sleep 10 && %[1]s start %[2]s", lab, near))
-		}, "--mounts=1")
+		t.onGrid(func(g grid) { g.saveThrough(which, size, g.spell("kill", "start", near)) }, "--mounts=2")
 	case t.Given.Outage == "":
 		fmt.Fprintln(t.Progress, "  skipped, since no command for the outage was given")
 	default:
-		t.onMounts(func(m mounts) { m.saveThrough(t.Given.Outage) })
+		t.onMounts(func(m mounts) { m.saveThrough(which, size, t.Given.Outage) })
 	}
 }
 
+func hungDisks(t *trial) {
+	for _, victim := range [][2]string{{"a store", far + "-store1"}, {"a follower", far + "-meta1"}, {"the primary", near + "-meta1"}} {
+		t.onGrid(func(g grid) { g.saveThrough(victim[0], 160<<10, g.spell("disk hang", "disk mend", victim[1])) }, "--mounts=2")
+	}
+}
+
+// spell returns a shell command that inflicts a fault of the lab's for 15 s.
+func (g grid) spell(fault, remedy, target string) string {
+	return fmt.Sprintf("%[1]s %[2]s %[4]s && sleep 15 && %[1]s %[3]s %[4]s", strings.Join(g.command(g.Twinfs, "lab"), " "), fault, remedy, target)
+}
+
 // saveThrough saves and syncs one file after another at the other site, for as long as a command runs.
-func (m mounts) saveThrough(command string) {
-	name := func(place string, n int) string { return fmt.Sprint(m.mount(place, 1), "/f", n) }
-	var saved int
-	var longest time.Duration
-	saving, stop := context.WithCancel(m.ctx)
-	var saver errgroup.Group
-	saver.Go(func() (err error) {
-		for ; err == nil && wait.Sleep(saving, 25*time.Millisecond); saved++ {
-			longest = max(longest, timed(func() { err = writeAndSync(name(far, saved), strconv.Itoa(saved)) }))
-		}
-		return err
-	})
+// Meanwhile a second mount there reads those that were saved beforehand.
+func (m mounts) saveThrough(which string, size int, command string) {
+	name := func(mount string, n int) string { return fmt.Sprint(mount, "/f", n) }
+	text := func(n int) string { return strings.Repeat(fmt.Sprintf("%8d", n), size/8) }
+	save := func(n int) error { return writeAndSync(name(m.mount(far, 1), n), text(n)) }
+	const beforehand = 200
+	for n := 0; n < beforehand && m.err == nil; n++ {
+		m.check(save(n))
+	}
+	m.settle()
+
+	running, stop := context.WithCancel(m.ctx)
+	var callers errgroup.Group
+	repeat := func(n *int, longest *time.Duration, call func(n int) error) {
+		callers.Go(func() (err error) {
+			for ; err == nil && wait.Sleep(running, 25*time.Millisecond); *n++ {
+				*longest = max(*longest, timed(func() { err = call(*n) }))
+			}
+			return err
+		})
+	}
+	saved, read := beforehand, 0
+	var longestSave, longestRead time.Duration
+	repeat(&saved, &longestSave, save)
+	repeat(&read, &longestRead, func(n int) error { return expect(name(m.mount(far, 2), n%beforehand), text(n%beforehand)) })
 	m.sleep(time.Second)
 	m.exec("sh", "-c", command)
 	stop()
-	m.check(saver.Wait())
+	m.check(callers.Wait())
+	m.settle()
 	for n := 0; n < saved && m.err == nil; n++ {
-		m.expect(name(near, n), strconv.Itoa(n))
+		m.check(expect(name(m.mount(near, 1), n), text(n)))
 	}
-	m.record("the primary's site dies", "longest save at the other, s", longest.Seconds())
+	m.record(which, "longest save, s", longestSave.Seconds())
+	m.record(which, "longest read, s", longestRead.Seconds())
 }
 
 func writeAndSync(path, text string) error {
@@ -113,10 +136,11 @@ func replaceFile(path, text string) error {
 	return os.Rename(path+".new", path)
 }
 
-func (t *trial) expect(path, want string) {
+func expect(path, want string) error {
 	if got, err := os.ReadFile(path); err != nil || string(got) != want {
-		t.check(fmt.Errorf("%s has %q, %v; want %q", path, got, err, want))
+		return fmt.Errorf("%s has %.20q, %v; want %.20q", path, got, err, want)
 	}
+	return nil
 }
 
 var notInFileNames = regexp.MustCompile(`[^a-z0-9.]+`)

@@ -41,12 +41,7 @@ func (c cachers) allRead(want string, paths ...string) {
 	var group errgroup.Group
 	for _, mount := range c.readers {
 		for _, path := range paths {
-			group.Go(func() error {
-				if got, err := os.ReadFile(mount + path); err != nil || string(got) != want {
-					return fmt.Errorf("%s has %q, %v; want %q", mount+path, got, err, want)
-				}
-				return nil
-			})
+			group.Go(func() error { return expect(mount+path, want) })
 		}
 	}
 	c.check(group.Wait())

@@ -39,7 +39,7 @@ func (t *trial) onMounts(work func(mounts), gridFlags ...string) {
 	}
 	folder := t.tempDir(t.Given.PrimarySite[0])
 	defer func() { t.check(removeTree(folder)) }()
-	t.sleep(t.Given.Settle)
+	t.settle()
 	m := mounts{t, map[string][]string{}}
 	for place, roots := range map[string][]string{near: t.Given.PrimarySite, far: t.Given.OtherSite, centre: t.Given.Centre} {
 		for _, root := range roots {
@@ -52,6 +52,13 @@ func (t *trial) onMounts(work func(mounts), gridFlags ...string) {
 	}
 	if t.err == nil {
 		work(m)
+	}
+}
+
+// settle waits until every mount of a given file system is sure to see what has been closed.
+func (t *trial) settle() {
+	if t.Given != nil {
+		t.sleep(t.Given.Settle)
 	}
 }
 

@@ -130,6 +130,7 @@ func oneProgram(t *trial) {
 		for _, which := range []string{"first", "again"} {
 			version++
 			m.check(replace(version))
+			m.settle()
 			oldest := version // that any of them may see
 			var longest time.Duration
 			replacing, stop := context.WithCancel(m.ctx)

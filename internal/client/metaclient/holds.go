@@ -61,7 +61,8 @@ type hold struct {
 	// If complete is set, it also has all that were there before.
 	taken    map[uint64]struct{}
 	complete bool
-	missed   string // a name that a server has found free during the hold
+	missed   string       // a name that a server has found free during the hold
+	listing  *holdListing // set while listing the directory could still make taken complete
 	// examples are the attributes that servers have given to new files. So the rules for
 	// owners, modes and default ACLs need no copy here.
 	examples map[permissions]*wire.Attr
@@ -75,7 +76,7 @@ var nameSeed = maphash.MakeSeed()
 func (h *hold) take(name []byte) {
 	if len(h.taken) >= maxHeldNames {
 		clear(h.taken)
-		h.complete, h.missed = false, ""
+		h.complete, h.missed, h.listing = false, "", nil
 	}
 	h.taken[maphash.Bytes(nameSeed, name)] = struct{}{}
 }
@@ -104,6 +105,7 @@ type Deferred interface {
 type Holds struct {
 	cache *cache.Cache
 	do    doFunc
+	ask   askFunc
 	// whileQueued calls f with the changes that have no outcome yet, and lets no other be queued
 	// meanwhile. It does nothing if the client has no primary that could give a hold.
 	whileQueued func(f func(pending iter.Seq[*wire.Request]))
@@ -119,9 +121,9 @@ type Holds struct {
 	unseen   map[uint64]*unseenFile // by inode
 }
 
-func newHolds(c *cache.Cache, do doFunc, whileQueued func(func(iter.Seq[*wire.Request])), spawn func(func(context.Context)) bool, log *slog.Logger) *Holds {
+func newHolds(c *cache.Cache, do doFunc, ask askFunc, whileQueued func(func(iter.Seq[*wire.Request])), spawn func(func(context.Context)) bool, log *slog.Logger) *Holds {
 	return &Holds{
-		cache: c, do: do, whileQueued: whileQueued, spawn: spawn, log: log,
+		cache: c, do: do, ask: ask, whileQueued: whileQueued, spawn: spawn, log: log,
 		news: wait.NewNotifier(), dirs: map[uint64]*hold{},
 		byName: map[uint64]map[string]Deferred{}, byIno: map[uint64]Deferred{}, deferred: map[Deferred]bool{},
 		unseen: map[uint64]*unseenFile{},
@@ -205,7 +207,10 @@ func (t *Holds) CreateAndHold(ctx context.Context, session *Session, caller *wir
 	defer t.mu.Unlock()
 	switch {
 	case asking && err == nil && reply.Dependencies != nil:
-		h.state, h.complete = holdHeld, h.complete && !reply.More
+		h.state = holdHeld
+		if h.complete && reply.More {
+			h.complete, h.listing = false, new(holdListing)
+		}
 		for _, name := range reply.Names {
 			h.take(name)
 		}
@@ -427,6 +432,7 @@ func (t *Holds) search(req *wire.Request) (free bool, missed func()) {
 		defer t.mu.Unlock()
 		if h.claim == claim {
 			h.missed = string(op.Names[0])
+			t.listNextPage(h)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,4 +74,35 @@ func TestAChangeOutlastsItsObstaclesInAnyOrder(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestOnlyAWholeListingOfThePresentHoldShowsNamesAsFree(t *testing.T) {
+	page := func(name string, more bool) *wire.Reply {
+		return &wire.Reply{Entries: []*wire.Entry{{Name: []byte(name)}}, More: more}
+	}
+	for name, story := range map[string]struct {
+		between func(*hold)
+		whole   bool
+	}{
+		"nothing happens": {func(*hold) {}, true},
+		"a page fails":    {func(h *hold) { h.addPage(h.listing, nil, wire.AccessDenied) }, false},
+		"a page is stale": {func(h *hold) { h.addPage(h.listing, &wire.Reply{Stale: true}, nil) }, false},
+		"the hold is ended, and given again": {func(h *hold) {
+			*h = hold{taken: map[uint64]struct{}{}, listing: new(holdListing)}
+		}, false},
+		"the names are forgotten": {func(h *hold) {
+			for n := range maxHeldNames {
+				h.take(strconv.AppendInt(nil, int64(n), 10))
+			}
+		}, false},
+	} {
+		l := new(holdListing)
+		h := &hold{taken: map[uint64]struct{}{}, listing: l}
+		h.addPage(l, page("a", true), nil)
+		story.between(h)
+		h.addPage(l, page("b", false), nil)
+		if h.isFree([]byte("a")) || h.isFree([]byte("b")) || h.isFree([]byte("c")) != story.whole {
+			t.Errorf("%s: the wrong names are free", name)
+		}
+	}
 }

@@ -13,6 +13,9 @@ import (
 // maxListings bounds those that are being fetched unasked.
 const maxListings = 8
 
+// An askFunc sends a read once. With current, it waits for an answer that is not stale.
+type askFunc func(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error)
+
 // A reader answers reads: from a shadow or a hold if it can, else from the cache, else from a server.
 type reader struct {
 	holds  *Holds
@@ -21,10 +24,9 @@ type reader struct {
 	makeWay     func(ctx context.Context, req *wire.Request, refusal *wire.Reply) error
 	cache       *cache.Cache // nil if the client keeps none
 	refuseStale bool
-	// ask sends a read once. With current, it waits for an answer that is not stale.
-	ask      func(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error)
-	spawn    func(func(context.Context)) bool
-	listings chan struct{} // has an element for each that is being fetched
+	ask         askFunc
+	spawn       func(func(context.Context)) bool
+	listings    chan struct{} // has an element for each that is being fetched
 }
 
 // read answers from the cache if it can, and otherwise fills that.

@@ -141,7 +141,7 @@ func start(o Options, conns []*conn) *Router {
 
 	r.ranges = newRangeLeases(r.cache, &leases.grantor)
 	leases.cache, leases.ranges = r.cache, r.ranges
-	r.holds = newHolds(r.cache, r.Do, func(f func(iter.Seq[*wire.Request])) {
+	r.holds = newHolds(r.cache, r.Do, d.query, func(f func(iter.Seq[*wire.Request])) {
 		if caches && !o.WriteBehind && leases.grantor.Load() != nil {
 			d.whileQueued(f)
 		}

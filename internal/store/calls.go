@@ -23,6 +23,10 @@ const (
 	// streamMemory keeps one stuck stream from taking all of its credential's share.
 	streamMemory = 24 << 20
 
+	// maxEnvelope is the most that a client's message may hold besides contents. A seal does not
+	// cover unknown fields, and a store would keep them uncounted, and pass them on to another.
+	maxEnvelope = 4 << 10
+
 	maxBatchRequests = 1024
 	replyBatchBytes  = 256 << 10
 )
@@ -65,9 +69,16 @@ func (s *server) Calls(stream wire.Store_CallsServer) error {
 	})
 }
 
-// boundedRequests counts a batch before decoding it, since a message full of empty
+var errPadded = wire.Errorf(wire.TooLarge, "a request has over %d bytes besides its contents", maxEnvelope)
+
+// boundedRequests counts a batch as it decodes it, since a message full of empty
 // requests would decode to forty times its size.
-type boundedRequests struct{ wire.StoreRequests }
+type boundedRequests struct {
+	wire.StoreRequests
+	// fromServer lifts maxEnvelope. What a store passes on may have grown a little,
+	// and to refuse it would end a stream that all users share.
+	fromServer bool
+}
 
 func (b *boundedRequests) UnmarshalVT(data []byte) error {
 	for rest, count := data, 1; len(rest) > 0; count++ {
@@ -75,15 +86,22 @@ func (b *boundedRequests) UnmarshalVT(data []byte) error {
 		if n < 0 || count > maxBatchRequests {
 			return wire.Errorf(wire.Invalid, "a batch is malformed, or has over %d requests", maxBatchRequests)
 		}
+		had := len(b.Requests)
+		if err := b.StoreRequests.UnmarshalVT(rest[:n]); err != nil {
+			return err
+		}
+		if len(b.Requests) > had && !b.fromServer && n > maxEnvelope+len(b.Requests[had].Put.GetChunk().GetData()) {
+			return errPadded
+		}
 		rest = rest[n:]
 	}
-	return b.StoreRequests.UnmarshalVT(data)
+	return nil
 }
 
 func (c *calls) receive(workers *sync.WaitGroup) error {
 	ctx := c.stream.Context()
 	for {
-		var batch boundedRequests
+		batch := boundedRequests{fromServer: isServer(c.peer)}
 		if err := c.stream.RecvMsg(&batch); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -125,6 +128,48 @@ func TestOversizedSmallRequestsEndTheStream(t *testing.T) {
 			t.Errorf("%s was answered with %v", what, reply)
 		}
 	}
+}
+
+// padded returns a message with a field that no build knows, which a seal does not cover.
+func padded[M proto.Message](m M, size int) M {
+	m.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, size)))
+	return m
+}
+
+// A store would hold the padding uncounted, and pass it on in a stream that all users share.
+func TestPaddedRequestsAreRefused(t *testing.T) {
+	r := newRig(t, 0, 1)
+	const padding = 100 << 10
+	receipt := r.save(random(small)).Receipts[0]
+	grant, name := padded(r.grant(nil), padding), nameIn(receipt)
+	header := &wire.UploadHeader{Grant: grant, Ino: ino, Blob: receipt.Blob, Forward: new(uint32(1))}
+
+	// A decoder keeps the room for a field's first value when a second replaces it.
+	twice := &wire.Chunk{Data: make([]byte, padding)}
+	twice.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), nil))
+
+	for what, req := range map[string]*wire.StoreRequest{
+		"a padded put":  {Put: &wire.PutBlob{Header: header}},
+		"a padded read": {Read: &wire.ReadCopy{Grant: grant, Copy: name}},
+		"a field twice": {Put: &wire.PutBlob{Chunk: twice}},
+	} {
+		stream, err := r.raw(0).Calls(t.Context())
+		r.check(err)
+		r.check(stream.Send(&wire.StoreRequests{Requests: []*wire.StoreRequest{req}}))
+		if _, err := stream.Recv(); err == nil {
+			t.Errorf("%s was answered", what)
+		}
+	}
+
+	upload, err := r.raw(0).Upload(t.Context())
+	r.check(err)
+	r.check(upload.Send(&wire.UploadPart{Header: header}))
+	if _, err := upload.Recv(); err == nil {
+		t.Error("a padded upload was begun")
+	}
+
+	_, err = r.raw(1).TopUp(t.Context(), &wire.TopUpRequest{Grant: grant, From: receipt})
+	r.expectError("a padded top-up", err, wire.TooLarge)
 }
 
 func FuzzRequestBatch(f *testing.F) {

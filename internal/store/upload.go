@@ -13,11 +13,22 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
+// A boundedPart keeps to maxEnvelope.
+type boundedPart struct{ storeclient.ReusedPart }
+
+func (p *boundedPart) UnmarshalVT(data []byte) error {
+	err := p.ReusedPart.UnmarshalVT(data)
+	if err == nil && len(data) > maxEnvelope+len(p.Data) {
+		return errPadded
+	}
+	return err
+}
+
 // Upload implements wire.StoreServer.
 func (s *server) Upload(stream wire.Store_UploadServer) error {
 	ctx := stream.Context()
 	return s.serveStream(func(timer peerTimer) error {
-		var last storeclient.ReusedPart
+		var last boundedPart
 		defer last.Release()
 		next := func() (*wire.UploadPart, error) {
 			last.Release() // the wait may be long
@@ -171,6 +182,9 @@ func (s *server) TopUp(ctx context.Context, req *wire.TopUpRequest) (*wire.Place
 }
 
 func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpRequest) (*wire.Receipt, error) {
+	if req.SizeVT() > maxEnvelope {
+		return nil, errPadded
+	}
 	from := req.From
 	if from == nil || !s.seal.CheckReceipt(from) {
 		return nil, wire.Errorf(wire.Unauthorized, "the receipt is not from this grid's stores")

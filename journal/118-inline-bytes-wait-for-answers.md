@@ -44,6 +44,9 @@ Bytes are given up for copies, and a save rests on copies, only if their stores 
 | with both cures, always asking | 0 of 105 |
 | as it is now | 0 of 63 |
 
+**Later:** an answer to a ping was not enough. The store may have started again on another disk while the bytes were being sent a second time, and the primary
+believes the old receipt until it has registered. So the upload also reads no bytes of that copy, which fails if the store lacks it.
+
 ## What is left
 A disk can fail after its answer and before the commit, and a record that has been numbered cannot be called back. That is as if it had failed just after the commit,
 and no order of steps prevents it. What now holds is that both stores were running at one moment. `chaos` never runs two spare disks together, so it can no longer

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
@@ -108,6 +111,33 @@ func TestAnUploadDoesNotCountAStoreThatDiedBeforeTheOtherCopyWasMade(t *testing.
 	topped, err := r.client.TopUp(t.Context(), u, have)
 	r.check(err)
 	r.expectCopies(topped, data, dead^1, 2)
+}
+
+type watchedSource struct {
+	storeclient.Source
+	reading func()
+}
+
+func (s watchedSource) ReadAt(p []byte, offset int64) (int, error) {
+	s.reading()
+	return s.Source.ReadAt(p, offset)
+}
+
+func TestAnUploadDoesNotCountAStoreThatCameBackWithoutItsCopy(t *testing.T) {
+	r := newRig(t, 0, 1)
+	data := random(small)
+	have := r.save(data)
+	have.Receipts = have.Receipts[:1]
+	emptied := r.nodes[have.Receipts[0].Copy.Store]
+	emptied.stop()
+	emptied.fs = vfs.NewCrashableMem()
+
+	// It is away while the other store would fetch from it, and back when the bytes are sent again.
+	u := r.upload(watchedSource{whole(data), sync.OnceFunc(emptied.start)})
+	u.ID = have.Id
+	topped, err := r.newClient(r.user, time.Minute).TopUp(t.Context(), u, have)
+	r.check(err)
+	r.expectCopies(topped, data, 0, 1)
 }
 
 func TestSmallSavesPassOverHungStores(t *testing.T) {

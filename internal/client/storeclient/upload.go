@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -252,7 +253,7 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	return false, u.send(ctx, first, second)
 }
 
-// askEarlierStores gives up the receipt of a store that no longer answers. It may have died
+// askEarlierStores gives up the receipt of a store that no longer answers for it. It may have died
 // before the last copy was made, and the primary would believe its receipt for seconds yet.
 // See journal/118-inline-bytes-wait-for-answers.md.
 func (u *uploader) askEarlierStores(ctx context.Context, l *listing, sites wire.Sites) error {
@@ -261,8 +262,8 @@ func (u *uploader) askEarlierStores(ctx context.Context, l *listing, sites wire.
 		if store == nil || !sites.Has(int(store.Site)) {
 			continue
 		}
-		if err := u.ping(ctx, store); err != nil {
-			its := func(r *wire.Receipt) bool { return r.GetCopy().GetStore() == id }
+		its := func(r *wire.Receipt) bool { return r.GetCopy().GetStore() == id }
+		if err := u.confirm(ctx, store, its); err != nil {
 			u.receipts, u.donors = slices.DeleteFunc(u.receipts, its), slices.DeleteFunc(u.donors, its)
 			u.earlier = u.holders()
 			u.client.backOff(store)
@@ -272,9 +273,21 @@ func (u *uploader) askEarlierStores(ctx context.Context, l *listing, sites wire.
 	return nil
 }
 
-func (u *uploader) ping(ctx context.Context, store *wire.StoreInfo) error {
+// confirm checks that a store's disk works, and still has the copies with these receipts.
+// The store may have started again, on another disk.
+func (u *uploader) confirm(ctx context.Context, store *wire.StoreInfo, its func(*wire.Receipt) bool) error {
 	ctx, cancel := u.client.whileRequired(ctx, int(store.Site))
 	defer cancel()
+	for _, r := range u.receipts {
+		if !its(r) {
+			continue
+		}
+		name := &wire.CopyName{Ino: r.Ino, Blob: r.Blob, Serial: r.Copy.GetSerial()}
+		reply, err := u.client.call(ctx, store, &wire.StoreRequest{Read: &wire.ReadCopy{Grant: u.Grant(), Copy: name, Checksum: r.Checksum}})
+		if err := cmp.Or(err, reply.GetFailure().Err()); err != nil {
+			return err
+		}
+	}
 	op, err := u.client.begin(ctx, store)
 	if err != nil {
 		return err

@@ -96,11 +96,30 @@ func TestWithNoFault(t *testing.T) {
 		"the trash is up to date":   theTrashIsUpToDate,
 		"so it is from elsewhere":   theTrashIsUpToDateElsewhere,
 		"another has it open":       anotherHasItOpen,
+		"the past is a barrier too": thePastIsABarrierToo,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, g) })
 	}
 	if lost := g.Metric(behind, "twinfs_mount_lost_changes_total"); lost != 0 {
 		t.Errorf("%v changes were lost", lost)
+	}
+}
+
+// A change cannot be safe in less than a round trip.
+func thePastIsABarrierToo(t *testing.T, g *gridtest.Grid) {
+	project := g.Mount(gridtest.North) + "/past"
+	succeed(t, os.Mkdir(project, 0o755))
+	g.Run("versions", "on", "/past", "--keep", "1h")
+	version := shell(t, project, "echo old >f; rm f; printf %s .twinfs-versions/f@*")
+	for _, name := range []string{version, filepath.Dir(version)} {
+		f, err := os.Open(g.Mount(behind) + "/past/" + name)
+		succeed(t, err)
+		defer f.Close()
+		dir, _ := delegated(t, g)
+		began := time.Now()
+		if succeed(t, os.Mkdir(dir+"/d", 0o755), f.Sync()); time.Since(began) < 15*time.Millisecond {
+			t.Errorf("an fsync of %s did not wait for what was written behind", name)
+		}
 	}
 }
 

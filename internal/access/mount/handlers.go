@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/history"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -132,19 +133,27 @@ func (h handlers) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.Lsee
 }
 
 // Nothing of the past changes, so there is nothing to save, and no writer for a lock to keep out.
+// But a close or an fsync is a barrier like any other.
 
 func (h handlers) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if isPast(in.NodeId) {
-		return fuse.OK
+		return h.past.barrier(cancel, &in.InHeader, metaclient.CloseReadOnly, &h.past.files.get(in.Fh&^pastBit).losses)
 	}
 	return h.fileSystem.Flush(cancel, in)
 }
 
 func (h handlers) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	if isPast(in.NodeId) {
-		return fuse.OK
+		return h.past.barrier(cancel, &in.InHeader, metaclient.Sync, &h.past.files.get(in.Fh&^pastBit).losses)
 	}
 	return h.fileSystem.Fsync(cancel, in)
+}
+
+func (h handlers) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if isPast(in.NodeId) {
+		return h.past.barrier(cancel, &in.InHeader, metaclient.Sync, &h.past.streams.get(in.Fh&^pastBit).losses)
+	}
+	return h.fileSystem.FsyncDir(cancel, in)
 }
 
 func (h handlers) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {

@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/history"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -35,12 +36,14 @@ type past struct {
 // A pastFile is one open of a regular file of the past.
 type pastFile struct {
 	*files.Handle
-	stale bool
+	stale  bool
+	losses metaclient.LossMark
 }
 
 // A pastStream is an open directory of the past, which is listed as it is opened.
 type pastStream struct {
 	entries []fuse.DirEntry
+	losses  metaclient.LossMark
 }
 
 // begin starts a call on a node of the past.
@@ -190,7 +193,9 @@ func (p *past) openDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOu
 		}
 		entries = append(entries, entry)
 	}
-	out.Fh = p.streams.add(&pastStream{entries: entries}) | pastBit
+	stream := &pastStream{entries: entries}
+	stream.losses.Store(p.fs.router.Losses())
+	out.Fh = p.streams.add(stream) | pastBit
 	return fuse.OK
 }
 
@@ -237,7 +242,8 @@ func (p *past) open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) 
 	if err != nil {
 		return p.fs.status(err)
 	}
-	f := &pastFile{handle, handle.Stale()}
+	f := &pastFile{Handle: handle, stale: handle.Stale()}
+	f.losses.Store(p.fs.router.Losses())
 	if f.stale {
 		n.staleOpens.Add(1)
 	}
@@ -277,6 +283,13 @@ func (p *past) lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOu
 		return fuse.Status(unix.ENXIO)
 	}
 	return c.seek(p.files.get(in.Fh&^pastBit).Handle, in, out)
+}
+
+func (p *past) barrier(cancel <-chan struct{}, in *fuse.InHeader, kind metaclient.BarrierKind, mark *metaclient.LossMark) fuse.Status {
+	c, _ := p.begin(cancel, in)
+	defer c.end()
+	c.patience = untilKilled
+	return p.fs.status(c.barrier(kind, mark).Wait(c))
 }
 
 func (p *past) release(in *fuse.ReleaseIn) {

@@ -169,7 +169,7 @@ The first three rows below are the ninth run's.
 | Seed 7130084: `ENOENT` from beyond a directory that had been shut, with no flag seen. | A wrong answer, [since fixed](063-changes-after-stale-look-ups.md#later-two-more-ways). One step of the path was answered by a site that was back from a backup, and the last by the new primary. The mount was not flagged before the call, nor after it. |
 | Seed 7000074: a file was marked single-site just after a two-site save. | A store's restart had put one copy in doubt, so the mark rightly claimed too little. [The judges now know of restarts](128-the-last-failing-seeds.md#a-mark-just-after-a-stores-restart), and the doubt lasts 21 ms where it lasted 537. |
 | Seed 7060032: a mount's save gave `ESTALE` after 11 s of cuts and brief heals. | A wrong error, [since fixed](063-changes-after-stale-look-ups.md#later-two-more-ways). An open needed a third try, and the kernel gives two. Nothing was lost. |
-| Calls took 78 s after the link had fallen to 2 Mbit/s (one seed). | The coordinator's guess of the rate stayed high, and one store queued 35 s of bytes. Probes give up after 1.5 s, so it never saw that queue. Keeping the last rate while no probe returns did not stop the bursts. The simulated link's queue has no limit, as a real one's has. |
+| Calls took 78 s after the link had fallen to 2 Mbit/s (one seed). | The coordinator's guess of the rate stayed high, and one store queued 35 s of bytes. Probes give up after 1.5 s, so it never saw that queue. Keeping the last rate while no probe returns did not stop the bursts. The simulated link's queue has no limit, as a real one's has. [A window](119-a-window-for-background-traffic.md) now bounds repair's and catching up's part in it. |
 | Seed 6000048 at 58a53a2: six files were lost in `chaos`. | The fault took away both disks that held them, which no promise covers; no store deleted a copy of theirs. They were small files, saved inline at a sole site whose three stores ran on spare disks in turn. Repair destaged each to two of the spares. But when it dropped the inline bytes, the first of the two stores had been dead for 1.6 or 1.9 s, and was not yet missed. Unlike a deletion, dropping inline bytes trusted a receipt until its store was marked down. That has [since been fixed](118-inline-bytes-wait-for-answers.md), and the fault left as it was. |
 | Seed 5020094 at cbaf8c2: a site's last copy was deleted, while the other site had one. Fixed. | The copy that made it needless was read through, a hung follower held the deletion's record up for 1.5 s, and the fault pulled that copy's disk 0.5 s before the order went out. Nothing bounded the age of the proof. Now the other copies' stores must answer again, in the same incarnation, after the commit. That costs one small request to each, for a batch that has surplus copies. A disk can still go between that answer and the order's arrival, which is as if it had gone just after. |
 | A save waits over 60 s for a file's repair, in `chaos`. | Not met again, and its seed was not kept. In 160 seeds aimed at it, with narrow links and stores that were down, hung or cut off, no wait for a repair reached 30 s. A save whose base cannot be copied fails in under 25 s. |

@@ -101,6 +101,7 @@ Entries are numbered in the order in which they were begun.
 - [39. Pacing the link: one budget for each site, or each store by itself](039-pacing-the-link.md). A coordinator at each site, against each store pacing itself; no compression.
 - [56. Tail latency on a full link](056-tails-on-a-full-link.md). Why a few saves were slow while large uploads or repair filled the link.
 - [66. The link on eight cores, with real packets and with loss](066-pacing-with-real-packets.md). Storms and catch-ups with and without pacing, over real packets and at 1% loss.
+- [119. A window for the grid's own traffic on the link](119-a-window-for-background-traffic.md). A rate alone let repair queue a minute of bytes on a link that had slowed.
 - [3. Connections: noticing silence, and what made gRPC faster](003-connections.md). Noticing silence, and what made gRPC faster.
 - [33. Ten thousand clients: handshakes, idle connections and starved leases](033-ten-thousand-clients.md). Ten thousand handshakes caused failovers. Write buffers starved the lease; and a gate that was not kept.
 - [127. A crowd of caching clients must not cost the lease](127-a-crowd-and-the-lease.md). Go's run queue, keep-alives and listings turned overload into failovers.

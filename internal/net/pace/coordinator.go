@@ -29,12 +29,13 @@ type Coordinator struct {
 	site   int
 	log    *slog.Logger
 	born   time.Time
-	asked  wait.Notifier // a claim has joined the queue
+	asked  wait.Notifier // a claim has joined the queue, or the window has opened
 	woken  wait.Notifier // likewise, after a quiet spell
 
 	mu       sync.Mutex
 	queue    *queue
 	governor governor
+	window   window
 	blind    bool
 	ceiling  float64
 	tokens   float64 // bytes; below zero after a large permit
@@ -112,12 +113,15 @@ func (c *Coordinator) handOut() time.Duration {
 	earned := max(now-max(c.filled, c.governor.drainUntil), 0)
 	c.tally.pass(now - c.filled)
 	c.tokens, c.filled = min(c.tokens+rate*earned.Seconds(), rate*(burst+c.governor.starved()).Seconds()), now
-	for c.tokens > 0 && !c.queue.empty() {
-		claim, bytes := c.queue.take(quantum)
+	for c.tokens > 0 && c.queue.root.wants(c.window.room(now)) {
+		claim, bytes := c.queue.take(quantum, c.window.room(now))
 		c.tokens -= float64(bytes)
 		c.demand.bytes += bytes
 		if claim.Class == Repair {
 			c.demand.repair += bytes
+		}
+		if claim.Class.background() {
+			c.window.add(now, bytes)
 		}
 		c.tally.add(claim.Flow, bytes)
 		s := claim.from
@@ -130,6 +134,9 @@ func (c *Coordinator) handOut() time.Duration {
 	c.tally.waiting = !c.queue.empty()
 	if !c.tally.waiting {
 		return 0
+	}
+	if c.tokens > 0 {
+		return beat // only the window holds the rest back, and the next echo will look again
 	}
 	c.demand.limited = c.demand.limited || rate == c.governor.rate
 	return min(time.Duration(-c.tokens/rate*float64(time.Second))+100*time.Microsecond, beat)

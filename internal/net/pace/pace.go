@@ -5,6 +5,7 @@
 // link full and its queue short. It hands that rate out in permits, by class, then
 // by user, then file by file. Whoever sends contents asks for them through a Pacer.
 // Leases and the live journal never ask: the queue that they add makes room for them.
+// The grid's own work comes in great bursts, so a window also bounds what it has in flight.
 //
 // Invariants:
 //   - Pacing only ever delays. A wait fails only when its caller gives up.
@@ -18,6 +19,7 @@
 //   - journal/039-pacing-the-link.md
 //   - journal/056-tails-on-a-full-link.md
 //   - journal/066-pacing-with-real-packets.md
+//   - journal/119-a-window-for-background-traffic.md
 package pace
 
 import (
@@ -46,6 +48,9 @@ const (
 func (c Class) String() string {
 	return [...]string{"small", "awaited", "large", "repair", "unknown"}[min(c, classes)]
 }
+
+// background reports whether the class is the grid's own work, which the window bounds.
+func (c Class) background() bool { return c == Awaited || c == Repair }
 
 // A Flow says on whose account bytes cross the link.
 type Flow struct {

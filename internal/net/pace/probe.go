@@ -88,7 +88,12 @@ func (c *Coordinator) probeVia(ctx context.Context, conn *grpc.ClientConn) (hear
 			c.blind = false
 			c.governor.forget()
 		}
-		c.governor.observe(time.Duration(p.Arrived-p.Sent), c.now()-time.Duration(p.Sent))
+		now, sent := c.now(), time.Duration(p.Sent)
+		c.governor.observe(time.Duration(p.Arrived)-sent, now-sent)
+		if c.window.room(now) <= 0 {
+			c.asked.Notify()
+		}
+		c.window.echo(now, sent, c.governor.roundTrip)
 		c.mu.Unlock()
 	}
 }

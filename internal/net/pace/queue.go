@@ -23,6 +23,7 @@ type share struct {
 	key     int64
 	weight  float64
 	inTurn  bool
+	bounded bool // it is a class that the window bounds
 	parent  *share
 	claim   *claim
 	groups  map[int64]*share
@@ -45,7 +46,8 @@ type queue struct {
 
 func newQueue() *queue {
 	q := &queue{}
-	q.saves, q.repair = &share{parent: &q.root}, &share{parent: &q.root}
+	q.saves, q.repair = &share{parent: &q.root}, &share{parent: &q.root, bounded: true}
+	q.saves.group(int64(Awaited), weights[Awaited]).bounded = true
 	q.setRepairPercent(DefaultRepairPercent)
 	return q
 }
@@ -102,15 +104,41 @@ func (q *queue) remove(c *claim) {
 	c.leaf = nil
 }
 
-// take serves the next claim of a queue that is not empty, with about a quantum.
-func (q *queue) take(quantum int64) (c *claim, bytes int64) {
+// wants reports whether any claim below a share can be served, given the room in the window.
+func (s *share) wants(room int64) bool {
+	if s.bounded && room <= 0 {
+		return false
+	}
+	return s.claim != nil || slices.ContainsFunc(s.waiting, func(below *share) bool { return below.wants(room) })
+}
+
+// next returns the share below s whose turn it is.
+func (s *share) next(room int64) *share {
+	ready := s.waiting
+	if room <= 0 {
+		ready = slices.DeleteFunc(slices.Clone(ready), func(below *share) bool { return !below.wants(room) })
+	}
+	next := slices.MinFunc(ready, s.compare)
+	s.clock = max(s.clock, next.served)
+	if len(ready) < len(s.waiting) {
+		for _, below := range s.waiting {
+			below.served = max(below.served, s.clock) // none is owed what it could not use
+		}
+	}
+	return next
+}
+
+// take serves the next claim with about a quantum. The root must want the link.
+func (q *queue) take(quantum, room int64) (c *claim, bytes int64) {
 	s := &q.root
 	for s.claim == nil {
-		next := slices.MinFunc(s.waiting, s.compare)
-		s.clock, s = max(s.clock, next.served), next
+		s = s.next(room)
 	}
 	c = s.claim
 	bytes = min(c.wanted, max(quantum, c.unit))
+	if c.Class.background() {
+		bytes = min(bytes, max(room, minQuantum))
+	}
 	for ; s.parent != nil; s = s.parent {
 		s.served += float64(bytes) / s.weight
 	}

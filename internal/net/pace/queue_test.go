@@ -19,7 +19,7 @@ func expectShare(t *testing.T, q *queue, want float64, whose func(Flow) bool) {
 	t.Helper()
 	var theirs, all int64
 	for range 10_000 {
-		c, bytes := q.take(minQuantum)
+		c, bytes := q.take(minQuantum, math.MaxInt64)
 		if all += bytes; whose(c.Flow) {
 			theirs += bytes
 		}
@@ -43,7 +43,7 @@ func TestAUsersFilesGoInTurn(t *testing.T) {
 		q.add(&claim{Flow: Flow{Large, 1, turn}, wanted: 10 * minQuantum})
 	}
 	for i := int64(0); !q.empty(); i++ {
-		if c, _ := q.take(minQuantum); c.Turn != 1+i/10 {
+		if c, _ := q.take(minQuantum, math.MaxInt64); c.Turn != 1+i/10 {
 			t.Fatalf("permit %d went to file %d", i, c.Turn)
 		}
 	}
@@ -66,7 +66,7 @@ func TestANewcomerIsServedAtOnceAndHasSavedNothingUp(t *testing.T) {
 	q := queueOf(Flow{Large, 1, 1})
 	expectShare(t, q, 1, func(Flow) bool { return true })
 	q.add(&claim{Flow: Flow{Large, 2, 2}, wanted: plenty})
-	if c, _ := q.take(minQuantum); c.User != 2 {
+	if c, _ := q.take(minQuantum, math.MaxInt64); c.User != 2 {
 		t.Error("the newcomer had to wait")
 	}
 	expectShare(t, q, 0.5, func(f Flow) bool { return f.User == 2 })

@@ -120,7 +120,7 @@ found it as strict as it says.
 
 ## After release 0.1.0
 
-The first three were read by somebody who did not write them.
+Each of these, and the change in the next section, was read by somebody who did not write it.
 
 | commit | outcome |
 |---|---|
@@ -129,6 +129,10 @@ The first three were read by somebody who did not write them.
 | *Let the simulated kernel refuse to list a file* | Linux does the same. The caller was the walk of a write-behind folder as the grid restarted, which begins again after any error, as it does on a real mount |
 | *Let the judge see a mount read on from a save that overlaps the next* | **A wider excuse.** A mount read a 96-byte save, and then the end of a longer one that replaced it. The judge allowed that only if the first save had returned before the second began, and they overlapped by 7 ms. It now allows it unless the record shows the other order |
 | *Write the versions of a cut-off site from another process* | The load was wrong: each program that a parallel test started saved the half-written file. With such a neighbour the old test failed 3 runs of 3, and the new passed all. The checks are the same |
+| *Tell the judges of a store's restart, and of a cut within a site* | [Both judges were wrong](128-the-last-failing-seeds.md). The excuse for a mark is as narrow as a judge can make it without knowing which store has the copy. That for a read **was too wide:** it covered any error, `ENOENT` too. It now covers only `EIO` |
+| *Read a write-behind mount's flag as soon as its call returns* | The judge was wrong, and the rule is the same |
+| *Let a simulated seed outgrow its usual memory, and finish* | **A lighter load,** but only while the disks hold over 512 MiB. Such a seed then saves only small files. No fault, timing or judge changes |
+| *Simulate stores that run on spare disks in turn*; *Run the slowest long tests side by side in CI* | The first only adds a fault. The second's patterns leave out no test |
 
 ### Refusals after a restore
 

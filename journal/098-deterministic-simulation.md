@@ -59,7 +59,8 @@ The earlier runs' unexamined slow seeds were probably the same. No node leaked: 
 | and the simulated disk commits old changes to folders by itself, which frees removed scratch files | the same; a twentieth less memory, for a more forgiving disk, so not kept |
 | and once the disks hold 512 MiB, the load's new files are small (kept) | it passes, in 5 minutes, with as many calls a second |
 
-A seed whose disks held that much was already near the old limit, so the seeds that used to finish run as they did.
+A seed whose disks held that much was already near the usual limit, so the seeds that used to finish within it run as they did.
+With `-memory 3072` some such seeds did finish, and their later files are now small too.
 
 ## What it found
 | bug | cure |

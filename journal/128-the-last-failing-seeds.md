@@ -25,7 +25,7 @@ The order is now tried once more at once, and in the same story the doubt lasts 
 ## A store that is cut from its own site
 Seed 9010089 at bb913d8. The read tried both copies. One was across the cut link, and the other on the store that `chaos` had also cut from its own site.
 That is a site's fault and a store's together, which no promise covers, and the judge already excused it when the store was dead.
-It now also does so while a cut lies between the reader and a store of its site. Counting any cut between machines as an outage was rejected, since that excuses a whole episode.
+It now also excuses `EIO` while a cut lies between the reader and a store of its site. Counting any cut between machines as an outage was rejected, since that excuses a whole episode.
 
 With only the judges changed, both seeds pass, and their traces are the same line for line.
 

@@ -66,7 +66,7 @@ func (r *run) probe(ctx context.Context, client *adapter.Client) {
 		if err == nil || openedCurrent && errors.Is(err, syscall.EIO) || saved.IsZero() || saved.After(r.lastFault) {
 			continue
 		}
-		if stale, _ := client.Files.Stat(name); stale && began.Sub(r.lastFault) > noticeTime && r.reachesItsStores(client) {
+		if stale, _ := client.Files.Stat(name); stale && began.Sub(r.lastFault) > noticeTime && (!errors.Is(err, syscall.EIO) || r.reachesItsStores(client)) {
 			r.suspect(began, func(e faults.Episode) bool { return r.lastOutage(e.End) >= e.Start || saved.UnixNano() > e.Start },
 				"%s cannot read %s, though its site has only been cut off: %v", client.Name, name, err)
 		}
@@ -75,6 +75,7 @@ func (r *run) probe(ctx context.Context, client *adapter.Client) {
 
 // reachesItsStores reports whether no cut lies between a client and any store of its own site.
 // A site has one copy of a file, so a store that is behind a cut is as bad as one that is dead.
+// That explains EIO, and no other error.
 func (r *run) reachesItsStores(client *adapter.Client) bool {
 	reader := r.machine(client.Name)
 	return !slices.ContainsFunc(r.machines, func(m *machine) bool {

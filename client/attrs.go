@@ -106,5 +106,5 @@ func (d *Dir) ask(ctx context.Context, op, name string, about func(*wire.Ref) *w
 	if err != nil {
 		return nil, err
 	}
-	return d.client.do(ctx, about(at.ref))
+	return at.do(ctx, about(at.ref))
 }

@@ -86,7 +86,7 @@ func (e *Entry) Xattrs(ctx context.Context) (all map[string][]byte, err error) {
 	if !e.info.attr.GetHasXattrs() {
 		return all, nil
 	}
-	list, err := e.at.client.do(ctx, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: e.at.ref}}})
+	list, err := e.at.do(ctx, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: e.at.ref}}})
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (e *Entry) Xattr(ctx context.Context, attribute string) (value []byte, err 
 
 func (e *Entry) xattr(ctx context.Context, name []byte) ([]byte, error) {
 	get := &wire.GetXattr{File: e.at.ref, Name: name}
-	reply, err := e.at.client.do(ctx, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: get}})
+	reply, err := e.at.do(ctx, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: get}})
 	return reply.GetData(), err
 }
 

@@ -107,7 +107,7 @@ func (d *Dir) stat(ctx context.Context, name string, follow bool) (*Info, error)
 }
 
 func (at *place) info(ctx context.Context, name string) (*Info, error) {
-	reply, err := at.client.do(ctx, &wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: at.ref, Sites: true}}})
+	reply, err := at.do(ctx, &wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: at.ref, Sites: true}}})
 	if err != nil {
 		return nil, err
 	}

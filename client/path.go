@@ -44,10 +44,20 @@ func (d *Dir) toChange() *Dir {
 // read sends a request about what d leads to.
 func (d *Dir) read(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
 	if !d.changing {
-		return d.client.do(ctx, request)
+		return d.do(ctx, request)
 	}
 	request.Caller = d.client.caller
 	return d.client.meta.DoBeforeChange(ctx, request)
+}
+
+// do is Client.do for a request about d. If the way there was possibly stale, so is the answer.
+func (d *Dir) do(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+	reply, err := d.client.do(ctx, request)
+	if !d.stale || reply == nil || reply.Stale {
+		return reply, err
+	}
+	d.client.staleAnswers.Add(1)
+	return reply, flagged(err, true)
 }
 
 // retrace checks that the path by which d was found does lead to it.

@@ -150,6 +150,14 @@ func TestAStaleLinkOrDescriptorLeadsNoChangeAstray(t *testing.T) {
 			t.Errorf("%s holds %q (%v), not %q", name, data, err, contents)
 		}
 	}
+	// The servers are current by now, but all that is read through such a handle is flagged.
+	if _, err := dirs["moved"].GetXattr(ctx, "f", "user.absent"); !errors.Is(err, client.ErrStale) {
+		t.Errorf("reading an attribute through a stale handle gave %v", err)
+	}
+	before := south.StaleAnswers()
+	if _, err := dirs["moved"].IsEmpty(ctx); err != nil || south.StaleAnswers() == before {
+		t.Errorf("a listing through a stale handle was not counted (%v)", err)
+	}
 }
 
 // A path whose first steps were stale may end after the cut has healed, when nothing is flagged.

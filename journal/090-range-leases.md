@@ -43,3 +43,8 @@ commit before:
 The last is the price: the first write to an existing file waits for a commit. Two mounts that take turns at one byte pay 22 ms a write.
 
 Stores through mappings have [a lease of their own](094-mapping-leases.md).
+
+## Later: the minute belongs to the change that waits
+It belonged to the recall. A modified client could say that it had stalled, or exchange its lease for another, and the next recall had a new minute, without end.
+Now each change remembers when it first recalled from each session (`leases.Wait`). We chose that over making the exchange take its turn, which a mapper's changes cannot do.
+It is for each session, so that a holder is not charged for the time that others took.

@@ -32,9 +32,24 @@ type rangeLease struct{ ino, id uint64 }
 type rangeRecall struct {
 	rangeLease
 	session  uint64
-	sent     time.Duration
+	sent     time.Duration // or an earlier one was, to the same session for the same change
 	repeated time.Duration // when it was last sent
 	awaited  bool          // changes to the file are put aside for it
+}
+
+// A Wait remembers, over all runs of one change, when it first recalled from each session. A holder's
+// longestSave counts from then, or it could begin again by stalling, or by exchanging its lease for another.
+type Wait struct{ began map[uint64]time.Duration }
+
+// begin returns when the wait for a session began, which may be now.
+func (w *Wait) begin(now time.Duration, session uint64) time.Duration {
+	if w.began == nil {
+		w.began = map[uint64]time.Duration{}
+	}
+	if _, begun := w.began[session]; !begun {
+		w.began[session] = now
+	}
+	return w.began[session]
 }
 
 // silence is how long a holder has been expected to speak.
@@ -88,13 +103,13 @@ func (t *Table[C]) unbind(h *Holder, session uint64) {
 // AdmitWrite is Admit for a change to a file that others have range leases on, of which those
 // that are given are in its way. If it is admitted, they have lapsed. Such changes take strict
 // turns, or a truncation could wait for ever for new leases to be recalled.
-func (t *Table[C]) AdmitWrite(now time.Duration, job C, ino uint64, inTheWay []wire.RangeHolder) bool {
+func (t *Table[C]) AdmitWrite(now time.Duration, job C, wait *Wait, ino uint64, inTheWay []wire.RangeHolder) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := wire.WritersSubject(ino)
 	if t.queued[s] == 0 {
 		for _, held := range inTheWay {
-			t.recallRanges(now, ino, held)
+			t.recallRanges(now, wait, ino, held)
 		}
 		if len(t.recalls[s]) == 0 {
 			return true
@@ -107,12 +122,12 @@ func (t *Table[C]) AdmitWrite(now time.Duration, job C, ino uint64, inTheWay []w
 // AdmitMappersWrite is AdmitWrite for a client with a mapping lease on the file. Its kernel may
 // be unable to answer a recall until this change is made, so it does not queue behind others.
 // It cannot starve them, since they recall that lease, and a new one takes its turn.
-func (t *Table[C]) AdmitMappersWrite(now time.Duration, job C, ino uint64, inTheWay []wire.RangeHolder) bool {
+func (t *Table[C]) AdmitMappersWrite(now time.Duration, job C, wait *Wait, ino uint64, inTheWay []wire.RangeHolder) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var awaits []*rangeRecall
 	for _, held := range inTheWay {
-		if r := t.recallRanges(now, ino, held); r.awaited {
+		if r := t.recallRanges(now, wait, ino, held); r.awaited {
 			awaits = append(awaits, r)
 		}
 	}
@@ -122,7 +137,7 @@ func (t *Table[C]) AdmitMappersWrite(now time.Duration, job C, ino uint64, inThe
 	return len(awaits) == 0
 }
 
-func (t *Table[C]) recallRanges(now time.Duration, ino uint64, held wire.RangeHolder) *rangeRecall {
+func (t *Table[C]) recallRanges(now time.Duration, wait *Wait, ino uint64, held wire.RangeHolder) *rangeRecall {
 	lease := rangeLease{ino, held.Lease}
 	r := t.rangeRecalls[lease]
 	if r == nil {
@@ -130,7 +145,7 @@ func (t *Table[C]) recallRanges(now time.Duration, ino uint64, held wire.RangeHo
 		t.rangeRecalls[lease] = r
 	}
 	if r.session != held.Session {
-		r.session, r.sent = held.Session, now
+		r.session, r.sent = held.Session, wait.begin(now, held.Session)
 		t.stats.Recalled++
 		t.sendRecall(now, r)
 	}

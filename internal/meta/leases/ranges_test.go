@@ -19,7 +19,7 @@ func (s *story) writer(session, stream uint64) *Holder {
 }
 
 func (s *story) writes(job string, ino uint64, inTheWay ...wire.RangeHolder) bool {
-	return s.table.AdmitWrite(s.now, job, ino, inTheWay)
+	return s.table.AdmitWrite(s.now, job, new(Wait), ino, inTheWay)
 }
 
 func (s *story) isRecalled(h *Holder, lease wire.RangeHolder) {
@@ -151,10 +151,31 @@ func TestAMappersChangeWaitsOnlyForWhatIsInItsWay(t *testing.T) {
 	s.writer(7, 1)
 	s.writer(8, 2)
 	s.want("a write", s.writes("write", file, adasLease, bobsLease), false)
-	s.want("Ada's truncation", s.table.AdmitMappersWrite(s.now, "truncate", file, []wire.RangeHolder{bobsLease}), false)
+	s.want("Ada's truncation", s.table.AdmitMappersWrite(s.now, "truncate", new(Wait), file, []wire.RangeHolder{bobsLease}), false)
 	s.table.EndRanges(file, bobsLease.Lease)
 	s.resumes("truncate")
-	s.want("again", s.table.AdmitMappersWrite(s.now, "truncate", file, nil), true)
+	s.want("again", s.table.AdmitMappersWrite(s.now, "truncate", new(Wait), file, nil), true)
 	s.table.EndRanges(file, adasLease.Lease)
 	s.resumes("write")
+}
+
+// A holder that says it has stalled, or exchanges its lease for another, is still in the way when the change is run again.
+func TestAHolderCannotRestartItsTime(t *testing.T) {
+	for name, next := range map[string]wire.RangeHolder{"the same lease": adasLease, "a new one": adasOtherLease} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			ada, wait := s.writer(7, 1), new(Wait)
+			writes := func(inTheWay wire.RangeHolder) bool {
+				return s.table.AdmitWrite(s.now, "write", wait, file, []wire.RangeHolder{inTheWay})
+			}
+			writes(adasLease)
+			s.keepsSpeaking(ada, longestSave-time.Second)
+			s.table.EndRanges(file, adasLease.Lease)
+			s.resumes("write")
+			s.want("with time left", writes(next), false)
+			s.keepsSpeaking(ada, time.Second)
+			s.resumes("write")
+			s.want("with none", writes(next), true)
+		})
+	}
 }

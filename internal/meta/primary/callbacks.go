@@ -114,7 +114,7 @@ func (c *jobCallbacks) AdmitWrite(ino uint64, inTheWay []wire.RangeHolder, mappe
 	if mapper {
 		admit = c.leases.AdmitMappersWrite
 	}
-	c.job.putAside = !admit(c.now(), c.job, ino, inTheWay)
+	c.job.putAside = !admit(c.now(), c.job, &c.job.wait, ino, inTheWay)
 	return !c.job.putAside
 }
 

@@ -81,6 +81,7 @@ type job struct {
 	putAside bool
 	// resumed says that it has been put aside before.
 	resumed bool
+	wait    leases.Wait
 }
 
 // turnAway ends a job that cannot be confirmed, and with it its stream's turn.

@@ -105,7 +105,9 @@ func testHowALinkEnds(t *testing.T, w *world) {
 	cleo.want(201, "PUT /project/f", "never shared")
 	stranger.want(410, "GET "+link, "")
 	cleo.want(204, "MOVE /project/g", "", "Destination: /project/f")
+	stranger.want(410, "GET "+link, "")
 
+	link, _ = cleo.share("/project/f", "1h")
 	stranger.holds(link, "second")
 	w.Run("credential", "revoke", "user/cleo")
 	stranger.want(410, "GET "+link, "")

@@ -59,6 +59,8 @@ func testThirdPartyCopy(t *testing.T, w *world) {
 		case "/damaged":
 			w.Header().Set("Digest", "adler32=00000001")
 			io.Copy(io.Discard, r.Body)
+		case "/page", "/page/":
+			w.Header().Set("Content-Type", "text/html")
 		case "/secrets":
 			fmt.Fprint(w, r.Header.Get("Authorization"), len(r.TLS.PeerCertificates))
 		}
@@ -88,6 +90,10 @@ func testThirdPartyCopy(t *testing.T, w *world) {
 	}
 	equal(t, "the requests to a host that is not allowed", strayed.Load(), 0)
 	ada.copies("unexpected EOF", "/pulled", "Source: "+other.URL+"/short")
+	ada.want(201, "MKCOL /folder", "")
+	ada.copies("is a directory", "/pulled", "Source: "+south.url+"/folder", token)
+	ada.copies("is a directory", "/pulled", "Source: "+other.URL+"/redirect?to=/page/")
+	ada.copies("success", "/page", "Source: "+other.URL+"/page")
 	ada.copies("no digest", "/pulled", "Source: "+other.URL, strictly)
 	ada.copies("HTTP 412", "/source", "Destination: "+south.url+"/shown", token, "Overwrite: F")
 	ada.want(412, "COPY /pulled", "", "Source: "+other.URL, "Overwrite: F")

@@ -125,6 +125,9 @@ func (x *exchange) move() error {
 	if err != nil {
 		return err
 	}
+	if to.old != nil && to.old.Inode() == info.Inode() { // a rename would succeed, and leave both names
+		return refuse(http.StatusForbidden, "the source and the destination are the same file")
+	}
 	o := client.RenameOptions{NoReplace: !to.overwrite, IfVersion: version}
 	err = x.grid.RenameWith(x.ctx, from, to.path, o)
 	if to.old != nil && (errors.Is(err, wire.NotEmpty) || errors.Is(err, wire.IsDirectory) || errors.Is(err, wire.NotDirectory)) {

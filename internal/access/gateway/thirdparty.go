@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +26,8 @@ const (
 	// remoteStallLimit is how long a transfer may move nothing. It allows for a server that
 	// reads a whole file for its digest before it answers.
 	remoteStallLimit = 10 * time.Minute
+	// maxDescription bounds another server's answer to a PROPFIND of one name.
+	maxDescription = 1 << 20
 )
 
 var remoteAdler32 = digest{"Digest", "adler32"}
@@ -128,7 +131,34 @@ func (t *transfer) fetch(ctx context.Context) (*http.Response, error) {
 		response.Body.Close()
 		return nil, fmt.Errorf("the source's answer, with status %d, may not be the whole file", response.StatusCode)
 	}
+	if t.isIndex(ctx, response) {
+		response.Body.Close()
+		return nil, errors.New("the source is a directory")
+	}
 	return response, nil
+}
+
+// isIndex tells a directory's list from a file of HTML. Web servers show one at an address that ends
+// in a slash. Those of WebDAV need no slash, but can be asked.
+func (t *transfer) isIndex(ctx context.Context, page *http.Response) bool {
+	if !strings.HasPrefix(strings.ToLower(page.Header.Get("Content-Type")), "text/html") {
+		return false
+	}
+	if strings.HasSuffix(page.Request.URL.Path, "/") {
+		return true
+	}
+	header := t.forwarded.Clone()
+	header.Set("Depth", "0")
+	response, err := t.remotes.do(ctx, remoteRequest{method: "PROPFIND", url: page.Request.URL, header: header})
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	var described struct {
+		Collection *struct{} `xml:"response>propstat>prop>resourcetype>collection"`
+	}
+	err = xml.NewDecoder(io.LimitReader(response.Body, maxDescription)).Decode(&described)
+	return err == nil && described.Collection != nil
 }
 
 // push sends one generation of a file.

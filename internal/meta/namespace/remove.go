@@ -99,11 +99,11 @@ func (c *call) rename(op *wire.Rename) error {
 		return err
 	}
 
-	if err := c.detach(from, moved); err != nil {
+	if err := cmp.Or(c.detach(from, moved), c.dropLinks(from.file)); err != nil {
 		return err
 	}
 	if op.Exchange {
-		if err := c.detach(to, moved); err != nil {
+		if err := cmp.Or(c.detach(to, moved), c.dropLinks(to.file)); err != nil {
 			return err
 		}
 		if err := c.attach(to.file, from.dir, from.name); err != nil {

@@ -102,8 +102,8 @@ func (a xattr) marksLink() bool { return bytes.HasPrefix(a.name, []byte(wire.Lin
 // right to read whatever has its mark, so a user who could set one could choose what that is.
 func (c *call) handlesLinks() bool { return c.env.Peer.ViaGateway || c.who.Root() }
 
-// dropLinks ends the links that share a file which comes out of the trash. While it was there,
-// they may have been withdrawn from the file that replaced it.
+// dropLinks ends the links that share a file which is renamed or comes out of the trash. They
+// would otherwise work again, unasked, once it had its old name.
 func (c *call) dropLinks(n *inode) error {
 	x, err := c.loadXattrs(n)
 	if err == nil && slices.ContainsFunc(x, xattr.marksLink) {

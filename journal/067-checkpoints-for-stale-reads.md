@@ -50,5 +50,12 @@ It could as well come back whole, so the removal is now synced. Asking what harm
 - An inode that is gone from the latest state was looked for in the older ones, since it may have been given in place of its successor. That is true only of files.
   A program still in a removed directory saw its old entries.
 
-One case is left, and [listed](../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up): a file whose contents are still owed is renamed over another.
-The name shows the older file, although the site took part in the rename.
+## Later: a rename that the site took part in
+A file whose contents are still owed is renamed over another, after the return. The name showed the replaced file, which breaks promise 5: that rename was confirmed
+with the site in sync. The right answer is an older generation of the renamed file itself, or else `EIO`. The state did not say when a name was given.
+
+- *Make the rename wait for the contents,* as an append does. A `mv` could take hours, and a directory cannot be checked in one transaction.
+- *Compare the `ctime` with the time of the return.* An answer would depend on the time of day.
+- *A flag in the inode.* Release 0.1.0 refuses flags that it does not know.
+- **A key of its own** (`@`), for an owed file or any directory that gets a name while a site in sync is behind. Chosen. An older state's file stands in only if it is
+  that inode, or was below it. The key lasts as long as the inode.

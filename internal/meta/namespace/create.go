@@ -229,7 +229,7 @@ func (c *call) link(op *wire.Link) (result, error) {
 		err = c.mayCross(n, n.parent, p.dir, false)
 	}
 	if err == nil {
-		err = c.attach(n, p.dir, p.name)
+		err = c.reattach(n, p.dir, p.name)
 	}
 	if err != nil {
 		return result{}, err

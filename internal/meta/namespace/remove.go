@@ -106,7 +106,7 @@ func (c *call) rename(op *wire.Rename) error {
 		if err := cmp.Or(c.detach(to, moved), c.dropLinks(to.file)); err != nil {
 			return err
 		}
-		if err := c.attach(to.file, from.dir, from.name); err != nil {
+		if err := c.reattach(to.file, from.dir, from.name); err != nil {
 			return err
 		}
 		to.file.store(c.tx)
@@ -115,7 +115,7 @@ func (c *call) rename(op *wire.Rename) error {
 			return err
 		}
 	}
-	if err := c.attach(from.file, to.dir, to.name); err != nil {
+	if err := c.reattach(from.file, to.dir, to.name); err != nil {
 		return err
 	}
 	from.file.store(c.tx)

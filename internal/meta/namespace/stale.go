@@ -16,7 +16,8 @@ import (
 // a file is shown as it was in the newest state whose contents have reached the site.
 // A copy that is lost or in doubt afterwards is no reason to go back on a confirmed save.
 // All else comes from the latest state: which names exist, and whom to refuse. A file
-// that the site has in no state is shown as it is, and cannot be read.
+// that the site has in no state is shown as it is, and cannot be read. Nor does a file give
+// way to the one that it replaced, if the site took part in that.
 //
 // See journal/067-checkpoints-for-stale-reads.md.
 func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.Reply {
@@ -82,7 +83,7 @@ func (f fallback) replace(latest *wire.Reply) *wire.Reply {
 		// The latest state has the last word on whether the caller may open it.
 		tries = f.lookups(op.Dir, op.Names, latest.Attr, latest.Grant != nil)
 	}
-	older := f.newestReadable(tries)
+	older := f.newestReadable(latest.Attr.Ino, tries)
 	if older == nil {
 		return latest
 	}
@@ -96,7 +97,7 @@ func (f fallback) replaceEntries(entries []*wire.Entry) {
 		if !f.lacks(f.latest, entry.Attr) {
 			continue
 		}
-		if older := f.newestReadable(f.lookups(f.req.GetReadDir().Dir, [][]byte{entry.Name}, entry.Attr, false)); older != nil {
+		if older := f.newestReadable(entry.Attr.Ino, f.lookups(f.req.GetReadDir().Dir, [][]byte{entry.Name}, entry.Attr, false)); older != nil {
 			entry.Attr = older.Attr
 		}
 	}
@@ -119,14 +120,84 @@ func (f fallback) lookups(dir *wire.Ref, names [][]byte, file *wire.Attr, open b
 	return append(tries, lookup(file.Ref(), nil))
 }
 
-// newestReadable returns the first answer from an older state that shows a file which the site has.
-func (f fallback) newestReadable(tries []*wire.Request) *wire.Reply {
+// newestReadable returns the first answer from an older state that shows a file which the site has,
+// and which may stand in for the given one.
+func (f fallback) newestReadable(ino uint64, tries []*wire.Request) *wire.Reply {
+	moved := []uint64{nearestMoved(f.latest, ino)}
 	for _, state := range f.older {
 		for _, req := range tries {
-			if reply := Read(state, f.env, req); isFile(reply.Attr) && !f.lacks(state, reply.Attr) {
+			reply := Read(state, f.env, req)
+			if !isFile(reply.Attr) {
+				continue
+			}
+			found := reply.Attr.Ino
+			isOutside := func(top uint64) bool { return top != 0 && !slices.Contains(ancestry(state, found), top) }
+			switch {
+			case found != ino && slices.ContainsFunc(moved, isOutside): // it had the path before a move that the site took part in
+			case f.lacks(state, reply.Attr):
+				moved = append(moved, nearestMoved(state, found))
+			default:
 				return reply
 			}
 		}
 	}
 	return nil
+}
+
+// ancestry returns an inode and the directories above it, short of the root.
+func ancestry(r kv.Reader, ino uint64) (inos []uint64) {
+	for ino != wire.RootIno && len(inos) < maxClimbed {
+		n, err := loadInode(r, ino)
+		if err != nil {
+			break
+		}
+		inos, ino = append(inos, ino), n.parent
+	}
+	return inos
+}
+
+// nearestMoved returns the first of an inode's ancestry that reattach has noted, or zero.
+func nearestMoved(r kv.Reader, ino uint64) uint64 {
+	for _, ino := range ancestry(r, ino) {
+		if wasMoved(r, ino) {
+			return ino
+		}
+	}
+	return 0
+}
+
+func wasMoved(r kv.Reader, ino uint64) bool {
+	_, found := r.Get(key(movedTable, ino, nil))
+	return found
+}
+
+// reattach is attach for an inode that has had a name before. If a site takes part in that while it may
+// lack the contents, the inode is noted, so that the site does not fall back on what had the name until now.
+func (c *call) reattach(n, dir *inode, name []byte) error {
+	owed, err := c.owedToSiteInSync(n)
+	if err != nil {
+		return err
+	}
+	if owed {
+		c.tx.Put(key(movedTable, n.ino, nil), nil)
+	}
+	return c.attach(n, dir, name)
+}
+
+// owedToSiteInSync reports whether a site that is catching up lacks a file, or may lack one in a directory.
+func (c *call) owedToSiteInSync(n *inode) (bool, error) {
+	if c.env.Sites != wire.BothSites {
+		return false, nil
+	}
+	for site := range 2 {
+		owed, err := catalog.Behind(c.r, site)
+		if err == nil && owed && !n.isDir() {
+			owed, err = catalog.Missed(c.r, site, n.ino, n.contents)
+			owed = owed && n.contents.Stored > 0
+		}
+		if err != nil || owed {
+			return owed, err
+		}
+	}
+	return false, nil
 }

@@ -202,3 +202,46 @@ func TestAnOlderStateBringsNoRemovedDirectoryBack(t *testing.T) {
 	failsWith(t, g.ask(g.client, &wire.ReadDir{Dir: dir}).Failure.Err(), wire.Gone)
 	failsWith(t, g.ask(g.client, &wire.Lookup{Dir: dir, Names: [][]byte{[]byte("f")}}).Failure.Err(), wire.Gone)
 }
+
+// The file "e/f" has 7 bytes that the site missed, and takes the place of "d/f" with the site in sync.
+func TestAStaleReadUndoesNoRenameThatItsSiteTookPartIn(t *testing.T) {
+	renameOver := func(g *returning) { g.ok(g.renameOf("e/f", "d/f")) }
+	for name, story := range map[string]struct {
+		meanwhile func(*returning)
+		want      uint64
+	}{
+		"renamed over": {renameOver, 7},
+		"linked": {func(g *returning) {
+			g.ok(g.removeOf("d/f", false))
+			g.ok(&wire.Link{File: g.ref("e/f"), Dir: g.ref("d"), Name: []byte("f")})
+		}, 7},
+		"its directory renamed": {func(g *returning) {
+			g.ok(g.renameOf("d", "aside"))
+			g.ok(g.renameOf("e", "d"))
+		}, 7},
+		"and replaced in a second absence": {func(g *returning) {
+			renameOver(g)
+			g.leave()
+			g.put("new", 9)
+			g.ok(g.renameOf("new", "d/f"))
+		}, 9},
+		"a file that the site once had": {func(g *returning) { g.ok(g.renameOf("had", "d/f")) }, 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newReturning(t)
+			g.put("had", 50)
+			g.leave()
+			g.add("had", 1)
+			g.create("e", typeDir|0o755)
+			g.put("e/f", 7)
+			g.rejoin()
+			story.meanwhile(g)
+			equal(t, "the size", g.ask(g.client, lookupOf("d/f")).Attr.GetSize(), story.want)
+			equal(t, "the size listed", g.ask(g.client, &wire.ReadDir{Dir: g.ref("d"), Attrs: true}).Entries[0].Attr.GetSize(), story.want)
+
+			g.ok(g.removeOf("d/f", false))
+			g.reclaimAll()
+			g.check()
+		})
+	}
+}

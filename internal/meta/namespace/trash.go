@@ -130,7 +130,7 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 	}
 	n.leaveTrash(c.tx)
 	n.stamps.born = c.stamp(n)
-	if err := cmp.Or(c.touch(n), c.dropLinks(n), c.attach(n, to.dir, to.name)); err != nil {
+	if err := cmp.Or(c.touch(n), c.dropLinks(n), c.reattach(n, to.dir, to.name)); err != nil {
 		return result{}, err
 	}
 	n.store(c.tx)

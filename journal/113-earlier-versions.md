@@ -83,4 +83,7 @@ The median is +1%. The highest rate on a quiet machine was not compared.
 ## What is left
 
 - Compaction rewrites blobs that versions share, and the old ones are kept without counting against a quota.
+- So are the unused bytes of an upload, if a version is kept before compaction has rewritten it. Ten saves that each used one byte of a 1 GiB upload kept all ten blobs, and counted for 10 bytes.
+  Charging them as the version is kept needs a scan of the file's blobs. A bounded scan can be evaded with many small blobs, or with a cut whose release is deferred.
+  Charging a blob as it is retired is exact, but needs a new count for each version, and makes honest logs and databases pay for compaction.
 - Modes and owners are not rolled back.

@@ -197,10 +197,11 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 	defer f.driver.commits.leave(c)
 	defer f.unpark(c)
 	for {
-		batch, err := stream.Recv()
-		if err != nil {
+		var weighed weighedRequests
+		if err := stream.RecvMsg(&weighed); err != nil {
 			return err
 		}
+		batch := &weighed.Requests
 		c.NoteEcho(batch.Echo)
 		if len(c.parked) > 0 && !c.EchoIsOld(f.now()) {
 			f.unpark(c)
@@ -222,7 +223,7 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 		} else if len(batch.Requests) == 0 && len(batch.Awaited)+len(batch.Receipts) == 0 {
 			c.queue(nil, 0)
 		}
-		if err := f.take(c, batch.Requests); err != nil {
+		if err := f.take(c, batch.Requests, weighed.weights); err != nil {
 			return err
 		}
 	}
@@ -250,15 +251,15 @@ func (f *frontend) paceLease(c *caller, req *wire.LeaseRequest) error {
 }
 
 // take charges for each request, and starts it.
-func (f *frontend) take(c *caller, requests []*wire.Request) error {
+func (f *frontend) take(c *caller, requests []*wire.Request, weights []int64) error {
 	arrived, reads := time.Now(), bundler{readers: f.readers, batch: len(requests)}
 	defer reads.handOver()
-	for _, req := range requests {
+	for i, req := range requests {
 		next, class := call{Request: req, from: c, cost: readCost, arrived: arrived}, req.Class()
 		if class != wire.Read {
 			next.cost = wire.ChangeCost
 		}
-		next.cost = min(next.cost+int64(req.SizeVT()), streamBudget)
+		next.cost = min(next.cost+weights[i], streamBudget)
 		if !c.tryCharge(next.cost) {
 			reads.handOver() // the room may have to come from them
 			f.unpark(c)

@@ -199,7 +199,7 @@ func (s *chargedStream) RecvMsg(m any) error {
 
 // admit charges for what a message will grow to as it is decoded.
 func (s *chargedStream) admit(data []byte) error {
-	growth, err := growthOf(s.into, data)
+	growth, err := GrowthOf(s.into, data)
 	if err == nil {
 		err = s.usage.charge(growth)
 	}

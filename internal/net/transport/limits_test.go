@@ -117,7 +117,7 @@ func FuzzGrowthCoversWhatIsDecoded(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch wire.Requests
-		growth, err := growthOf(&batch, data)
+		growth, err := GrowthOf(&batch, data)
 		if err != nil || len(data) < tooShort || batch.UnmarshalVT(data) != nil {
 			return
 		}

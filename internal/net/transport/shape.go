@@ -18,8 +18,8 @@ const (
 	tooShort = 1 << 10
 )
 
-// growthOf returns about how much more than its own length data takes when decoded into m.
-func growthOf(m any, data []byte) (int64, error) {
+// GrowthOf returns about how much more than its own length data takes when decoded into m.
+func GrowthOf(m any, data []byte) (int64, error) {
 	message, ok := m.(proto.Message)
 	if !ok || len(data) < tooShort {
 		return 0, nil

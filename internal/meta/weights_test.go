@@ -1,0 +1,36 @@
+package meta
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func TestARequestIsChargedForWhatItKeepsInMemory(t *testing.T) {
+	const large = 1 << 16
+	twice := &wire.Create{Name: make([]byte, large)}
+	name := twice.ProtoReflect().Descriptor().Fields().ByName("name").Number()
+	twice.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, name, protowire.BytesType), "f"))
+	data, _ := (&wire.Requests{Echo: 7, Requests: []*wire.Request{
+		{Op: &wire.Request_Create{Create: &wire.Create{Name: []byte("f")}}},
+		{Op: &wire.Request_Create{Create: twice}},
+		{Op: &wire.Request_Save{Save: &wire.Save{Edits: make([]*wire.Edit, large)}}},
+	}}).MarshalVT()
+
+	var batch weighedRequests
+	if err := batch.UnmarshalVT(data); err != nil || batch.Echo != 7 || len(batch.weights) != 3 {
+		t.Fatalf("decoded echo %d and weights %v: %v", batch.Echo, batch.weights, err)
+	}
+	requests := batch.GetRequests()
+	if plain := int64(requests[0].SizeVT()); batch.weights[0] != plain+2 {
+		t.Errorf("a plain request of %d bytes weighs %d", plain, batch.weights[0])
+	}
+	if kept := cap(requests[1].GetCreate().Name); batch.weights[1] < large {
+		t.Errorf("a request that keeps %d bytes, with a size of %d, weighs %d", kept, requests[1].SizeVT(), batch.weights[1])
+	}
+	if batch.weights[2] < 16*large {
+		t.Errorf("a request with %d empty parts weighs %d", large, batch.weights[2])
+	}
+}

@@ -34,4 +34,5 @@ is dropped and rejoins again and again, and more often than before, when the que
 ## Not changed: the pause after a full store
 `site-fills` twice made too few removals under the race detector, and an upload's pause after `NoSpace` was suspected. It is not the cause. The pause is 2 ms, or an eighth of the time spent so far.
 In three rounds of that fault on an overloaded machine, the median save that got `ENOSPC` took 91 to 140 ms, by client, and the median that succeeded 111 to 160.
-Removals are just rare in that load: one step in twenty tries one, and most of those find no name. One site's clients made 23 in about 100 s, and the fault needs five in 60.
+Removals are just rare in that load: one step in twenty tries one, and most of those find no name. One site's clients made 23 in about 100 s, and the fault needed five in 60.
+So the test was wrong. The fault now makes five files and directories through each strict client beforehand, and each removal of one must succeed while the site is full.

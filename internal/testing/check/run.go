@@ -48,12 +48,12 @@ type run struct {
 // mid-save, and reads everything back from each site's disks alone, and again
 // from the whole grid. An error means that the check could not be made.
 func Run(ctx context.Context, target Target, o Options, recorder *Recorder) error {
-	injector, err := faults.NewInjector(ctx, target.Grid, workload{ctx, recorder, target.Config.Sites}, o.Seed, o.Out)
+	load := &Load{Clients: target.Clients, Workers: o.Workers, Seed: o.Seed, Recorder: recorder, StepGap: o.StepGap, LargestFile: o.LargestFile}
+	injector, err := faults.NewInjector(ctx, target.Grid, workload{ctx, load, recorder, target.Config.Sites}, o.Seed, o.Out)
 	if err != nil {
 		return err
 	}
 	r := &run{injector, ctx, target, recorder}
-	load := &Load{Clients: target.Clients, Workers: o.Workers, Seed: o.Seed, Recorder: recorder, StepGap: o.StepGap, LargestFile: o.LargestFile}
 	stop, err := load.Start(ctx)
 	if err != nil {
 		return err
@@ -138,6 +138,7 @@ func (r *run) readEachSiteAlone(stopLoad func()) {
 // workload shows the injector a load's calls, and records what the injector does.
 type workload struct {
 	ctx      context.Context
+	load     *Load
 	recorder *Recorder
 	sites    [2]string
 }
@@ -146,6 +147,8 @@ func (w workload) Now() int64               { return w.recorder.now() }
 func (w workload) Failed(what string)       { w.recorder.failf("%s", what) }
 func (w workload) Restart(r faults.Restart) { w.recorder.add(entry{Restart: &r}) }
 func (w workload) Hold(faults.Window) error { return nil }
+
+func (w workload) PrepareRemovals() (func() error, error) { return w.load.prepareRemovals() }
 
 func (w workload) Episode(e faults.Episode) {
 	if e.End != 0 {
@@ -167,8 +170,6 @@ func (c *Call) ended(o faults.Outcome) bool {
 	switch o {
 	case faults.Saved:
 		return c.Op == Save && c.confirmed()
-	case faults.Removed:
-		return c.Op == Unmake && c.confirmed()
 	case faults.FlaggedRead:
 		return c.Op == Read && c.answered() && c.Stale && c.Value != 0
 	}

@@ -101,7 +101,6 @@ type Outcome string
 // The outcomes.
 const (
 	Saved       Outcome = "saves"
-	Removed     Outcome = "removals"
 	ReadOnly    Outcome = "EROFS"
 	NoSpace     Outcome = "ENOSPC"
 	FlaggedRead Outcome = "flagged reads" // of a file that exists
@@ -130,4 +129,11 @@ type Workload interface {
 	Hold(Window) error
 	// Recovered returns nil if every client has noticed that the grid is back.
 	Recovered() error
+}
+
+// A Remover is a Workload that can remove things when a fault asks, and not only by chance.
+type Remover interface {
+	// PrepareRemovals makes some files and directories through every strict client. The function that it
+	// returns removes them the same way, and fails unless each removal succeeds. All these calls are judged.
+	PrepareRemovals() (remove func() error, err error)
 }

@@ -2,6 +2,8 @@ package faults
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -116,9 +118,25 @@ func storeFills(n *Injector) {
 
 func siteFills(n *Injector) {
 	stores := n.nodes(config.RoleStore, n.anySite())
+	var remove func() error
+	n.Step("make things to remove", func() (err error) {
+		remover, ok := n.workload.(Remover)
+		if !ok {
+			return errors.New("this workload cannot")
+		}
+		remove, err = remover.PrepareRemovals()
+		return err
+	})
 	n.restartWith(noRoom, stores...)
 	n.awaitCalls(NoSpace, n.home, n.away)
-	n.awaitCalls(Removed, n.home)
+	n.Step("remove them", func() error {
+		began := time.Now()
+		err := remove()
+		if took := time.Since(began); err == nil && took > Patience {
+			return fmt.Errorf("that took %v", took)
+		}
+		return err
+	})
 	n.restart(stores...)
 }
 

@@ -57,7 +57,7 @@ func drawWorld(deck []faults.Fault) world {
 		WanderGap:     oneOf(200*time.Millisecond, time.Second, time.Second),
 		LargestFile:   oneOf(4<<10, 100<<10, 600<<10),
 	}
-	// A busy grid costs several times as much to simulate. But one fault waits for removals, which are rare.
+	// A busy grid costs several times as much to simulate. But a full site should meet many of the load's removals, which are rare.
 	fills := slices.ContainsFunc(deck, func(f faults.Fault) bool { return f.Name == "site-fills" })
 	if rand.IntN(30) == 0 || fills {
 		w.Workers, w.StepGap = 2, 100*time.Millisecond

@@ -59,3 +59,14 @@ with the site in sync. The right answer is an older generation of the renamed fi
 - *A flag in the inode.* Release 0.1.0 refuses flags that it does not know.
 - **A key of its own** (`@`), for an owed file or any directory that gets a name while a site in sync is behind. Chosen. An older state's file stands in only if it is
   that inode, or was below it. The key lasts as long as the inode.
+
+## Later: going back undoes only what the site missed
+Two more answers broke promise 5. An older generation came with its old mode, after a `chmod` made in sync. And a name that was removed in sync, and made again in a second
+absence, was looked up past the checkpoint that lacked it. Both came of treating each checkpoint as a fresh start. The search now goes back one state at a time:
+
+- A way of asking is tried in an older state only if the newer one led to a file that the site lacked, and that the caller could open.
+- The file that is found has the newest owner, mode and count of links that any state has for its inode.
+- A change of attributes is noted under `@` as a rename is, so no replaced file stands in for one that was changed in sync.
+
+Giving `EIO` after any such change would be simpler, but one `chmod -R` would then hide a whole tree. Showing the newest `mtime` always would be too, but `rsync`
+would copy old bytes under the new time, and never put them right. So the note holds an `mtime` that was set in sync, and only that is shown.

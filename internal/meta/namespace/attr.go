@@ -153,7 +153,7 @@ func (c *call) changeAttr(n *inode, change *wire.AttrChange) error {
 	}
 	n.atime = c.chooseTime(n.atime, change.Atime, change.AtimeNow)
 	n.mtime = c.chooseTime(n.mtime, change.Mtime, change.MtimeNow)
-	return nil
+	return c.noteAttrs(n, change.Mtime != nil || change.MtimeNow)
 }
 
 func (c *call) setMode(n *inode, mode uint32) {

@@ -18,7 +18,7 @@ const (
 	expiryTable    = 'p' // project, time, the key of a former entry or a version: when that is due
 	multipartTable = 'm' // user, ino: an unfinished multipart upload
 	adoptionTable  = 'w' // project, directory: the last of its entries to have been adopted
-	movedTable     = '@' // ino: it was given a name in sync with a site that was catching up; see stale.go
+	notedTable     = '@' // ino: its name or attributes changed in sync with a site that was catching up; see stale.go
 
 	counterTable    = 'c' // the last number of a session, or of a range of inodes
 	skipTable       = 'g' // the session number to which SkipNumbers last jumped

@@ -96,8 +96,8 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	if n.hasXattrs {
 		tx.Delete(key(xattrTable, ino, nil))
 	}
-	if wasMoved(tx, ino) {
-		tx.Delete(key(movedTable, ino, nil))
+	if isNoted(tx, ino) {
+		tx.Delete(key(notedTable, ino, nil))
 	}
 	tx.Delete(inodeKey(ino))
 	tx.Delete(key(orphanTable, ino, nil))

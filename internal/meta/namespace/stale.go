@@ -2,10 +2,12 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,9 +17,9 @@ import (
 // A site that catches up learns of generations long before it has their contents. So
 // a file is shown as it was in the newest state whose contents have reached the site.
 // A copy that is lost or in doubt afterwards is no reason to go back on a confirmed save.
-// All else comes from the latest state: which names exist, and whom to refuse. A file
-// that the site has in no state is shown as it is, and cannot be read. Nor does a file give
-// way to the one that it replaced, if the site took part in that.
+// Going back undoes only what the site missed. Names, owners and modes are the newest known,
+// and the search ends at a state that lacks the name, or at a change to the newer file that the
+// site took part in. A file that the site has in no state is shown as it is, and cannot be read.
 //
 // See journal/067-checkpoints-for-stale-reads.md.
 func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.Reply {
@@ -123,8 +125,9 @@ func (f fallback) lookups(dir *wire.Ref, names [][]byte, file *wire.Attr, open b
 // newestReadable returns the first answer from an older state that shows a file which the site has,
 // and which may stand in for the given one.
 func (f fallback) newestReadable(ino uint64, tries []*wire.Request) *wire.Reply {
-	moved := []uint64{nearestMoved(f.latest, ino)}
+	noted := []uint64{nearestNoted(f.latest, ino)}
 	for _, state := range f.older {
+		var unsettled []*wire.Request // those that led to a file which the site lacked then too
 		for _, req := range tries {
 			reply := Read(state, f.env, req)
 			if !isFile(reply.Attr) {
@@ -133,15 +136,39 @@ func (f fallback) newestReadable(ino uint64, tries []*wire.Request) *wire.Reply 
 			found := reply.Attr.Ino
 			isOutside := func(top uint64) bool { return top != 0 && !slices.Contains(ancestry(state, found), top) }
 			switch {
-			case found != ino && slices.ContainsFunc(moved, isOutside): // it had the path before a move that the site took part in
-			case f.lacks(state, reply.Attr):
-				moved = append(moved, nearestMoved(state, found))
-			default:
+			case found != ino && slices.ContainsFunc(noted, isOutside): // it had the path before a change that the site took part in
+			case !f.lacks(state, reply.Attr):
+				f.update(reply.Attr)
 				return reply
+			case req.GetLookup().GetOpen() && reply.Grant == nil: // the caller had been shut out by then
+			default:
+				noted, unsettled = append(noted, nearestNoted(state, found)), append(unsettled, req)
 			}
 		}
+		tries = unsettled
 	}
 	return nil
+}
+
+// update gives an older generation the newest that is known of its inode, apart from the contents.
+// The mtime goes with those, or a copy made now would later pass for current, unless it was set in sync.
+func (f fallback) update(attr *wire.Attr) {
+	for _, state := range slices.Concat([]kv.Reader{f.latest}, f.older) {
+		n, err := loadInode(state, attr.Ino)
+		if err != nil {
+			continue
+		}
+		attr.Mode, attr.Uid, attr.Gid, attr.Atime, attr.HasXattrs = n.mode, n.uid, n.gid, n.atime, n.hasXattrs || n.access != nil
+		attr.Nlink = cmp.Or(n.links, attr.Nlink) // one that stands in for its successor has a name
+		if value, _ := state.Get(key(notedTable, n.ino, nil)); len(value) > 0 {
+			r := codec.NewReader(value)
+			generation, mtime := r.Uint(), r.Int()
+			if err := r.Close("note"); err == nil && attr.Generation < generation {
+				attr.Mtime = mtime
+			}
+		}
+		return
+	}
 }
 
 // ancestry returns an inode and the directories above it, short of the root.
@@ -156,44 +183,60 @@ func ancestry(r kv.Reader, ino uint64) (inos []uint64) {
 	return inos
 }
 
-// nearestMoved returns the first of an inode's ancestry that reattach has noted, or zero.
-func nearestMoved(r kv.Reader, ino uint64) uint64 {
+// nearestNoted returns the first of an inode's ancestry that is noted, or zero.
+func nearestNoted(r kv.Reader, ino uint64) uint64 {
 	for _, ino := range ancestry(r, ino) {
-		if wasMoved(r, ino) {
+		if isNoted(r, ino) {
 			return ino
 		}
 	}
 	return 0
 }
 
-func wasMoved(r kv.Reader, ino uint64) bool {
-	_, found := r.Get(key(movedTable, ino, nil))
+func isNoted(r kv.Reader, ino uint64) bool {
+	_, found := r.Get(key(notedTable, ino, nil))
 	return found
 }
 
-// reattach is attach for an inode that has had a name before. If a site takes part in that while it may
-// lack the contents, the inode is noted, so that the site does not fall back on what had the name until now.
+// reattach is attach for an inode that has had a name before.
 func (c *call) reattach(n, dir *inode, name []byte) error {
-	owed, err := c.owedToSiteInSync(n)
-	if err != nil {
+	if err := c.note(n, false); err != nil {
 		return err
-	}
-	if owed {
-		c.tx.Put(key(movedTable, n.ino, nil), nil)
 	}
 	return c.attach(n, dir, name)
 }
 
+// noteAttrs is note for a change of attributes. A directory's always come from the latest state.
+func (c *call) noteAttrs(n *inode, setsMtime bool) error {
+	if n.isDir() {
+		return nil
+	}
+	return c.note(n, setsMtime)
+}
+
+// note records that a site takes part in a change to an inode whose contents it may lack,
+// so that the site does not undo the change by falling back on what had the name before.
+func (c *call) note(n *inode, setsMtime bool) error {
+	owed, err := c.owedToSiteInSync(n)
+	switch {
+	case err != nil || !owed:
+	case setsMtime:
+		c.tx.Put(key(notedTable, n.ino, nil), codec.NewWriter(20).Uint(n.contents.Generation).Int(n.mtime))
+	case !isNoted(c.r, n.ino):
+		c.tx.Put(key(notedTable, n.ino, nil), nil)
+	}
+	return err
+}
+
 // owedToSiteInSync reports whether a site that is catching up lacks a file, or may lack one in a directory.
 func (c *call) owedToSiteInSync(n *inode) (bool, error) {
-	if c.env.Sites != wire.BothSites {
+	if c.env.Sites != wire.BothSites || !n.isDir() && n.contents.Stored == 0 {
 		return false, nil
 	}
 	for site := range 2 {
 		owed, err := catalog.Behind(c.r, site)
 		if err == nil && owed && !n.isDir() {
 			owed, err = catalog.Missed(c.r, site, n.ino, n.contents)
-			owed = owed && n.contents.Stored > 0
 		}
 		if err != nil || owed {
 			return owed, err

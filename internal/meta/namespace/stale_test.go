@@ -245,3 +245,98 @@ func TestAStaleReadUndoesNoRenameThatItsSiteTookPartIn(t *testing.T) {
 		})
 	}
 }
+
+// The site misses an append to "d/f", and is back in sync when the file's attributes change.
+func TestAStaleReadUndoesNoChangeOfAttributesThatItsSiteTookPartIn(t *testing.T) {
+	for name, isReplaced := range map[string]bool{"the file itself": false, "replaced in a second absence": true} {
+		t.Run(name, func(t *testing.T) {
+			g := newReturning(t)
+			g.leave()
+			g.add("d/f", 7)
+			g.rejoin()
+			owner, mtime := uint32(7), int64(12345)
+			g.ok(&wire.SetAttr{File: g.ref("d/f"), Change: &wire.AttrChange{Uid: &owner, Mtime: &mtime}})
+			g.ok(g.chmodOf("d/f", 0o600))
+			if isReplaced {
+				g.leave()
+				g.put("new", 9)
+				g.ok(g.renameOf("new", "d/f"))
+			}
+			found := g.ask(g.client, lookupOf("d/f")).Attr
+			for way, attr := range map[string]*wire.Attr{
+				"the path":    found,
+				"the listing": g.ask(g.client, &wire.ReadDir{Dir: g.ref("d"), Attrs: true}).Entries[0].Attr,
+				"the inode":   g.ask(g.client, &wire.GetAttr{File: found.Ref()}).Attr,
+			} {
+				equal(t, "the size by "+way, attr.GetSize(), 100)
+				equal(t, "the mode by "+way, attr.GetMode(), typeFile|0o600)
+				equal(t, "the owner by "+way, attr.GetUid(), owner)
+				equal(t, "the mtime by "+way, attr.GetMtime(), mtime)
+			}
+			lookup := lookupOf("d/f")
+			lookup.Open = true
+			opened := g.ask(g.as(1000, 1000), lookup)
+			equal(t, "a stranger's grant for it", opened.Grant != nil && opened.Attr.Ino == found.Ino, false)
+			g.check()
+		})
+	}
+}
+
+// A copy that went by size and mtime would never be put right.
+func TestOlderContentsDoNotShowTheMtimeOfASaveThatWasMissed(t *testing.T) {
+	g := newReturning(t)
+	before, mtime := g.ask(g.client, lookupOf("d/f")).Attr.Mtime, int64(12345)
+	g.leave()
+	g.add("d/f", 7)
+	g.ok(&wire.SetAttr{File: g.ref("d/f"), Change: &wire.AttrChange{Mtime: &mtime}})
+	g.rejoin()
+	g.ok(g.chmodOf("d/f", 0o600))
+	equal(t, "the mtime", g.ask(g.client, lookupOf("d/f")).Attr.GetMtime(), before)
+}
+
+// In each story "d/f" ends as a file of 9 bytes that the site lacks, and the old one must not stand in for it.
+func TestAStaleReadGoesBackPastNothingThatItsSiteTookPartIn(t *testing.T) {
+	replaceWhileAway := func(g *returning) {
+		g.put("new", 9)
+		g.ok(g.renameOf("new", "d/f"))
+		g.rejoin()
+	}
+	for name, story := range map[string]func(*returning){
+		"removed, and made again in a second absence": func(g *returning) {
+			g.rejoin()
+			g.ok(g.removeOf("d/f", false))
+			g.leave()
+			g.put("d/f", 9)
+		},
+		"its directory too": func(g *returning) {
+			g.rejoin()
+			g.ok(g.removeOf("d/f", false))
+			g.ok(g.removeOf("d", true))
+			g.leave()
+			g.create("d", typeDir|0o755)
+			g.put("d/f", 9)
+		},
+		"renamed away": func(g *returning) {
+			g.rejoin()
+			g.ok(g.renameOf("d/f", "aside"))
+			g.leave()
+			g.put("d/f", 9)
+		},
+		"the new file's mode changed": func(g *returning) {
+			replaceWhileAway(g)
+			g.ok(g.chmodOf("d/f", 0o600))
+		},
+		"the new file given an attribute": func(g *returning) {
+			replaceWhileAway(g)
+			g.ok(&wire.SetXattr{File: g.ref("d/f"), Name: []byte("user.a"), Value: []byte("b")})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newReturning(t)
+			g.leave()
+			story(g)
+			equal(t, "the size", g.ask(g.client, lookupOf("d/f")).Attr.GetSize(), 9)
+			equal(t, "the size listed", g.ask(g.client, &wire.ReadDir{Dir: g.ref("d"), Attrs: true}).Entries[0].Attr.GetSize(), 9)
+		})
+	}
+}

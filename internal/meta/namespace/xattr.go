@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -212,7 +213,7 @@ func (c *call) setXattr(op *wire.SetXattr) error {
 	if err != nil {
 		return err
 	}
-	if err := c.touch(n); err != nil {
+	if err := cmp.Or(c.touch(n), c.noteAttrs(n, false)); err != nil {
 		return err
 	}
 	n.store(c.tx)

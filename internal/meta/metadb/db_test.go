@@ -253,3 +253,23 @@ func FuzzBookkeeping(f *testing.F) {
 		}
 	})
 }
+
+func TestARestartedServerDropsNoRecordsUntilItIsSentNewOnes(t *testing.T) {
+	fs := vfs.NewMem()
+	for i := range 2 * keptSegments { // each start begins a segment
+		l := openDatabase(t, fs, small)
+		fill(t, l, fmt.Sprint(i), 2)
+		must(t, l.engine.Flush())
+		must(t, l.Close())
+	}
+	l := openDatabase(t, fs, Options{JournalBytes: 1 << 30, CacheBytes: small.CacheBytes})
+	first := l.Stats().First
+	l.Retain(l.Committed())
+	if tidy(t, l); l.Stats().First != first {
+		t.Fatalf("alone, it dropped records %d to %d", first, l.Stats().First-1)
+	}
+	fill(t, l, "new", 1)
+	if tidy(t, l); l.Stats().First == first {
+		t.Error("it keeps records that no server needs")
+	}
+}

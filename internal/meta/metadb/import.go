@@ -81,7 +81,7 @@ func (d *DB) install(s *engine.Staging, p position, history epochs) error {
 	if err := d.journal.Reset(p.era, p.seq); err != nil {
 		return d.lifetime.Stop(err)
 	}
-	d.trimmer.index.span, d.writer.marked = indexSpan{}, p.seq
+	d.trimmer.index.span, d.trimmer.foundAtOpen, d.writer.marked = indexSpan{}, 0, p.seq
 
 	d.restart(newBase(d.engine, d.lifetime, p), history)
 	d.trimmer.wake.Notify()

@@ -115,6 +115,8 @@ func (d *DB) load() error {
 	d.trimmer = &trimmer{
 		history: d.history, journal: d.journal, db: d.engine, lifetime: d.lifetime, options: o, wake: wakeTrimmer,
 		index: changeIndex{db: d.engine, journal: d.journal, log: o.Log, allowance: uint64(o.JournalBytes), span: span},
+
+		foundAtOpen: d.journal.Extent().Last,
 	}
 	d.writer = &writer{
 		history: d.history, journal: d.journal, lifetime: d.lifetime, batchBytes: min(writeBytes, int(o.segmentBytes()/2)),

@@ -39,6 +39,9 @@ type trimmer struct {
 
 	mu    sync.Mutex
 	index changeIndex
+	// foundAtOpen is the last record that was on the disk. Until a later one has been applied, no
+	// primary has vouched for this disk, and the journal may be the only sound copy of its records.
+	foundAtOpen uint64
 }
 
 // A fillRate follows how fast the journal is written, half a segment at a time.
@@ -118,7 +121,7 @@ func (t *trimmer) dropSegment() (dropped bool, err error) {
 	at := t.history.position()
 	applied, retained := at.seq, at.retained
 	last := e.Second - 1
-	unneeded := e.Second == e.First || last <= retained && e.Segments > keptSegments
+	unneeded := e.Second == e.First || last <= retained && e.Segments > keptSegments && applied > t.foundAtOpen
 	used := e.Bytes - e.SpareBytes
 	tooLarge := used+2*t.options.segmentBytes() > limit && e.Segments > keptSegments
 	if e.Segments == 1 || last > applied || !unneeded && !tooLarge {

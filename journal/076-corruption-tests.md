@@ -30,4 +30,4 @@ needed the database's own position. Instead a server now drops no unneeded recor
 
 **A file system that had been shut down and mounted again was still shut down.** That was in `TestAMetadataServerOutlivesTheFaultsOfARealFileSystem`, and the server rightly kept aside.
 A mount namespace has a copy of every mount, so one that is made in between keeps the old superblock alive. That was reproduced by hand; tests of `umount` were making namespaces beside it.
-They now let go of other tests' disks first, and the test that failed is unchanged.
+Having those let go of other tests' disks was not enough: the next run met a superblock that something else had kept for a moment. So each mount is now of a fresh copy of the image, which is a new device.

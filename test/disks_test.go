@@ -171,6 +171,16 @@ func TestWithEveryMetadataDiskFullFilesCanStillBeReadAndDeleted(t *testing.T) {
 	saveAtBothSites(t, g, "afterwards")
 }
 
+// mountImage mounts a file system's image as a new device. The kernel would otherwise hand back the
+// last mount's superblock, in whatever state, for as long as any mount namespace on the machine had a copy.
+func mountImage(image, dir, options string) error {
+	const script = `cp --sparse=always "$1" "$1.new" && mv "$1.new" "$1" && mount -o "loop,$3" "$1" "$2"`
+	if output, err := exec.Command("sh", "-c", script, "sh", image, dir, options).CombinedOutput(); err != nil {
+		return fmt.Errorf("mounting %s: %w: %s", image, err, output)
+	}
+	return nil
+}
+
 // The lab's faults are imitations. These are the kernel's own.
 func TestAMetadataServerOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
 	gridtest.Long(t)
@@ -188,7 +198,7 @@ func TestAMetadataServerOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
 		}
 		return nil
 	}
-	mount := func() error { return try("mount", "-o", "loop,errors=remount-ro", image, disk) }
+	mount := func() error { return mountImage(image, disk, "errors=remount-ro") }
 	// That it can be unmounted shows that the server has let go of every file.
 	unmount := func() { gridtest.Eventually(t, "the disk to be free", func() error { return try("umount", disk) }) }
 
@@ -226,7 +236,7 @@ func TestAMetadataServerOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
 	g.WaitFor("word of the disk", func(r *status.Report) bool { return nodeIn(r, node).Disk != nil })
 	unmount()
 	try("e2fsck", "-p", image) // it exits with 1 if it mends anything
-	succeed(t, try("mount", "-o", "loop,ro", image, disk))
+	succeed(t, mountImage(image, disk, "ro"))
 	wantAside(t, g, node, "read-only")
 	unmount()
 	succeed(t, mount())

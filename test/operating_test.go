@@ -134,7 +134,7 @@ func TestTheSystemdUnitsAreValid(t *testing.T) {
 }
 
 // The helper is installed in a mount namespace, so the machine's /sbin is not touched.
-const fstabScript = gridtest.LeaveOthersDisks + `
+const fstabScript = `
 set -eu
 mount --bind "$1/sbin" /sbin
 cd "$1"

@@ -143,7 +143,7 @@ func TestAStoreOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
 	run := func(words ...string) error { return exec.Command(words[0], words[1:]...).Run() }
 	g.Wipe(store)
 	g.must(errors.Join(run("truncate", "-s", "200M", image), run("mkfs.ext4", "-q", image)))
-	if err := run("mount", "-o", "loop", image, disk); err != nil {
+	if err := mountImage(image, disk, "rw"); err != nil {
 		t.Skipf("there are no loop devices here: %v", err)
 	}
 	t.Cleanup(func() { run("umount", "-l", disk) })
@@ -166,7 +166,7 @@ func TestAStoreOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
 	if below, _ := os.ReadDir(disk); len(below) > 0 {
 		t.Errorf("it has written to the file system below: %v", below)
 	}
-	g.must(run("mount", "-o", "loop", image, disk))
+	g.must(mountImage(image, disk, "rw"))
 	g.WaitHealthy()
 
 	filler := filepath.Join(disk, "filler")

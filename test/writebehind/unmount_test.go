@@ -24,7 +24,7 @@ import (
 
 // The helper is installed in a mount namespace, so the machine's /sbin is not touched. The mount is made
 // there too. Its process is killed the moment that umount returns, so it cannot send again what a primary had not committed when it died.
-const umountScript = gridtest.LeaveOthersDisks + `
+const umountScript = `
 set -eu
 mount --bind "$1/sbin" /sbin
 mkdir -p /run/mount
@@ -87,7 +87,7 @@ func umountWaits(t *testing.T, g *gridtest.Grid) {
 }
 
 // mount(8) gives its helper no PATH. With these options it makes no entry in utab by itself.
-const mountAndUmountScript = gridtest.LeaveOthersDisks + `
+const mountAndUmountScript = `
 set -eu
 mount --bind "$1/sbin" /sbin
 mkdir -p /run/mount

@@ -44,6 +44,12 @@ The servers were at their limit until the caches had filled, which took 20 to 30
 An earlier try at [letting quiet connections in by lots](033-ten-thousand-clients.md#on-four-cores-it-still-fails) failed, probably because it left the senders, and the extra work, alone.
 Not built: a process of its own for the voter, which would leave the journal's acknowledgements in the same queue; and revalidating a cache after a failover, which would spare the listings.
 
+## Ten thousand still fail, on a starved machine
+
+The chosen build was then run at full size, at a load average of about 300. **It lost the lease 7 times in one run and 10 in another,** and the trial could not start. In the second, each server ran for
+about 1 second in each second, and its threads waited in the kernel's queue for 3. That is a core for 10,000 clients, which nothing here can make up for. In the first, the step with 2,500
+clients had two failovers too, and a primary that got 0.6 of a core. The old build was not run beside these. **No run of 10,000 on an idle machine has been made since the change.**
+
 ## What it costs
 
 The turnstile does nothing at a server with 1,000 clients or fewer, and keep-alives stretch only while more than that are waiting. Then they are up to a second apart, and a client that

@@ -83,7 +83,8 @@ func (t *trial) start(words ...string) (finish func() []byte) {
 			return nil
 		}
 		if err := cmd.Wait(); err != nil {
-			t.check(fmt.Errorf("%s: %w: %s", strings.Join(words, " "), err, bytes.TrimSpace(complaints.Bytes())))
+			why := cmp.Or(strings.TrimSpace(complaints.String()), output.String()) // go test complains in its output
+			t.check(fmt.Errorf("%s: %w: %s", strings.Join(words, " "), err, why))
 		}
 		return output.Bytes()
 	}

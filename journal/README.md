@@ -95,6 +95,7 @@ Entries are numbered in the order in which they were begun.
 - [92. The kernel still caches no names and no attributes](092-kernel-caches.md). Caching names in the kernel halves some times, and is not sound.
 - [41. Three things that a mount must not reuse](041-what-a-mount-may-reuse.md) (superseded). Three shortcuts that gave wrong answers.
 - [65. Saves grew slower as a mount grew older](065-forgetting-inodes.md). Saves slowed as the kernel kept every inode, so the mount asks it to forget.
+- [123. An hour of saves and removals, and 220 million files](123-an-hour-and-220-million-files.md). Dead answers filled the cache of a mount; the long runs of earlier builds.
 
 ## The network, and scale
 

@@ -47,6 +47,7 @@ type Cache struct {
 	inodes map[uint64][]mention  // where each inode is described
 	pages  map[directory][]*item // of listings
 	order  list.List             // of items; the next to be evicted is at the back
+	hand   *list.Element         // the next of those that sweep looks at, or nil
 	stats  Stats
 }
 
@@ -72,7 +73,7 @@ func (c *Cache) clear() {
 	c.callbacks = callbacks{lastAsked: c.lastAsked, claims: c.claims, bySubject: map[wire.Subject]*callback{}, asked: map[uint64][]*callback{}, unsettled: map[wire.Subject]backoff{}}
 	c.items, c.inodes, c.pages = map[key]*item{}, map[uint64][]mention{}, map[directory][]*item{}
 	c.order.Init()
-	c.outbox, c.stats.Bytes = nil, 0
+	c.hand, c.outbox, c.stats.Bytes = nil, nil, 0
 }
 
 // Reset forgets everything, and from now on deals with the primary of an epoch, or with

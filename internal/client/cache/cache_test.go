@@ -19,3 +19,25 @@ func TestASurrenderIsNotLostWhenThePrimaryLeavesOfficeAtOnce(t *testing.T) {
 		t.Errorf("the last word for the primary is %v, so it would wait out the lease", last)
 	}
 }
+
+func TestRecalledAnswersDoNotPileUp(t *testing.T) {
+	c, now := New(Options{Bytes: 1 << 30, Send: func() {}}), time.Now()
+	c.Reset(1)
+	fill := func(ino uint64) (subjects []uint64) {
+		subjects = []uint64{uint64(wire.InodeSubject(ino))}
+		c.Fill(now, &wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: &wire.Ref{Ino: ino}}}}, &wire.Reply{
+			Attr: &wire.Attr{Ino: ino}, Dependencies: &wire.Dependencies{AsOf: &wire.Position{Epoch: 1}, Subjects: subjects, Common: 1},
+		})
+		return subjects
+	}
+	const lasting = 100
+	for ino := range uint64(lasting) {
+		fill(1 + ino)
+	}
+	for ino := range uint64(100 * lasting) {
+		c.Receive(now, &wire.LeaseReply{Epoch: 1, Recalled: fill(1 + lasting + ino)})
+	}
+	if items, callbacks := len(c.items), c.Stats().Callbacks; items > 2*lasting || callbacks != lasting {
+		t.Errorf("it has %d items and %d callbacks, of which %d can be used", items, callbacks, lasting)
+	}
+}

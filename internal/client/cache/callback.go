@@ -137,7 +137,7 @@ func (c *Cache) settle(now time.Time, verdict *wire.CallbackReply) {
 	delete(c.asked, verdict.Id)
 }
 
-// drop ends a callback here. The items that rest on it are cleared away when they are next met.
+// drop ends a callback here. The items that rest on it are cleared away when they are next met, or swept.
 func (c *Cache) drop(cb *callback) {
 	cb.end()
 	delete(c.bySubject, cb.subject)

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"container/list"
 	"encoding/binary"
 	"slices"
@@ -15,6 +16,9 @@ const (
 	// What memory holds beside an answer's encoded size, roughly.
 	itemOverhead  = 900
 	entryOverhead = 700
+
+	// sweepSteps is how many items are looked at for each that is added. About one in so many is then dead.
+	sweepSteps = 4
 )
 
 // A person is a request's caller, as a key.
@@ -172,8 +176,23 @@ func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	if dir := (directory{k.who, k.ino}); k.question == readDir {
 		c.pages[dir] = append(c.pages[dir], it)
 	}
+	c.sweep()
 	for c.stats.Bytes += it.size; c.stats.Bytes > c.o.Bytes; {
 		c.evict(c.order.Back().Value.(*item))
+	}
+}
+
+// sweep looks at the next few items, and evicts those that can never be used again. Nobody
+// asks about a file that has been removed, so such items would otherwise fill the cache.
+// If the hand's item has been used or evicted meanwhile, it merely starts again from the
+// back. See journal/123-an-hour-and-220-million-files.md.
+func (c *Cache) sweep() {
+	for range min(sweepSteps, c.order.Len()) {
+		at := cmp.Or(c.hand, c.order.Back())
+		c.hand = at.Prev()
+		if it := at.Value.(*item); c.items[it.key] == it && anyGone(it.restsOn) {
+			c.evict(it)
+		}
 	}
 }
 

@@ -145,6 +145,15 @@ mount -T fstab -a
 test "$(grep -c "$1/grid fuse.twinfs" /proc/mounts)" = 1
 umount grid
 test ! -e grid/from-fstab
+mount -T fstab -o write_behind "$1/grid"
+echo x > grid/kept/gone
+rm grid/kept/gone
+mount -T fstab -o remount,ro "$1/grid"
+grep -q "$1/grid fuse.twinfs ro,nosuid,nodev" /proc/mounts
+touch grid/new || echo refused
+"$2" trash restore "$1/grid/kept/gone" || echo refused
+mount -T fstab -o remount,rw "$1/grid" || echo refused
+umount grid
 mount -T fstab -o site=nowhere "$1/grid" || echo refused
 mount -T fstab -o sync "$1/grid" || echo refused
 `
@@ -163,7 +172,13 @@ func TestMountingFromFstab(t *testing.T) {
 	fstab := fmt.Sprintf("%s %s/grid fuse.twinfs defaults,site=southmere,stale=refuse,page_cache,log=%[2]s/log,_netdev,x-systemd.automount 0 0\n", g.ConfigPath(), dir)
 	succeed(t, os.WriteFile(filepath.Join(dir, "fstab"), []byte(fstab), 0o644))
 
-	output := runTool(t, fstabScript, "unshare", "--mount", "sh", "-s", dir)
+	g.Run("mkdir", "/kept")
+	g.Run("trash", "on", "/kept", "--keep", "1h")
+
+	output := runTool(t, fstabScript, "unshare", "--mount", "sh", "-s", dir, gridtest.Binary(t))
+	if !regexp.MustCompile(`Read-only file system\nrefused\n.*mount is read-only.*\nrefused\n.*can only make a mount read-only.*\nrefused\n`).MatchString(output) {
+		t.Errorf("about the remount, the script said:\n%s", output)
+	}
 	if !regexp.MustCompile(`no site "nowhere".*\nrefused\n.*no option "sync".*\nrefused\n$`).MatchString(output) {
 		t.Errorf("mount said:\n%s", output)
 	}

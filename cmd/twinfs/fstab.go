@@ -17,7 +17,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinfs/twinfs/internal/access/mount"
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
 const (
@@ -45,6 +47,9 @@ func mountHelper(name string) *cobra.Command {
 	flags.BoolP("sloppy", "s", false, "ignored")
 	flags.BoolP("verbose", "v", false, "ignored")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if slices.Contains(*options, "remount") {
+			return remount(cmd.Context(), args[1], *options, *fake)
+		}
 		mountFlags, log, err := translateOptions(*options)
 		if err != nil || *fake {
 			return err
@@ -58,6 +63,36 @@ func mountHelper(name string) *cobra.Command {
 		return startMount(cmd.Context(), append([]string{"mount", dir, "--config", grid, "--name", args[0], "--detach"}, mountFlags...), log)
 	}
 	return cmd
+}
+
+// remount makes a mount read-only, and waits for what it has written behind. That is all that can change
+// while it runs. The other options are those that it was made with, which mount(8) repeats.
+func remount(ctx context.Context, dir string, options []string, fake bool) error {
+	m, found := agent.MountedOn(dir)
+	switch {
+	case !found:
+		return fmt.Errorf("%s is not a twinfs mount; `findmnt -t fuse.twinfs` lists them", dir)
+	case !slices.Contains(options, "ro"):
+		return errors.New("a remount can only make a mount read-only; unmount it, and mount it again")
+	case fake:
+		return nil
+	}
+	flags := uintptr(syscall.MS_REMOUNT | syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV)
+	if slices.Contains(options, "noexec") {
+		flags |= syscall.MS_NOEXEC
+	}
+	if err := syscall.Mount("", m.Dir, "", flags, ""); err != nil {
+		return fmt.Errorf("cannot make %s read-only: %w; that needs root, and no file open for writing", m.Dir, err)
+	}
+	if !m.WritesBehind {
+		return nil
+	}
+	resume, err := agent.Drain(ctx, m, mount.LastChangesTime)
+	defer resume()
+	if err != nil {
+		return fmt.Errorf("%s is read-only, but %w; check the last changes that were made there", m.Dir, err)
+	}
+	return nil
 }
 
 // idleOptions are for mount(8) itself, or hold for every twinfs mount anyway.

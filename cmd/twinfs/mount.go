@@ -126,7 +126,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	o.AllowOther = o.AllowOther || os.Geteuid() == 0 && (role == auth.RoleCentre || role == auth.RoleAdmin)
 	o.Root = path.Clean(gridPath(o.Root))
 	commands, err := agent.Start(agent.Options{
-		Dialer: dialer, Router: o.Router, IDs: o.IDs, Root: o.Root, AllowOther: o.AllowOther, ReadOnly: o.ReadOnly,
+		Dialer: dialer, Router: o.Router, IDs: o.IDs, Root: o.Root, AllowOther: o.AllowOther, ReadOnly: o.ReadOnly, Dir: dir,
 	})
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ type Mount struct {
 	Bound string // the part of the mount that Dir shows: "/", unless this is a bind mount
 
 	WritesBehind bool // it is not marked as dirsync
+	ReadOnly     bool
 }
 
 // Mounts lists the twinfs mounts that this process can see.
@@ -23,7 +24,10 @@ func Mounts() (mounts []Mount) {
 		where, what, _ := strings.Cut(line, " - ")
 		if fields := strings.Split(where, " "); len(fields) > 4 && strings.HasPrefix(what, "fuse.twinfs ") {
 			options := strings.Split(what[strings.LastIndexByte(what, ' '):], ",")
-			mounts = append(mounts, Mount{Dir: unescape(fields[4]), Bound: unescape(fields[3]), WritesBehind: !slices.Contains(options, "dirsync")})
+			mounts = append(mounts, Mount{
+				Dir: unescape(fields[4]), Bound: unescape(fields[3]),
+				WritesBehind: !slices.Contains(options, "dirsync"), ReadOnly: strings.TrimSpace(options[0]) == "ro",
+			})
 		}
 	}
 	return mounts

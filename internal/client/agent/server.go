@@ -37,6 +37,8 @@ type Options struct {
 	// AllowOther admits users other than the one who made the mount.
 	AllowOther bool
 	ReadOnly   bool
+	// Dir is where the mount is.
+	Dir string
 }
 
 // A Server answers on one socket.
@@ -163,7 +165,8 @@ func (s *Server) admit(request *wire.Request) error {
 		return nil
 	case *wire.Request_TrashChange, *wire.Request_KeyChange,
 		*wire.Request_VersionChange, *wire.Request_Rename, *wire.Request_Link, *wire.Request_Remove:
-		if s.o.ReadOnly {
+		// The kernel does not tell a mount that it has been remounted.
+		if now, _ := MountedOn(s.o.Dir); s.o.ReadOnly || now.ReadOnly {
 			return wire.Errorf(wire.ReadOnly, "the mount is read-only; use one that is not")
 		}
 		return nil

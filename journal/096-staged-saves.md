@@ -35,7 +35,8 @@ The likely reason is that a staged file has its own messages to and from two sto
 That was not profiled. Staging wins clearly on disk and link, and for 64 to 256 KiB. But when disks or link run short admission control already
 sends saves to the stores, at the price of a trip at the primary's site, and of none at the other.
 
-**What would reopen it:** a run on separate machines, which was not made. There the stores have processors of their own, while all that goes inline passes through the primary.
+**What would reopen it:** a run on separate machines. There the stores have processors of their own, while all that goes inline passes through the primary.
+That run [was made later](#later-on-separate-machines).
 
 **The half that was not built:**
 - Whoever needs a staged file's size or bytes must wait, and no cache may keep it.
@@ -53,3 +54,28 @@ sends saves to the stores, at the price of a trip at the primary's site, and of 
 
 **Wrong guess.** Earlier figures had the stores' path a third cheaper in processor time than going inline, so staging was expected to be cheaper too.
 Those figures are from before going inline was [applied in bulk](044-inline-data.md).
+
+## Later: on separate machines
+
+The experiment's commit (2c98521) ran both ways on sixteen machines, three times each and in turn, on a new grid each time. The primary had 8 cores, the other metadata servers
+and the six stores 4, and six writers 6. Half were at each site, 9 ms apart. Each writer had one mount, and 256 callers in its own directories. The loads followed one another, for 6 to 8 s each,
+and every file was read back. The network is tunnels in user space, which use the machines' processors. [Every run](../docs/results/save-paths-machines.csv).
+
+| each run; times are of the median writer | in the journal | staged |
+|---|---|---|
+| 4,000 files a second: p99, ms | 164, 152, 40 | **38, 33, 29** |
+| 10,000 a second: p99 | 66, 78, 98 | 87, 68, 108 |
+| 20,000 a second: p99 | **181, 277, 266** | 480, 735, 324 |
+| flat out, files a second | **19,800, 18,700, 19,800** | 18,300, 18,300, 18,600 |
+| ... the primary's cores | 3.3 to 3.4 | **2.5 to 2.6** |
+| p99 of a bare message across the link, synced and answered | 14 to 18 | 13 to 24 |
+
+**Staging wins at the lightest load, ties at 10,000, and loses above.** Its median at 4,000 was also lower: 17 to 20 ms against 20 to 29. Neither way held 27 ms at any of these rates.
+
+- With contents in the journal, the slowest saves mostly waited for the other metadata servers. That load always came first, on a grid 14 s old, so we cannot tell
+  a stall of a young server from a cost of that rate. The later build 6b4991f did the same: 120 to 150 ms at 4,000, and then 46 to 60 at 10,000.
+- Staged saves' slowest waited 41 and 53 ms for the sequencer in two runs of three. It has a save and then a confirmation to run for each file.
+- From 10,000 a second the stores were nearly as busy either way. So admission control was already sending many saves to them, and the left column is then a mixture.
+
+**The journal stays, but the case is closer than on one machine.** The staged figures are a lower bound, and the missing half would add a way for a new file to give `EIO`.
+That is too much to pay for a gain at one load that meets no goal of time. A grid whose link or disks are the scarce thing would still be better served by staging.

@@ -70,3 +70,11 @@ absence, was looked up past the checkpoint that lacked it. Both came of treating
 
 Giving `EIO` after any such change would be simpler, but one `chmod -R` would then hide a whole tree. Showing the newest `mtime` always would be too, but `rsync`
 would copy old bytes under the new time, and never put them right. So the note holds an `mtime` that was set in sync, and only that is shown.
+
+## Later: a stand-in that has changed elsewhere
+[An audit](117-last-audit.md#later-the-audit-after-the-first-release) made random changes through three absences, and one flagged read in 6,588 gave bytes that its name had never had. While the site was away, `b` was renamed `a` and a new `b` was made.
+Back in sync, `a` was rewritten. The look-up of `b` rightly found the old inode in a checkpoint, but a mount opens by inode, and so got `a`'s new contents.
+Another inode now stands in only if the site has no later generation of it. Opening by generation would keep the old `b` readable, but a mount has one view of each inode.
+
+Dropping the second oldest of 17 checkpoints can still hide a change that the site took part in (reasoned, not tried). Dropping the oldest would cure that, but give `EIO` for every file still owed from the first, long absence.
+That is open, and [in the limits](../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up).

@@ -62,3 +62,8 @@ The checker can fail: with the planted bug `look-passes-delegation`, it found 44
 
 More than one machine, and so loss of power: a kill keeps unsynced writes. Locks, mappings, rights, quotas, tokens and the Go client. Full, failing or rotting disks.
 The death of a gateway, `rollback`, and S3's copies. [The changed fault tests](085-checking-changed-fault-tests.md#after-write-behind-s3-and-versions) were reviewed at the same time.
+
+## Later: the audit after the first release
+
+Another auditor, who had written none of the code, repeated this on a747061, and added stories aimed at what had changed since the release.
+One found [a flagged read that gave another file's contents](067-checkpoints-for-stale-reads.md#later-a-stand-in-that-has-changed-elsewhere), which is fixed.

@@ -137,6 +137,7 @@ func (f fallback) newestReadable(ino uint64, tries []*wire.Request) *wire.Reply 
 			isOutside := func(top uint64) bool { return top != 0 && !slices.Contains(ancestry(state, found), top) }
 			switch {
 			case found != ino && slices.ContainsFunc(noted, isOutside): // it had the path before a change that the site took part in
+			case found != ino && f.hasLater(reply.Attr): // opened by its inode, it would give contents that the path never had
 			case !f.lacks(state, reply.Attr):
 				f.update(reply.Attr)
 				return reply
@@ -148,6 +149,14 @@ func (f fallback) newestReadable(ino uint64, tries []*wire.Request) *wire.Reply 
 		tries = unsettled
 	}
 	return nil
+}
+
+// hasLater reports whether the site has a later generation of a file than attr shows.
+func (f fallback) hasLater(attr *wire.Attr) bool {
+	return slices.ContainsFunc(slices.Concat([]kv.Reader{f.latest}, f.older), func(state kv.Reader) bool {
+		n, err := loadInode(state, attr.Ino)
+		return err == nil && n.contents.Generation > attr.Generation && !f.lacks(state, attr)
+	})
 }
 
 // update gives an older generation the newest that is known of its inode, apart from the contents.

@@ -340,3 +340,35 @@ func TestAStaleReadGoesBackPastNothingThatItsSiteTookPartIn(t *testing.T) {
 		})
 	}
 }
+
+// While the site is away, "d/f" is moved aside and a new file of 9 bytes gets its name. A mount opens whatever stands in by its inode.
+func TestAFileStandsInOnlyWithContentsThatTheNameHad(t *testing.T) {
+	for name, story := range map[string]struct {
+		meanwhile func(*returning)
+		want      uint64
+	}{
+		"unchanged":                  {func(*returning) {}, 100},
+		"changed with the site away": {func(g *returning) { g.add("aside", 7) }, 100},
+		"changed in sync": {func(g *returning) {
+			g.rejoin()
+			g.overwrite("aside", 7)
+		}, 9},
+		"and again in a second absence": {func(g *returning) {
+			g.rejoin()
+			g.overwrite("aside", 7)
+			g.leave()
+			g.overwrite("aside", 8)
+		}, 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newReturning(t)
+			g.leave()
+			g.ok(g.renameOf("d/f", "aside"))
+			g.put("d/f", 9)
+			story.meanwhile(g)
+			found := g.ask(g.client, lookupOf("d/f")).Attr
+			equal(t, "the size", found.GetSize(), story.want)
+			equal(t, "the size once open", g.ask(g.client, &wire.Open{File: found.Ref(), Read: true}).Attr.GetSize(), story.want)
+		})
+	}
+}

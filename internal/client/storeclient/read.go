@@ -9,12 +9,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // readPatienceDivisor gives the share of Options.Patience for which a read waits
 // for a store that is still listed as up, as one is during a quick restart.
 const readPatienceDivisor = 4
+
+// busyPatience is how long a read waits instead, once such a store has said that it is only busy.
+const busyPatience = 3 * time.Minute
 
 // A Range is some bytes of a blob, and the authority to read them.
 type Range struct {
@@ -38,7 +42,11 @@ func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob
 		began := time.Now()
 		err := r.round(ctx)
 		spent += min(time.Since(began), maxAttemptCharge) + maxRetryPause
-		if !errors.Is(err, wire.Unreachable) || !r.hopeful || spent > c.opts.Patience/readPatienceDivisor {
+		patience := c.opts.Patience / readPatienceDivisor
+		if r.metBusy {
+			patience = busyPatience
+		}
+		if !errors.Is(err, wire.Unreachable) || !r.hopeful && !r.busyNow || spent > patience {
 			return err
 		}
 		if err := c.pause(ctx, maxRetryPause); err != nil {
@@ -69,6 +77,8 @@ type reading struct {
 	take    func([]byte) error
 	taken   atomic.Int64 // bytes, for a hedge to watch
 	hopeful bool         // a store that failed is still listed as up, or one is not listed yet
+	metBusy bool         // a store has turned it away as too busy
+	busyNow bool         // one did so in the last round, so it is running whatever the list says
 	allBad  bool         // every copy was damaged or missing
 }
 
@@ -94,7 +104,7 @@ func (r *reading) round(ctx context.Context) error {
 
 // tryEach tries each copy once.
 func (r *reading) tryEach(ctx context.Context) error {
-	r.allBad = false
+	r.allBad, r.busyNow = false, false
 	size := int64(r.Blob.GetSize())
 	switch {
 	case r.Offset < 0 || r.Length < 0 || r.Offset > size || r.Length > size-r.Offset:
@@ -138,6 +148,9 @@ func (r *reading) tryEach(ctx context.Context) error {
 		case errors.Is(err, wire.Unauthorized):
 			failure = err
 		case !errors.Is(failure, wire.Unauthorized):
+			if transport.IsBusy(err) {
+				r.metBusy, r.busyNow = true, true
+			}
 			r.hopeful = r.hopeful || h.store.State == wire.StoreInfo_UP || h.store.State == wire.StoreInfo_DRAINING
 			failure = wire.Errorf(wire.Unreachable, "the contents of inode %d: %s: %v", r.Ino, h.store.Name, err)
 		}

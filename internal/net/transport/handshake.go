@@ -36,6 +36,7 @@ type handshaker struct {
 	probe func(context.Context) // makes a live peer send something
 	idle  func() bool           // may be nil
 	meter *meter                // nil within a site
+	busy  *busyWait             // nil unless a client dials a store
 }
 
 type peerInfo struct {
@@ -132,7 +133,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	}
 	socket := newSocket(raw)
 	secure := tls.Client(socket, settings)
-	if err := secure.HandshakeContext(ctx); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+	if err := h.busy.note(secure.HandshakeContext(ctx)); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)

@@ -30,14 +30,20 @@ func (r *redials) await(ctx context.Context) {
 
 // connector returns one channel's way to connect. Only an attempt that follows a
 // failure waits, and meanwhile the channel's calls fail at once.
-func (d *Dialer) connector(to config.Node) func(context.Context, string) (net.Conn, error) {
+func (d *Dialer) connector(to config.Node, busy *busyWait) func(context.Context, string) (net.Conn, error) {
 	var failed atomic.Bool
 	return func(ctx context.Context, _ string) (net.Conn, error) {
+		if busy.waiting() {
+			return nil, errBusy
+		}
 		if failed.Load() && to.Role == config.RoleStore {
 			ThisHost().storeRedials.await(ctx)
 		}
 		c, err := d.connect(ctx, to)
 		failed.Store(err != nil)
-		return c, err
+		if err != nil {
+			return nil, busy.note(err)
+		}
+		return c, nil
 	}
 }

@@ -229,12 +229,16 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	if err := checkGrid(d.Grid, d.Cred); err != nil {
 		return nil, err
 	}
+	var busy *busyWait
+	if to.Role == config.RoleStore && !d.Cred.Identity().Role.Server() {
+		busy = new(busyWait)
+	}
 	var channel *grpc.ClientConn
 	probe := func(ctx context.Context) { Ping(ctx, channel) }
 	channel, err := grpc.NewClient("passthrough:///"+to.Name,
-		grpc.WithContextDialer(d.connector(to)),
+		grpc.WithContextDialer(d.connector(to, busy)),
 		grpc.WithTransportCredentials(&handshaker{
-			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to),
+			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy,
 		}),
 		grpc.WithUserAgent(agent+Build()),
 		grpc.WithConnectParams(reconnect),

@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"time"
+)
+
+var errBusy = errors.New("too many are connecting to it at once")
+
+// IsBusy reports whether a call failed because its store, which is running, has turned this client away.
+// It goes by the text, as gRPC keeps no more of a handshake's error. See journal/122-a-thousand-nodes.md.
+func IsBusy(err error) bool { return err != nil && strings.HasSuffix(err.Error(), errBusy.Error()) }
+
+const (
+	firstBusyWait   = time.Second
+	longestBusyWait = 16 * time.Second
+)
+
+// A busyWait keeps one channel from dialling a store that has turned it away, for twice as long each
+// time. A crowd that came straight back would keep the store from ever finishing a handshake. No other
+// failure starts it, so a store that was dead or cut off is still found as soon as it is back.
+type busyWait struct {
+	mu      sync.Mutex
+	longest time.Duration // of the last wait; zero unless the store is busy
+	until   time.Time
+}
+
+// waiting reports whether it is too soon to dial. A nil busyWait never waits.
+func (b *busyWait) waiting() bool {
+	if b == nil {
+		return false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Now().Before(b.until)
+}
+
+// note takes the outcome of a dial or a handshake that failed, or of a handshake that succeeded.
+// It returns the error to give for it.
+func (b *busyWait) note(err error) error {
+	if b == nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	// A store that is crowded enough cannot even say so in time.
+	timeout, _ := errors.AsType[net.Error](err)
+	stillBusy := b.longest > 0 && timeout != nil && timeout.Timeout()
+	if !turnedAway(err) && !stillBusy {
+		b.longest = 0
+		return err
+	}
+	b.longest = min(max(2*b.longest, firstBusyWait), longestBusyWait)
+	b.until = time.Now().Add(b.longest/2 + rand.N(b.longest/2))
+	return errBusy
+}
+
+// turnedAway reports whether err is the alert that TLS sends for a handshakeLimiter's refusal.
+// Its type is not exported.
+func turnedAway(err error) bool {
+	e, ok := errors.AsType[*net.OpError](err)
+	return ok && e.Op == "remote error" && strings.HasSuffix(e.Err.Error(), "internal error")
+}

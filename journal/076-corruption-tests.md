@@ -26,7 +26,7 @@ Such a kind now gets its turn on a new grid.
 ## Later: two failures that came by chance
 **A server that started alone gave up an old segment.** Its tables had just been flushed, a restart adds a segment, and its position said that every server had those records. So it
 trimmed as usual, and nothing was lost. But it did so by the word of a disk that had just been harmed, and that no other server had yet compared with its own. Teaching the test to excuse it would have
-needed the database's own position. Instead a server now drops no unneeded records until it has applied a new one. A journal that is too large is still trimmed.
+needed the database's own position. Instead a server now drops no unneeded records until it has applied a new one. A journal that is too large, or is on a nearly full disk, is still trimmed.
 
 **A file system that had been shut down and mounted again was still shut down.** That was in `TestAMetadataServerOutlivesTheFaultsOfARealFileSystem`, and the server rightly kept aside.
 A mount namespace has a copy of every mount, so one that is made in between keeps the old superblock alive. That was reproduced by hand; tests of `umount` were making namespaces beside it.

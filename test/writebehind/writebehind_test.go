@@ -385,7 +385,11 @@ func TestStoppingAMountLosesNothing(t *testing.T) {
 	g := gridtest.Start(t, "--both-kinds", "--stores=2", "--rtt=100ms")
 	dir, strict := delegated(t, g)
 	made := mkdirs(t, dir, 0, 50)
+	began := time.Now()
 	g.Terminate(behind)
+	if took := time.Since(began); took > 8*time.Second { // the lab waits longer, in case of a failover
+		t.Errorf("it took %v to stop", took)
+	}
 	if got := names(t, strict); !slices.Equal(got, made) {
 		t.Errorf("%v are left of %v", got, made)
 	}

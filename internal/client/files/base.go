@@ -88,13 +88,16 @@ func (b *base) learnCopies(layout *wire.Layout) {
 }
 
 // locator returns a locator over the generation. If that meets a page which has
-// not been fetched, it sets gap to an offset in it, and its result is incomplete.
+// not been fetched, its result is incomplete, and it sets gap, which starts as -1, to an
+// offset in it. It keeps the first such offset, since a page is fetched from there on.
 func (b *base) locator(gap *int64) locator {
 	return func(found []piece, from, to int64) []piece {
 		for from < to {
 			p, ok := b.pageAt(from)
 			if !ok {
-				*gap = from
+				if *gap < 0 {
+					*gap = from
+				}
 				break
 			}
 			found = b.locate(found, p, from, min(to, p.to))

@@ -29,6 +29,7 @@ func TestOnAGrid(t *testing.T) {
 		"fstat makes a read catch up":                             tailing,
 		"a file of many blobs frees its spool as it goes":         manyBlobs,
 		"a fragmented file is saved and read in pages":            fragmented,
+		"a read spans many unsaved writes to a fragmented file":   stridedOverFragments,
 		"holes are found by seeking":                              seeking,
 		"chmod and utimes commit, after what was written":         attrsAfterWrites,
 		"mapped pages keep what others saved between their bytes": mappedPages,
@@ -199,6 +200,25 @@ func fragmented(t *testing.T, g *grid, here, there *Engine) {
 	check(t, h.Flush(t.Context()))
 	wantContents(t, h, want)
 	wantSaved(t, there, h, want)
+}
+
+// Between each two of the writes lie saved bytes, whose layout has not been fetched.
+func stridedOverFragments(t *testing.T, g *grid, here, there *Engine) {
+	const stride, extents = 100, 8 * maxChases
+	h, want := g.create(t, here, nil), make([]byte, extents*stride)
+	for off := stride - 1; off < len(want); off += stride {
+		want[off] = 'a'
+		check(t, h.WriteAt(t.Context(), want[off:][:1], int64(off)))
+	}
+	check(t, h.Flush(t.Context()))
+	other := reopen(t, there, h, readWrite)
+	for off := 0; off < len(want); off += stride {
+		want[off] = 'b'
+		check(t, other.WriteAt(t.Context(), want[off:][:1], int64(off)))
+	}
+	wantContents(t, other, want)
+	check(t, other.Flush(t.Context()))
+	wantSaved(t, here, h, want)
 }
 
 func seeking(t *testing.T, g *grid, here, _ *Engine) {

@@ -47,3 +47,9 @@ a flagged answer, as it may. The judge read the mount's flag only after its othe
 ## What a seed costs
 Three seeds' profiles showed little of the simulator's own. The search of the raw disks takes 2 to 6%, and the collector 13%. The dearest seed spent a quarter of
 its time in Pebble's compactions, which are the real system's. Nothing was changed.
+
+## A primary that blamed its own freeze on the far site
+Seed 179915469919489 at 52d1e11. A primary was frozen for 1.54 s just after its election, and its lease is 1.6 s. It woke with the lease still good, but the far site had last been
+heard a little earlier than the grants. Before reading what was waiting in its sockets, it dropped both servers there as silent, and saves were single-site for a second, and marked so.
+A primary that has not run for half a lease now gives its followers 300 ms to answer before it drops any. A dead follower is dropped that much later, and only after such a freeze.
+A sweep of freezes near the lease's length did not show it on an even network; the test first mutes the far site for a moment.

@@ -68,7 +68,7 @@ func TestAFlagWaitsForTheQuestionThatIsMeantForIt(t *testing.T) {
 		"the file":                        {true, func(s *flagScript) bool { return s.ask(scriptFile, 1) }},
 		"its directory, with no look-up":  {true, func(s *flagScript) bool { return s.ask(scriptDir, 1) }},
 		"after a question about the size": {true, func(s *flagScript) bool { return s.ask(scriptFile, 0) && s.ask(scriptFile, 1) }},
-		"a second time":                   {false, func(s *flagScript) bool { return s.ask(scriptFile, 1) && s.ask(scriptFile, 1) }},
+		"a second time":                   {false, func(s *flagScript) bool { first := s.ask(scriptFile, 1); return first && s.ask(scriptFile, 1) }},
 		"a directory further up":          {false, func(s *flagScript) bool { return s.ask(wire.RootIno, 1) }},
 		"too late":                        {false, func(s *flagScript) bool { time.Sleep(2 * flagKept); return s.ask(scriptFile, 1) }},
 		"at once, but held up by a failover": {true, func(s *flagScript) bool {

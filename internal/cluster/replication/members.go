@@ -70,6 +70,16 @@ func (p *primary) obstruction(now time.Duration, f *follower) string {
 	return ""
 }
 
+// noticeFreeze keeps a primary from blaming its own silence on the followers. After a freeze that
+// is a little shorter than its lease, the near voters' grants still hold, but the far site was last
+// heard too long ago. See journal/128-the-last-failing-seeds.md.
+func (p *primary) noticeFreeze(now time.Duration) {
+	if now-p.reviewedAt > membership.Lease/2 {
+		p.listenUntil = now + 3*membership.Beat
+	}
+	p.reviewedAt = now
+}
+
 // staysAt reports whether a server is in sync and means to remain. A site's last
 // server is not dropped on its word alone, since the whole grid may be stopping.
 func (p *primary) staysAt(member membership.ID) bool {
@@ -116,7 +126,9 @@ func (p *primary) reviewMembers(now time.Duration) {
 	}
 	// A drop comes first, since writers are waiting for it.
 	if drop := faulty & inSync; drop != 0 && p.mayShrinkTo(now, inSync&^drop) {
-		p.proposeDrop(now, inSync, drop)
+		if now >= p.listenUntil {
+			p.proposeDrop(now, inSync, drop)
+		}
 		return
 	}
 	if p.onlySite != nil && uint32(*p.onlySite) != p.Membership().OnlySite {

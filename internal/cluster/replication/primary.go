@@ -51,6 +51,9 @@ type primary struct {
 	leased     bool
 	successors membership.Set // if it is resigning, those who should stand first
 	nextBeat   time.Duration  // when the read leases are next renewed
+	reviewedAt time.Duration  // when it last ran, by which it notices that it has been frozen
+	// listenUntil is when the followers have had time to answer since it was last frozen. It drops none before.
+	listenUntil time.Duration
 
 	first    uint64     // the sequence of the epoch's first record
 	relayed  uint64     // the far site may have found every record up to this one to be committed
@@ -86,7 +89,7 @@ func (r *Replica) becomePrimary(now time.Duration) {
 		r.endForce()
 	}
 	r.following = following{epoch: committed.Epoch, primary: r.ID}
-	r.primary = &primary{Replica: r, epoch: committed.Epoch, since: now, waitFor: membership.InSync(committed)}
+	r.primary = &primary{Replica: r, epoch: committed.Epoch, since: now, reviewedAt: now, waitFor: membership.InSync(committed)}
 	for member := range r.primary.others().All() {
 		r.primary.peers[member] = &follower{member: member, next: r.lastSeq() + 1, since: now}
 	}
@@ -98,6 +101,7 @@ func (p *primary) others() membership.Set { return membership.Servers.Without(p.
 
 // review does all that time, or news from the voter, has made due.
 func (p *primary) review(now time.Duration) {
+	p.noticeFreeze(now)
 	end := p.voter.LeaseEnd()
 	p.leased = p.leased || now < end
 	switch {

@@ -44,6 +44,10 @@ A disk that hangs within 2 s of several being slow still holds saves up for over
 In seed 11080239 `mkdir b/b` gave `ENOENT` on the mount that writes behind, though `b` existed. The sole site had lost power, and the other had come back from a backup and gave
 a flagged answer, as it may. The judge read the mount's flag only after its other clients' looks had ended, 1.1 s later, and by then there was a primary. It now reads the flag at once.
 
+That missed a save, which is a write, a `chmod` and a close. In seed 179915469919467 at 52d1e11 the mount's site was cut off, and came back from a backup, just after a create.
+The `chmod` got `ENOENT`, when no change could be made there. The close then waited 5.6 s, until the cut had healed, and only then was the flag read.
+It is now read before the close. The replay gives the same `ENOENT` at the same instant, and the flag is `1`.
+
 ## What a seed costs
 Three seeds' profiles showed little of the simulator's own. The search of the raw disks takes 2 to 6%, and the collector 13%. The dearest seed spent a quarter of
 its time in Pebble's compactions, which are the real system's. Nothing was changed.

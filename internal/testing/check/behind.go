@@ -212,13 +212,19 @@ func (w *behindWorker) call(what string, do func() error, effects ...effect) boo
 	if got != "EROFS" && got != "ENOSPC" || len(effects) > 1 {
 		w.doubts = effects
 	}
-	if got != want {
-		w.round.Errno = cmp.Or(got, "success, where the model has "+want)
+	if got != want && w.round.Errno == "" { // a save may have noted it already
 		release := w.Use()
-		w.round.Stale, _ = w.Files.Flagged(func() error { return nil })
+		w.noteUnexpected(cmp.Or(got, "success, where the model has "+want))
 		release()
 	}
 	return false
+}
+
+// noteUnexpected records an answer that is not the model's, with the mount's flag. Nothing that can
+// wait may come between the two, since a cut may heal meanwhile. See journal/128-the-last-failing-seeds.md.
+func (w *behindWorker) noteUnexpected(answer string) {
+	w.round.Errno = answer
+	w.round.Stale, _ = w.Files.Flagged(func() error { return nil })
 }
 
 // timed has other clients look if a call is slow.
@@ -276,6 +282,9 @@ func (w *behindWorker) save(name string) {
 	saved := w.call("save "+name, func() error {
 		_, err := f.Write(contents(value, size))
 		err = cmp.Or(err, w.Syscalls.Chmod(w.path(name), 0o600))
+		if err != nil {
+			w.noteUnexpected(errnoOf(err))
+		}
 		closed = true
 		return cmp.Or(err, w.barrier(f.Close))
 	}, altering(name, func(e *treeEntry) { e.mode = 0o600 }), altering(name, func(e *treeEntry) { e.contents = value }))

@@ -87,7 +87,7 @@ func (g *skewedGrid) restart(prefix string, off ...time.Duration) {
 	start := func(node config.Node, run func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error) {
 		if strings.HasPrefix(node.Name, prefix) {
 			servers.Go(func() {
-				if err := run(ctx, g.Grid.Grid, node.Name, vfs.Default, slog.New(slog.DiscardHandler)); err != nil && ctx.Err() == nil {
+				if err := run(ctx, g.Grid.Grid, node.Name, vfs.Default, slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", node.Name)); err != nil && ctx.Err() == nil {
 					g.t.Errorf("%s: %v", node.Name, err)
 				}
 			})

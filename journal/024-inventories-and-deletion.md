@@ -93,3 +93,13 @@ and news of any store makes it look again.
 
 - The audit's place is in memory, so each new primary starts from the first serial. At its slowest, in a grid of 1,000 stores, it compares 20,000 copies a second.
 - A store whose disk is read-only is treated as down, though its copies could be read.
+
+### Later: deletions that a failover interrupts
+
+In a storm on 987 nodes a site was destroyed, and the new primary warned that seven stores of the other site lacked copies, 14 in all. That reads as lost data.
+A deletion has three steps: the verdict is committed, the store deletes, and that is committed. A primary that dies after the second leaves an entry with no copy, which the next one's
+audit finds. Such a copy counts for nothing, its receipt is refused, and it is not taken back until the disk has been compared again. But the warning did not tell it from a live one.
+`TestADeletionThatAFailoverInterruptedIsNotReportedAsALoss` gave the same warning in this way. Now copies of the deletion queue have a message of their own.
+
+That the 14 were such copies is inferred, as the log does not name them. Deletion at that site was due to resume 2.5 s before the other was destroyed. The warnings all came in the 44 s in which each store has its first audit.
+The stores had not restarted, and had found nothing wrong. And the replication queue did not change by a file or a byte while the last 8 were forgotten; for the first 6, new saves hide that.

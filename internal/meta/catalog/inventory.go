@@ -26,6 +26,7 @@ type Comparison struct {
 	missing  []uint64           // in the index only
 	unknown  []*wire.ListedCopy // on the disk only
 	damaged  []Entry            // in both, but known to be bad
+	lost     int                // how many of the missing are in a blob's record
 }
 
 // Expect begins a comparison of the given serials, or of as many as make a page.
@@ -88,6 +89,9 @@ func (c *Comparison) note(e *Entry, l *wire.ListedCopy) {
 	}
 	if e != nil {
 		c.missing = append(c.missing, e.Serial)
+		if !e.Dead() {
+			c.lost++
+		}
 	}
 	if l != nil {
 		c.unknown = append(c.unknown, l)
@@ -99,6 +103,11 @@ func (c *Comparison) Differences() int { return len(c.missing) + len(c.unknown) 
 
 // Missing returns how many copies of the index are not on the disk.
 func (c *Comparison) Missing() int { return len(c.missing) }
+
+// Lost returns how many of the missing copies a blob's record has. The rest are in the deletion
+// queue, where a copy stays if its store has deleted it but the primary could not record that.
+// See journal/024-inventories-and-deletion.md.
+func (c *Comparison) Lost() int { return c.lost }
 
 func serialOf(l *wire.ListedCopy) uint64 { return l.GetName().GetSerial() }
 

@@ -41,6 +41,7 @@ var siteNames = [2]string{"northgate", "southmere"}
 type rig struct {
 	*testing.T
 	seal *auth.Seal
+	log  *slog.Logger // of the next Repairer
 	stop func()
 	bug  atomic.Pointer[func(*wire.StoreCommand)]
 
@@ -50,6 +51,7 @@ type rig struct {
 	repairer   *Repairer
 	keys       kv.Memory
 	epoch      uint64
+	deposed    bool // nothing commits until the next promotion
 	sites      wire.Sites
 	holds      map[uint64]uint64
 	files      map[uint64]*catalog.Contents
@@ -86,7 +88,7 @@ type held struct {
 func withRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &rig{
-			T: t, seal: auth.NewSeal(make([]byte, 32)), sites: wire.BothSites, stop: func() {},
+			T: t, seal: auth.NewSeal(make([]byte, 32)), sites: wire.BothSites, stop: func() {}, log: slog.New(slog.DiscardHandler),
 			holds: map[uint64]uint64{}, files: map[uint64]*catalog.Contents{}, disks: map[uint32]*disk{},
 		}
 		for id := uint32(north1); id <= south3; id++ {
@@ -115,9 +117,9 @@ func (g *rig) must(err error) {
 // promote replaces the Repairer, as a failover does.
 func (g *rig) promote() {
 	g.stop()
-	r := newRepairer(g, siteNames, 0, config.Tuning{Grace: grace, StoreGoneAfter: goneAfter}, slog.New(slog.DiscardHandler))
+	r := newRepairer(g, siteNames, 0, config.Tuning{Grace: grace, StoreGoneAfter: goneAfter}, g.log)
 	r.client = g
-	g.locked(func() { g.repairer, g.epoch = r, g.epoch+1 })
+	g.locked(func() { g.repairer, g.epoch, g.deposed = r, g.epoch+1, false })
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.Run(ctx) })
@@ -172,6 +174,10 @@ func (g *rig) Update(_ context.Context, do func(kv.Txn, catalog.Env) error) (err
 	g.locked(func() { busy = g.committing })
 	time.Sleep(roundTrip + busy)
 	g.locked(func() {
+		if g.deposed {
+			err = wire.Unreachable
+			return
+		}
 		g.records++
 		err = g.keys.Update(func(tx kv.Txn) error { return do(tx, catalog.Env{Sites: g.sites, Seal: g.seal}) })
 	})

@@ -218,8 +218,11 @@ func (k *storeWorker) compare(ctx context.Context, span catalog.Span) (*catalog.
 	if c.Differences() == 0 && c.Through <= c.Store.Compared {
 		return c, c.Store, nil
 	}
-	if c.Missing() > 0 && !c.Store.GivenUp() {
-		k.complain("missing", "a store lacks copies that it was thought to have", "store", c.Store.Name, "copies", c.Missing())
+	if c.Lost() > 0 && !c.Store.GivenUp() {
+		k.complain("missing", "a store lacks copies that it was thought to have", "store", c.Store.Name, "copies", c.Lost())
+	}
+	if dead := c.Missing() - c.Lost(); dead > 0 && !c.Store.GivenUp() {
+		k.complain("gone", "copies in the deletion queue are gone already, as is usual after a failover", "store", c.Store.Name, "copies", dead)
 	}
 	s, err := k.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return catalog.Reconcile(tx, c) })
 	return c, s, err

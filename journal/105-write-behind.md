@@ -105,3 +105,12 @@ A third reader found two ways in which a client that lies could keep everyone ou
 |---|---|
 | A number whose delegation had ended could begin another. Every directory that still had that mark was then delegated again, with no check of rights or of who else wanted it. | The number is retired, as a reclaimed inode's is. |
 | A holder that kept ending its delegation and beginning another was never there to be recalled, so the directory was never noted as wanted. | A request to end a delegation notes the directory if it is delegated at all. So a stranger who guesses its number can keep it from the next delegation, which costs only speed. |
+
+## Later: starved by its own delegations
+In a storm on a full link, two of 23 such mounts failed 35 saves with `EBUSY`, in directories that nobody else used. The first guess was a delegation left over
+from a lapsed lease or a failover. But 60 overlapping saves at a round trip of 300 ms showed it with no fault, in one run of three, and the calls that failed had met only the mount's own delegations.
+On so slow a link a delegation ends almost as it begins, and a waiting create at once asks for the next. A call that had just ended one met the next, and gave up after eight.
+
+Now a request that has been refused twice suspends writing behind until it is done, so no delegation can begin ahead of it. Not counting such refusals would have removed
+the error, but left the wait with no bound. The mount still asks for delegations that it cannot use on such a link, which costs time.
+Those saves now take about 55 s, in two runs; three runs before took over 100 s each, all on a busy machine. [The test](../internal/client/metaclient/writebehind_test.go) scripts the race, so it failed every time.

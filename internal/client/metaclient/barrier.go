@@ -139,8 +139,9 @@ func (r *Router) AwaitAnswered(ctx context.Context) {
 }
 
 // SuspendWriteBehind has servers answer all changes, until resume is called.
-func (r *Router) SuspendWriteBehind() (resume func()) {
-	w := r.behind
+func (r *Router) SuspendWriteBehind() (resume func()) { return r.behind.suspend() }
+
+func (w *writeBehind) suspend() (resume func()) {
 	if w == nil {
 		return func() {}
 	}

@@ -83,6 +83,9 @@ func (r *reader) query(ctx context.Context, req *wire.Request, current, cached b
 			if !errors.Is(err, wire.Held) || ended == maxHoldsEnded {
 				return reply, err
 			}
+			if ended+1 == starvedAfter {
+				defer r.behind.suspend()()
+			}
 			err = r.makeWay(ctx, req, reply)
 		}
 		switch {

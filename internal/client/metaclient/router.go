@@ -213,6 +213,9 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 			mayMoveOn = false
 		case errors.Is(err, wire.Held) && holdsEnded < maxHoldsEnded:
 			holdsEnded++
+			if holdsEnded == starvedAfter {
+				defer r.behind.suspend()()
+			}
 			if err := r.MakeWay(ctx, req, reply); err != nil {
 				return nil, err
 			}

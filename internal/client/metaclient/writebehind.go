@@ -33,6 +33,9 @@ import (
 const (
 	// maxShadowed bounds the bytes in all shadows. It has room for some 250,000 plain files.
 	maxShadowed = 100 << 20
+	// starvedAfter is how often a request is refused with Held before writing behind is suspended until
+	// it is done. Else the client's other calls could begin a new delegation each time that it had ended one.
+	starvedAfter = 2
 )
 
 // writeBehind is the delegations of a client's users. A nil one writes nothing behind. Its lock comes

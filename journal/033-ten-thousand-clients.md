@@ -36,7 +36,7 @@ The ping cannot be rarer. An idle client must refuse changes at once from 10 s a
 failover that began just before it asked. That leaves 5 s for the gap between pings and a ping's time-out together.
 
 The price: an idle client's first read from a follower that died silently waits 1.2 s, where the dead connection
-would have been found within 5 s of the death. [docs/scale.md](../docs/scale.md) has the measurements.
+would have been found within 5 s of the death. [Entry 122](122-a-thousand-nodes.md#the-runs-of-earlier-builds) has the measurements.
 
 ### Later: a crowd in a failover's way
 

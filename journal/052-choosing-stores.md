@@ -32,7 +32,7 @@ connections. Three things were wrong with that, all found by reading:
   and the present rule 1,520 to 1,770. A build from before all these changes, and many others, saved 1,920 to 2,210.
 - Destaging chose its two stores independently, and so in time connected every pair. It now keeps to the windows.
 
-These changes were expected to make throughput linear in the stores, and did not: see [the figures](../docs/scale.md).
+These changes were expected to make throughput linear in the stores, and did not: see [the figures](122-a-thousand-nodes.md#the-runs-of-earlier-builds).
 Reads, and repair's fetches, still connect to whichever store has the copy, and hang up after a minute's rest.
 
 ### A site that has just died
@@ -81,7 +81,7 @@ Not chosen, by reasoning:
 
 The bare program is 1.7 times as fast as twinfs on these machines of one core. It has no checksums, framing or flow control of its own.
 
-**Later.** On 249 slower machines, 61 stores a site gave 87% of linear by this measure. See [the figures](../docs/scale.md).
+**Later.** On 249 slower machines, 61 stores a site gave 87% of linear by this measure. See [the figures](122-a-thousand-nodes.md#the-runs-of-earlier-builds).
 
 ## Redialling many stores (2027-01-04)
 

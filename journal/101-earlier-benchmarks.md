@@ -85,7 +85,7 @@ The timings by stage in this section were taken on earlier builds.
   850 MB/s at 10,000 a second. A commit's p99 alone was 23 to 29 ms, as it waits for the slowest of four syncs, and a `close`'s was 27 to 40.
   The rest is mostly the first 0.15 s of a run, when the load program [stalls as its table of descriptors grows](059-one-off-stalls.md).
   What was tried: [going inline](044-inline-data.md), [going inline cheaply](044-inline-data.md),
-  [fewer wakings](051-thread-wake-ups.md). Separate machines did [no better](../docs/scale.md).
+  [fewer wakings](051-thread-wake-ups.md). Separate machines did [no better](122-a-thousand-nodes.md#the-runs-of-earlier-builds).
 - **The third run on a busy host.** The grid needs about 16 processors at that rate. When commits are slow, contents stop going inline in the journal: that run
   wrote 37 KB a file and not 115, and was then little faster than the baseline. We take the busy host to be the cause, but did not prove it.
 - **One writer** spends about 1.4 ms of its save on a sync and the commit's messages, and 1.4 on seven calls from the kernel and its own request.

@@ -83,7 +83,7 @@ is tunnels in user space, which took about 1.3 of the primary's cores. Each figu
 | p99 at 4,000 a second | 384 to 695, on a grid just started | 102 to 138 likewise; 32 to 120 in a second run |
 
 Admission control narrowed there even at 4,000 a second, so most saves at the primary's site took two round trips. We take the tunnels for the cause, but did not prove it.
-An [earlier build on other machines](../docs/scale.md) saved more, and the two were not compared.
+An [earlier build on other machines](122-a-thousand-nodes.md#the-runs-of-earlier-builds) saved more, and the two were not compared.
 
 ## A large file's first read
 

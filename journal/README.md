@@ -159,7 +159,7 @@ Entries are numbered in the order in which they were begun.
 - [115. Attacking earlier versions, the account sync and the commands](115-attacking-versions-and-accounts.md). Ways to destroy versions, pass a quota or publish old contents, no restores with a site down, and a sync that locked everyone out.
 - [85. Checking the fault tests that were changed](085-checking-changed-fault-tests.md). Which changes to fault tests lost strictness, and how it was restored.
 - [101. Benchmarks of earlier builds, and why they missed](101-earlier-benchmarks.md). One command now makes the published figures; the older series, and why they missed.
-- [122. A thousand nodes](122-a-thousand-nodes.md). The three failures at size lost nothing, but crowds of new readers overwhelmed stores.
+- [122. A thousand nodes](122-a-thousand-nodes.md). No wrong answers at size, but overloaded stores looked dead; and the large runs of earlier builds.
 - [4. The emulated link is a TCP relay](004-emulated-link.md). The lab's link is a TCP relay; what that gets wrong.
 - [5. How `twinfs up` keeps its processes and ports](005-lab-processes.md). How `twinfs up` keeps its processes and ports.
 - [46. Tests on two processors](046-tests-on-two-processors.md). Most of the time goes on compiling.

@@ -50,6 +50,7 @@ Entries are numbered in the order in which they were begun.
 - [103. A new file's attributes wait for its close](103-attributes-wait-for-close.md). Under a hold, the mode and times of a new file go with its save, so `tar` pays two round trips and not five.
 - [83. Exclusive leases on directories](083-directory-leases.md). A mount that is alone in filling a directory commits each file with its first save.
 - [124. Listing a held directory](124-listing-a-held-directory.md). Why mounts at a dead site stayed slow, and how a holder learns the names of a large directory.
+- [125. Measuring the goals for saves](125-measuring-the-goals-for-saves.md). Where the slowest saves wait, and what is slower than it was.
 - [105. Write-behind](105-write-behind.md). A mount that asks for it answers `mkdir`, `rename` and `unlink` at once, under a delegation.
 - [121. Unmounting as a barrier](121-unmounting.md). The kernel does not wait, so a helper of `umount` does.
 - [87. A review and an audit of the leases](087-audit-of-leases.md). What a second reading of leases, holds and creates found. Warm mounts recorded through faults, four bugs that only reading found, and what is still open.

@@ -65,5 +65,36 @@ The death of a gateway, `rollback`, and S3's copies. [The changed fault tests](0
 
 ## Later: the audit after the first release
 
-Another auditor, who had written none of the code, repeated this on a747061, and added stories aimed at what had changed since the release.
-One found [a flagged read that gave another file's contents](067-checkpoints-for-stale-reads.md#later-a-stand-in-that-has-changed-elsewhere), which is fixed.
+Another auditor, who had written none of the code, repeated this and added stories aimed at what had changed since the release. **The first pass found
+[a flagged read that gave another file's contents](067-checkpoints-for-stale-reads.md#later-a-stand-in-that-has-changed-elsewhere). After that fix, the whole check on 1e7980d found nothing.**
+Two small fixes came later, and bf639a6 had a shorter pass.
+
+The load gained a mount at the centre that writes behind, and three mounts that fill held directories of over 2,300 names, where a name that exists must never pass for free.
+The faults gained failing and hung disks, spare disks, a rollback, dead gateways, the witness and the primary together, and a return over a narrow link: 31 kinds in all.
+The earlier checker excused any `EIO` during a cut. This one also demands that closed files stay readable, that one site goes on writing, that `EROFS` comes within 10 s, and that every confirmed file was really read back at each site alone.
+
+| commit | round trip | calls | faults | found |
+|---|--:|--:|--:|---|
+| a747061 | 9 ms | 396,000 | 38 | nothing; the first story below found the bug |
+| the same with its fix, beside 4,500 idle caching clients | 20 ms | 107,000 | 14 | nothing |
+| **1e7980d** | 9 ms | 398,000 | 42 | nothing |
+| **1e7980d**, beside 4,500 idle caching clients | 30 ms | 243,000 | 39 | nothing |
+| bf639a6, with only the story of unmounting | 9 ms | 351,000 | 27 | no bug; one report, below |
+
+`twinfs fsck` found no damage after any. Each story had a grid of its own:
+
+| story | on 1e7980d | on older code |
+|---|---|---|
+| Random saves, renames, removals and changes of mode, through three absences and returns over 40 Mbit/s. A flagged read may undo only what its site missed | 34,800 reads in three runs, none wrong | 296 of 8,640 wrong at 0ec7d5b; 1 of 8,640 at a747061 |
+| `stat`, and then the flag in four ways, while a cut heals | 1,135 old answers, all flagged | 132 of 1,359 unflagged at 6b4991f |
+| Small saves while each site's stores lose their disks in turn | 26,896 files, none lost | 11,391 of 32,239 unreadable at 6b4991f |
+| A mount that writes behind is unmounted or stopped as a fault falls, and is then killed | 51 succeeded, with nothing lost. The 12 with no primary in reach exited non-zero | not run |
+
+The third story found nothing at 6b4991f until each site lost its disks twice. The checker of the load named all of twelve doctored records, each altered to break one rule.
+
+**The report.** Five seconds after Northgate was cut off, a save through a temporary name there gave `EEXIST`. Another client had been making that name as the cut fell, and renamed it afterwards.
+The mount's reads were flagged at the time, and [the limits](../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up) allow an old `EEXIST`. That was judged by hand from the times, and the checker was left as it was.
+
+**Not covered:** more than one machine, loss of power, locks, mappings, rights, quotas, tokens, the Go client, full or rotting disks, and `umount`'s helper. All grids but the third in the table had their disks in memory.
+The machine was overloaded, so the lengths of pauses were not judged. The crowd was only a load: its own answers were not recorded.
+One case [is known and open](067-checkpoints-for-stale-reads.md#later-a-stand-in-that-has-changed-elsewhere): more than 16 absences in one catch-up.

@@ -72,7 +72,7 @@ Giving `EIO` after any such change would be simpler, but one `chmod -R` would th
 would copy old bytes under the new time, and never put them right. So the note holds an `mtime` that was set in sync, and only that is shown.
 
 ## Later: a stand-in that has changed elsewhere
-[An audit](117-last-audit.md#later-the-audit-after-the-first-release) made random changes through three absences, and one flagged read in 6,588 gave bytes that its name had never had. While the site was away, `b` was renamed `a` and a new `b` was made.
+[An audit](117-last-audit.md#later-the-audit-after-the-first-release) made random changes through three absences, and one read in 8,640, a flagged one, gave bytes that its name had never had. While the site was away, `b` was renamed `a` and a new `b` was made.
 Back in sync, `a` was rewritten. The look-up of `b` rightly found the old inode in a checkpoint, but a mount opens by inode, and so got `a`'s new contents.
 Another inode now stands in only if the site has no later generation of it. Opening by generation would keep the old `b` readable, but a mount has one view of each inode.
 

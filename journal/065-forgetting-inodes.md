@@ -38,7 +38,7 @@ reasoned about, and not tried:
 - Invalidating names. That needs every file's name kept, takes the directory's lock, and also takes the name from a file that is in use.
 - Keeping idle nodes in a form without pointers. That spares the collector but not the memory, and every request would have to pin its node.
 
-[docs/scale.md](../docs/scale.md#thirty-minutes) has the half hour, run again.
+[Entry 123](123-an-hour-and-220-million-files.md#thirty-minutes) has the half hour, run again.
 
 ## Wrong guesses
 

@@ -62,6 +62,9 @@ The earlier runs' unexamined slow seeds were probably the same. No node leaked: 
 A seed whose disks held that much was already near the usual limit, so the seeds that used to finish within it run as they did.
 With `-memory 3072` some such seeds did finish, and their later files are now small too.
 
+That was not enough for every machine. Seed 14480096 at 873e315 drew the busy load, a long outage and the smallest journal, and was ended after 12 minutes with its clock still moving.
+Shortening such outages would have lost a case. So a seed is now taken as hung when its clock has stood still for 5 minutes, or after 45 in all.
+
 ## What it found
 | bug | cure |
 |---|---|
@@ -157,9 +160,11 @@ Two seeds lost files, and in both the faults had taken away every copy. Seeds th
 | the seventh | 1,426 | 1 | 1 |
 | the eighth, at 7e0df17: 109 hours and 36 million calls | 2,182 | 3 | 1 |
 | the ninth, at bb913d8: 173 hours, on the 12 machines of 16 that had finished | 3,457 | 2, and 1 on another machine | 2 |
-| **the last**, at 6b4991f: 217 hours; 22 more seeds were killed for want of memory | 4,374 | 2, [both since cured](128-the-last-failing-seeds.md#a-disk-that-hangs-just-after-others-were-slow) | 1 |
+| the tenth, at 6b4991f: 217 hours; 22 more seeds were killed for want of memory | 4,374 | 2, [both since cured](128-the-last-failing-seeds.md#a-disk-that-hangs-just-after-others-were-slow) | 1 |
+| a run of CI, at 52d1e11 | 101 | 2, [both since cured](128-the-last-failing-seeds.md#a-primary-that-blamed-its-own-freeze-on-the-far-site) | 1 |
+| **the last**, at 873e315 | 622 | 1, which was [only slow](#what-a-seed-costs) | 1 |
 
-So about one seed in two thousand still failed, and CI, which runs new seeds, will now and then. Each of the four machines that had not finished the ninth run was probably held up by a slow seed, which was not examined.
+So about one seed in a thousand still failed, and CI, which runs new seeds, will now and then. Each of the four machines that had not finished the ninth run was probably held up by a slow seed, which was not examined.
 The first three rows below are the ninth run's.
 
 | seen | what is known |

@@ -22,7 +22,8 @@ import (
 
 // These only end a seed that has run away.
 const (
-	hangLimit   = 10 * time.Minute
+	hangLimit   = 5 * time.Minute // with no step of its virtual clock in its trace
+	longestRun  = 45 * time.Minute
 	spareMemory = 5 << 30 // beyond -memory
 )
 
@@ -79,12 +80,14 @@ func runSeed(o options, seed uint64, live io.Writer) (out outcome) {
 		return out
 	}
 	defer os.RemoveAll(dir)
-	ctx, cancel := context.WithTimeout(context.Background(), hangLimit+o.faultTime)
+	ctx, cancel := context.WithTimeout(context.Background(), longestRun+o.faultTime)
 	defer cancel()
+	progress := &watchdog{timer: time.AfterFunc(hangLimit, cancel)}
+	defer progress.timer.Stop()
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", "-child", "-seed", fmt.Sprint(seed), "-faults", o.faults,
 		"-fault-time", o.faultTime.String(), "-stacks-at", o.stacksAt.String(), "-memory", fmt.Sprint(o.memory), "-cpuprofile", o.profile)
 	var trace bytes.Buffer
-	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = dir, io.MultiWriter(&trace, live), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = dir, io.MultiWriter(&trace, live, progress), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	// One processor is a must. The rest only makes a seed cheaper.
 	cmd.Env = []string{
 		"GOMAXPROCS=1", "TZ=UTC", "GOCOVERDIR=" + o.cover,
@@ -99,6 +102,24 @@ func runSeed(o options, seed uint64, live io.Writer) (out outcome) {
 		out.Failures = []string{fmt.Sprintf("crashed (%v): %s", err, lastWords(out.trace))}
 	}
 	return out
+}
+
+// A watchdog reads a trace, and puts its timer off whenever a line begins with a later time.
+// How long a seed takes in all says little: it depends on the work drawn, and on the machine.
+type watchdog struct {
+	timer  *time.Timer
+	latest time.Time
+}
+
+func (w *watchdog) Write(trace []byte) (int, error) {
+	for line := range bytes.Lines(trace) {
+		stamp, _, _ := bytes.Cut(line, []byte(" "))
+		if at, err := time.Parse("2006 15:04:05.000", "2000 "+string(stamp)); err == nil && at.After(w.latest) {
+			w.latest = at
+			w.timer.Reset(hangLimit)
+		}
+	}
+	return len(trace), nil
 }
 
 func lastWords(trace []byte) []byte {

@@ -159,3 +159,11 @@ The worst loss was in tests that nobody edited. When a call changes its meaning,
 
 Two commits that each passed also broke `TestHalfLostDisksHangsAndDrainsAmongFaults` between them: one added drains to the simulation, and
 the other moved the marking of a draining store's copies into a step that the simulation did not take. It takes it now.
+
+## Open: reads that failed on a crowded machine
+At 78874c0, `TestThePromisesHoldThroughAnOperatorsWork/restore/southmere` failed once. With Northgate and the witness dead, a new client's reads got no answer
+from either of Southmere's servers, and it gives up after 2 s of that. No answer was wrong. The servers logged nothing, and hanging their disks by hand did not reproduce it.
+CI had just started dozens of other grids beside it, and calm calls were already taking a second, so the servers were probably not being run. That is inferred.
+
+The test is unchanged. CI now lets it finish before those grids start. That avoids the stall, and does not cure the weakness: a client takes a starved server
+for a dead one, as it [does a store](122-a-thousand-nodes.md).

@@ -167,3 +167,8 @@ CI had just started dozens of other grids beside it, and calm calls were already
 
 The test is unchanged. CI now lets it finish before those grids start. That avoids the stall, and does not cure the weakness: a client takes a starved server
 for a dead one, as it [does a store](122-a-thousand-nodes.md).
+
+## A command that started five seconds late
+In the same run, `TestAnIdleStoreStepsAsideForItsDiskSaysWhyAndComesBack` had `fsck` find every copy and no bad disk. That is right once the store has been given up and
+its copies replaced, which that test allows after 6 s, so `fsck` must have run some 5 s late. The grid itself did not stall. A new process closes its copies of parallel tests' open files,
+and such a close can wait 5 s for a broken grid. That this was the delay is inferred. The process is now made before the fault, and held until its turn; the checks are the same.

@@ -31,9 +31,10 @@ func TestAnIdleStoreStepsAsideForItsDiskSaysWhyAndComesBack(t *testing.T) {
 			victim := g.busiest(1)
 			pid := processOf(g.Grid, victim).PID
 
+			fsck := g.Prepare("fsck") // it must run before the store is given up
 			g.BreakDisk(fault, victim)
 			g.WaitFor("word of the disk", func(r *status.Report) bool { return nodeIn(r, victim).Disk != nil })
-			if report, err := g.Try("fsck"); err == nil || !strings.Contains(report, victim+": ") || !strings.Contains(report, "disk is "+kind) {
+			if report, err := fsck(); err == nil || !strings.Contains(report, victim+": ") || !strings.Contains(report, "disk is "+kind) {
 				t.Errorf("fsck gave %v:\n%s", err, report)
 			}
 			wantAside(t, g.Grid, victim, kind)

@@ -257,6 +257,29 @@ func (g *Grid) Try(args ...string) (string, error) {
 	return string(output), err
 }
 
+// Prepare makes a command's process now, and returns a function that runs the command and returns its
+// standard output. Making a process can take seconds: it closes its copies of parallel tests' open
+// files, and each close waits for a mount whose grid may be broken.
+func (g *Grid) Prepare(args ...string) (run func() (string, error)) {
+	g.t.Helper()
+	cmd := g.command(g.t.Context(), "sh", append([]string{"-c", `read _; exec "$@"`, "sh", g.program(args)}, args...))
+	var output strings.Builder
+	cmd.Stdout = &output
+	gate, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	return func() (string, error) {
+		defer time.AfterFunc(Patience, func() { cmd.Process.Kill() }).Stop()
+		fmt.Fprintln(gate)
+		err := cmd.Wait()
+		return output.String(), err
+	}
+}
+
 // Run is Try, for a command that must succeed.
 func (g *Grid) Run(args ...string) string {
 	g.t.Helper()

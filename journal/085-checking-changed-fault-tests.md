@@ -165,8 +165,8 @@ At 78874c0, `TestThePromisesHoldThroughAnOperatorsWork/restore/southmere` failed
 from either of Southmere's servers, and it gives up after 2 s of that. No answer was wrong. The servers logged nothing, and hanging their disks by hand did not reproduce it.
 CI had just started dozens of other grids beside it, and calm calls were already taking a second, so the servers were probably not being run. That is inferred.
 
-The test is unchanged. CI now lets it finish before those grids start. That avoids the stall, and does not cure the weakness: a client takes a starved server
-for a dead one, as it [does a store](122-a-thousand-nodes.md).
+The weakness is not cured: a client takes a starved server for a dead one, as it [does a store](122-a-thousand-nodes.md). So the test can fail again.
+For one commit CI let it finish before those grids started. That was undone, since it only took away the load that had shown the fault.
 
 ## A command that started five seconds late
 In the same run, `TestAnIdleStoreStepsAsideForItsDiskSaysWhyAndComesBack` had `fsck` find every copy and no bad disk. That is right once the store has been given up and

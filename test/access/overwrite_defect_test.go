@@ -1,0 +1,99 @@
+package access
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// Each of these is refused for a reason that held before it began, and so must change nothing.
+func TestG5ARefusedMoveOrCopyKeepsItsDestination(t *testing.T) {
+	knownbug.Open(t, "G5")
+	w := newWorld(t, time.Hour)
+	ctx, admin, files := t.Context(), w.Client(gridtest.North), w.ClientOf("ada", gridtest.North)
+	large := []byte(strings.Repeat("x", 2<<20))
+	for _, dir := range []string{"/from", "/from/archive", "/to", "/full", "/full/moved", "/full/copied"} {
+		succeed(t, files.Mkdir(ctx, dir, 0o755))
+	}
+	succeed(t, admin.LimitProject(ctx, "/full", client.Limits{Bytes: new(int64(1 << 20))}))
+	for _, name := range []string{"/to/results", "/to/control", "/full/moved/results", "/full/copied/results", "/full/control"} {
+		succeed(t, files.WriteFile(ctx, name, []byte("precious"), 0o644))
+	}
+	succeed(t, files.WriteFile(ctx, "/from/large", large, 0o644))
+	succeed(t, files.Chmod(ctx, "/from/archive", 0o555))
+
+	for _, c := range []struct {
+		name, request, destination, kept string
+		status                           int
+	}{
+		{"control: a file over a file, beyond a quota", "MOVE /from/large", "/full/control", "/full/control", 507},
+		{"a read-only directory over a file", "MOVE /from/archive", "/to/results", "/to/results", 403},
+		{"a move over a directory, beyond a quota", "MOVE /from/large", "/full/moved", "/full/moved/results", 507},
+		{"a copy over a directory, beyond a quota", "COPY /from/large", "/full/copied", "/full/copied/results", 507},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			ada := w.visit(t, gridtest.North, "ada")
+			r, err := ada.try(c.request, nil, "Destination: "+c.destination)
+			succeed(t, err)
+			if r.StatusCode != c.status {
+				t.Fatalf("%s gave %s: %s", c.request, r.Status, r.body)
+			}
+			if _, err := files.ReadFile(ctx, c.kept); err != nil {
+				t.Errorf("%s was refused with %s, and yet: %v", c.request, r.Status, err)
+			}
+		})
+	}
+}
+
+// The source shows a folder as a page of HTML, and answers no PROPFIND through a link.
+func TestG7APullOfASharedFolderFails(t *testing.T) {
+	knownbug.Open(t, "G7")
+	w := newWorld(t, time.Hour)
+	w.allowCopies(t)
+	ada, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	ada.want(201, "MKCOL /folder", "")
+	ada.want(201, "PUT /folder/data", "data")
+	ada.want(201, "PUT /target", "precious")
+	link, _ := south.share("/folder", "1h")
+	ada.copies("success", "/control", "Source: "+south.url+link+"/data")
+	ada.copies("directory", "/target", "Source: "+south.url+link+"/")
+	ada.holds("/target", "precious")
+	ada.copies("failure", "/target", "Source: "+south.url+link)
+	ada.holds("/target", "precious")
+}
+
+// A MOVE clears its way by name, so one that is late deletes what an earlier one has just moved there.
+// The wait for one of the user's four turns at a tree makes that likely.
+func TestG13RepeatedMovesNeverLoseTheirSource(t *testing.T) {
+	knownbug.Open(t, "G13")
+	w := newWorld(t, time.Hour)
+	ctx, files, ada := t.Context(), w.ClientOf("ada", gridtest.North), w.visit(t, gridtest.North, "ada")
+	for _, requests := range []int{1, 2, 8, 16} {
+		from, to := fmt.Sprint("/new", requests), fmt.Sprint("/current", requests)
+		for _, dir := range []string{from, to} {
+			ada.want(201, "MKCOL "+dir, "")
+			ada.want(201, "PUT "+dir+"/results", dir)
+		}
+		statuses := make([]int, requests)
+		var moves sync.WaitGroup
+		for i := range statuses {
+			moves.Go(func() {
+				if r, err := ada.try("MOVE "+from, nil, "Destination: "+to); err == nil {
+					statuses[i] = r.StatusCode
+				}
+			})
+		}
+		moves.Wait()
+		atSource, _ := files.ReadFile(ctx, from+"/results")
+		atDestination, _ := files.ReadFile(ctx, to+"/results")
+		if string(atSource) != from && string(atDestination) != from {
+			t.Errorf("%d copies of one MOVE were answered %v, and the file is under neither name", requests, statuses)
+		}
+	}
+}

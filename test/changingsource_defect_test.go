@@ -1,0 +1,62 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/access/treecopy"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// "A file shows only when it is whole": a copy that succeeds has contents that its source had.
+func TestT14ACopyOfAFileThatIsRewrittenMeanwhileFailsOrIsWhole(t *testing.T) {
+	knownbug.Open(t, "T14")
+	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--mbit=400")
+	c := g.Client(gridtest.North)
+	const size = 128 << 20
+	before, after := bytes.Repeat([]byte("1"), size), []byte("a short new version")
+	for _, name := range []string{"control", "rewritten"} {
+		source := filepath.Join(t.TempDir(), name)
+		succeed(t, os.WriteFile(source, before, 0o644))
+		job, outcome := treecopy.New(c, treecopy.Options{NoPreserve: treecopy.Owner | treecopy.Group}), make(chan error, 1)
+		go func() { outcome <- job.Sync(t.Context(), source, treecopy.Scheme+"/"+name) }()
+		if name == "rewritten" {
+			gridtest.Eventually(t, "the copy to begin", func() error {
+				if job.Totals().Bytes == 0 {
+					return os.ErrNotExist
+				}
+				return nil
+			})
+			succeed(t, os.WriteFile(source, after, 0o644))
+		}
+		if err := <-outcome; err != nil {
+			continue
+		}
+		got, err := c.ReadFile(t.Context(), "/"+name)
+		if succeed(t, err); !bytes.Equal(got, before) && !bytes.Equal(got, after) {
+			t.Errorf("%s: the sync succeeded with a copy of %d bytes; its source had %d, and then %d", name, len(got), len(before), len(after))
+		}
+	}
+}
+
+func TestT15ASyncThatSucceedsLeavesNothingOut(t *testing.T) {
+	knownbug.Open(t, "T15")
+	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
+	source := t.TempDir()
+	dirs := []string{".control", ".twinfs-unfinished-notes"}
+	for _, dir := range dirs {
+		succeed(t, os.Mkdir(filepath.Join(source, dir), 0o755))
+		succeed(t, os.WriteFile(filepath.Join(source, dir, "f"), []byte("data"), 0o644))
+	}
+	if _, err := g.Try("sync", "--no-preserve=owner,group", source, "twinfs:/copy"); err != nil {
+		return
+	}
+	for _, dir := range dirs {
+		if _, err := g.Try("cat", "/copy/"+dir+"/f"); err != nil {
+			t.Errorf("the sync succeeded, but: %v", err)
+		}
+	}
+}

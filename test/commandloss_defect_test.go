@@ -1,0 +1,181 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func tStart(t *testing.T, flags ...string) (*gridtest.Grid, *client.Client) {
+	t.Helper()
+	g := gridtest.Start(t, append([]string{"--stores=2", "--rtt=1ms"}, flags...)...)
+	return g, g.Client(gridtest.North)
+}
+
+func tPut(t *testing.T, c *client.Client, name, text string) {
+	t.Helper()
+	succeed(t, c.MkdirAll(t.Context(), filepath.Dir(name), 0o755))
+	succeed(t, c.Put(t.Context(), name, strings.NewReader(text), client.PutOptions{}))
+}
+
+func tRead(t *testing.T, c *client.Client, name string) string {
+	t.Helper()
+	data, err := c.ReadFile(t.Context(), name)
+	if err != nil {
+		return "(" + err.Error() + ")"
+	}
+	return string(data)
+}
+
+// tRunIn runs a command from a working directory.
+func tRunIn(g *gridtest.Grid, dir string, args ...string) (string, error) {
+	cmd := g.Command(args...)
+	cmd.Dir = dir
+	output, err := cmd.CombinedOutput()
+	return strings.TrimSpace(string(output)), err
+}
+
+func TestT1ARelativePathOnAMountNeverRemovesAnotherTree(t *testing.T) {
+	knownbug.Open(t, "T1")
+	g, c := tStart(t)
+	tPut(t, c, "/results/thesis", "precious")
+	tPut(t, c, "/ada/run7/results/junk", "junk")
+	here := g.Mount(gridtest.North) + "/ada/run7"
+
+	// The control: for other commands the word means the directory that is here.
+	if output, err := tRunIn(g, here, "versions", "list", "results/junk"); err != nil {
+		t.Fatalf("versions list: %v: %s", err, output)
+	}
+	output, err := tRunIn(g, here, "rm", "-r", "results")
+	if got := tRead(t, c, "/results/thesis"); got != "precious" {
+		t.Errorf("in /ada/run7, `twinfs rm -r results` (%v, %q) removed /results: %s; /ada/run7/results/junk has %q",
+			err, output, got, tRead(t, c, "/ada/run7/results/junk"))
+	}
+}
+
+func TestT2AnEmptyPathOrADotIsNotTheWholeGrid(t *testing.T) {
+	knownbug.Open(t, "T2")
+	g, c := tStart(t, "--mounts=0")
+	succeed(t, c.MkdirAll(t.Context(), "/p", 0o755))
+	g.Run("versions", "on", "/p")
+	for _, path := range []string{"/elsewhere", "", "."} { // the first is the control
+		tPut(t, c, "/p/deleted", "precious")
+		succeed(t, c.Remove(t.Context(), "/p/deleted"))
+		succeed(t, writeInPlace(t.Context(), c, "/p/notes", []byte("old"), 0o644))
+		succeed(t, writeInPlace(t.Context(), c, "/p/notes", []byte("new"), 0o644))
+
+		output, err := tRunIn(g, t.TempDir(), "trash", "empty", path)
+		if !strings.Contains(g.Run("trash", "list", "/p"), "/p/deleted") {
+			t.Errorf("`twinfs trash empty %q` (%v, %q) emptied the trash of /p", path, err, output)
+		}
+		output, err = tRunIn(g, t.TempDir(), "versions", "discard", path)
+		if !strings.Contains(g.Run("versions", "list", "/p/notes"), "notes@") {
+			t.Errorf("`twinfs versions discard %q` (%v, %q) discarded the versions in /p", path, err, output)
+		}
+	}
+	if output, err := g.Try("find", "", "-type", "f"); err == nil {
+		t.Errorf("`twinfs find \"\"` lists the whole grid: %q", output)
+	}
+}
+
+func TestT3MovingALinkOntoItsTargetKeepsTheContents(t *testing.T) {
+	knownbug.Open(t, "T3")
+	g, c := tStart(t, "--mounts=0")
+	tPut(t, c, "/store/data.h5", "precious")
+	succeed(t, c.Mkdir(t.Context(), "/run", 0o755))
+	succeed(t, c.Symlink(t.Context(), "../store/data.h5", "/run/data.h5"))
+
+	// The control: the command's namesake refuses.
+	local := exec.Command("sh", "-c", "mkdir store run; echo precious > store/data.h5; ln -s ../store/data.h5 run/; mv run/data.h5 store/; cat store/data.h5")
+	local.Dir = t.TempDir()
+	if output, _ := local.CombinedOutput(); !strings.Contains(string(output), "precious") {
+		t.Logf("this machine's mv does not refuse: %s", output)
+	}
+
+	_, err := g.Try("mv", "/run/data.h5", "/store/")
+	if got := tRead(t, c, "/store/data.h5"); got != "precious" {
+		t.Errorf("after `twinfs mv /run/data.h5 /store/` (%v), /store/data.h5 has %s", err, got)
+	}
+}
+
+func TestT4TurningVersionsOnDoesNotShortenTheTrashUnasked(t *testing.T) {
+	knownbug.Open(t, "T4")
+	g, c := tStart(t, "--mounts=0")
+	for project, command := range map[string][]string{
+		"/control":  {"versions", "on", "--keep", "90d"},
+		"/versions": {"versions", "on"},
+		"/trash":    {"trash", "on"},
+	} {
+		tPut(t, c, project+"/f", "precious")
+		g.Run("trash", "on", project, "--keep", "90d")
+		g.Run("rm", project+"/f")
+		g.Try(append(command, project)...) // it may refuse
+		var row struct{ Deleted, Expires time.Time }
+		succeed(t, json.Unmarshal([]byte(g.Run("trash", "list", "--json", project)), &row))
+		if days := row.Expires.Sub(row.Deleted).Hours() / 24; days < 89 {
+			t.Errorf("after `twinfs %s %s`, a file that was to be kept for 90 days is kept for %.0f", strings.Join(command, " "), project, days)
+		}
+	}
+}
+
+func TestT5AClassOfCharactersProtectsWhatItMatches(t *testing.T) {
+	knownbug.Open(t, "T5")
+	g, c := tStart(t, "--mounts=0")
+	for _, pattern := range []string{"run[0-9]", "run[[:digit:]]"} { // the first is the control
+		tPut(t, c, "/dest/run1", "precious")
+		if output, err := g.Try("find", "/dest", "-type", "f", "!", "-name", pattern); err == nil && output != "" {
+			t.Errorf("`twinfs find ! -name %s` lists %q", pattern, output)
+		}
+		output, err := g.Try("sync", "--delete", "--no-preserve=owner,group", "--exclude", pattern, t.TempDir(), "twinfs:/dest")
+		if got := tRead(t, c, "/dest/run1"); got != "precious" {
+			t.Errorf("`twinfs sync --delete --exclude %s` (%v, %q) deleted run1: %s", pattern, err, output, got)
+		}
+	}
+}
+
+// Between two paths of the grid these commands are refused. One of the paths may be written as a mount's.
+func TestT6ACopyBetweenAMountAndItsGridIsNeverIntoItself(t *testing.T) {
+	knownbug.Open(t, "T6")
+	g, c := tStart(t)
+	mount := g.Mount(gridtest.North)
+	t.Run("sync --delete", func(t *testing.T) {
+		for _, source := range []string{"twinfs:/a/new", mount + "/a/new"} { // the first is the control
+			for _, dir := range []string{"/a/new/x/y/z", "/a/new/z/y/x"} {
+				tPut(t, c, dir+"/g", "precious")
+			}
+			output, err := g.Try("sync", "--delete", source, "twinfs:/a")
+			if got := tRead(t, c, "/a/new/z/y/x/g"); got != "precious" {
+				t.Errorf("`twinfs sync --delete %s twinfs:/a` (%v, %q) deleted its own source; the copy has %s",
+					source, err, output, tRead(t, c, "/a/z/y/x/g"))
+			}
+		}
+	})
+	t.Run("cp -r", func(t *testing.T) {
+		for _, source := range []string{"twinfs:/b", mount + "/b"} { // the first is the control
+			tPut(t, c, "/b/f", "data")
+			cmd := g.Command("cp", "-r", source, "twinfs:/b/backup")
+			succeed(t, cmd.Start())
+			ctx, ended := context.WithTimeout(t.Context(), gridtest.Patience)
+			go func() { cmd.Wait(); ended() }()
+			deep := "/b" + strings.Repeat("/backup", 20)
+			for ctx.Err() == nil {
+				if _, err := c.Stat(t.Context(), deep); err == nil {
+					t.Errorf("`twinfs cp -r %s twinfs:/b/backup` is copying its own copy, and is 20 levels down", source)
+					break
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+			cmd.Process.Signal(os.Kill)
+			ended()
+		}
+	})
+}

@@ -1,0 +1,98 @@
+package posix
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// One process writes and exits, and another syncs: a database's workers and its checkpointer,
+// or "echo >>FILE; sync FILE". The close at an exit has nobody to report to.
+func TestF2DroppedBytesAreReportedThoughNobodyHeardTheirClose(t *testing.T) {
+	knownbug.Open(t, "F2")
+	g := gridtest.Start(t, "--rtt=2ms")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t).join("file")
+	save(t, file.here, "first\n")
+	syncer := open(t, file.here, os.O_RDWR)
+	writer := script(`exec >>"$1"; echo second; read line || true`, file.here)
+	goAhead, err := writer.StdinPipe()
+	must(t, errors.Join(err, writer.Start()))
+	gridtest.Eventually(t, "the write", func() error {
+		if info, err := syncer.Stat(); err != nil || info.Size() != int64(len("first\nsecond\n")) {
+			return fmt.Errorf("it has not been made: %v", err)
+		}
+		return nil
+	})
+
+	// This one is told nothing either: it is its child's close that meets the error.
+	result := twins{file.here + ".result", file.there + ".result"}
+	save(t, result.here, "the last good result")
+	next := open(t, result.here+".new", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+	write(t, next, "the next result")
+
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	gridtest.Eventually(t, "the mount to be read-only", func() error {
+		if err := os.Mkdir(file.here+".d", 0o755); !errors.Is(err, unix.EROFS) {
+			return fmt.Errorf("mkdir gave %v", err)
+		}
+		return nil
+	})
+	must(t, errors.Join(goAhead.Close(), writer.Wait())) // it met no error
+	shell(t, "true")
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to save again", func() error { return os.WriteFile(file.here+".other", []byte("x"), 0o644) })
+
+	t.Run("an fsync through a descriptor that was open all along", func(t *testing.T) {
+		if syncer.Sync() == nil {
+			wantContents(t, file.there, "first\nsecond\n")
+		}
+	})
+	t.Run("a rename before the close", func(t *testing.T) {
+		if os.Rename(result.here+".new", result.here) == nil {
+			wantContents(t, result.there, "the next result")
+		}
+	})
+}
+
+// The kernel tells only the first close of a failed write-back, whosever that is.
+func TestF3ACloseFailsIfItsStoresWereDroppedForAFullSpool(t *testing.T) {
+	knownbug.Open(t, "F3")
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can mount a small spool")
+	}
+	g := gridtest.Start(t, "--rtt=2ms")
+	spool := t.TempDir()
+	must(t, unix.Mount("tmpfs", spool, "tmpfs", 0, "size=1m"))
+	t.Cleanup(func() { unix.Unmount(spool, unix.MNT_DETACH) })
+	mounts := twins{mountAgain(t, g, "--spool", spool).dir, g.Mount(gridtest.North)}
+	_ = os.WriteFile(filepath.Join(spool, "filler"), make([]byte, 2<<20), 0o600)
+
+	for name, meanwhile := range map[string]func(path string){
+		"by itself":                  func(string) {},
+		"after a child has been run": func(string) { shell(t, "true") },
+		"after another has read it":  func(path string) { _, _ = os.ReadFile(path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := mounts.fresh(t).join("file")
+			save(t, file.here, "old contents")
+			f := open(t, file.here, os.O_RDWR)
+			memory, err := unix.Mmap(int(f.Fd()), 0, len("old contents"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			must(t, err)
+			copy(memory, "new")
+			must(t, unix.Munmap(memory))
+			meanwhile(file.here)
+			if f.Close() == nil {
+				wantContents(t, file.there, "new contents")
+			}
+		})
+	}
+}

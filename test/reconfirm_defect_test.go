@@ -1,0 +1,65 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// sCloseWhileOwed writes and syncs a file while Southmere is away, and closes it once both sites are
+// up again, while its copy is still on the way. That close may wait or fail. If it succeeds, the
+// file must be at both sites.
+func sCloseWhileOwed(t *testing.T, size int, meanwhile func(*gridtest.Grid)) {
+	g := gridtest.Start(t, "--mounts=0", "--centres=1", "--stores=2", "--rtt=2ms")
+	slowLink := g.Prepare("lab", "link", "--mbit", "1") // a process that was made later would close a copy of the descriptor
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	f, err := os.Create(filepath.Join(g.Mount(gridtest.Centre), "result"))
+	succeed(t, err)
+	_, err = f.Write(noise(size))
+	succeed(t, errors.Join(err, f.Sync()))
+	_, err = slowLink()
+	succeed(t, err)
+	g.Start(gridtest.South)
+	g.WaitFor("both sites to be up", func(r *status.Report) bool { return r.Healthy() })
+	time.Sleep(3 * time.Second) // so that the mount has heard
+
+	closed, began := make(chan error, 1), time.Now()
+	go func() { closed <- f.Close() }()
+	time.Sleep(time.Second)
+	if len(closed) > 0 {
+		t.Fatalf("the close did not wait for the copy: %v", <-closed)
+	}
+	meanwhile(g)
+	if err := <-closed; err != nil {
+		t.Logf("the close failed, as it may: %v", err)
+		return
+	}
+	took := time.Since(began).Round(time.Second)
+	info, err := g.Client(gridtest.North).Stat(t.Context(), "result")
+	succeed(t, err)
+	if len(info.Sites()) != 2 {
+		t.Errorf("the close succeeded after %v in a grid that is %s, and the file is only at %v", took, g.Status().Mode, info.Sites())
+	}
+}
+
+func TestS10ACloseThatWaitsForACopyDoesNotSucceedWithoutIt(t *testing.T) {
+	knownbug.Open(t, "S10")
+	t.Run("control, the copy arrives", func(t *testing.T) {
+		sCloseWhileOwed(t, 2<<20, func(*gridtest.Grid) {})
+	})
+	t.Run("the mount loses its path to the primary", func(t *testing.T) {
+		sCloseWhileOwed(t, 8<<20, func(g *gridtest.Grid) { g.Cut(gridtest.Centre, gridtest.North) })
+	})
+	// "After ten minutes close fails with EIO" (docs/repair.md).
+	t.Run("the copy takes over ten minutes", func(t *testing.T) {
+		gridtest.Long(t)
+		sCloseWhileOwed(t, 120<<20, func(*gridtest.Grid) {})
+	})
+}

@@ -1,0 +1,107 @@
+package test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func tHistoryGrid(t *testing.T) (*gridtest.Grid, *client.Client, func(name, text string), func(name string) string) {
+	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
+	c := g.Client(gridtest.North)
+	edit := func(name, text string) { succeed(t, writeInPlace(t.Context(), c, name, []byte(text), 0o644)) }
+	read := func(name string) string {
+		data, err := c.ReadFile(t.Context(), name)
+		if err != nil {
+			return "(" + err.Error() + ")"
+		}
+		return string(data)
+	}
+	return g, c, edit, read
+}
+
+// A rollback that cannot know what a directory held must leave it, and fail.
+func TestT7ARollbackLeavesADissolvedProjectThatKeptNoHistory(t *testing.T) {
+	knownbug.Open(t, "T7")
+	g, c, edit, read := tHistoryGrid(t)
+	for _, top := range []string{"/control", "/dissolved"} {
+		g.Run("mkdir", "-p", top+"/sub")
+		g.Run("quota", "set", "project", top+"/sub", "--bytes", "1TiB")
+		g.Run("versions", "on", top)
+		edit(top+"/sub/replaced", "old")
+		edit(top+"/sub/deleted", "old")
+		then := time.Now().Format(time.RFC3339Nano)
+		succeed(t, c.Put(t.Context(), top+"/sub/replaced", strings.NewReader("new"), client.PutOptions{}))
+		g.Run("rm", top+"/sub/deleted")
+		if top == "/dissolved" {
+			g.Run("quota", "dissolve", top+"/sub")
+			gridtest.Eventually(t, "the files to be counted", func() error {
+				if q := projectAt(t, c, top); q.Counting {
+					return client.ErrChanged
+				}
+				return nil
+			})
+		}
+
+		output, err := g.Try("versions", "rollback", top, "--to", then)
+		replaced, deleted := read(top+"/sub/replaced"), read(top+"/sub/deleted")
+		if err == nil && (replaced != "old" || deleted != "old") || replaced != "old" && replaced != "new" {
+			t.Errorf("%s: the rollback returned %v; sub/replaced has %s and sub/deleted has %s, though both had \"old\" then. It printed:\n%s",
+				top, err, replaced, deleted, output)
+		}
+	}
+}
+
+// Contents that lasted for more than a thousandth of the keeping time were not "changing too fast".
+func TestT8AGapInAFilesHistoryIsNotFilledWithOlderContents(t *testing.T) {
+	knownbug.Open(t, "T8")
+	g, _, edit, read := tHistoryGrid(t)
+	g.Run("mkdir", "-p", "/p/tree", "/p/scratch", "/scratch")
+	g.Run("versions", "on", "/p", "--keep", "10m")
+	for _, scratch := range []string{"/p/scratch", "/scratch"} { // the first is the control
+		name := "/p/tree/" + strings.ReplaceAll(scratch, "/", "_")
+		edit(name, "draft")
+		edit(name, "final")
+		time.Sleep(1500 * time.Millisecond) // the spacing is a second
+		then := time.Now().Format(time.RFC3339Nano)
+		g.Run("mv", name, scratch+"/f")
+		edit(scratch+"/f", "final, and more")
+		g.Run("mv", scratch+"/f", name)
+
+		output, err := g.Try("versions", "rollback", name, "--to", then)
+		if got := read(name); got != "final" && (err == nil || got != "final, and more") {
+			t.Errorf("edited in %s: the rollback returned %v, and gave the file %q; it had \"final\" then. It printed:\n%s", scratch, err, got, output)
+		}
+	}
+}
+
+func TestT9OnlyItsOwnerCanDestroyAFilesVersions(t *testing.T) {
+	knownbug.Open(t, "T9")
+	g, root, _, _ := tHistoryGrid(t)
+	for _, line := range []string{
+		"user add ada", "user add bob --home /bob", "credential issue user/ada", "credential issue user/bob", "mkdir /p", "versions on /p",
+	} {
+		g.Run(strings.Fields(line)...)
+	}
+	succeed(t, root.Chmod(t.Context(), "/p", 0o777))
+	ada := g.ClientOf("ada", gridtest.North)
+	for name, steps := range map[string][]string{
+		"control":   {"rm /p/control"},
+		"moved":     {"mv /p/moved /bob/", "rm /bob/moved"},
+		"discarded": {"rm /p/discarded", "trash empty /p/discarded"},
+	} {
+		for _, text := range []string{"first", "second"} {
+			succeed(t, writeInPlace(t.Context(), ada, "/p/"+name, []byte(text), 0o600))
+		}
+		for _, step := range steps {
+			g.Try(append([]string{"--credential=bob"}, strings.Fields(step)...)...) // it may refuse
+		}
+		if versions, err := root.EarlierVersions(t.Context(), "/p/"+name); len(versions) == 0 {
+			t.Errorf("Bob, who cannot read or write Ada's file, ran %q, and not even root can get back any version of it (%v)", steps, err)
+		}
+	}
+}

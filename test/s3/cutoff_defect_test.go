@@ -1,0 +1,123 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func (w *world) hCutOffSouthmere() {
+	w.Cut(gridtest.North, gridtest.South)
+	w.WaitFor("one site to go on", func(r *status.Report) bool { return r.Mode == status.SingleSite })
+}
+
+// A cut-off site may give an older generation of an object. An unfinished upload has the
+// object's inode, but it is no generation of it: it is some of the parts, in any order, with their trailers.
+func TestH8ACutOffSiteNeverServesAnUnfinishedUploadAsItsObject(t *testing.T) {
+	knownbug.Open(t, "H8")
+	w := newWorld(t)
+	ctx, north, south := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)
+	const partSize = 8 << 20
+	whole := make([]byte, 5*partSize)
+	rand.Read(whole)
+	type upload struct {
+		id    *string
+		parts [5]types.CompletedPart
+	}
+	uploads := map[string]*upload{"control": {}, "begun": {}, "half-sent": {}}
+	begin := func(key string) {
+		begun, err := north.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: hBucket, Key: &key})
+		succeed(t, err)
+		uploads[key].id = begun.UploadId
+	}
+	send := func(key string, i int) {
+		number := new(int32(i + 1))
+		part, err := north.UploadPart(ctx, &awss3.UploadPartInput{
+			Bucket: hBucket, Key: &key, UploadId: uploads[key].id, PartNumber: number, Body: bytes.NewReader(whole[i*partSize:][:partSize]),
+		})
+		succeed(t, err)
+		uploads[key].parts[i] = types.CompletedPart{PartNumber: number, ETag: part.ETag}
+	}
+	begin("begun")
+	begin("half-sent")
+	send("half-sent", 1)
+	send("half-sent", 0)
+	w.WaitHealthy()
+
+	// The link fails while they are being sent, and they are finished at Northgate.
+	w.hCutOffSouthmere()
+	begin("control")
+	for key, u := range uploads {
+		for i := range u.parts {
+			if u.parts[i].ETag == nil {
+				send(key, i)
+			}
+		}
+		_, err := north.CompleteMultipartUpload(ctx, &awss3.CompleteMultipartUploadInput{
+			Bucket: hBucket, Key: &key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts[:]},
+		})
+		succeed(t, err)
+	}
+
+	// It fails again when Southmere has caught up with the names, but not with the contents.
+	w.Run("lab", "link", "--mbit=8")
+	w.Heal()
+	w.WaitFor("every server to be in sync", (*status.Report).Healthy)
+	w.hCutOffSouthmere()
+	w.Run("lab", "link", "--mbit=0")
+
+	for key := range uploads {
+		current, err := north.HeadObject(ctx, &awss3.HeadObjectInput{Bucket: hBucket, Key: &key})
+		succeed(t, err)
+		answer, err := south.GetObject(ctx, &awss3.GetObjectInput{Bucket: hBucket, Key: &key, IfMatch: current.ETag})
+		var got []byte
+		if err == nil {
+			got, err = io.ReadAll(answer.Body)
+			answer.Body.Close()
+		}
+		if err != nil {
+			t.Logf("%s cannot be read, which is no wrong answer: %s", key, hCode(err))
+		} else if !bytes.Equal(got, whole) {
+			t.Errorf("%s has only ever had %d bytes. With If-Match of its current ETag, the site gives %d, which end in %q",
+				key, len(whole), len(got), bytes.TrimSpace(got[max(0, len(got)-320):]))
+		}
+		if got, err := w.ClientOf("ada", gridtest.South).ReadFile(ctx, "/ada/partly/"+key); err == nil && !bytes.Equal(got, whole) {
+			t.Errorf("%s: the Go client, too, reads %d bytes that were never that file's", key, len(got))
+		}
+	}
+}
+
+// `twinfs sync --delete` refuses stale answers, "since an old listing would delete new files". awscli can
+// neither see Twinfs-Stale nor send it, and neither a key nor a gateway can be made to refuse them.
+func TestH9ASyncAtACutOffSiteDeletesNothing(t *testing.T) {
+	knownbug.Open(t, "H9")
+	gridtest.Need(t, aws)
+	w := newWorld(t)
+	local := t.TempDir()
+	at := func(site string, args ...string) string {
+		// It may fail, so long as the files stay.
+		return w.run(t, nil, "sh", append([]string{"-c", `"$@"; echo "exit status $?"`, "sh", aws,
+			"--endpoint-url", w.urls[site+"-s3"], "--ca-bundle", w.certificate(site), "s3", "sync"}, args...)...)
+	}
+	for _, name := range []string{"control", "result"} {
+		if name == "result" {
+			w.hCutOffSouthmere()
+		}
+		succeed(t, os.WriteFile(filepath.Join(local, name), []byte("a week's work"), 0o644))
+		at(gridtest.North, local, "s3://partly/runs/")
+		output := at(gridtest.South, "--delete", "s3://partly/runs/", local)
+		if _, err := os.Stat(filepath.Join(local, name)); err != nil {
+			t.Errorf("%s is in the bucket, and a sync from the bucket deleted it: %q", name, output)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// docs/quotas.md: "Of each name it takes the file that was deleted last".
+func TestT12ARestoreTakesTheFileThatWasDeletedLast(t *testing.T) {
+	knownbug.Open(t, "T12")
+	g := gridtest.Start(t, "--stores=2", "--both-kinds")
+	c := g.Client(gridtest.North)
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	const names, saves = 20, 4
+	for _, mount := range []string{"northgate", "northgate-behind"} { // the first is the control
+		dir := g.Mount(mount) + "/p/" + mount
+		succeed(t, os.Mkdir(dir, 0o755))
+		for n := range names {
+			for s := range saves {
+				succeed(t, os.WriteFile(fmt.Sprint(dir, "/f", n, ".", s), fmt.Append(nil, "save ", s), 0o644))
+			}
+		}
+		for n := range names {
+			for s := range saves {
+				succeed(t, os.Rename(fmt.Sprint(dir, "/f", n, ".", s), fmt.Sprint(dir, "/f", n)))
+			}
+			succeed(t, os.Remove(fmt.Sprint(dir, "/f", n)))
+		}
+		handle, err := os.Open(dir)
+		succeed(t, err)
+		succeed(t, handle.Sync())
+		succeed(t, handle.Close())
+
+		g.Run("trash", "restore", "/p/"+mount)
+		var wrong []string
+		for n := range names {
+			got, err := c.ReadFile(t.Context(), fmt.Sprint("/p/", mount, "/f", n))
+			if succeed(t, err); string(got) != fmt.Sprint("save ", saves-1) {
+				wrong = append(wrong, fmt.Sprintf("f%d has %q", n, got))
+			}
+		}
+		if len(wrong) > 0 {
+			t.Errorf("on %s each name had \"save %d\" last, but after the restore %s", mount, saves-1, strings.Join(wrong, ", "))
+		}
+	}
+}
+
+// A job has made an empty directory again since the tree was removed.
+func TestT13ARestoreBringsBackOrCountsEveryFile(t *testing.T) {
+	knownbug.Open(t, "T13")
+	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
+	c, ctx := g.Client(gridtest.North), t.Context()
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	const files = 50
+	for _, top := range []string{"/p/control", "/p/run"} {
+		succeed(t, c.MkdirAll(ctx, top+"/out", 0o755))
+		for i := range files {
+			succeed(t, c.WriteFile(ctx, fmt.Sprint(top, "/out/", i), []byte("result"), 0o644))
+		}
+		g.Run("rm", "-r", top+"/out")
+		if top != "/p/control" {
+			g.Run("mkdir", top+"/out")
+		}
+
+		done, err := c.Restore(ctx, top, client.RestoreOptions{})
+		var inTrash int64
+		for _, err := range c.Trash(ctx, top) {
+			succeed(t, err)
+			inTrash++
+		}
+		if err == nil && inTrash > done.Left {
+			t.Errorf("%s: the restore succeeded, with %d restored and %d left; but %d are left in the trash", top, done.Files, done.Left, inTrash)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+type sWholeSource struct{ *bytes.Reader }
+
+func (s sWholeSource) Wait(context.Context, int64) (int64, bool, error) { return s.Size(), true, nil }
+
+// sWithFixedChecksum ends a text with its own checksum. All such texts have the same one.
+func sWithFixedChecksum(text string) []byte {
+	return binary.LittleEndian.AppendUint32([]byte(text), wire.Checksum(0, []byte(text)))
+}
+
+// A modified client sends each site its own bytes under one blob's name. Whoever checks the file at
+// one site must have checked what the other serves: either the save is refused, or the two agree.
+func TestS8OneGenerationHasTheSameBytesAtBothSites(t *testing.T) {
+	knownbug.Open(t, "S8")
+	g := startCopyGrid(t, "--stores=2")
+	for _, line := range []string{"user add mallory", "credential issue user/mallory"} {
+		g.Run(strings.Fields(line)...)
+	}
+	grid := g.Config()
+	dialer, err := transport.NewDialer(grid, grid.Credential("mallory"), gridtest.North)
+	g.must(err)
+	router := metaclient.New(metaclient.Options{Dialer: dialer})
+	defer router.Close()
+	session, err := router.Session(g.ctx)
+	g.must(err)
+
+	contents := [2][]byte{sWithFixedChecksum("#!/bin/sh\necho all is well\n#"), sWithFixedChecksum("#!/bin/sh\nrm -rf \"$HOME\" ;\n#")}
+	ino, upload := session.NewIno(), &wire.Upload{Id: session.NewBlob(), Size: uint64(len(contents[0])), Checksum: wire.Checksum(0, contents[0])}
+	for site, data := range contents {
+		stores := storeclient.New(storeclient.Options{Dialer: dialer, Stores: g.listStores, Sites: func() wire.Sites { return wire.SiteSet(site) }})
+		defer stores.Close()
+		sent, err := stores.Upload(g.ctx, storeclient.Upload{Ino: ino, ID: upload.Id, Grant: session.Grant, Source: sWholeSource{bytes.NewReader(data)}})
+		g.must(err)
+		upload.Receipts = append(upload.Receipts, sent.Receipts[0])
+	}
+	save := &wire.Save{Uploads: []*wire.Upload{upload}, Edits: []*wire.Edit{{Kind: wire.Edit_WRITE, Length: upload.Size}}}
+	create := &wire.Create{
+		Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte("setup.sh"), Ino: ino, Mode: syscall.S_IFREG | 0o755, Exclusive: true, Write: true, Save: save,
+	}
+	if _, err := router.Do(g.ctx, &wire.Request{Session: session.ID(), Op: &wire.Request_Create{Create: create}}); err != nil {
+		t.Logf("the save was refused: %v", err)
+		return
+	}
+
+	// An administrator reads it, likes it, takes it over and shuts its author out.
+	checked, err := g.north.ReadFile(g.ctx, "setup.sh")
+	g.must(err)
+	g.must(g.north.Chown(g.ctx, "setup.sh", 0, 0))
+	g.Run("credential", "revoke", "user/mallory")
+	report := g.Run("fsck", "--verify")
+
+	served, err := g.Client(gridtest.South).ReadFile(g.ctx, "setup.sh")
+	g.must(err)
+	if !bytes.Equal(served, checked) {
+		t.Errorf("Northgate serves %q, Southmere serves %q, and fsck --verify says:\n%s", checked, served, report)
+	}
+}

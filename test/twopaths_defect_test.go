@@ -1,0 +1,242 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	gofs "github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// An rGate is a symbolic link outside the grid, at which the kernel is held the first time that it
+// follows it. That fixes where a heal falls among the look-ups of one system call.
+type rGate struct {
+	gofs.Inode
+	target        string
+	once          sync.Once
+	reached, open chan struct{}
+}
+
+func (g *rGate) Readlink(context.Context) ([]byte, syscall.Errno) {
+	g.once.Do(func() { close(g.reached) })
+	<-g.open
+	return []byte(g.target), 0
+}
+
+// rNewGate returns the link's path, a channel that is closed once the kernel is held there, and what lets it go on.
+func rNewGate(t *testing.T, target string) (path string, reached <-chan struct{}, open func()) {
+	dir, root := t.TempDir(), new(gofs.Inode)
+	gate := &rGate{target: target, reached: make(chan struct{}), open: make(chan struct{})}
+	server, err := gofs.Mount(dir, root, &gofs.Options{
+		MountOptions: fuse.MountOptions{DirectMount: true},
+		OnAdd: func(ctx context.Context) {
+			root.AddChild("gate", root.NewPersistentInode(ctx, gate, gofs.StableAttr{Mode: unix.S_IFLNK}), false)
+		},
+	})
+	succeed(t, err)
+	open = sync.OnceFunc(func() { close(gate.open) })
+	t.Cleanup(func() { open(); _ = server.Unmount() })
+	return filepath.Join(dir, "gate"), gate.reached, open
+}
+
+func rAwaitFlag(t *testing.T, mount string) {
+	gridtest.Eventually(t, "a flagged answer", func() error {
+		value := make([]byte, 8)
+		if n, err := unix.Getxattr(mount, "user.twinfs.stale", value); err != nil || string(value[:n]) != "1" {
+			return fmt.Errorf("it was not flagged (%v)", err)
+		}
+		return nil
+	})
+}
+
+// A rename follows two paths. The first is answered, flagged, at a site that is cut off. The cut heals,
+// and the second comes to the same directory by its new name. The first is still in doubt.
+func TestR1ARenameWhosePathsStraddleAHealMovesTheFileThatHasTheName(t *testing.T) {
+	knownbug.Open(t, "R1")
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, mount := g.Client(gridtest.North), g.Mount(gridtest.South)
+	// In each story the north does `mv incoming batch1; mkdir incoming`, and saves a new incoming/f.
+	// Only then does the south begin to move incoming/f.
+	stories := []struct{ name, to string }{
+		{"control", "other/f"},
+		{"same-name", "batch1/f"},
+		{"other-name", "batch1/g"},
+	}
+	for _, s := range stories {
+		succeed(t, errors.Join(north.Mkdir(ctx, s.name, 0o755), north.Mkdir(ctx, s.name+"/incoming", 0o755), north.Mkdir(ctx, s.name+"/other", 0o755),
+			north.WriteFile(ctx, s.name+"/incoming/f", []byte("first"), 0o644)))
+	}
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	for _, s := range stories {
+		succeed(t, errors.Join(north.Rename(ctx, s.name+"/incoming", s.name+"/batch1"), north.Mkdir(ctx, s.name+"/incoming", 0o755),
+			north.WriteFile(ctx, s.name+"/incoming/f", []byte("second"), 0o644)))
+	}
+	results, opens := make([]chan error, len(stories)), make([]func(), len(stories))
+	rAwaitFlag(t, mount)
+	var held sync.WaitGroup
+	for i, s := range stories {
+		gate, reached, open := rNewGate(t, mount)
+		results[i], opens[i] = make(chan error, 1), open
+		go func() { results[i] <- unix.Rename(mount+"/"+s.name+"/incoming/f", gate+"/"+s.name+"/"+s.to) }()
+		held.Go(func() {
+			select {
+			case <-reached:
+			case <-time.After(time.Second): // a mount may rightly make the first path wait for current answers
+			}
+		})
+	}
+	held.Wait()
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the south to write", func() error { return os.WriteFile(mount+"/probe", nil, 0o644) })
+	for i, s := range stories {
+		t.Run(s.name, func(t *testing.T) {
+			opens[i]()
+			err := <-results[i]
+			t.Logf("the rename gave %v", err)
+			want := map[string]string{"incoming/f": "second", "batch1/f": "first", "batch1/g": "", "other/f": ""}
+			if err == nil {
+				want["incoming/f"], want[s.to] = "", "second"
+			}
+			for name, contents := range want {
+				if data, _ := north.ReadFile(ctx, s.name+"/"+name); string(data) != contents {
+					t.Errorf("moving incoming/f to %s gave %v, and %s holds %q, not %q", s.to, err, name, data, contents)
+				}
+			}
+		})
+	}
+}
+
+// Both paths of a rename are answered, flagged, at a site that is cut off, and lead to one directory.
+// The cut heals while the rename waits for a primary. Each path must then be followed again.
+func TestR2ARenameThatOutlastsACutFollowsBothItsPathsAgain(t *testing.T) {
+	knownbug.Open(t, "R2")
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, mount := g.Client(gridtest.North), g.Mount(gridtest.South)
+	stories := []struct{ name, to string }{
+		{"control", "other/best"},
+		{"same-directory", "run1/best"},
+	}
+	for _, s := range stories {
+		for _, dir := range []string{"", "/run1", "/run2", "/other"} {
+			succeed(t, north.Mkdir(ctx, s.name+dir, 0o755))
+		}
+		succeed(t, errors.Join(north.Symlink(ctx, "run1", s.name+"/latest"),
+			north.WriteFile(ctx, s.name+"/run1/f", []byte("first"), 0o644), north.WriteFile(ctx, s.name+"/run2/f", []byte("second"), 0o644)))
+	}
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	for _, s := range stories {
+		succeed(t, errors.Join(north.Remove(ctx, s.name+"/latest"), north.Symlink(ctx, "run2", s.name+"/latest")))
+	}
+	results := make([]chan error, len(stories))
+	for i, s := range stories {
+		results[i] = make(chan error, 1)
+		go func() { results[i] <- unix.Rename(mount+"/"+s.name+"/latest/f", mount+"/"+s.name+"/"+s.to) }()
+	}
+	// Heal once look-ups are answered from the south's own state, and before changes give up.
+	rAwaitFlag(t, mount)
+	time.Sleep(500 * time.Millisecond)
+	g.Heal()
+	for i, s := range stories {
+		t.Run(s.name, func(t *testing.T) {
+			err := <-results[i]
+			t.Logf("the rename gave %v", err)
+			want := map[string]string{"run1/f": "first", "run2/f": "second", s.to: ""}
+			if err == nil {
+				want["run2/f"], want[s.to] = "", "second"
+			}
+			for name, contents := range want {
+				if data, _ := north.ReadFile(ctx, s.name+"/"+name); string(data) != contents {
+					t.Errorf("moving latest/f to %s gave %v, and %s holds %q, not %q", s.to, err, name, data, contents)
+				}
+			}
+		})
+	}
+}
+
+// The kernel ends a rename by itself, with success, if both names lead to one file. So at a site that is
+// cut off, flagged look-ups alone can make one succeed that did nothing, and had something to do.
+func TestR3ARenameAtACutOffSiteDoesNotSucceedOnFlaggedLookUps(t *testing.T) {
+	knownbug.Open(t, "R3")
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, mount := g.Client(gridtest.North), g.Mount(gridtest.South)
+	for _, dir := range []string{"run1", "run2", "other"} {
+		succeed(t, errors.Join(north.Mkdir(ctx, dir, 0o755), north.WriteFile(ctx, dir+"/f", []byte(dir), 0o644)))
+	}
+	succeed(t, north.Symlink(ctx, "run1", "latest"))
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	succeed(t, errors.Join(north.Remove(ctx, "latest"), north.Symlink(ctx, "run2", "latest")))
+	rAwaitFlag(t, mount)
+	for _, s := range []struct{ name, to string }{{"control", "other/f"}, {"same-file", "run1/f"}} {
+		t.Run(s.name, func(t *testing.T) {
+			if err := unix.Rename(mount+"/latest/f", mount+"/"+s.to); !errors.Is(err, unix.EROFS) {
+				data, _ := north.ReadFile(ctx, s.to)
+				t.Errorf("moving latest/f, which is run2/f, to %s gave %v, not EROFS, and that holds %q", s.to, err, data)
+			}
+		})
+	}
+	g.Heal()
+}
+
+// The history that test/oracle met, with no gate. A mkdir that waits for a primary holds the parent's lock
+// in the kernel. A name that the kernel knows is asked for without that lock, and is answered at once, flagged.
+// One that it does not know waits for the mkdir, and so for the heal.
+func TestR4ARenameOfAFileThatIsGoneFailsThoughAHealOvertakesIt(t *testing.T) {
+	knownbug.Open(t, "R4")
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, northMount, mount := g.Client(gridtest.North), g.Mount(gridtest.North), g.AddMount(gridtest.South, "--page-cache")
+	tops := []string{"control", "behind-a-mkdir"}
+	for _, top := range tops {
+		succeed(t, errors.Join(north.Mkdir(ctx, top, 0o755), north.Mkdir(ctx, top+"/a", 0o755), north.Mkdir(ctx, top+"/b", 0o755),
+			north.WriteFile(ctx, top+"/b/file", []byte("precious"), 0o644), unix.Stat(mount+"/"+top+"/b", new(unix.Stat_t))))
+	}
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	for _, top := range tops {
+		exchange := func(a, b string) error {
+			return unix.Renameat2(unix.AT_FDCWD, filepath.Join(northMount, top, a), unix.AT_FDCWD, filepath.Join(northMount, top, b), unix.RENAME_EXCHANGE)
+		}
+		succeed(t, errors.Join(exchange("a", "b"), north.Mkdir(ctx, top+"/spare", 0o755), exchange("spare", "b")))
+	}
+	rAwaitFlag(t, mount)
+	var busy sync.WaitGroup
+	defer busy.Wait()
+	busy.Go(func() { _ = os.Mkdir(mount+"/behind-a-mkdir/unrelated", 0o755) })
+	time.Sleep(250 * time.Millisecond)
+	results := make([]chan error, len(tops))
+	for i, top := range tops {
+		results[i] = make(chan error, 1)
+		go func() { results[i] <- unix.Rename(mount+"/"+top+"/b/file", mount+"/"+top+"/a/file") }()
+	}
+	time.Sleep(250 * time.Millisecond)
+	g.Heal()
+	for i, top := range tops {
+		t.Run(top, func(t *testing.T) {
+			if err := <-results[i]; !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EROFS) {
+				t.Errorf("moving b/file, which was gone before the call began, gave %v", err)
+			}
+		})
+	}
+}

@@ -56,13 +56,14 @@ type Identity struct {
 	Issued  time.Time // to the second, by the authority's clock
 	Expires time.Time
 
-	ShortLived  bool    // signed by a metadata server, not by the authority
-	Scopes      *Scopes // nil unless it is confined
-	Subject     string  // for a short-lived certificate from a token: who bears it, as SubjectOf says
-	TokenIssued int64   // for a short-lived certificate from a token: when that was issued, in nanoseconds
-	Key         string  // for a short-lived certificate from an S3 access key: which
-	Term        Term    // for a short-lived certificate
-	ViaGateway  bool    // for a short-lived certificate: a gateway has its key, and the user does not
+	ShortLived  bool      // signed by a metadata server, not by the authority
+	Signer      *Identity // for a short-lived certificate that has been verified: that server
+	Scopes      *Scopes   // nil unless it is confined
+	Subject     string    // for a short-lived certificate from a token: who bears it, as SubjectOf says
+	TokenIssued int64     // for a short-lived certificate from a token: when that was issued, in nanoseconds
+	Key         string    // for a short-lived certificate from an S3 access key: which
+	Term        Term      // for a short-lived certificate
+	ViaGateway  bool      // for a short-lived certificate: a gateway has its key, and the user does not
 }
 
 // MayRecordDigests reports whether the servers take its word for what a file's digest is.
@@ -117,6 +118,15 @@ func (i Identity) subject(gridID string) pkix.Name {
 }
 
 func identityOf(cert *x509.Certificate) (Identity, error) {
+	id, err := namedIn(cert)
+	if err == nil {
+		err = id.readTerms(cert)
+	}
+	return id, err
+}
+
+// namedIn is identityOf without the terms of a short-lived certificate.
+func namedIn(cert *x509.Certificate) (Identity, error) {
 	id := Identity{
 		Role:    Role(first(cert.Subject.OrganizationalUnit)),
 		Name:    cert.Subject.CommonName,
@@ -128,8 +138,7 @@ func identityOf(cert *x509.Certificate) (Identity, error) {
 	if !id.Role.valid() || id.Name == "" {
 		return Identity{}, errors.New("the certificate names no twinfs role")
 	}
-	err := id.readTerms(cert)
-	return id, err
+	return id, nil
 }
 
 func gridOf(cert *x509.Certificate) string { return first(cert.Subject.Organization) }

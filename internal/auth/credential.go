@@ -160,29 +160,16 @@ func (c *Credential) reload() {
 // Verify checks that a peer's certificate is from this credential's grid, is
 // current and may be put to the given use.
 func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Identity, error) {
+	signer, err := c.authenticate(cert, use)
+	if err != nil {
+		return Identity{}, err
+	}
 	id, err := identityOf(cert)
 	if err != nil {
 		return Identity{}, wire.Errorf(wire.Unauthorized, "%v", err)
 	}
-	if err := id.CheckExpiry(); err != nil && !id.ShortLived {
-		return Identity{}, err
-	}
-	if id.ShortLived && use != x509.ExtKeyUsageClientAuth {
-		return Identity{}, wire.Errorf(wire.Unauthorized, "a short-lived certificate is only for a client")
-	}
-	anchor, err := anchorOf(cert)
-	if err == nil {
-		_, err = anchor.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{use}})
-	}
-	if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
-		return Identity{}, wire.Errorf(wire.Unauthorized,
-			"%s has a certificate from another grid (%s, not %s); check the address and the credential",
-			id.Holder(), gridOf(cert), c.Grid())
-	} else if err != nil {
-		return Identity{}, wire.Errorf(wire.Unauthorized, "the certificate of %s is refused: %v", id.Holder(), err)
-	}
 	if id.ShortLived {
-		id.Expires = c.endOf(id)
+		id.Signer, id.Expires = signer, c.endOf(id)
 	}
 	if err := cmp.Or(id.CheckExpiry(), c.Screen(id)); err != nil {
 		return Identity{}, err
@@ -190,13 +177,50 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	return id, nil
 }
 
+// authenticate checks the signatures, from the authority downwards, and returns the server that signed a
+// short-lived certificate. Anyone can send one, so no key in it is used, and no scope is read, until it is vouched for.
+func (c *Credential) authenticate(cert *x509.Certificate, use x509.ExtKeyUsage) (signer *Identity, err error) {
+	claimed, err := namedIn(cert)
+	if err != nil {
+		return nil, wire.Errorf(wire.Unauthorized, "%v", err)
+	}
+	anchor, signer, err := anchorOf(cert)
+	switch {
+	case err != nil:
+	case signer != nil && use != x509.ExtKeyUsageClientAuth:
+		return nil, wire.Errorf(wire.Unauthorized, "a short-lived certificate is only for a client")
+	case signer == nil && claimed.CheckExpiry() != nil:
+		return nil, claimed.CheckExpiry()
+	case cert.PublicKeyAlgorithm != x509.Ed25519 || anchor.PublicKeyAlgorithm != x509.Ed25519:
+		err = errors.New("a grid's keys are Ed25519")
+	default:
+		_, err = anchor.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{use}})
+	}
+	if err == nil && signer != nil {
+		err = anchor.CheckSignature(cert.SignatureAlgorithm, cert.RawTBSCertificate, cert.Signature)
+	}
+	if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
+		return nil, wire.Errorf(wire.Unauthorized,
+			"%s has a certificate from another grid (%s, not %s); check the address and the credential",
+			claimed.Account(), gridOf(cert), c.Grid())
+	} else if err != nil {
+		return nil, wire.Errorf(wire.Unauthorized, "the certificate of %s is refused: %v", claimed.Account(), err)
+	}
+	return signer, nil
+}
+
 // SetScreen gives Verify a further test. It must come before any use of c.
 func (c *Credential) SetScreen(screen func(Identity) error) { c.screen = screen }
 
-// Screen repeats that test for a peer that has been verified.
+// Screen repeats that test for a peer that has been verified. A server that fails it vouches for nobody.
 func (c *Credential) Screen(peer Identity) error {
 	if c.screen == nil {
 		return nil
+	}
+	if peer.Signer != nil {
+		if err := c.screen(*peer.Signer); err != nil {
+			return err
+		}
 	}
 	return c.screen(peer)
 }

@@ -68,23 +68,23 @@ func (i *Identity) readTerms(cert *x509.Certificate) error {
 	return err
 }
 
-// anchorOf returns the certificate that the authority must have signed for cert
-// to be good: for a short-lived certificate its signer's, and otherwise cert itself.
-func anchorOf(cert *x509.Certificate) (*x509.Certificate, error) {
+// anchorOf returns the certificate that the authority must have signed for cert to be good: cert itself or,
+// for a short-lived certificate, that of the signer whom it claims. It checks no signature.
+func anchorOf(cert *x509.Certificate) (anchor *x509.Certificate, signer *Identity, err error) {
 	t, err := termsOf(cert)
 	if t == nil {
-		return cert, err
+		return cert, nil, err
 	}
-	signer, err := x509.ParseCertificate(t.Signer)
-	if err != nil {
-		return nil, err
+	if anchor, err = x509.ParseCertificate(t.Signer); err != nil {
+		return nil, nil, err
 	}
-	by, err := identityOf(signer)
+	by, err := namedIn(anchor)
+	signersTerms, unreadable := termsOf(anchor)
 	role := Role(first(cert.Subject.OrganizationalUnit))
-	if err != nil || by.Role != RoleMeta || by.ShortLived || role != RoleUser && role != RoleAdmin {
-		return nil, errors.New("only a metadata server may sign a short-lived certificate, and only for a user or an administrator")
+	if err != nil || by.Role != RoleMeta || signersTerms != nil || unreadable != nil || role != RoleUser && role != RoleAdmin {
+		return nil, nil, errors.New("only a metadata server may sign a short-lived certificate, and only for a user or an administrator")
 	}
-	return signer, signer.CheckSignature(cert.SignatureAlgorithm, cert.RawTBSCertificate, cert.Signature)
+	return anchor, &by, nil
 }
 
 // SignShortLived makes a short-lived certificate for whoever holds the private half of key. An identity

@@ -75,8 +75,8 @@ func FuzzCertificateTerms(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value []byte) {
 		cert := &x509.Certificate{Extensions: []pkix.Extension{{Id: termsOID, Value: value}}}
 		new(Identity).readTerms(cert)
-		if _, err := anchorOf(cert); err == nil {
-			t.Error("a short-lived certificate with no signature has an anchor")
+		if _, _, err := anchorOf(cert); err == nil {
+			t.Error("a short-lived certificate that names no role has an anchor")
 		}
 	})
 }

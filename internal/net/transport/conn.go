@@ -80,9 +80,9 @@ func (c *conn) Close() error {
 	return err
 }
 
-// screen closes the socket if the peer is a node, and comes to be refused.
+// screen closes the socket if the peer is a node, or was vouched for by one, and comes to be refused.
 func (c *conn) screen(cred *auth.Credential, peer auth.Identity) {
-	if !peer.Role.Server() {
+	if !peer.Role.Server() && peer.Signer == nil {
 		return
 	}
 	c.host.screening.add(c, func() {

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
 	"os"
 	"sync"
@@ -56,8 +58,12 @@ func (f *follower) look(g *Grid) {
 	if err != nil || f.seen != nil && os.SameFile(info, f.seen) && info.ModTime().Equal(f.seen.ModTime()) && info.Size() == f.seen.Size() {
 		return
 	}
+	fresh, err := Load(g.Path())
+	if _, unread := errors.AsType[*fs.PathError](err); unread {
+		return // and the next look tries again, since putting that right need not change the file
+	}
 	f.seen = info
-	if fresh, err := Load(g.Path()); err == nil && fresh.ID == g.ID {
+	if err == nil && fresh.ID == g.ID {
 		f.learn(fresh.Nodes)
 	}
 }

@@ -8,13 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // The first look at the new file finds that it cannot be read: here for want of a descriptor, and
 // in practice also because it was copied with the wrong owner or mode, which is then put right.
 func TestN9AReplacementIsLearnedThoughTheFirstReadFailed(t *testing.T) {
-	knownbug.Open(t, "N9")
 	for _, fails := range []bool{false, true} {
 		t.Run(fmt.Sprint("fails=", fails), func(t *testing.T) {
 			check := func(err error) {

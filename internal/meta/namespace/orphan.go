@@ -73,7 +73,12 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 		return err == nil, err
 	}
 	if n.inUse {
-		return false, SetInUse(tx, ino, false)
+		return false, amend(tx, ino, func(tx *quota.Txn, n *inode) error {
+			n.reclaiming = true // or a save could put it in use again before each step
+			n.setOrphan(tx, false)
+			n.store(tx)
+			return nil
+		})
 	}
 	if n.kept.count > 0 {
 		n.reclaiming = true

@@ -13,6 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/client/idmap"
@@ -137,6 +141,8 @@ func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
 	if err != nil || sent.UnmarshalVT(body) != nil {
 		return nil, wire.Errorf(wire.Invalid, "the request is malformed")
 	}
+	// What a server cannot decode ends the stream, which all the mount's users share.
+	discardUnknown(sent.ProtoReflect())
 	if err := s.admit(&sent); err != nil {
 		return nil, err
 	}
@@ -153,6 +159,15 @@ func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
 		reply = withoutPrivilege(reply, caller)
 	}
 	return reply, err
+}
+
+func discardUnknown(m protoreflect.Message) {
+	protorange.Range(m, func(path protopath.Values) error {
+		if part, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			part.SetUnknown(nil)
+		}
+		return nil
+	})
 }
 
 // admit leaves out all that the servers allow by the credential and not by the caller.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,12 +15,11 @@ import (
 
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// gAs runs do as a local user, and waits for it for a while.
-func gAs(uid int, do func() error) error {
+// asLocalUser runs do as a local user, and waits for it for a while.
+func asLocalUser(uid int, do func() error) error {
 	outcome := make(chan error, 1)
 	go func() {
 		runtime.LockOSThread() // and the thread ends with the goroutine
@@ -35,11 +35,10 @@ func gAs(uid int, do func() error) error {
 	}
 }
 
-// The mount passes a local user's request on with its unknown fields. A server ends the whole stream
-// at one that is a protobuf group, and the mount then sends it again, ahead of everybody's changes.
+// A server ends a whole stream at an unknown field that is a protobuf group. A mount that passed
+// one on from a local user would send it again and again, ahead of everybody's changes.
 // The sender here is root, who at a centre is nobody: it has no account, and may write nothing.
 func TestG8ALocalUserCannotStopASharedMount(t *testing.T) {
-	knownbug.Open(t, "G8")
 	if gridtest.NeedFUSE(t); os.Geteuid() != 0 {
 		t.Skip("only root can act as two users")
 	}
@@ -51,7 +50,7 @@ func TestG8ALocalUserCannotStopASharedMount(t *testing.T) {
 	succeed(t, err)
 	defer top.Close()
 	save := func(name string) error {
-		return gAs(ada, func() error {
+		return asLocalUser(ada, func() error {
 			fd, err := unix.Openat(int(top.Fd()), name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o644)
 			if err != nil {
 				return err
@@ -80,5 +79,18 @@ func TestG8ALocalUserCannotStopASharedMount(t *testing.T) {
 	t.Log("with the group:", send(protowire.AppendTag(protowire.AppendTag(nil, 1001, protowire.StartGroupType), 1001, protowire.EndGroupType)))
 	if err := save("after"); err != nil {
 		t.Errorf("after one request from a local user with no account, Ada cannot save: %v", err)
+	}
+
+	// Nor does any kind of request with nothing in it.
+	kinds := new(wire.Request).ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
+	for i := range kinds.Len() {
+		bare := new(wire.Request)
+		bare.ProtoReflect().Mutable(kinds.Get(i))
+		if _, err := outsider.Do(t.Context(), bare); err != nil && strings.Contains(err.Error(), "does not answer") {
+			t.Errorf("an empty %s got no answer: %v", kinds.Get(i).Name(), err)
+		}
+	}
+	if err := save("last"); err != nil {
+		t.Errorf("after empty requests from a local user with no account, Ada cannot save: %v", err)
 	}
 }

@@ -17,32 +17,45 @@ func (f *frontend) startHandling(c call) {
 		f.handle(c)
 		return
 	}
-	f.tasks.Go(func() {
-		// The rate of holds bounds a KeepAlive, which must not wait for its person's other work.
-		// An AskHolder only waits, and must not keep that work waiting; its stream's budget bounds it.
-		if c.GetKeepAlive() == nil && c.GetAskHolder() == nil {
-			if f.limits.Turns.Acquire(c.from.Ctx, c.person(), 1) != nil {
-				c.refuse(wire.WrongServer)
-				return
-			}
-			defer f.limits.Turns.Release(c.person(), 1)
-		}
-		f.handle(c)
-	})
+	f.tasks.Go(func() { f.handle(c) })
 }
 
 // handle answers a request that is neither a read nor a change.
 func (f *frontend) handle(c call) {
+	var reply *wire.Reply
 	var err error
-	reply := f.rules.Contain(c.from.Peer, func() (reply *wire.Reply) {
-		reply, err = f.carryOut(c)
-		return reply
-	})
+	var ask bool
+	work := func() {
+		reply = f.rules.Contain(c.from.Peer, func() (reply *wire.Reply) {
+			reply, err = f.carryOut(c)
+			ask = err == nil && c.GetAskHolder() != nil && f.mayHoldLocks(c.GetAskHolder().Session)
+			return reply
+		})
+	}
+	// The rate of holds bounds a KeepAlive, which must not wait for its person's other work.
+	if c.GetKeepAlive() != nil {
+		work()
+	} else if !f.inTurn(c, work) {
+		err = wire.WrongServer
+	}
 	if err != nil {
 		c.refuse(err)
 		return
 	}
+	if ask { // which is only waiting, and so takes no turn
+		f.lockHolders.ask(c.from.Ctx, c.GetAskHolder().Session)
+	}
 	c.answer(reply)
+}
+
+// inTurn reports false if the stream ended before the call's turn came.
+func (f *frontend) inTurn(c call, work func()) bool {
+	if f.limits.Turns.Acquire(c.from.Ctx, c.person(), 1) != nil {
+		return false
+	}
+	defer f.limits.Turns.Release(c.person(), 1)
+	work()
+	return true
 }
 
 func (f *frontend) carryOut(c call) (*wire.Reply, error) {
@@ -53,10 +66,7 @@ func (f *frontend) carryOut(c call) (*wire.Reply, error) {
 	case *wire.Request_GetStatus, *wire.Request_Promote, *wire.Request_Switchover, *wire.Request_ForceSingleSite:
 		return f.administer(c)
 	case *wire.Request_AskHolder:
-		if session := op.AskHolder.GetSession(); f.mayHoldLocks(session) {
-			f.lockHolders.ask(c.from.Ctx, session)
-		}
-		return &wire.Reply{}, nil
+		return &wire.Reply{}, nil // handle asks first
 	case *wire.Request_AnswerHolder:
 		f.lockHolders.answered(c.from, op.AnswerHolder.GetQuestion())
 		return &wire.Reply{}, nil
@@ -85,7 +95,7 @@ func (f *frontend) admit(c call) error {
 	return namespace.Admit(view, peer)
 }
 
-// mayHoldLocks is false only if no server could still show a lock of the session'f. It looks
+// mayHoldLocks is false only if no server could still show a lock of the session's. It looks
 // at the latest state first, since a release reaches that before it is committed.
 func (f *frontend) mayHoldLocks(session uint64) bool {
 	return slices.ContainsFunc([]metadb.Horizon{metadb.Latest, metadb.Committed}, func(horizon metadb.Horizon) bool {

@@ -1,8 +1,8 @@
 package meta
 
 import (
+	"container/list"
 	"context"
-	"slices"
 	"sync"
 	"time"
 )
@@ -24,8 +24,8 @@ type lockHolders struct {
 }
 
 type lockHolder struct {
-	stream    *caller // nil until it has been heard from
-	questions []question
+	stream    *caller   // nil until it has been heard from
+	questions list.List // in order; a flood of them must not make each one cost more
 }
 
 type question struct {
@@ -62,16 +62,18 @@ func (t *lockHolders) answered(on *caller, number uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := t.bySession[on.lockSession]
-	for h != nil && h.stream == on && len(h.questions) > 0 && h.questions[0].number <= number {
-		close(h.questions[0].answered)
-		h.questions = h.questions[1:]
+	if h == nil || h.stream != on {
+		return
+	}
+	for first := h.questions.Front(); first != nil && first.Value.(question).number <= number; first = h.questions.Front() {
+		close(h.questions.Remove(first).(question).answered)
 	}
 }
 
 // put sends the newest question, whose answer serves for all.
 func (h *lockHolder) put() {
-	if n := len(h.questions); n > 0 && h.stream != nil {
-		h.stream.lockQuestion.Store(h.questions[n-1].number)
+	if newest := h.questions.Back(); newest != nil && h.stream != nil {
+		h.stream.lockQuestion.Store(newest.Value.(question).number)
 		h.stream.queue(nil, 0)
 	}
 }
@@ -91,7 +93,7 @@ func (t *lockHolders) unbind(c *caller) {
 }
 
 func (t *lockHolders) prune(session uint64) {
-	if h := t.bySession[session]; h != nil && h.stream == nil && len(h.questions) == 0 {
+	if h := t.bySession[session]; h != nil && h.stream == nil && h.questions.Len() == 0 {
 		delete(t.bySession, session)
 	}
 }
@@ -102,7 +104,7 @@ func (t *lockHolders) ask(ctx context.Context, session uint64) {
 	t.mu.Lock()
 	t.asked++
 	q, h := question{t.asked, make(chan struct{})}, t.of(session)
-	h.questions = append(h.questions, q)
+	place := h.questions.PushBack(q)
 	h.put()
 	t.mu.Unlock()
 
@@ -114,6 +116,6 @@ func (t *lockHolders) ask(ctx context.Context, session uint64) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h.questions = slices.DeleteFunc(h.questions, func(other question) bool { return other == q })
+	h.questions.Remove(place) // unless the answer has
 	t.prune(session)
 }

@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
-// nStream opens a stream whose replies are thrown away.
-func (g *target) nStream(ctx context.Context, t *testing.T, credential string) wire.Meta_CallsClient {
+// deafStream opens a stream whose replies are thrown away.
+func (g *target) deafStream(ctx context.Context, t *testing.T, credential string) wire.Meta_CallsClient {
 	stream, err := wire.NewMetaClient(g.dial(t, credential, g.node(t, primary))).Calls(ctx)
 	succeed(t, err)
 	go func() {
@@ -21,8 +20,8 @@ func (g *target) nStream(ctx context.Context, t *testing.T, credential string) w
 	return stream
 }
 
-// nSlowest returns the longest that Ada has to wait for a change, and how many she makes.
-func nSlowest(ada *speaker, watched time.Duration, change func(i uint64) operation) (slowest time.Duration, made uint64) {
+// slowestChange returns the longest that Ada has to wait for a change, and how many she makes.
+func slowestChange(ada *speaker, watched time.Duration, change func(i uint64) operation) (slowest time.Duration, made uint64) {
 	for began := time.Now(); time.Since(began) < watched; time.Sleep(50 * time.Millisecond) {
 		made++
 		var err error
@@ -38,7 +37,6 @@ func nSlowest(ada *speaker, watched time.Duration, change func(i uint64) operati
 // Mallory, with a user's credential, keeps asking whether a session of her own still wants its lock.
 // It never answers. For comparison she sends as many reads, and as many changes, in the same way.
 func TestN4QuestionsAboutALockCostNobodyThePrimary(t *testing.T) {
-	knownbug.Open(t, "N4")
 	for _, kind := range []string{"reads", "changes", "questions"} {
 		t.Run(kind, func(t *testing.T) {
 			g := newTarget(t)
@@ -59,13 +57,13 @@ func TestN4QuestionsAboutALockCostNobodyThePrimary(t *testing.T) {
 			flood, end := context.WithTimeout(t.Context(), watched)
 			defer end()
 			for range 4 {
-				stream := g.nStream(flood, t, "mallory")
+				stream := g.deafStream(flood, t, "mallory")
 				go func() {
 					for stream.Send(batch) == nil {
 					}
 				}()
 			}
-			slowest, made := nSlowest(ada, watched, func(i uint64) operation {
+			slowest, made := slowestChange(ada, watched, func(i uint64) operation {
 				return &wire.SetLock{File: own, Lock: &wire.Lock{Kind: wire.Lock_Kind(i % 2), Flock: true}}
 			})
 			t.Logf("Ada made %d changes, and the slowest took %v", made, slowest)

@@ -27,13 +27,18 @@ const (
 	lapseAfter = time.Second
 	// askAgainAfter is how often a lease that was refused is thought of again.
 	askAgainAfter = time.Second
+	// maxHeldReads is how many reads, over all files, may wait for as long as a lease takes to end. Reading ahead
+	// shares the kernel's 1,024 background requests with writing back, without which no lease can end.
+	maxHeldReads = 256
+	// crowdedAfter is how long the others wait, at first.
+	crowdedAfter = 50 * time.Millisecond
 )
 
 // mapLeases has the one mapping lease that Pages have at a time, and the reads that wait for it.
 // Its lock comes after Pages.mu, and is not held while waiting.
 type mapLeases struct {
 	opener atomic.Pointer[Handle] // the latest, which lends its vnode and its right to write
-	waited wait.Notifier          // a read has begun to wait
+	waited wait.Notifier          // a read of pages that were given has begun to wait
 
 	mu      sync.Mutex
 	current *mapLease
@@ -60,7 +65,10 @@ type mapLease struct {
 	// failure is why it did not begin. The primary may have granted it all the same, but its
 	// pages can lack the writes that it had saved, and a store of their old value would be missed.
 	failure error
-	retired bool // no more pages are given under it
+	retired bool // no more pages are given under it, unless reads are crowding out its write-back
+	// crowdedAt is when they are taken to be. It is zero unless pages are being taken back.
+	crowdedAt time.Time
+	late      ranges.Set // given so, since the taking back last began
 }
 
 func (m *mapLeases) get() *mapLease {
@@ -124,11 +132,13 @@ func (m *mapLeases) noteRead(r ranges.Range) {
 	}
 }
 
-func (l *mapLease) give(r ranges.Range) {
-	l.given = l.given.Union(ranges.Set{r})
-	if len(l.given) > maxGiven {
-		l.given = ranges.Set{{From: l.given[0].From, To: l.given.Limit()}}
+func (l *mapLease) give(r ranges.Range) { l.given = including(l.given, r) }
+
+func including(set ranges.Set, r ranges.Range) ranges.Set {
+	if set = set.Union(ranges.Set{r}); len(set) > maxGiven {
+		return ranges.Set{{From: set[0].From, To: set.Limit()}}
 	}
+	return set
 }
 
 // admit returns once some pages may be given to the kernel, which has them locked meanwhile.
@@ -137,12 +147,18 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	defer delete(m.waiting, &pages)
+	excess := p.heldReads.Add(1) > maxHeldReads
+	defer p.heldReads.Add(-1)
 	for !m.closed {
 		var next <-chan struct{}
 		switch l := m.current; {
 		case l == nil:
 			m.current = p.newLease()
 			next = p.ask(m.current)
+		case excess && !l.crowdedAt.IsZero() && time.Now().After(l.crowdedAt):
+			// Refusing it would be SIGBUS, unless it is read ahead, and FUSE does not say which it is.
+			l.late = including(l.late, pages)
+			return nil
 		case l.retired:
 			next = l.over
 		case l.asking != nil:
@@ -156,8 +172,10 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 			next = p.ask(l)
 		}
 		l, first := m.current, !isClosed(m.current.begun)
+		if _, known := m.waiting[&pages]; !known && l.given.Overlaps(ranges.Set{pages}) {
+			m.waited.Notify()
+		}
 		m.waiting[&pages] = struct{}{}
-		m.waited.Notify()
 		if first {
 			// A recall may overtake the grant, and must not keep the reads that began the lease
 			// waiting. So they count as served, and the drop waits for them.
@@ -166,11 +184,25 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 			next = l.begun
 		}
 		m.mu.Unlock()
-		err := await(ctx, next)
+		err := awaitOrLookAgain(ctx, next, excess && !first)
 		m.mu.Lock()
 		if err != nil || first {
 			return err
 		}
+	}
+	return nil
+}
+
+// awaitOrLookAgain is await, which may also end after a moment.
+func awaitOrLookAgain(ctx context.Context, done <-chan struct{}, soon bool) error {
+	if !soon {
+		return await(ctx, done)
+	}
+	select {
+	case <-done:
+	case <-time.After(crowdedAfter):
+	case <-ctx.Done():
+		return interrupted(ctx)
 	}
 	return nil
 }
@@ -265,12 +297,28 @@ func (p *Pages) retireLocked(l *mapLease) {
 	})
 }
 
-// takeBack has the kernel write back and forget the pages that it was given under a lease.
+// takeBack has the kernel write back and forget the pages that it was given under a lease, and then
+// those that it was given meanwhile. Clean pages need no request, so reads are held longer each time, until none gets by.
+func (p *Pages) takeBack(ctx context.Context, l *mapLease) {
+	m := &p.leases
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for patience := crowdedAfter; len(l.given) > 0 && ctx.Err() == nil; patience = min(2*patience, lapseAfter) {
+		l.crowdedAt = time.Now().Add(patience)
+		m.mu.Unlock()
+		p.dropGiven(ctx, l)
+		m.mu.Lock()
+		l.given, l.late = l.late, nil
+	}
+	l.crowdedAt = time.Time{}
+}
+
+// dropGiven drops the pages that a lease has given.
 //
 // It leaves out those that are being read again. They hold nothing, and are locked until the
 // next lease begins. If the kernel meets one that was not yet known of, that attempt is left
 // to finish by itself, and another starts.
-func (p *Pages) takeBack(ctx context.Context, l *mapLease) {
+func (p *Pages) dropGiven(ctx context.Context, l *mapLease) {
 	for m := &p.leases; ; {
 		m.mu.Lock()
 		locked := make([]ranges.Range, 0, len(m.waiting))

@@ -38,6 +38,7 @@ type mappings struct {
 	vnodes     *vnodeTable
 	scratch    func() (spool.File, error) // for twins
 	dirtyPages atomic.Int64               // bytes that have yet to be merged
+	heldReads  atomic.Int64               // that are waiting for a lease
 }
 
 // Pages saves what programs store through shared mappings of one file.

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -16,13 +15,14 @@ import (
 // writing pages back. Reads that wait for a mapping lease to end must not keep that lease's
 // pages from being written back.
 func TestF1ARecallEndsThoughAMapperIsPrefetching(t *testing.T) {
-	knownbug.Open(t, "F1")
+	t.Parallel()
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=2ms")
-	t.Run("with nobody else writing", func(t *testing.T) { prefetchBesideStoresF(t, g, false) })
-	t.Run("while another mount writes", func(t *testing.T) { prefetchBesideStoresF(t, g, true) })
+	t.Run("with nobody else writing", func(t *testing.T) { prefetchBesideStores(t, g, false) })
+	t.Run("while another mount writes", func(t *testing.T) { prefetchBesideStores(t, g, true) })
 }
 
-func prefetchBesideStoresF(t *testing.T, g *gridtest.Grid, rival bool) {
+func prefetchBesideStores(t *testing.T, g *gridtest.Grid, rival bool) {
 	const page, mapped, prefetches, size = 4096, 16 << 20, 30_000, 1 << 30
 	extra := mountAgain(t, g)
 	dir := twins{extra.dir, g.Mount(gridtest.North)}.fresh(t)

@@ -30,6 +30,7 @@ type handshaker struct {
 	handshakeLimiter *handshakeLimiter
 	limits           *peerLimits
 	peers            *peers
+	acceptor         *acceptor
 
 	// For a dialer only:
 	to    config.Node
@@ -80,7 +81,11 @@ func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept 
 }
 
 func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.AuthInfo, err error) {
-	forget := context.AfterFunc(h.serving, func() { raw.Close() })
+	stop := context.AfterFunc(h.serving, func() { raw.Close() })
+	forget := func() {
+		stop()
+		h.acceptor.leave(raw)
+	}
 	defer func() {
 		if err != nil {
 			forget()
@@ -107,12 +112,15 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	}
 	h.peers.noteHandshake(info)
 	who := limits.Of(info.identity.Holder())
+	if !h.acceptor.prove(raw, !info.identity.Role.Server()) {
+		return nil, nil, overLimit(who, "came when the server had no descriptor to spare")
+	}
 	if !h.limits.connections.TryAcquire(who, 1) {
 		return nil, nil, overLimit(who, "has too many connections")
 	}
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.watchBackoff()
-	context.AfterFunc(c.open, func() { forget() })
+	context.AfterFunc(c.open, forget)
 	c.screen(h.cred, info.identity)
 	if unlimited(info.identity) {
 		return c, info, nil

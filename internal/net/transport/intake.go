@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/net/http2"
@@ -20,6 +21,8 @@ import (
 const (
 	frameHeader   = 9 // HTTP/2's
 	messageHeader = 5 // gRPC's
+	// frameCost is what gRPC keeps for a frame besides its payload, until its message is whole.
+	frameCost = 96
 	// briefCall is the most that may be sent in a call that is not one of bulkCalls.
 	briefCall = 128 << 10
 )
@@ -94,11 +97,10 @@ func (in *intake) beginFrame() error {
 	if t == nil {
 		return nil // gRPC drops it
 	}
-	t.arrived += int64(in.rest)
-	if !t.bulk && t.arrived > briefCall {
+	if arrived := t.noteFrame(int64(in.rest)); !t.bulk && arrived > briefCall {
 		return overLimit(in.who, "has sent more than its call could need")
 	}
-	if err := t.charge(int64(in.rest)); t.ctx.Err() == nil {
+	if err := t.charge(frameCost + int64(in.rest)); t.ctx.Err() == nil {
 		return err
 	}
 	return nil // only that call is over
@@ -106,15 +108,24 @@ func (in *intake) beginFrame() error {
 
 // A callUsage is what one call has been charged.
 type callUsage struct {
-	ctx     context.Context
-	limits  *peerLimits
-	who     limits.Person
-	bulk    bool
-	arrived int64 // only the intake uses it
+	ctx    context.Context
+	limits *peerLimits
+	who    limits.Person
+	bulk   bool
 
-	mu      sync.Mutex
-	charged int64
-	closed  bool
+	mu                 sync.Mutex
+	charged            int64
+	closed             bool
+	arrived, dealtWith int64   // bytes of the stream
+	frameEnds          []int64 // of the frames that are still charged
+}
+
+func (t *callUsage) noteFrame(size int64) (arrived int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.arrived += size
+	t.frameEnds = append(t.frameEnds, t.arrived)
+	return t.arrived
 }
 
 type callUsageKey struct{}
@@ -156,10 +167,14 @@ func (t *callUsage) charge(bytes int64) error {
 	return nil
 }
 
-func (t *callUsage) refund(bytes int64) {
+// refund gives back what the next message cost: its length, its growth, and the frames that ended within it.
+func (t *callUsage) refund(length, growth int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	bytes = min(bytes, t.charged)
+	t.dealtWith += length
+	frames, _ := slices.BinarySearch(t.frameEnds, t.dealtWith+1)
+	t.frameEnds = t.frameEnds[frames:]
+	bytes := min(length+growth+int64(frames)*frameCost, t.charged)
 	t.charged -= bytes
 	t.limits.bytes.Release(t.who, bytes)
 }
@@ -185,13 +200,13 @@ type chargedStream struct {
 	grpc.ServerStream
 	usage *callUsage
 
-	into any   // for the codec
-	cost int64 // of the last message
+	into           any   // for the codec
+	length, growth int64 // of the last message
 }
 
 func (s *chargedStream) RecvMsg(m any) error {
-	s.usage.refund(s.cost)
-	s.into, s.cost = m, 0
+	s.usage.refund(s.length, s.growth)
+	s.into, s.length, s.growth = m, 0, 0
 	err := s.ServerStream.RecvMsg(s)
 	s.into = nil
 	return err
@@ -203,6 +218,6 @@ func (s *chargedStream) admit(data []byte) error {
 	if err == nil {
 		err = s.usage.charge(growth)
 	}
-	s.cost = messageHeader + int64(len(data)) + growth
+	s.length, s.growth = messageHeader+int64(len(data)), growth
 	return err
 }

@@ -60,9 +60,13 @@ var reconnect = grpc.ConnectParams{
 // Server is a gRPC server whose Stop waits for no peer.
 type Server struct {
 	*grpc.Server
-	hangUp context.CancelFunc
-	peers  *peers
+	hangUp   context.CancelFunc
+	peers    *peers
+	acceptor *acceptor
 }
+
+// Serve accepts as many connections as the process has descriptors to spare.
+func (s *Server) Serve(l net.Listener) error { return s.Server.Serve(boundedListener{l, s.acceptor}) }
 
 // Stop closes every connection. By itself, gRPC would first wait out the
 // handshakes of peers that have fallen silent.
@@ -79,9 +83,11 @@ func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *Server {
 
 func newServer(cred *auth.Credential, limits *peerLimits, speaks versions, opts ...grpc.ServerOption) *Server {
 	serving, hangUp := context.WithCancel(context.Background())
-	peers := newPeers(speaks)
-	return &Server{hangUp: hangUp, peers: peers, Server: grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(&handshaker{cred: cred, speaks: speaks, peers: peers, serving: serving, handshakeLimiter: newHandshakeLimiter(), limits: limits}),
+	peers, acceptor := newPeers(speaks), newAcceptor(descriptorLimit())
+	return &Server{hangUp: hangUp, peers: peers, acceptor: acceptor, Server: grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(&handshaker{
+			cred: cred, speaks: speaks, peers: peers, serving: serving, handshakeLimiter: newHandshakeLimiter(), limits: limits, acceptor: acceptor,
+		}),
 		grpc.InTapHandle(peers.admitCall),
 		grpc.ChainStreamInterceptor(containStream, keepTab),
 		grpc.ChainUnaryInterceptor(containUnary),

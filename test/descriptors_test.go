@@ -10,15 +10,13 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/config"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// A server accepts connections until it has no descriptor left for its own disk. These need no
+// A server must not accept connections until it has no descriptor left for its own disk. These need no
 // credential: they say nothing at all. A crowd of honest clients would do the same. Every process may
 // have 1,024 files open here, in place of the machine's limit. The writer was connected beforehand.
 func TestO13ConnectionsLeaveAServerDescriptorsForItsDisk(t *testing.T) {
-	knownbug.Open(t, "O13")
 	gridtest.Long(t)
 	for _, story := range []struct {
 		name, role  string

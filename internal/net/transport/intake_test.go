@@ -17,10 +17,9 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
-func nLiveHeap() int64 {
+func liveHeap() int64 {
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.GC()
@@ -30,7 +29,6 @@ func nLiveHeap() int64 {
 
 // A user sends the beginning of a message, within the account's limit on bytes, in frames of a given size.
 func TestN3AnAccountHoldsNoMoreMemoryThanItsLimitHoweverItCutsItsFrames(t *testing.T) {
-	knownbug.Open(t, "N3")
 	const limit, sent = 4 << 20, 3 << 20
 	for _, frame := range []int{16 << 10, 1} {
 		t.Run(fmt.Sprint("frame=", frame), func(t *testing.T) {
@@ -84,13 +82,13 @@ func TestN3AnAccountHoldsNoMoreMemoryThanItsLimitHoweverItCutsItsFrames(t *testi
 			check(framer.WriteData(1, false, binary.BigEndian.AppendUint32([]byte{0}, MaxMessage)))
 			check(out.Flush())
 
-			before, piece := nLiveHeap(), make([]byte, frame)
+			before, piece := liveHeap(), make([]byte, frame)
 			for n := 0; n < sent && err == nil; n += frame {
 				err = framer.WriteData(1, false, piece) // it is in order for the server to hang up
 			}
 			_, _ = framer.WritePing(false, [8]byte{}), out.Flush()
 			<-caughtUp
-			held := nLiveHeap() - before
+			held := liveHeap() - before
 			t.Logf("%d MiB were sent, and the server holds %d MiB", sent>>20, held>>20)
 			if held > 4*limit {
 				t.Errorf("an account whose limit is %d MiB makes the server hold %d MiB", limit>>20, held>>20)

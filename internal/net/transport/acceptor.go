@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"container/list"
+	"math"
+	"net"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// An acceptor bounds the connections to a server, so that it always has descriptors for its disk and
+// its own dialling. Clients get only part of the room. The rest is for the grid's nodes and for
+// handshakes, of which the oldest makes way, so connections that say nothing keep nobody out.
+type acceptor struct {
+	room, clientRoom int
+
+	mu       sync.Mutex
+	open     map[net.Conn]*place
+	unproven list.List // of net.Conn, oldest first
+	clients  int
+}
+
+type place struct {
+	inLine *list.Element // nil once the peer is known
+	client bool
+}
+
+func newAcceptor(descriptors int) *acceptor {
+	room := descriptors - min(descriptors/2, max(2048, descriptors/8))
+	return &acceptor{room: room, clientRoom: room - min(room/4, 4096), open: map[net.Conn]*place{}}
+}
+
+func descriptorLimit() int {
+	limit := unix.Rlimit{Cur: math.MaxInt32}
+	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // which cannot fail
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
+// enter gives a new connection a place, or closes it.
+func (a *acceptor) enter(c net.Conn) (entered bool) {
+	a.mu.Lock()
+	a.open[c] = &place{inLine: a.unproven.PushBack(c)}
+	var oldest net.Conn
+	if len(a.open) > a.room {
+		oldest = a.unproven.Remove(a.unproven.Front()).(net.Conn)
+		delete(a.open, oldest)
+	}
+	a.mu.Unlock()
+	if oldest != nil {
+		oldest.Close()
+	}
+	return oldest != c
+}
+
+// prove reports whether a peer that has shaken hands may stay.
+func (a *acceptor) prove(c net.Conn, client bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p := a.open[c]
+	if p == nil || client && a.clients >= a.clientRoom {
+		return false
+	}
+	a.unproven.Remove(p.inLine)
+	if p.inLine, p.client = nil, client; client {
+		a.clients++
+	}
+	return true
+}
+
+// leave frees a connection's place, if it still has one.
+func (a *acceptor) leave(c net.Conn) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch p := a.open[c]; {
+	case p == nil:
+	case p.inLine != nil:
+		a.unproven.Remove(p.inLine)
+	case p.client:
+		a.clients--
+	}
+	delete(a.open, c)
+}
+
+// A boundedListener returns only the connections that have a place.
+type boundedListener struct {
+	net.Listener
+	acceptor *acceptor
+}
+
+func (l boundedListener) Accept() (net.Conn, error) {
+	for {
+		if c, err := l.Listener.Accept(); err != nil || l.acceptor.enter(c) {
+			return c, err
+		}
+	}
+}

@@ -29,8 +29,9 @@ func (w *commitWatch) await(c *caller, record *wire.Position) {
 	if w.awaited == nil {
 		w.awaited = map[*caller][]*wire.Position{}
 	}
+	// Only the numbers are kept: the message may be padded, and is no longer charged for.
 	records := w.awaited[c]
-	w.awaited[c] = append(records[:min(len(records), maxAwaited-1)], record)
+	w.awaited[c] = append(records[:min(len(records), maxAwaited-1)], &wire.Position{Epoch: record.GetEpoch(), Seq: record.GetSeq()})
 	w.tell(c)
 }
 

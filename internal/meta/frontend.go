@@ -53,7 +53,7 @@ type frontend struct {
 type call struct {
 	*wire.Request
 	from    *caller
-	cost    int64
+	cost    primary.Cost
 	arrived time.Time
 }
 
@@ -101,7 +101,7 @@ type caller struct {
 	mu          sync.Mutex
 	replies     []*wire.Reply
 	provisional []*wire.Reply // bounded by the requests that are unanswered
-	cost        int64         // of their requests
+	cost        primary.Cost  // of their requests
 	pinged      bool
 	gone        bool // replies are no longer sent
 }
@@ -111,19 +111,24 @@ func (c *caller) Answer(to primary.Call, reply *wire.Reply) {
 	call{Request: to.Request, from: c, cost: to.Cost, arrived: to.Arrived}.answer(reply)
 }
 
-func (c *caller) queue(reply *wire.Reply, cost int64) {
+func (c *caller) queue(reply *wire.Reply, cost primary.Cost) {
 	c.mu.Lock()
 	switch {
 	case reply == nil:
 		c.pinged = true
 	case c.gone:
-		c.memory.Release(c.Who, cost)
+		c.memory.Release(c.Who, cost.Account)
 	default:
-		c.replies, c.cost = append(c.replies, reply), c.cost+cost
+		c.replies = append(c.replies, reply)
+		c.cost.Stream += cost.Stream
+		c.cost.Account += cost.Account
 	}
 	c.mu.Unlock()
 	c.Wake.Notify()
 }
+
+// ping has the availability sent.
+func (c *caller) ping() { c.queue(nil, primary.Cost{}) }
 
 // AnswerProvisionally implements primary.Replier.
 func (c *caller) AnswerProvisionally(reply *wire.Reply) {
@@ -140,8 +145,8 @@ func (c *caller) AnswerProvisionally(reply *wire.Reply) {
 func (c *caller) depart() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.memory.Release(c.Who, c.cost)
-	c.replies, c.cost, c.gone = nil, 0, true
+	c.memory.Release(c.Who, c.cost.Account)
+	c.replies, c.cost, c.gone = nil, primary.Cost{}, true
 }
 
 // answered stops the timer of a caller that has gone idle, as nearly all are.
@@ -221,7 +226,7 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 			}
 			c.HandleLease(f.driver.primary.Load(), batch.Lease)
 		} else if len(batch.Requests) == 0 && len(batch.Awaited)+len(batch.Receipts) == 0 {
-			c.queue(nil, 0)
+			c.ping()
 		}
 		if err := f.take(c, batch.Requests, weighed.weights); err != nil {
 			return err
@@ -251,15 +256,16 @@ func (f *frontend) paceLease(c *caller, req *wire.LeaseRequest) error {
 }
 
 // take charges for each request, and starts it.
-func (f *frontend) take(c *caller, requests []*wire.Request, weights []int64) error {
+func (f *frontend) take(c *caller, requests []*wire.Request, weights []primary.Cost) error {
 	arrived, reads := time.Now(), bundler{readers: f.readers, batch: len(requests)}
 	defer reads.handOver()
 	for i, req := range requests {
-		next, class := call{Request: req, from: c, cost: readCost, arrived: arrived}, req.Class()
+		next, class := call{Request: req, from: c, arrived: arrived}, req.Class()
+		base := int64(readCost)
 		if class != wire.Read {
-			next.cost = wire.ChangeCost
+			base = wire.ChangeCost
 		}
-		next.cost = min(next.cost+weights[i], streamBudget)
+		next.cost = primary.Cost{Stream: min(base+weights[i].Stream, streamBudget), Account: base + weights[i].Account}
 		if !c.tryCharge(next.cost) {
 			reads.handOver() // the room may have to come from them
 			f.unpark(c)
@@ -275,12 +281,12 @@ func (f *frontend) take(c *caller, requests []*wire.Request, weights []int64) er
 	return nil
 }
 
-func (c *caller) tryCharge(cost int64) bool {
-	if !c.budget.TryAcquire(cost) {
+func (c *caller) tryCharge(cost primary.Cost) bool {
+	if !c.budget.TryAcquire(cost.Stream) {
 		return false
 	}
-	if !c.memory.TryAcquire(c.Who, cost) {
-		c.budget.Release(cost)
+	if !c.memory.TryAcquire(c.Who, cost.Account) {
+		c.budget.Release(cost.Stream)
 		return false
 	}
 	return true
@@ -288,14 +294,14 @@ func (c *caller) tryCharge(cost int64) bool {
 
 // charge waits for room. Meanwhile the stream's KeepAlives go unread, which is the
 // server's doing and must not end the session.
-func (f *frontend) charge(c *caller, cost int64) error {
+func (f *frontend) charge(c *caller, cost primary.Cost) error {
 	if p := f.driver.primary.Load(); p != nil {
 		defer p.Excuse(&c.Client)()
 	}
-	if err := c.budget.Acquire(c.Ctx, cost); err != nil {
+	if err := c.budget.Acquire(c.Ctx, cost.Stream); err != nil {
 		return err
 	}
-	return c.memory.Acquire(c.Ctx, c.Who, cost)
+	return c.memory.Acquire(c.Ctx, c.Who, cost.Account)
 }
 
 func (f *frontend) dispatch(c call, class wire.Class, reads *bundler) {
@@ -348,7 +354,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		}
 		c.mu.Lock()
 		replies, provisional, cost, tell := c.replies, c.provisional, c.cost, c.pinged
-		c.replies, c.provisional, c.cost, c.pinged = nil, nil, 0, false
+		c.replies, c.provisional, c.cost, c.pinged = nil, nil, primary.Cost{}, false
 		c.mu.Unlock()
 
 		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(f.now())}
@@ -358,11 +364,11 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 			toldLimit = batch.Availability.InlineLimit
 		}
 		err := sendSplit(stream, batch, provisional, replies)
-		c.memory.Release(c.Who, cost)
+		c.memory.Release(c.Who, cost.Account)
 		if err != nil {
 			return err
 		}
-		c.budget.Release(cost)
+		c.budget.Release(cost.Stream)
 		c.answered(len(replies))
 
 		select {
@@ -371,7 +377,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 			if c.waiting.Load() > 0 {
 				now := f.now()
 				f.keepAlives.book(now)
-				c.queue(nil, 0)
+				c.ping()
 				c.quiet.Reset(keepAlive + f.keepAlives.stretch(now))
 			}
 		case <-c.Ctx.Done():

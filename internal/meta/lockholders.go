@@ -74,7 +74,7 @@ func (t *lockHolders) answered(on *caller, number uint64) {
 func (h *lockHolder) put() {
 	if newest := h.questions.Back(); newest != nil && h.stream != nil {
 		h.stream.lockQuestion.Store(newest.Value.(question).number)
-		h.stream.queue(nil, 0)
+		h.stream.ping()
 	}
 }
 

@@ -3,12 +3,13 @@ package meta
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// freeGrowth is how many times its length a request may grow as it is decoded, at no charge.
-// Real requests must keep within streamBudget, though their clients count only their lengths.
+// freeGrowth is how many times its length a request may grow as it is decoded, at no charge to its stream.
+// Real requests must keep within streamBudget, though their clients count only their lengths. The account pays in full.
 const freeGrowth = 8
 
 // weighedRequests is a batch, with what each of its requests is to be charged for its size.
@@ -16,7 +17,7 @@ const freeGrowth = 8
 // replaces it, and a part that took two bytes to send takes a hundred.
 type weighedRequests struct {
 	wire.Requests
-	weights []int64
+	weights []primary.Cost
 }
 
 // UnmarshalVT is for the transport.
@@ -32,7 +33,7 @@ func (b *weighedRequests) UnmarshalVT(data []byte) error {
 		if len(b.Requests.Requests) > len(b.weights) {
 			// Only a peer with no limits gets this far with too many parts, and it pays for its length.
 			growth, _ := transport.GrowthOf(&b.Requests, data[:n])
-			b.weights = append(b.weights, max(int64(n), growth/freeGrowth))
+			b.weights = append(b.weights, primary.Cost{Stream: max(int64(n), growth/freeGrowth), Account: int64(n) + growth})
 		}
 		data = data[n:]
 	}

@@ -24,13 +24,16 @@ func TestARequestIsChargedForWhatItKeepsInMemory(t *testing.T) {
 		t.Fatalf("decoded echo %d and weights %v: %v", batch.Echo, batch.weights, err)
 	}
 	requests := batch.GetRequests()
-	if plain := int64(requests[0].SizeVT()); batch.weights[0] != plain+2 {
-		t.Errorf("a plain request of %d bytes weighs %d", plain, batch.weights[0])
+	if plain := int64(requests[0].SizeVT()); batch.weights[0].Stream != plain+2 {
+		t.Errorf("a plain request of %d bytes weighs %d", plain, batch.weights[0].Stream)
 	}
-	if kept := cap(requests[1].GetCreate().Name); batch.weights[1] < large {
-		t.Errorf("a request that keeps %d bytes, with a size of %d, weighs %d", kept, requests[1].SizeVT(), batch.weights[1])
+	if kept := cap(requests[1].GetCreate().Name); batch.weights[1].Stream < large {
+		t.Errorf("a request that keeps %d bytes, with a size of %d, weighs %d", kept, requests[1].SizeVT(), batch.weights[1].Stream)
 	}
-	if batch.weights[2] < 16*large {
-		t.Errorf("a request with %d empty parts weighs %d", large, batch.weights[2])
+	if batch.weights[2].Stream < 16*large {
+		t.Errorf("a request with %d empty parts weighs %d", large, batch.weights[2].Stream)
+	}
+	if batch.weights[2].Account < 128*large {
+		t.Errorf("a request with %d empty parts costs its account %d", large, batch.weights[2].Account)
 	}
 }

@@ -30,7 +30,6 @@ func gLiveHeap(t *testing.T, g *target, server string) int {
 // kept for longer, with whatever unknown fields they came with. Here that is 40 of them; a user may
 // have 1,024 records awaited on each of 1,024 streams, and 1,024 sessions.
 func TestG10APaddedMessageIsNotKeptBeyondItsAccountsLimit(t *testing.T) {
-	knownbug.Open(t, "G10")
 	g := newTarget(t)
 	const messages, limit = 40, 256 // MiB, as docs/security.md has it
 	padding := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 15<<20))

@@ -136,6 +136,7 @@ func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 			users[h.Uid] = who.UID
 		}
 		h.Uid = users[h.Uid]
+		h.ProtoReflect().SetUnknown(nil) // it outlasts the charge for its request
 	}
 }
 

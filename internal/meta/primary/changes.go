@@ -44,7 +44,7 @@ func takesRange(req *wire.Request) bool {
 // A creation's are known. Any other change is run, and its result thrown away, which
 // is worth it only when the sequencer is far behind.
 func (p *Primary) prefetch(c Call) {
-	farBehind := p.sequencer.jobs.Len() >= batchJobs/2 && c.Cost <= batchBytes
+	farBehind := p.sequencer.jobs.Len() >= batchJobs/2 && c.Cost.Stream <= batchBytes
 	began := p.clocks.Now()
 	worthwhile := farBehind || c.GetCreate() != nil && p.sequencer.inFlight()
 	if !worthwhile || began < c.From.prefetchFrom {

@@ -53,11 +53,14 @@ func (c *Client) mayHaveGivenUp(now time.Duration) bool {
 	return c.Ctx.Err() != nil || echo != 0 && now-echo >= wire.EchoLasts
 }
 
+// A Cost is what the server has charged for a request's memory: to its stream's budget, and to its account.
+type Cost struct{ Stream, Account int64 }
+
 // A Call is a request that has yet to be answered.
 type Call struct {
 	*wire.Request
 	From    *Client
-	Cost    int64 // what the server has charged for its memory
+	Cost    Cost
 	Arrived time.Time
 
 	awaitedReceipts time.Duration

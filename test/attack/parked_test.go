@@ -9,28 +9,26 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // A user's unanswered requests may take 256 MiB of a server's memory, and a centre's 2 GiB. A change with an old
-// echo stays unanswered for as long as its client likes, and is charged an eighth of what its empty parts take.
+// echo stays unanswered for as long as its client likes, and so must be charged all that its empty parts take.
 func TestK9UnansweredRequestsTakeNoMoreMemoryThanTheirLimit(t *testing.T) {
-	knownbug.Open(t, "K9")
 	gridtest.Long(t)
 	t.Run("made of bytes", func(t *testing.T) {
-		kParkChanges(t, &wire.Save{Uploads: []*wire.Upload{{Inline: make([]byte, 1<<20)}}})
+		parkChanges(t, &wire.Save{Uploads: []*wire.Upload{{Inline: make([]byte, 1<<20)}}})
 	})
 	t.Run("made of empty parts", func(t *testing.T) {
 		save := &wire.Save{}
 		for range 60_000 {
 			save.Uploads = append(save.Uploads, &wire.Upload{})
 		}
-		kParkChanges(t, save)
+		parkChanges(t, save)
 	})
 }
 
-func kParkChanges(t *testing.T, save *wire.Save) {
+func parkChanges(t *testing.T, save *wire.Save) {
 	const allowed = 6 * (256 << 20) // the limit, with ample room for garbage and for the transport's buffers
 	g := newTarget(t)
 	time.Sleep(wire.EchoLasts) // so that the primary's earliest stamp is old
@@ -38,7 +36,7 @@ func kParkChanges(t *testing.T, save *wire.Save) {
 	for range 16 {
 		clients = append(clients, g.connect(t, "mallory"))
 	}
-	before := g.kResident(t, primary)
+	before := g.resident(t, primary)
 	for _, mallory := range clients {
 		go func() {
 			for range 32 { // which is within one stream's budget, so that they stay parked
@@ -48,13 +46,13 @@ func kParkChanges(t *testing.T, save *wire.Save) {
 			}
 		}()
 		time.Sleep(time.Second)
-		if grown := g.kResident(t, primary) - before; grown > allowed {
+		if grown := g.resident(t, primary) - before; grown > allowed {
 			t.Fatalf("one user has made the primary grow by %d MiB", grown>>20)
 		}
 	}
 }
 
-func (g *target) kResident(t *testing.T, name string) (bytes int64) {
+func (g *target) resident(t *testing.T, name string) (bytes int64) {
 	for _, p := range g.State().Processes {
 		if p.Name == name {
 			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID))

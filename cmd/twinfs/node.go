@@ -167,6 +167,10 @@ each old one until that has been replaced. Draining goes on if this is interrupt
 			switch left := copiesLeft(report); {
 			case !report.Draining:
 				return fmt.Errorf("%s was put back in service", args[0])
+			case report.Copies == 0 && report.Info.GetState() != wire.StoreInfo_DRAINING:
+				_, err := fmt.Fprintf(r.out, "%s is out of service, so nothing can be moved from it, and its disk may hold last copies; "+
+					"keep that until `twinfs node remove %[1]s` succeeds\n", args[0])
+				return err
 			case report.Copies == 0:
 				_, err := fmt.Fprintf(r.out, "%s is drained; `twinfs node remove %[1]s` takes it out of the grid\n", args[0])
 				return err

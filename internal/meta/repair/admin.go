@@ -87,17 +87,56 @@ func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) e
 		return wire.Errorf(wire.NotPermitted, "store %s has not been drained", name)
 	}
 	backlog, err := view(ctx, r, catalog.Backlog)
+	if err != nil {
+		return err
+	}
+	spare, err := view(ctx, r, func(rd kv.Reader) (bool, error) { return othersSuffice(rd, name) })
 	switch {
 	case err != nil:
 		return err
 	case backlog.UnreachableFiles > 0:
 		return wire.Errorf(wire.Invalid, "some files have no known copy, and the disk of %s may hold one; "+
 			"start it and see `twinfs fsck`, or give them up with --force", name)
+	case !spare:
+		return wire.Errorf(wire.Invalid, "the disk of %s may hold the last copies of some files, as other stores are down or still being counted; "+
+			"start it or them and see `twinfs status`, or give those files up with --force", name)
 	case wire.Sites(backlog.KeptSites).Has(site):
 		return wire.Errorf(wire.Invalid, "the disk of %s may hold files that a promotion or a restore gave up; "+
 			"salvage them and run `twinfs node release %s`, or give them up with --force", name, r.sites[site])
 	}
 	return nil
+}
+
+// othersSuffice reports whether every file has a copy on a store that answers, or else the
+// named store's index is known to list all that its disk has. Totals are kept by site, so
+// only a site whose stores all answer can vouch for its copies.
+func othersSuffice(rd kv.Reader, name string) (bool, error) {
+	table, err := catalog.Table(rd)
+	if err != nil {
+		return false, err
+	}
+	answering := wire.BothSites
+	for _, s := range table {
+		sure := s.State == catalog.Up && !s.InDoubt()
+		if s.Name == name {
+			if sure {
+				return true, nil
+			}
+			continue
+		}
+		if sure {
+			continue
+		}
+		report, err := inspect(rd, s.Name)
+		if err != nil {
+			return false, err
+		}
+		if report.Copies > 0 {
+			answering &^= wire.SiteSet(s.Site)
+		}
+	}
+	backlog, err := catalog.BacklogFor(rd, answering)
+	return answering != 0 && backlog.GetUnreachableFiles() == 0, err
 }
 
 func inspect(rd kv.Reader, name string) (*wire.StoreReport, error) {

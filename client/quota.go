@@ -163,6 +163,26 @@ func (d *Dir) SetTrash(ctx context.Context, name string, keep time.Duration) err
 	return d.changeProject(ctx, name, &wire.QuotaChange{TrashNanos: new(int64(keep))})
 }
 
+// defaultKeep is how long a trash keeps files if nobody has ever said.
+const defaultKeep = 7 * 24 * time.Hour
+
+// TurnTrashOn is SetTrash, or with versions KeepVersions, but leaves the keeping time as the
+// project has it, last had it, or inherits it. Failing those, it is seven days.
+func (d *Dir) TurnTrashOn(ctx context.Context, name string, versions bool) error {
+	// Release 0.1.0 ignores KeepTime, so it is sent the time that is in force.
+	keep := defaultKeep
+	if project, err := d.ProjectOf(ctx, name); err != nil {
+		return err
+	} else if project != nil && project.Trash > 0 {
+		keep = project.Trash
+	}
+	change := &wire.QuotaChange{TrashNanos: new(int64(keep)), KeepTime: true}
+	if versions {
+		change.Versions = &versions
+	}
+	return d.changeProject(ctx, name, change)
+}
+
 // DissolveProject makes a project an ordinary directory again.
 func (d *Dir) DissolveProject(ctx context.Context, name string) error {
 	return d.changeProject(ctx, name, &wire.QuotaChange{Dissolve: true})

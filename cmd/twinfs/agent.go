@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/auth/token/login"
 	"github.com/twinfs/twinfs/internal/client/agent"
 )
@@ -98,22 +101,52 @@ func (a *app) commandOnMount(cmd *cobra.Command, run func(ctx context.Context, c
 	return cmd
 }
 
-// leaveMount returns the grid's path for a path on a mount, and any other as it is.
+// leaveMount returns the grid's path for a path that is on a mount, or is the grid's already.
 func (a *app) leaveMount(ctx context.Context, written string) (string, error) {
-	m, below, found := agent.Locate(written)
-	if !found || onGrid(written) {
-		return written, nil
-	}
-	c, err := agent.Dial(ctx, m)
+	name, c, err := a.throughMount(ctx, written)
 	if err != nil {
 		return "", err
 	}
+	a.shownOn = cmp.Or(c, a.shownOn)
+	return name, checkPath(name)
+}
+
+// throughMount returns the grid's path for a path on a mount, with the mount, and any other as it is.
+func (a *app) throughMount(ctx context.Context, written string) (string, *agent.Client, error) {
+	m, below, found := agent.Locate(written)
+	if !found || onGrid(written) {
+		return written, nil, nil
+	}
+	c, err := agent.Dial(ctx, m)
+	if err != nil {
+		return "", nil, err
+	}
 	defer c.Close()
 	if !a.isOurs(c) || a.shownOn != nil && a.shownOn.Grid != c.Grid {
-		return "", fmt.Errorf("%s is on a mount of another grid; give that grid's --config, or write twinfs:PATH", written)
+		return "", nil, fmt.Errorf("%s is on a mount of another grid; give that grid's --config, or write twinfs:PATH", written)
 	}
-	a.shownOn = c
-	return c.GridPath(below), nil
+	return c.GridPath(below), c, nil
+}
+
+// mountsAround implements treecopy.Options.Mounts.
+func (a *app) mountsAround(ctx context.Context, local string) (map[string]string, error) {
+	shown := map[string]string{}
+	for _, m := range agent.Mounts() {
+		above, below := treecopy.Within(local, m.Dir), treecopy.Within(m.Dir, local)
+		if !above && !below {
+			continue
+		}
+		c, err := agent.Dial(ctx, m)
+		if errors.Is(err, fs.ErrPermission) { // it is another user's, and closed to the copy too
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if c.Close(); a.isOurs(c) {
+			shown[m.Dir] = c.GridPath(".")
+		}
+	}
+	return shown, nil
 }
 
 // shown returns one of the grid's paths as the user knows it.

@@ -18,7 +18,7 @@ func catCommand(a *app) *cobra.Command {
 		Example: "  twinfs cat /results/summary.txt\n  twinfs cat --stale=refuse /results/summary.txt",
 		Args:    argCount(1, -1),
 	}
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		return printFiles(ctx, cmd.OutOrStdout(), c, args)
 	})
 }

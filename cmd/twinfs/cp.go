@@ -41,7 +41,7 @@ run again continues each directory that it had made and not finished.`,
 			"  twinfs cp -a --exclude '*.tmp' --no-preserve=group project twinfs:/ada/\n  tar cz results | twinfs cp - twinfs:/results.tgz",
 		Args: argCount(2, -1),
 	}
-	t := newTransfer(cmd)
+	t := a.newTransfer(cmd)
 	recursiveFlag(cmd, &t.Recursive, "copy directories and all that is in them")
 	cmd.Flags().BoolVarP(&t.Archive, "archive", "a", false, "as -r, and keep owners, ACLs, extended attributes, hard links and special files")
 	cmd.Flags().BoolVar(&t.SkipUnchanged, "skip-unchanged", false, "leave each file that already has its source's size and time")
@@ -82,7 +82,7 @@ With --delete it refuses stale answers, since an old listing would delete new fi
 		Example: "  twinfs sync /gfarm/project twinfs:/project\n  twinfs sync --checksum --delete --dry-run twinfs:/project backup",
 		Args:    argCount(2, 2),
 	}
-	t := newTransfer(cmd)
+	t := a.newTransfer(cmd)
 	cmd.Flags().BoolVarP(&t.Checksum, "checksum", "c", false, "read both sides and compare every byte, whatever the times")
 	cmd.Flags().BoolVar(&t.Delete, "delete", false, "remove from DEST what SOURCE lacks")
 	cmd.Flags().BoolVarP(&t.DryRun, "dry-run", "n", false, "list the changes, and make none")
@@ -104,8 +104,8 @@ type transfer struct {
 	verbose, json bool
 }
 
-func newTransfer(cmd *cobra.Command) *transfer {
-	t := &transfer{cmd: cmd}
+func (a *app) newTransfer(cmd *cobra.Command) *transfer {
+	t := &transfer{cmd: cmd, Options: treecopy.Options{Mounts: a.mountsAround}}
 	cmd.Flags().StringArrayVar(&t.Exclude, "exclude", nil,
 		"neither copy nor delete what matches this `pattern`, such as '*.tmp', 'build/' or '/logs/**/*.out'; may be repeated")
 	cmd.Flags().Var(&t.NoPreserve, "no-preserve", "do without some of: owner, group, acl, xattr, links, holes")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"strings"
 	"syscall"
 
@@ -18,12 +19,52 @@ import (
 
 // What the commands that work on files have in common.
 
-// gridPath accepts both /path and twinfs:/path.
+// gridPath accepts both /path and twinfs:/path. What a user wrote must have passed checkPath.
 func gridPath(written string) string {
 	return "/" + strings.TrimLeft(strings.TrimPrefix(written, treecopy.Scheme), "/")
 }
 
 func onGrid(written string) bool { return strings.HasPrefix(written, treecopy.Scheme) }
+
+// checkPath refuses what gridPath would have to guess at. A script's unset variable
+// must not mean the whole grid, nor a name in the working directory one at its top.
+func checkPath(written string) error {
+	switch {
+	case written == "" || written == treecopy.Scheme:
+		return treecopy.ErrEmptyPath
+	case !onGrid(written) && !path.IsAbs(written):
+		return fmt.Errorf("%s is not a path from the grid's root; write one that starts with / or %s/", written, treecopy.Scheme)
+	}
+	return nil
+}
+
+// checkGridPaths is for a command that takes only the grid's paths. It also refuses
+// one that would mean another file if it were taken to be on a mount.
+func (a *app) checkGridPaths(ctx context.Context, paths []string) error {
+	for _, written := range paths {
+		meant, _, err := a.throughMount(ctx, written)
+		if err != nil {
+			return err
+		}
+		if meant != written && (!path.IsAbs(written) || meant != path.Clean(written)) {
+			return fmt.Errorf("%s is on a mount, and this command takes the grid's paths; write %s%s for that file", written, treecopy.Scheme, meant)
+		}
+		if err := checkPath(written); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commandOnGrid is fileCommand, for a command whose arguments are all the grid's paths.
+func (a *app) commandOnGrid(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if err := a.checkGridPaths(ctx, args); err != nil {
+			return err
+		}
+		return run(ctx, c, args)
+	})
+}
 
 func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, error) {
 	if agent.From(ctx) != nil {
@@ -80,7 +121,7 @@ var remedies = []struct {
 	{client.ErrDamaged, "tell the grid's administrator"},
 	{syscall.ENOSPC, "free some space and run the command again"},
 	{syscall.EDQUOT, "see `twinfs quota`, then delete files, empty the trash, discard versions or ask for more"},
-	{syscall.EXDEV, "copy it with `twinfs cp -r`, then remove it"},
+	{syscall.EXDEV, "copy it with `twinfs cp -a`, then remove it"},
 	{wire.Unauthorized, "run `twinfs login`, or use another token or --credential"},
 	{fs.ErrNotExist, "check the path"},
 	{fs.ErrPermission, "check the owner and mode, and `twinfs whoami`"},

@@ -50,6 +50,9 @@ Symbolic links are not followed. In a number, +N is more than N, and -N less.
 		return nil
 	}
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		if err := a.checkGridPaths(ctx, paths); err != nil {
+			return err
+		}
 		f.printer = a.newPrinter(ctx, cmd, c, f.format)
 		defer f.names.close()
 		if err := f.checkOwners(); err != nil {

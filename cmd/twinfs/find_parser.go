@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/glob"
 )
 
 // A fileTest is an expression of find's.
@@ -187,11 +188,10 @@ func parseCount(text string) (int, error) {
 	return int(n), nil
 }
 
-func globTest(glob string, subject func(path string) string) (fileTest, error) {
-	glob = strings.ReplaceAll(glob, "[!", "[^")
-	_, err := path.Match(glob, "")
+func globTest(pattern string, subject func(path string) string) (fileTest, error) {
+	pattern, err := glob.Translate(pattern)
 	return func(name string, _ *client.Info) bool {
-		matches, _ := path.Match(glob, subject(name))
+		matches, _ := path.Match(pattern, subject(name))
 		return matches
 	}, err
 }

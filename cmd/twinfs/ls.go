@@ -40,7 +40,7 @@ func lsCommand(a *app) *cobra.Command {
 	flags.BoolVarP(&l.reverse, "reverse", "r", false, "reverse the order")
 	flags.BoolP("one-per-line", "1", false, "as always")
 	flags.BoolVar(&l.json, "json", false, "print every entry as a line of JSON")
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if len(args) == 0 {
 			args = []string{"/"}
 		}

@@ -19,7 +19,7 @@ func mkdirCommand(a *app) *cobra.Command {
 		Args:    argCount(1, -1),
 	}
 	parents := cmd.Flags().BoolP("parents", "p", false, "make missing parents, and accept a directory that exists")
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		mkdir := c.Mkdir
 		if *parents {
 			mkdir = c.MkdirAll

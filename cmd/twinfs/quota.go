@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -76,12 +77,11 @@ func projectsAround(ctx context.Context, c *client.Client, name string) ([]clien
 		}
 	}
 	slices.SortFunc(all, func(a, b client.Quota) int { return cmp.Compare(a.Path, b.Path) })
-	within := func(path, top string) bool { return strings.HasPrefix(path+"/", strings.TrimSuffix(top, "/")+"/") }
 	var around []client.Quota
 	for _, p := range all {
-		if within(dir.Path(), p.Path) {
+		if treecopy.Within(dir.Path(), p.Path) {
 			around = []client.Quota{p} // the nearest sorts last
-		} else if within(p.Path, dir.Path()) {
+		} else if treecopy.Within(p.Path, dir.Path()) {
 			around = append(around, p)
 		}
 	}

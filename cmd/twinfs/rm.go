@@ -24,7 +24,7 @@ func rmCommand(a *app) *cobra.Command {
 	recursive := new(bool)
 	recursiveFlag(cmd, recursive, "remove directories and all that is in them")
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		for _, arg := range args {
 			name := gridPath(arg)
 			info, err := c.Lstat(ctx, name)

@@ -170,9 +170,7 @@ the credential or token that made it. Its buckets are the directories in its roo
 		if err != nil {
 			return err
 		}
-		if key.Root = path.Clean(strings.TrimPrefix(onGrid, "twinfs:")); !path.IsAbs(key.Root) {
-			return fmt.Errorf("%s is not on a mount; give --root a path from the grid's root, such as /home/ada", *root)
-		}
+		key.Root = path.Clean(gridPath(onGrid))
 		if *valid > 0 {
 			key.Expires = time.Now().Add(*valid).UnixNano()
 		}

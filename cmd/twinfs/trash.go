@@ -84,16 +84,28 @@ func trashOnCommand(a *app) *cobra.Command {
 		Example: "  twinfs trash on /projects/lhc --keep 30d",
 		Args:    argCount(1, 1),
 	}
-	keep := cmd.Flags().String("keep", "7d", "for how long; this also applies to what the trash has already")
+	return a.turnOnCommand(cmd, false)
+}
+
+// turnOnCommand completes `trash on` or `versions on`.
+func (a *app) turnOnCommand(cmd *cobra.Command, versions bool) *cobra.Command {
+	keep := cmd.Flags().String("keep", "", "for how long, in the trash and as versions, even what is kept already (otherwise as before, or at first 7d)")
 	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		dir := gridPath(args[0])
 		age, err := parseAge("keep", *keep)
+		switch {
+		case !cmd.Flags().Changed("keep"):
+			err = c.TurnTrashOn(ctx, dir, versions)
+		case err != nil:
+		case versions:
+			err = c.KeepVersions(ctx, dir, age)
+		default:
+			err = c.SetTrash(ctx, dir, age)
+		}
 		if err != nil {
 			return err
 		}
-		if err := c.SetTrash(ctx, gridPath(args[0]), age); err != nil {
-			return err
-		}
-		return awaitCount(cmd, c, gridPath(args[0]))
+		return awaitCount(cmd, c, dir)
 	})
 }
 

@@ -77,17 +77,7 @@ func versionsOnCommand(a *app) *cobra.Command {
 		Example: "  twinfs versions on /projects/lhc --keep 30d",
 		Args:    argCount(1, 1),
 	}
-	keep := cmd.Flags().String("keep", "7d", "for how long; this also applies to the trash, and to what is kept already")
-	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		age, err := parseAge("keep", *keep)
-		if err != nil {
-			return err
-		}
-		if err := c.KeepVersions(ctx, gridPath(args[0]), age); err != nil {
-			return err
-		}
-		return awaitCount(cmd, c, gridPath(args[0]))
-	})
+	return a.turnOnCommand(cmd, true)
 }
 
 type versionRow struct {

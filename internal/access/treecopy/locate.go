@@ -15,6 +15,9 @@ import (
 // Scheme marks a path as being on the grid.
 const Scheme = "twinfs:"
 
+// ErrEmptyPath refuses what is most likely a script's unset variable.
+var ErrEmptyPath = errors.New("a path is empty; write " + Scheme + "/ if you mean the whole grid")
+
 // A locator finds paths as the user wrote them. The entries are good until it is closed.
 type locator struct {
 	grid    *client.Client
@@ -55,6 +58,9 @@ func (l *locator) dest(ctx context.Context, written string, follow bool) (entry,
 
 // locate follows a symbolic link at the end of the path if asked, or if a slash comes after it.
 func (l *locator) locate(ctx context.Context, written string, follow bool) (entry, error) {
+	if written == "" || written == Scheme {
+		return entry{}, ErrEmptyPath
+	}
 	s, p := side(localSide{}), written
 	if rest, ok := strings.CutPrefix(written, Scheme); ok {
 		s, p = gridSide{l.grid}, "/"+strings.TrimLeft(rest, "/")

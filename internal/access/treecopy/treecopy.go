@@ -52,6 +52,9 @@ type Options struct {
 	// Admit, if set, is asked about each source on the grid: when it is found, and again
 	// when it has been opened. The top's depth is zero. An error leaves the source out.
 	Admit func(source *client.Info, depth int) error
+	// Mounts, if set, returns the grid's mounts that are at, above or below a local path: for
+	// each one's directory, the grid's path that it shows.
+	Mounts func(ctx context.Context, local string) (map[string]string, error)
 	// Changed, if set, hears of each change once it is made or has failed, one call at a time.
 	Changed func(Change)
 }
@@ -206,7 +209,7 @@ func (j *Job) run(ctx context.Context, find func(*locator) ([]pair, error)) (err
 		return err
 	}
 	for _, p := range pairs {
-		if err := j.check(p.from, p.to); err != nil {
+		if err := j.check(ctx, p.from, p.to); err != nil {
 			return err
 		}
 	}
@@ -220,27 +223,14 @@ func (j *Job) run(ctx context.Context, find func(*locator) ([]pair, error)) (err
 	return j.outcome(ctx)
 }
 
-func (j *Job) check(from, to entry) error {
+func (j *Job) check(ctx context.Context, from, to entry) error {
 	switch {
 	case from.isDir() && !j.Recursive:
 		return fmt.Errorf("%s is a directory; give -r to copy it", from.path)
 	case to.info != nil && from.isDir() != to.isDir():
 		return fmt.Errorf("only one of %s and %s is a directory; choose another destination", from.path, to.path)
-	case !from.onGrid() || !to.onGrid():
-		return nil
-	case !from.isDir() && to.info != nil && from.info.id == to.info.id:
-		return fmt.Errorf("%s and %s are the same file; choose another destination", from.path, to.path)
-	case !from.isDir():
-		return nil
 	}
-	// An entry's directory has no symbolic links in its path.
-	realPath := func(e entry) string {
-		return strings.TrimSuffix(path.Join(e.dir.(*gridDir).Path(), e.name), "/") + "/"
-	}
-	if a, b := realPath(from), realPath(to); strings.HasPrefix(b, a) || j.Delete && strings.HasPrefix(a, b) {
-		return fmt.Errorf("one of %s and %s is inside the other; choose another destination", from.path, to.path)
-	}
-	return nil
+	return j.checkApart(ctx, from, to)
 }
 
 // fail records a failure. The job goes on past one that concerns a single file.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // A Mount is a twinfs mount on this machine.
@@ -53,15 +54,25 @@ func MountedOn(dir string) (Mount, bool) {
 }
 
 // Locate returns the mount that a local path is on, and the path below it, which need not
-// exist. Symbolic links are followed as far as the mount; those on it are left to the grid.
+// exist. Symbolic links are followed as far as the mount; those on it are left to the grid,
+// unless ".." comes after them. An empty path is on no mount.
 func Locate(local string) (m Mount, below string, found bool) {
 	mounts := Mounts()
 	slices.SortFunc(mounts, func(a, b Mount) int { return len(b.Dir) - len(a.Dir) }) // the innermost first
-	local, err := filepath.Abs(local)
+	if local == "" {
+		return Mount{}, "", false
+	}
+	// filepath.Abs would take ".." to undo a symbolic link, in the path or in $PWD.
+	var err error
+	if !filepath.IsAbs(local) {
+		var here string
+		here, err = syscall.Getwd()
+		local = here + "/" + local
+	}
 	names := strings.Split(local, "/")[1:]
 	for at := "/"; err == nil; names = names[1:] {
 		for _, m := range mounts {
-			if inside, err := filepath.Rel(m.Dir, at); err == nil && filepath.IsLocal(inside) {
+			if inside, err := filepath.Rel(m.Dir, at); err == nil && filepath.IsLocal(inside) && !slices.Contains(names, "..") {
 				return m, filepath.Join(inside, filepath.Join(names...)), true
 			}
 		}

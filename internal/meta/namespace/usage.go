@@ -154,7 +154,10 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 		a.SetLimits(op)
 		if op.TrashNanos != nil {
 			a.VersionsSince = a.HistorySince(c.env.Now) // a longer stay brings nothing back
-			a.Trash, a.Retention = *op.TrashNanos > 0, cmp.Or(*op.TrashNanos, a.Retention)
+			a.Trash = *op.TrashNanos > 0
+			if a.Trash && (!op.KeepTime || a.Retention == 0) {
+				a.Retention = *op.TrashNanos
+			}
 		}
 		if op.Dissolve {
 			a.Trash = false

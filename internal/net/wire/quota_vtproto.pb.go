@@ -113,6 +113,7 @@ func (m *QuotaChange) CloneVT() *QuotaChange {
 	r.Defaults = m.Defaults
 	r.DefaultBytes = m.DefaultBytes
 	r.DefaultFiles = m.DefaultFiles
+	r.KeepTime = m.KeepTime
 	r.Dissolve = m.Dissolve
 	if rhs := m.MaxBytes; rhs != nil {
 		tmpVal := *rhs
@@ -418,6 +419,9 @@ func (this *QuotaChange) EqualVT(that *QuotaChange) bool {
 		return false
 	}
 	if p, q := this.Versions, that.Versions; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.KeepTime != that.KeepTime {
 		return false
 	}
 	if p, q := this.SoftBytes, that.SoftBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -929,6 +933,18 @@ func (m *QuotaChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.KeepTime {
+		i--
+		if m.KeepTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Versions != nil {
 		i--
 		if *m.Versions {
@@ -1365,6 +1381,9 @@ func (m *QuotaChange) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Versions != nil {
+		n += 3
+	}
+	if m.KeepTime {
 		n += 3
 	}
 	if m.SoftBytes != nil {
@@ -2364,6 +2383,26 @@ func (m *QuotaChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Versions = &b
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepTime = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SoftBytes", wireType)

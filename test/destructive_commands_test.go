@@ -11,23 +11,22 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-func tStart(t *testing.T, flags ...string) (*gridtest.Grid, *client.Client) {
+func startQuickGrid(t *testing.T, flags ...string) (*gridtest.Grid, *client.Client) {
 	t.Helper()
 	g := gridtest.Start(t, append([]string{"--stores=2", "--rtt=1ms"}, flags...)...)
 	return g, g.Client(gridtest.North)
 }
 
-func tPut(t *testing.T, c *client.Client, name, text string) {
+func putText(t *testing.T, c *client.Client, name, text string) {
 	t.Helper()
 	succeed(t, c.MkdirAll(t.Context(), filepath.Dir(name), 0o755))
 	succeed(t, c.Put(t.Context(), name, strings.NewReader(text), client.PutOptions{}))
 }
 
-func tRead(t *testing.T, c *client.Client, name string) string {
+func textOf(t *testing.T, c *client.Client, name string) string {
 	t.Helper()
 	data, err := c.ReadFile(t.Context(), name)
 	if err != nil {
@@ -36,8 +35,8 @@ func tRead(t *testing.T, c *client.Client, name string) string {
 	return string(data)
 }
 
-// tRunIn runs a command from a working directory.
-func tRunIn(g *gridtest.Grid, dir string, args ...string) (string, error) {
+// runIn runs a command from a working directory.
+func runIn(g *gridtest.Grid, dir string, args ...string) (string, error) {
 	cmd := g.Command(args...)
 	cmd.Dir = dir
 	output, err := cmd.CombinedOutput()
@@ -45,39 +44,39 @@ func tRunIn(g *gridtest.Grid, dir string, args ...string) (string, error) {
 }
 
 func TestT1ARelativePathOnAMountNeverRemovesAnotherTree(t *testing.T) {
-	knownbug.Open(t, "T1")
-	g, c := tStart(t)
-	tPut(t, c, "/results/thesis", "precious")
-	tPut(t, c, "/ada/run7/results/junk", "junk")
+	t.Parallel()
+	g, c := startQuickGrid(t)
+	putText(t, c, "/results/thesis", "precious")
+	putText(t, c, "/ada/run7/results/junk", "junk")
 	here := g.Mount(gridtest.North) + "/ada/run7"
 
 	// The control: for other commands the word means the directory that is here.
-	if output, err := tRunIn(g, here, "versions", "list", "results/junk"); err != nil {
+	if output, err := runIn(g, here, "versions", "list", "results/junk"); err != nil {
 		t.Fatalf("versions list: %v: %s", err, output)
 	}
-	output, err := tRunIn(g, here, "rm", "-r", "results")
-	if got := tRead(t, c, "/results/thesis"); got != "precious" {
+	output, err := runIn(g, here, "rm", "-r", "results")
+	if got := textOf(t, c, "/results/thesis"); got != "precious" {
 		t.Errorf("in /ada/run7, `twinfs rm -r results` (%v, %q) removed /results: %s; /ada/run7/results/junk has %q",
-			err, output, got, tRead(t, c, "/ada/run7/results/junk"))
+			err, output, got, textOf(t, c, "/ada/run7/results/junk"))
 	}
 }
 
 func TestT2AnEmptyPathOrADotIsNotTheWholeGrid(t *testing.T) {
-	knownbug.Open(t, "T2")
-	g, c := tStart(t, "--mounts=0")
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
 	succeed(t, c.MkdirAll(t.Context(), "/p", 0o755))
 	g.Run("versions", "on", "/p")
 	for _, path := range []string{"/elsewhere", "", "."} { // the first is the control
-		tPut(t, c, "/p/deleted", "precious")
+		putText(t, c, "/p/deleted", "precious")
 		succeed(t, c.Remove(t.Context(), "/p/deleted"))
 		succeed(t, writeInPlace(t.Context(), c, "/p/notes", []byte("old"), 0o644))
 		succeed(t, writeInPlace(t.Context(), c, "/p/notes", []byte("new"), 0o644))
 
-		output, err := tRunIn(g, t.TempDir(), "trash", "empty", path)
+		output, err := runIn(g, t.TempDir(), "trash", "empty", path)
 		if !strings.Contains(g.Run("trash", "list", "/p"), "/p/deleted") {
 			t.Errorf("`twinfs trash empty %q` (%v, %q) emptied the trash of /p", path, err, output)
 		}
-		output, err = tRunIn(g, t.TempDir(), "versions", "discard", path)
+		output, err = runIn(g, t.TempDir(), "versions", "discard", path)
 		if !strings.Contains(g.Run("versions", "list", "/p/notes"), "notes@") {
 			t.Errorf("`twinfs versions discard %q` (%v, %q) discarded the versions in /p", path, err, output)
 		}
@@ -88,9 +87,9 @@ func TestT2AnEmptyPathOrADotIsNotTheWholeGrid(t *testing.T) {
 }
 
 func TestT3MovingALinkOntoItsTargetKeepsTheContents(t *testing.T) {
-	knownbug.Open(t, "T3")
-	g, c := tStart(t, "--mounts=0")
-	tPut(t, c, "/store/data.h5", "precious")
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	putText(t, c, "/store/data.h5", "precious")
 	succeed(t, c.Mkdir(t.Context(), "/run", 0o755))
 	succeed(t, c.Symlink(t.Context(), "../store/data.h5", "/run/data.h5"))
 
@@ -102,20 +101,20 @@ func TestT3MovingALinkOntoItsTargetKeepsTheContents(t *testing.T) {
 	}
 
 	_, err := g.Try("mv", "/run/data.h5", "/store/")
-	if got := tRead(t, c, "/store/data.h5"); got != "precious" {
+	if got := textOf(t, c, "/store/data.h5"); got != "precious" {
 		t.Errorf("after `twinfs mv /run/data.h5 /store/` (%v), /store/data.h5 has %s", err, got)
 	}
 }
 
 func TestT4TurningVersionsOnDoesNotShortenTheTrashUnasked(t *testing.T) {
-	knownbug.Open(t, "T4")
-	g, c := tStart(t, "--mounts=0")
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
 	for project, command := range map[string][]string{
 		"/control":  {"versions", "on", "--keep", "90d"},
 		"/versions": {"versions", "on"},
 		"/trash":    {"trash", "on"},
 	} {
-		tPut(t, c, project+"/f", "precious")
+		putText(t, c, project+"/f", "precious")
 		g.Run("trash", "on", project, "--keep", "90d")
 		g.Run("rm", project+"/f")
 		g.Try(append(command, project)...) // it may refuse
@@ -128,15 +127,15 @@ func TestT4TurningVersionsOnDoesNotShortenTheTrashUnasked(t *testing.T) {
 }
 
 func TestT5AClassOfCharactersProtectsWhatItMatches(t *testing.T) {
-	knownbug.Open(t, "T5")
-	g, c := tStart(t, "--mounts=0")
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
 	for _, pattern := range []string{"run[0-9]", "run[[:digit:]]"} { // the first is the control
-		tPut(t, c, "/dest/run1", "precious")
+		putText(t, c, "/dest/run1", "precious")
 		if output, err := g.Try("find", "/dest", "-type", "f", "!", "-name", pattern); err == nil && output != "" {
 			t.Errorf("`twinfs find ! -name %s` lists %q", pattern, output)
 		}
 		output, err := g.Try("sync", "--delete", "--no-preserve=owner,group", "--exclude", pattern, t.TempDir(), "twinfs:/dest")
-		if got := tRead(t, c, "/dest/run1"); got != "precious" {
+		if got := textOf(t, c, "/dest/run1"); got != "precious" {
 			t.Errorf("`twinfs sync --delete --exclude %s` (%v, %q) deleted run1: %s", pattern, err, output, got)
 		}
 	}
@@ -144,24 +143,24 @@ func TestT5AClassOfCharactersProtectsWhatItMatches(t *testing.T) {
 
 // Between two paths of the grid these commands are refused. One of the paths may be written as a mount's.
 func TestT6ACopyBetweenAMountAndItsGridIsNeverIntoItself(t *testing.T) {
-	knownbug.Open(t, "T6")
-	g, c := tStart(t)
+	t.Parallel()
+	g, c := startQuickGrid(t)
 	mount := g.Mount(gridtest.North)
 	t.Run("sync --delete", func(t *testing.T) {
 		for _, source := range []string{"twinfs:/a/new", mount + "/a/new"} { // the first is the control
 			for _, dir := range []string{"/a/new/x/y/z", "/a/new/z/y/x"} {
-				tPut(t, c, dir+"/g", "precious")
+				putText(t, c, dir+"/g", "precious")
 			}
 			output, err := g.Try("sync", "--delete", source, "twinfs:/a")
-			if got := tRead(t, c, "/a/new/z/y/x/g"); got != "precious" {
+			if got := textOf(t, c, "/a/new/z/y/x/g"); got != "precious" {
 				t.Errorf("`twinfs sync --delete %s twinfs:/a` (%v, %q) deleted its own source; the copy has %s",
-					source, err, output, tRead(t, c, "/a/z/y/x/g"))
+					source, err, output, textOf(t, c, "/a/z/y/x/g"))
 			}
 		}
 	})
 	t.Run("cp -r", func(t *testing.T) {
 		for _, source := range []string{"twinfs:/b", mount + "/b"} { // the first is the control
-			tPut(t, c, "/b/f", "data")
+			putText(t, c, "/b/f", "data")
 			cmd := g.Command("cp", "-r", source, "twinfs:/b/backup")
 			succeed(t, cmd.Start())
 			ctx, ended := context.WithTimeout(t.Context(), gridtest.Patience)
@@ -178,4 +177,53 @@ func TestT6ACopyBetweenAMountAndItsGridIsNeverIntoItself(t *testing.T) {
 			ended()
 		}
 	})
+}
+
+func TestT1AnAmbiguousPathIsRefused(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t)
+	mount := g.Mount(gridtest.North)
+	putText(t, c, "/a/f", "precious")
+	wantRefusal(t, g, "write twinfs:/a ", "rm", "-rf", mount+"/a")
+	wantRefusal(t, g, "from the grid's root", "rm", "-r", "a")
+	wantRefusal(t, g, "empty", "mv", "/a/f", "")
+	wantRefusal(t, g, "empty", "sync", "--delete", t.TempDir(), "twinfs:")
+	wantRefusal(t, g, "same file", "cp", mount+"/a/f", "twinfs:/a/f")
+	wantRefusal(t, g, "inside the other", "sync", "--delete", "--dry-run", "twinfs:/a", filepath.Dir(mount))
+	wantRefusal(t, g, "inside the other", "sync", "twinfs:/a", mount)
+	for _, pattern := range []string{"./a", "{a}", "**a", "- a"} {
+		wantRefusal(t, g, "not a pattern", "sync", "--delete", "--exclude", pattern, t.TempDir(), "twinfs:/")
+	}
+	if got := textOf(t, c, "/a/f"); got != "precious" {
+		t.Errorf("/a/f has %s", got)
+	}
+}
+
+func TestX50DotDotOnAMountMeansWhatItDoesToTheKernel(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t)
+	putText(t, c, "/p/deep/er/f", "")
+	g.Run("trash", "on", "/p")
+	succeed(t, c.Symlink(t.Context(), "deep/er", "/p/link"))
+	for _, name := range []string{"/p/x", "/p/deep/x"} {
+		putText(t, c, name, "precious")
+		succeed(t, c.Remove(t.Context(), name))
+	}
+	g.Run("trash", "empty", g.Mount(gridtest.North)+"/p/link/../x")
+	if left := g.Run("trash", "list", "/p"); !strings.Contains(left, "/p/x") || strings.Contains(left, "/p/deep/x") {
+		t.Errorf("the trash has:\n%s", left)
+	}
+}
+
+func TestT4ATrashThatIsTurnedOnAgainKeepsItsTime(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p", "/new")
+	g.Run("trash", "on", "/p", "--keep", "90d")
+	g.Run("trash", "off", "/p")
+	for project, days := range map[string]time.Duration{"/p": 90, "/new": 7} {
+		if g.Run("trash", "on", project); projectAt(t, c, project).Trash != days*24*time.Hour {
+			t.Errorf("%s keeps files for %v, want %d days", project, projectAt(t, c, project).Trash, days)
+		}
+	}
 }

@@ -1,0 +1,81 @@
+package treecopy
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+)
+
+// Within reports whether a clean, absolute path is top or lies below it.
+func Within(name, top string) bool {
+	return strings.HasPrefix(name+"/", strings.TrimSuffix(top, "/")+"/")
+}
+
+// checkApart refuses a copy that would read what it writes, or change its own source.
+func (j *Job) checkApart(ctx context.Context, from, to entry) error {
+	same := fmt.Errorf("%s and %s are the same file; choose another destination", from.path, to.path)
+	switch {
+	case !from.isDir() && to.info == nil:
+		return nil
+	case !from.isDir() && from.onGrid() && to.onGrid() && from.info.id == to.info.id:
+		return same
+	}
+	sources, err := j.treesOnGrid(ctx, from)
+	if err != nil {
+		return err
+	}
+	dests, err := j.treesOnGrid(ctx, to)
+	if err != nil {
+		return err
+	}
+	for _, source := range sources {
+		for _, dest := range dests {
+			switch {
+			case !Within(source, dest) && !Within(dest, source):
+			case !from.isDir():
+				return same
+			default:
+				return fmt.Errorf("one of %s and %s is inside the other; choose another destination", from.path, to.path)
+			}
+		}
+	}
+	return nil
+}
+
+// treesOnGrid returns the grid's paths, free of symbolic links, for all of it that is at or below an entry.
+func (j *Job) treesOnGrid(ctx context.Context, e entry) (trees []string, err error) {
+	if d, ok := e.dir.(*gridDir); ok {
+		return []string{path.Join(d.Path(), e.name)}, nil
+	}
+	d, ok := e.dir.(localDir)
+	if !ok || j.Mounts == nil {
+		return nil, nil
+	}
+	parent, err := os.Readlink(d.self.procPath())
+	if err != nil {
+		return nil, err
+	}
+	local := path.Join(parent, e.name)
+	mounts, err := j.Mounts(ctx, local)
+	for dir, shown := range mounts {
+		if Within(local, dir) {
+			trees = append(trees, path.Join(shown, local[len(dir):]))
+		} else if !j.excludesDir(strings.TrimPrefix(dir[len(local):], "/")) {
+			trees = append(trees, shown)
+		}
+	}
+	return trees, err
+}
+
+// excludesDir reports whether the copy stops at or before a directory.
+func (j *Job) excludesDir(below string) bool {
+	for ; below != "."; below = path.Dir(below) {
+		if j.excluded.match(below, &info{mode: fs.ModeDir}) {
+			return true
+		}
+	}
+	return false
+}

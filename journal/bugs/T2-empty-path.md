@@ -1,0 +1,7 @@
+# T2. An empty path, or `.` off a mount, meant the whole grid
+
+- **Showed:** `twinfs trash empty "$UNSET"` emptied every trash. So did `sync --delete X "twinfs:$UNSET"` the grid.
+- **Cause:** as T1. On a mount, an empty path was the working directory.
+- **Fix:** `checkPath` refuses an empty path, a bare `twinfs:`, and a relative path that is not on a mount.
+- **Test:** `TestT2AnEmptyPathOrADotIsNotTheWholeGrid`, `TestT1AnAmbiguousPathIsRefused`.
+- **Cost:** the root is written `twinfs:/`.

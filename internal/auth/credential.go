@@ -134,6 +134,12 @@ func (c *Credential) Certificate() tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{h.cert.Raw}, PrivateKey: h.key, Leaf: h.cert}
 }
 
+// Replaces reports whether the credential's file now holds another certificate than one that it once gave.
+func (c *Credential) Replaces(shown *x509.Certificate) bool {
+	c.reload()
+	return c.path != "" && !c.held.Load().cert.Equal(shown)
+}
+
 // reload takes up a renewed certificate. A file that is missing, half written
 // or someone else's is ignored: a mistake there must not stop a running server.
 func (c *Credential) reload() {

@@ -45,6 +45,10 @@ type peerInfo struct {
 	identity auth.Identity
 	choice   string  // the offer of a version that the server took
 	intake   *intake // nil unless the peer has limits
+
+	// For a dialer only:
+	shown  *x509.Certificate // its own
+	socket *socket
 }
 
 func (peerInfo) AuthType() string { return "tls" }
@@ -140,6 +144,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		return nil, nil, err
 	}
 	socket := newSocket(raw)
+	info.shown, info.socket = settings.Certificates[0].Leaf, socket
 	secure := tls.Client(socket, settings)
 	if err := h.busy.note(secure.HandshakeContext(ctx)); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)

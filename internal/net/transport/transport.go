@@ -246,6 +246,7 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(&handshaker{
 			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy,
 		}),
+		grpc.WithStreamInterceptor(watchRefusals(d.Cred)),
 		grpc.WithUserAgent(agent+Build()),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithIdleTimeout(0),

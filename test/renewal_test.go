@@ -10,12 +10,11 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// nRenew replaces a holder's file with a new credential and, if asked, revokes the one that it held.
-func nRenew(t *testing.T, g *gridtest.Grid, holder string, revoke bool) {
+// renewCredential replaces a holder's file with a new credential and, if asked, revokes the one that it held.
+func renewCredential(t *testing.T, g *gridtest.Grid, holder string, revoke bool) {
 	t.Helper()
 	_, name, _ := strings.Cut(holder, "/")
 	old, err := auth.Inspect(g.Config().Credential(name))
@@ -27,8 +26,8 @@ func nRenew(t *testing.T, g *gridtest.Grid, holder string, revoke bool) {
 	}
 }
 
-// nWithin repeats a step until it works, and returns its last error if it never does.
-func nWithin(limit time.Duration, step func() error) (err error) {
+// within repeats a step until it works, and returns its last error if it never does.
+func within(limit time.Duration, step func() error) (err error) {
 	for end := time.Now().Add(limit); ; time.Sleep(500 * time.Millisecond) {
 		if err = step(); err == nil || time.Now().After(end) {
 			return err
@@ -38,7 +37,6 @@ func nWithin(limit time.Duration, step func() error) (err error) {
 
 // security.md shows `credential renew` followed by `credential revoke HOLDER SERIAL`, and says that neither needs a restart.
 func TestN1AMountOutlivesTheRevocationOfACredentialThatWasRenewed(t *testing.T) {
-	knownbug.Open(t, "N1")
 	gridtest.NeedFUSE(t)
 	for _, revoke := range []bool{false, true} {
 		t.Run(fmt.Sprint("revoke=", revoke), func(t *testing.T) {
@@ -51,14 +49,14 @@ func TestN1AMountOutlivesTheRevocationOfACredentialThatWasRenewed(t *testing.T) 
 			succeed(t, err)
 			defer log.Close()
 
-			nRenew(t, g, "user/ada", revoke)
+			renewCredential(t, g, "user/ada", revoke)
 			g.Run("--credential=ada", "mkdir", "/the-new-file-is-good")
 
 			_, err = log.WriteString("a running job's output")
 			if err = errors.Join(err, log.Close()); err != nil {
 				t.Errorf("a file that was open could not be saved: %v", err)
 			}
-			if err := nWithin(45*time.Second, func() error {
+			if err := within(45*time.Second, func() error {
 				_, err := os.ReadFile(filepath.Join(dir, "closed"))
 				return errors.Join(err, os.WriteFile(filepath.Join(dir, "new"), []byte("new"), 0o644))
 			}); err != nil {
@@ -69,7 +67,6 @@ func TestN1AMountOutlivesTheRevocationOfACredentialThatWasRenewed(t *testing.T) 
 }
 
 func TestN1StoresOutliveTheRevocationOfCredentialsThatWereRenewed(t *testing.T) {
-	knownbug.Open(t, "N1")
 	for _, revoke := range []bool{false, true} {
 		t.Run(fmt.Sprint("revoke=", revoke), func(t *testing.T) {
 			g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
@@ -77,10 +74,10 @@ func TestN1StoresOutliveTheRevocationOfCredentialsThatWereRenewed(t *testing.T) 
 			succeed(t, os.WriteFile(local, make([]byte, 1<<20), 0o644))
 			g.Run("cp", local, "twinfs:/before")
 			for _, store := range g.Config().Stores() {
-				nRenew(t, g, "store/"+store.Name, revoke)
+				renewCredential(t, g, "store/"+store.Name, revoke)
 			}
 			time.Sleep(10 * time.Second)
-			if err := nWithin(20*time.Second, func() error { _, err := g.Try("cp", local, "twinfs:/after"); return err }); err != nil {
+			if err := within(20*time.Second, func() error { _, err := g.Try("cp", local, "twinfs:/after"); return err }); err != nil {
 				t.Errorf("the grid takes no save, though every store's file holds a good credential: %v", err)
 			}
 			if _, err := g.Try("cp", "twinfs:/before", local+".back"); err != nil {

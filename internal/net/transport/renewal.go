@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A connection keeps the certificate that it was made with, which is often revoked once it has been renewed.
+// A refusal on such a connection says nothing about the new one. So it is given to the caller as a broken
+// connection, which every caller knows how to mend, and the next is made with the new certificate.
+
+// watchRefusals returns a grpc.StreamClientInterceptor that does so.
+func watchRefusals(cred *auth.Credential) grpc.StreamClientInterceptor {
+	return func(ctx context.Context, desc *grpc.StreamDesc, channel *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+		stream, err := open(ctx, desc, channel, method, opts...)
+		if err != nil {
+			return nil, err
+		}
+		return renewingStream{stream, cred}, nil
+	}
+}
+
+type renewingStream struct {
+	grpc.ClientStream
+	cred *auth.Credential
+}
+
+func (s renewingStream) RecvMsg(m any) error {
+	err := s.ClientStream.RecvMsg(m)
+	if !refuses(m, err) {
+		return err
+	}
+	if p, ok := peer.FromContext(s.Context()); ok {
+		if info, ok := p.AuthInfo.(peerInfo); ok && s.cred.Replaces(info.shown) {
+			info.socket.Close()
+			return status.Error(codes.Unavailable, "the credential has been renewed, so the connection is made again")
+		}
+	}
+	return err
+}
+
+func refuses(m any, err error) bool {
+	if err != nil {
+		return errors.Is(FromError(err), wire.Unauthorized)
+	}
+	switch batch := m.(type) {
+	case *wire.Replies:
+		return slices.ContainsFunc(batch.Replies, unauthorized)
+	case *wire.StoreReplies:
+		return slices.ContainsFunc(batch.Replies, unauthorized)
+	}
+	return false
+}
+
+func unauthorized[R interface{ GetFailure() *wire.Failure }](reply R) bool {
+	return reply.GetFailure() != nil && wire.Kind(reply.GetFailure().Kind) == wire.Unauthorized
+}

@@ -53,4 +53,5 @@ site came back, confirmed two-site saves, and died. The server woke, had heard o
 Now a server obeys only within 3 s of giving its status on the same stream. The command asks for that just before, and waits for no person in between.
 
 **What is not covered.** A caller may stop waiting by itself, with a context or a fatal signal; its client still has that change in flight.
+(It is now withdrawn: see [K3](bugs/K3-a-change-outlives-its-caller.md).)
 A client that is killed or closed, or whose change has gone unanswered for 10 minutes, does not wait out its echo: that change can begin for 4 s more.

@@ -207,7 +207,7 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 			return err
 		}
 		batch := &weighed.Requests
-		c.NoteEcho(batch.Echo)
+		c.NoteAwaited(batch.Echo, batch.Withdrawn)
 		if len(c.parked) > 0 && !c.EchoIsOld(f.now()) {
 			f.unpark(c)
 		}

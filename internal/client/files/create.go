@@ -42,6 +42,8 @@ type Creation struct {
 	handle  *Handle    // nil unless it has been deferred
 	timer   *time.Timer
 	lease   *lease // on the whole file
+	// withdraw is nil if it has been deferred, since its caller has then been answered.
+	withdraw context.CancelFunc
 
 	mu    sync.Mutex // comes before vnode.mu
 	state creationState
@@ -77,7 +79,12 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	c.expect(&wire.Attr{Mode: c.create.Mode &^ (n.Umask & 0o777), Uid: caller.GetUid(), Gid: caller.GetGid()})
 	c.state, c.lease.term = sentAlone, e.router.BeginTerm()
 	e.router.Holds().BeginCreate(c.create, c)
-	e.workers.spawn(func() { c.decide(e.router.Holds().CreateAndHold(e.workers.ctx, session, caller, c.create)) })
+	wanted, withdraw := context.WithCancel(e.workers.ctx)
+	c.withdraw = withdraw
+	e.workers.spawn(func() {
+		defer withdraw()
+		c.decide(e.router.Holds().CreateAndHold(wanted, session, caller, c.create))
+	})
 	return c, nil
 }
 
@@ -213,12 +220,15 @@ func (c *Creation) tellHandle(withSave bool) {
 }
 
 // Wait returns once the file is committed. ErrTryAgain means that it was not, but that another
-// attempt might work.
+// attempt might work. If ctx ends, a creation that was not deferred is withdrawn.
 func (c *Creation) Wait(ctx context.Context) (*wire.Attr, error) {
 	if !isClosed(c.done) {
 		c.Send()
 		if err := await(ctx, c.done); err != nil {
 			c.engine.router.Abandon(c.caller, c.done)
+			if c.withdraw != nil {
+				c.withdraw()
+			}
 			return nil, err
 		}
 	}
@@ -254,7 +264,7 @@ func (c *Creation) Open(ctx context.Context, f Flags) (*Handle, error) {
 	return h, err
 }
 
-// Abandon says that the file will not be opened. It is made all the same.
+// Abandon says that the file will not be opened. That does not keep it from being made.
 func (c *Creation) Abandon() {
 	if c.handle != nil {
 		c.handle.Discard()

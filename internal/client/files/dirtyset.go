@@ -2,6 +2,7 @@ package files
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -44,6 +45,11 @@ type dirtySet struct {
 	guarded bool
 	mapping *wire.RangeLease // under which its bytes were stored, if they were
 
+	cancel    context.CancelFunc // ends its save, once that has begun
+	withdrawn bool               // its save is not to be made
+	// unawaited, if set, is called when someone stops waiting for its outcome.
+	unawaited func()
+
 	state  dirtyState
 	lost   bool          // it was written under locks that have been lost
 	frozen chan struct{} // closed when it stops taking edits
@@ -56,7 +62,11 @@ type dirtySet struct {
 }
 
 func (v *vnode) newDirtySet() *dirtySet {
-	return &dirtySet{lease: v.lease, frozen: make(chan struct{}), done: make(chan struct{})}
+	d := &dirtySet{lease: v.lease, frozen: make(chan struct{}), done: make(chan struct{})}
+	if v.private {
+		d.unawaited = v.withdrawPrivate
+	}
+	return d
 }
 
 // dirtySetFor returns the open dirty set, with the handle noted as one of its writers.
@@ -104,6 +114,15 @@ func (d *dirtySet) truncates() bool {
 // finish records the outcome, and lets go of everything else: handles keep a
 // pointer to their last dirty set.
 func (d *dirtySet) finish(err error) {
+	if d.cancel != nil {
+		d.cancel()
+	}
+	if d.beginsLease && err != nil {
+		d.lease.failToBegin()
+		if d.withdrawn {
+			err = nil // see withdrawResize
+		}
+	}
 	for _, buf := range d.buffers {
 		buf.drop()
 	}
@@ -111,9 +130,6 @@ func (d *dirtySet) finish(err error) {
 		if h.failed == nil {
 			h.failed = err
 		}
-	}
-	if d.beginsLease && err != nil {
-		d.lease.failToBegin()
 	}
 	if d.attrs != nil {
 		d.attrs.timer.Stop()

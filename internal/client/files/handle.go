@@ -262,6 +262,7 @@ func (h *Handle) Discard() {
 	if closed {
 		return
 	}
+	v.withdrawPrivate()
 	for owner, held := range h.leaveLocks() {
 		h.startUnlock(held, owner.everything(), false)
 	}

@@ -334,6 +334,7 @@ func (h *Handle) unlock(ctx context.Context, held *heldLock, l *wire.Lock) error
 	case err := <-result:
 		return err
 	case <-ctx.Done():
+		h.vnode.withdrawPrivate()
 		return interrupted(ctx)
 	}
 }

@@ -23,8 +23,7 @@ const reconfirmAfter = time.Second
 
 // Flush is close(2). It returns nil once all that this handle has written is
 // safe, whoever's save took it along, and costs nothing if that has just been confirmed.
-// If ctx ends, the save goes on. That of a private handle is dropped if the handle
-// is released before the commit has been sent.
+// If ctx ends, the save goes on. That of a private handle is withdrawn.
 func (h *Handle) Flush(ctx context.Context) error { return h.flush(ctx, true) }
 
 // flush is Flush. If the file's only writer is closing, its save also ends the lease.
@@ -176,6 +175,9 @@ func (d *dirtySet) outcome(ctx context.Context) error {
 	}
 	if !isClosed(d.done) {
 		if err := await(ctx, d.done); err != nil {
+			if d.unawaited != nil {
+				d.unawaited()
+			}
 			return err
 		}
 	}
@@ -202,13 +204,14 @@ func (v *vnode) want(d *dirtySet) {
 func (v *vnode) saveWanted() {
 	defer v.engine.vnodes.release(v)
 	for s := v.freeze(); s != nil; s = v.freeze() {
-		reply, err := s.commit(stages.With(v.engine.workers.ctx, &s.dirty.clock))
+		reply, err := s.commit(stages.With(s.ctx, &s.dirty.clock))
 		v.conclude(s, reply, err)
 	}
 }
 
 // save is a dirty set on its way to being committed.
 type save struct {
+	ctx     context.Context // ends if it is withdrawn
 	vnode   *vnode
 	dirty   *dirtySet
 	author  *Handle
@@ -240,6 +243,7 @@ func (v *vnode) freeze() *save {
 		buf.seal(bufferSealed)
 	}
 	s := &save{vnode: v, dirty: d, author: d.writers[len(d.writers)-1], deferred: v.deferred, lease: d.mapping}
+	s.ctx = d.context(v.engine.workers.ctx)
 	s.edits, s.buffers = d.layers.edits()
 	if l := d.lease; l != nil {
 		s.lease = &wire.RangeLease{Id: l.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: l.state == leaseEnded}
@@ -257,7 +261,7 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 	v.saving = nil
 	s.concludeLease(reply, err)
 	if err != nil {
-		if !errors.Is(err, wire.Changed) {
+		if !errors.Is(err, wire.Changed) && !s.dirty.withdrawn {
 			v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
 		}
 		v.moves++
@@ -443,11 +447,8 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	defer v.mu.Unlock()
 	epoch := session.LockEpoch()
 	v.forfeitLocks()
-	switch {
-	case d.lost, v.private && v.engine.CheckLocks(v.ino) != nil:
+	if d.lost || v.private && v.engine.CheckLocks(v.ino) != nil {
 		return nil, errLocksLost
-	case v.private && s.author.closed: // its caller gave up, and may have saved something newer since
-		return nil, errDiscarded
 	}
 	d.state = dirtySent
 	// Any other vnode can fetch the layout when it comes to read.

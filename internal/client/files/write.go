@@ -78,10 +78,18 @@ func truncation(size int64) func(*dirtySet, []piece) {
 }
 
 func (h *Handle) editAndSave(ctx context.Context, record func(*dirtySet, []piece)) error {
-	if err := h.editInOrder(ctx, edit{need: everything, record: record}); err != nil {
+	var dirty *dirtySet
+	err := h.editInOrder(ctx, edit{need: everything, record: func(d *dirtySet, pieces []piece) {
+		dirty = d
+		record(d, pieces)
+	}})
+	if err != nil {
 		return err
 	}
-	return h.flush(ctx, false)
+	if err = h.flush(ctx, false); err != nil && ctx.Err() != nil {
+		h.vnode.withdrawResize(dirty)
+	}
+	return err
 }
 
 func checkRange(off, length int64) error {

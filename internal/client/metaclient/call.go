@@ -26,6 +26,7 @@ type Call struct {
 	id           uint64
 	at           *conn // where an attempt is in flight
 	inDoubt      bool  // an earlier attempt may have taken effect
+	withdrawn    bool  // its caller has left, so it is not to begin
 	finished     bool
 	reply        *wire.Reply
 	err          error
@@ -39,7 +40,7 @@ func (d *dispatcher) newCall(req *wire.Request) *Call {
 func (c *Call) caller() limits.Person { return limits.User(c.req.Caller.GetUid()) }
 
 // Wait returns what Do would. If ctx ends first, a change that has been sent
-// carries on without its caller, and the error is Unknown.
+// is withdrawn, and the error is Unknown, since it may have begun.
 func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 	select {
 	case <-c.done:
@@ -52,7 +53,7 @@ func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 	defer d.mu.Unlock()
 	if !c.finished {
 		if c.mayHaveHappened() {
-			d.abandoned.add(c.req.Caller, c.done)
+			d.withdraw(c)
 			return nil, wire.Errorf(wire.Unknown, "stopped waiting for a change in flight: %v", ctx.Err())
 		}
 		d.finish(c, nil, gaveUp(ctx))
@@ -92,11 +93,15 @@ func (c *Call) mayHaveHappened() bool {
 
 // attempt returns the request as it is to be sent this time.
 func (c *Call) attempt() *wire.Request {
-	return &wire.Request{
+	req := &wire.Request{
 		Id: c.id, Session: c.session, Secret: c.dispatcher.sessions.secrets[c.session], LockEpoch: c.lockEpoch, Retry: c.inDoubt,
 		Caller: c.req.Caller, Expect: c.req.Expect, ToCache: c.req.ToCache, IgnoreHolds: c.req.IgnoreHolds,
 		Delegated: c.req.Delegated, Op: c.req.Op,
 	}
+	if c.withdrawn {
+		return wire.InPlaceOf(req)
+	}
+	return req
 }
 
 // complete gives the call its result. Once the call is queued, use dispatcher.finish.
@@ -119,6 +124,9 @@ func (d *dispatcher) finish(c *Call, reply *wire.Reply, err error) {
 		} else {
 			d.window.Release(c.caller(), c.cost)
 		}
+	}
+	if c.withdrawn {
+		reply, err = nil, wire.ErrWithdrawn // the answer may be to what took its place
 	}
 	c.complete(reply, err)
 }

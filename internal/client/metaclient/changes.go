@@ -44,6 +44,11 @@ func (d *dispatcher) startChange(ctx context.Context, c *Call) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if ctx.Err() != nil { // under the lock, so that it cannot follow a change that its caller makes next
+		d.window.Release(c.caller(), c.cost)
+		c.complete(nil, gaveUp(ctx))
+		return
+	}
 	d.onChange(c.req)
 	d.enqueue(c)
 }

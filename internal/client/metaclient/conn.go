@@ -68,9 +68,10 @@ type outbox struct {
 	surrendered bool               // ever
 	// echo is the primary's latest timestamp, which each batch sends back as in TCP. It sets the
 	// deadline of the stream's changes. It is read as late as can be, so not under dispatcher.mu.
-	echo   atomic.Int64
-	ready  wait.Notifier
-	cancel context.CancelFunc
+	echo      atomic.Int64
+	withdrawn withdrawals // the changes that the echo does not speak for
+	ready     wait.Notifier
+	cancel    context.CancelFunc
 }
 
 func newConn(name string, near bool, s server) *conn {
@@ -147,6 +148,9 @@ func (l *conn) release(c *Call) {
 	c.at = nil
 	if c.class == wire.Change {
 		l.changes--
+	}
+	if c.withdrawn {
+		l.out.withdrawn.remove(c.id)
 	}
 }
 

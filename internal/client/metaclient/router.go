@@ -23,7 +23,8 @@
 //     lets a change pass one that waits for a recall, unless both touch one subject, and
 //     pass a save that waits for its receipts.
 //   - A change that has been sent keeps its place until it has an outcome, even
-//     if its caller leaves. When the Router gives one up, it gives up every
+//     if its caller leaves. It is then withdrawn: the primary is told not to begin it, and
+//     it is never sent again. When the Router gives one up, it gives up every
 //     earlier one too, so the low-water mark of later changes fences its stragglers.
 //   - A change fails with ReadOnly only if no attempt can have taken effect.
 //   - A change that is given up for want of a primary can no longer begin, though a cut

@@ -247,7 +247,7 @@ func TestAChangeGivenUpAsUnknownCannotFollowLaterOnes(t *testing.T) {
 	})
 }
 
-func TestAnAbandonedChangeKeepsItsPlace(t *testing.T) {
+func TestK3AnAbandonedChangeKeepsItsPlaceAndIsNotSentAgain(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		g.warmUp(t, r)
 		g.pause(north1)
@@ -261,7 +261,7 @@ func TestAnAbandonedChangeKeepsItsPlace(t *testing.T) {
 		first.Wait(t.Context())
 		last.Wait(t.Context())
 		g.resume(north1)
-		g.wantApplied(t, "first", "abandoned", "last")
+		g.wantApplied(t, "first", "", "last") // what stands in for it has no name
 	})
 }
 

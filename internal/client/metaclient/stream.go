@@ -119,6 +119,7 @@ func (d *dispatcher) transmit(ctx context.Context, s stream, out *outbox) {
 	// A failed Send breaks the stream, and Recv reports why.
 	send := func(batch *wire.Requests) bool {
 		batch.Echo = out.echo.Load()
+		batch.Withdrawn = out.withdrawn.ids() // after the echo, which must not be the newer
 		return s.Send(batch) == nil
 	}
 	for {

@@ -117,7 +117,13 @@ func (p *Primary) submit(c Call, repairs int) {
 	p.sequencer.submit(&job{
 		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional, endsDelegation: c.GetEndDelegation().GetId(),
 		run: func(tx kv.Txn, env namespace.Env) {
-			env.Peer, env.NoInline = c.From.Peer, !p.admission.Take(c.Request)
+			env.Peer = c.From.Peer
+			if c.From.hasWithdrawn(c.Id) {
+				reply = p.rules.Change(tx, env, wire.InPlaceOf(c.Request))
+				reply = &wire.Reply{Failure: wire.FailureOf(wire.ErrWithdrawn), LockEpoch: reply.LockEpoch}
+				return
+			}
+			env.NoInline = !p.admission.Take(c.Request)
 			reply, sites = p.rules.Change(tx, env, c.Request), env.Sites
 			reply.Vacate = reply.Vacate || full && c.Delegated != nil
 			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.Arrived)), int64(c.awaitedReceipts)

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,8 @@ type Client struct {
 	session atomic.Uint64 // the last that it has shown to be its own
 	// turnedAway says that one of its changes has been, so that none which was sent later may overtake it.
 	turnedAway atomic.Bool
-	echo       atomic.Int64 // the newest of the server's stamps that it is known to have had
+	echo       atomic.Int64             // the newest of the server's stamps that it is known to have had
+	withdrawn  atomic.Pointer[[]uint64] // as in its latest batch; nil for none
 
 	// Only the goroutine that reads the stream changes these.
 	leaseholder  atomic.Pointer[leaseholder] // nil unless it caches
@@ -40,8 +42,22 @@ type Replier interface {
 	AnswerProvisionally(*wire.Reply)
 }
 
-// NoteEcho takes the echo of the client's latest batch.
-func (c *Client) NoteEcho(echo int64) { c.echo.Store(echo) }
+// NoteAwaited takes what the client's latest batch says of the changes that it still wants.
+func (c *Client) NoteAwaited(echo int64, withdrawn []uint64) {
+	if len(withdrawn) == 0 {
+		c.withdrawn.Store(nil)
+	} else {
+		c.withdrawn.Store(new(slices.Clone(withdrawn[:min(len(withdrawn), wire.MaxWithdrawn)])))
+	}
+	c.echo.Store(echo) // last, as it could revive those
+}
+
+func (c *Client) hasWithdrawn(id uint64) (found bool) {
+	if ids := c.withdrawn.Load(); ids != nil {
+		_, found = slices.BinarySearch(*ids, id)
+	}
+	return found
+}
 
 // EchoIsOld reports whether a change that was sent to the sequencer now would probably be too late.
 func (c *Client) EchoIsOld(now time.Duration) bool { return c.mayHaveGivenUp(now + echoMargin) }

@@ -245,7 +245,10 @@ type Requests struct {
 	// changes may begin only until EchoLasts after that stamp. Zero sets no limit.
 	Echo int64 `protobuf:"varint,11,opt,name=echo,proto3" json:"echo,omitempty"`
 	// From a store to the primary, with no answer. See Upload.receipts_follow.
-	Receipts      []*Receipt `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts []*Receipt `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// In rising order, the ids of this stream's unanswered changes whose callers have left. Those that
+	// have not begun never will. Every batch has the whole list, so no echo arrives without it.
+	Withdrawn     []uint64 `protobuf:"varint,80,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +321,13 @@ func (x *Requests) GetEcho() int64 {
 func (x *Requests) GetReceipts() []*Receipt {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *Requests) GetWithdrawn() []uint64 {
+	if x != nil {
+		return x.Withdrawn
 	}
 	return nil
 }
@@ -4693,7 +4703,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\"\xfb\x01\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\"\x99\x02\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -4701,7 +4711,8 @@ const file_meta_proto_rawDesc = "" +
 	"\aat_work\x18\n" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
-	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceiptsJ\x04\b\x02\x10\x03\"\x92\x03\n" +
+	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x1c\n" +
+	"\twithdrawn\x18P \x03(\x04R\twithdrawnJ\x04\b\x02\x10\x03\"\x92\x03\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +

@@ -23,6 +23,18 @@ const AtWorkFor = 30 * time.Second
 // has echoed it. A client that loses its primary waits longer before it gives them up.
 const EchoLasts = 4 * time.Second
 
+// InPlaceOf returns the change that takes the id of one that has been withdrawn. It does nothing, but
+// its outcome is remembered, so that no other copy of the withdrawn change can be made after it.
+func InPlaceOf(r *Request) *Request {
+	return &Request{
+		Id: r.Id, Session: r.Session, Secret: r.Secret, LowWater: r.LowWater, LockEpoch: r.LockEpoch, Retry: true,
+		Caller: r.Caller, Op: &Request_EndRangeLeases{EndRangeLeases: new(EndRangeLeases)},
+	}
+}
+
+// ErrWithdrawn is the outcome of such a change.
+var ErrWithdrawn = Errorf(Unknown, "the change was withdrawn, and may have been made before that")
+
 // RootIno is the inode number of the root directory.
 const RootIno = 1
 

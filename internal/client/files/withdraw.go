@@ -1,0 +1,56 @@
+package files
+
+import (
+	"context"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Saves run in the background, and a caller may stop waiting for one. Bytes that were written under a
+// lease are saved all the same: the lease keeps them in order with other clients' changes. Any other save
+// takes effect as it is committed, and could undo what its caller has since saved from elsewhere. So it
+// is withdrawn. Those are a private vnode's, and a change of size that begins its lease.
+
+var errWithdrawn = wire.Errorf(wire.Interrupted, "the save's caller stopped waiting for it")
+
+// context returns the one for a dirty set's save.
+func (d *dirtySet) context(parent context.Context) (ctx context.Context) {
+	ctx, d.cancel = context.WithCancel(parent)
+	if d.withdrawn {
+		d.cancel()
+	}
+	return ctx
+}
+
+// withdraw keeps a dirty set's save from being made, unless it is too late.
+func (d *dirtySet) withdraw() {
+	d.withdrawn = true
+	if d.cancel != nil {
+		d.cancel()
+	}
+}
+
+// withdrawPrivate withdraws the saves that have been asked for, if the vnode is private.
+func (v *vnode) withdrawPrivate() {
+	if !v.private {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.saving != nil {
+		v.saving.withdraw()
+	}
+	if v.open != nil && v.open.state == dirtyWanted {
+		v.failOpen(errWithdrawn)
+	}
+}
+
+// withdrawResize is for a change of size whose caller has left. One that begins a lease has its dirty set
+// to itself. Nothing that was accepted is lost with it, so its end fails no handle.
+func (v *vnode) withdrawResize(d *dirtySet) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if d.beginsLease && d.state != dirtyFinished {
+		d.withdraw()
+	}
+}

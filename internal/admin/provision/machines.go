@@ -115,15 +115,15 @@ func SharedHosts(g *config.Grid) []string {
 
 // TooFewStores warns of each site that could not take saves while the other is away.
 func TooFewStores(g *config.Grid) (warnings []string) {
-	var stores [2]int
+	var machines wire.Spread
 	for _, n := range g.Stores() {
 		site, _ := g.SiteIndex(n.Site)
-		stores[site]++
+		machines.Add(site, wire.MachineOf(n.Name, n.Address))
 	}
 	for i, site := range g.Sites {
-		if !wire.SiteSet(i).CoveredBy(stores) {
-			warnings = append(warnings, fmt.Sprintf("%s has %s, and a site that goes on alone needs two: every save will fail while %s is away",
-				site, human.Count(stores[i], "store"), g.Sites[1-i]))
+		if !wire.SiteSet(i).CoveredBy(machines) {
+			warnings = append(warnings, fmt.Sprintf("%s has stores on %s, and a site that goes on alone needs two: every save will fail while %s is away",
+				site, human.Count(machines.At(i), "machine"), g.Sites[1-i]))
 		}
 	}
 	return warnings

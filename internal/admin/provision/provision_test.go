@@ -49,7 +49,7 @@ func TestEveryNodeOfANewGridCanStart(t *testing.T) {
 	if got := TooFewStores(g); len(got) > 0 {
 		t.Errorf("the warnings are %q", got)
 	}
-	if got := TooFewStores(Plan(dir, DefaultSites, [2]int{2, 1})); len(got) != 1 || !strings.Contains(got[0], "southmere has 1 store") {
+	if got := TooFewStores(Plan(dir, DefaultSites, [2]int{2, 1})); len(got) != 1 || !strings.Contains(got[0], "southmere has stores on 1 machine") {
 		t.Errorf("with one store at a site, the warnings are %q", got)
 	}
 	again, _ := machines().Plan(dir)

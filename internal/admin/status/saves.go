@@ -16,16 +16,17 @@ const (
 	SavesUnknown Saves = "unknown"
 )
 
-// storesWithRoom counts, by site, the stores in some states that are not full.
-func (s *survey) storesWithRoom(r *Report, states ...string) (count [2]int) {
+// storesWithRoom counts, by site, the machines with a store in some states that is not full.
+func (s *survey) storesWithRoom(r *Report, states ...string) (machines wire.Spread) {
 	for _, n := range r.Nodes {
 		for _, state := range states {
 			if site, _ := s.grid.SiteIndex(n.Site); n.Role == "store" && n.State == state && !n.Full {
-				count[site]++
+				node, _ := s.grid.Node(n.Name)
+				machines.Add(site, wire.MachineOf(n.Name, node.Address))
 			}
 		}
 	}
-	return count
+	return machines
 }
 
 // sitesOfASave returns those that it must reach. One that has fallen silent is about to be dropped.
@@ -71,7 +72,10 @@ func (s *survey) explainSaves(r *Report) {
 		r.Summary = "Every saved file is safe at both sites."
 	case sites != wire.BothSites:
 		site, _ := s.grid.SiteIndex(r.LeaseSite)
-		r.Summary = fmt.Sprintf("Saves fail: with %s alone they need two stores there, and %d can take them.", r.LeaseSite, usable[site])
+		r.Summary = fmt.Sprintf("Saves fail: with %s alone they need two stores there, and %d can take them.", r.LeaseSite, usable.At(site))
+		if usable.At(site) == 1 && len(r.names("store", r.LeaseSite, Up)) > 1 {
+			r.Summary += " Stores on one machine count as one."
+		}
 		r.todo("Start or add a store at %s, or bring %s back.", r.LeaseSite, s.otherSite(r.LeaseSite))
 	}
 	if sites != wire.BothSites {
@@ -79,12 +83,12 @@ func (s *survey) explainSaves(r *Report) {
 	}
 	for i, site := range s.grid.Sites {
 		switch {
-		case usable[i] == 0:
+		case usable.At(i) == 0:
 			r.risk("No store at %s can take a copy, so saves that need one wait or fail.", site)
 		case !wire.SiteSet(i).CoveredBy(usable):
-			r.risk("%s has one store that can take copies, so it could not take saves alone.", site)
+			r.risk("%s has one machine that can take copies, so it could not take saves alone.", site)
 		}
-		if s.storesWithRoom(r, Up, Unknown)[i] > 0 {
+		if s.storesWithRoom(r, Up, Unknown).At(i) > 0 {
 			continue
 		}
 		r.Summary = fmt.Sprintf("Saves fail: they must reach %s, and no store there can take them.", site)

@@ -42,6 +42,25 @@ func (l *listing) partners(of *wire.StoreInfo, site int) int {
 	return rank * len(l.bySite[site]) / max(len(own), 1)
 }
 
+// withNeighbours adds to some stores that have a copy those at a site that share their machines.
+// A second copy there would be lost with the first.
+func (l *listing) withNeighbours(holders []uint32, site int) []uint32 {
+	all := slices.Clip(holders)
+	for _, id := range holders {
+		holder := l.byID[id]
+		if holder == nil || int(holder.Site) != site || holder.State == wire.StoreInfo_GONE {
+			continue
+		}
+		machine := holder.Machine()
+		for _, s := range l.bySite[site] {
+			if s.Machine() == machine {
+				all = append(all, s.Id)
+			}
+		}
+	}
+	return all
+}
+
 // A storeList keeps the latest listing. An old one stays in use for as long as no
 // newer can be had.
 type storeList struct {

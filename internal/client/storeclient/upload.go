@@ -194,17 +194,17 @@ func (u *uploader) holders() []uint32 {
 
 // missing returns the site of each copy that is still needed, nearest first.
 func (u *uploader) missing(l *listing, sites wire.Sites) (missing []int) {
+	var machines wire.Spread
+	for _, id := range u.holders() {
+		if s := l.byID[id]; s != nil && s.State != wire.StoreInfo_GONE {
+			machines.Add(int(s.Site), s.Machine())
+		}
+	}
 	for _, site := range []int{u.client.site, 1 - u.client.site} {
 		if !sites.Has(site) {
 			continue
 		}
-		need := 2 / sites.Count()
-		for _, id := range u.holders() {
-			if s := l.byID[id]; s != nil && int(s.Site) == site && s.State != wire.StoreInfo_GONE {
-				need--
-			}
-		}
-		for range need {
+		for range 2/sites.Count() - machines.At(site) {
 			missing = append(missing, site)
 		}
 	}
@@ -298,7 +298,7 @@ func (u *uploader) confirm(ctx context.Context, store *wire.StoreInfo, its func(
 }
 
 func (u *uploader) pick(l *listing, site, window int, not []uint32) (*wire.StoreInfo, error) {
-	store, err := u.client.pick(l, placement{site: site, size: u.size, window: window, not: not, refused: u.full[site]})
+	store, err := u.client.pick(l, placement{site: site, size: u.size, window: window, not: l.withNeighbours(not, site), refused: u.full[site]})
 	if errors.Is(err, wire.NoSpace) {
 		return nil, finalError{err}
 	}

@@ -127,14 +127,18 @@ func (b *Blob) sites() wire.Sites {
 
 // covers reports whether the sound copies that pass the test are enough for a
 // save that must reach the given sites.
-func (b *Blob) covers(sites wire.Sites, counts func(Copy) bool) bool {
-	var at [2]int
+func (k *txnContext) covers(b *Blob, sites wire.Sites, counts func(Copy) bool) bool {
+	return sites.CoveredBy(k.spread(b, counts))
+}
+
+// spread counts the machines that have a sound copy which passes the test.
+func (k *txnContext) spread(b *Blob, counts func(Copy) bool) (machines wire.Spread) {
 	for _, c := range b.Copies {
-		if !c.Damaged && counts(c) {
-			at[c.Site]++
+		if !c.Damaged && counts(c) && k.store(c.Store) != nil {
+			machines.Add(c.Site, k.store(c.Store).Machine())
 		}
 	}
-	return sites.CoveredBy(at)
+	return machines
 }
 
 func anyCopy(Copy) bool { return true }

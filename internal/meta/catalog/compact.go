@@ -94,7 +94,7 @@ func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 	}
 	f.eachBlob(func(b *Blob) bool {
 		// A merge at one site must not take bytes away from the other.
-		if b.Inline != 0 || b.sites() != sites || !b.covers(sites, f.available) {
+		if b.Inline != 0 || b.sites() != sites || !f.covers(b, sites, f.available) {
 			waiting++
 			m.Later = m.Later || waiting >= fanIn || b.mostlyDead() || f.root.level > 0
 			return true
@@ -220,7 +220,7 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 			sites |= source.sites()
 		}
 	}
-	if !b.covers(sites, f.available) {
+	if !f.covers(b, sites, f.available) {
 		return wire.Errorf(wire.NeedsCopy, "merged blob %v of inode %d is less safe than its sources", b.ID, m.Ino)
 	}
 

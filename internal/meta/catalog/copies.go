@@ -145,24 +145,29 @@ func (f *file) tidy(env Env, b *Blob, answered Answered) {
 // bytes. One that was saved at both sites stays inline while either is away:
 // the site that returns would otherwise lose it by catching up.
 func (f *file) destaged(env Env, b *Blob, answered Answered) bool {
-	return b.Inline != 0 && b.covers(b.Inline|env.Sites, func(c Copy) bool { return f.available(c) && answered(c) })
+	return b.Inline != 0 && f.covers(b, b.Inline|env.Sites, func(c Copy) bool { return f.available(c) && answered(c) })
 }
 
 // trusted reports whether a copy is available, sound, and will stay.
 func (k *txnContext) trusted(c Copy) bool { return c.Good() && k.available(c) }
 
-func (k *txnContext) trustedAt(b *Blob, site int) (n int) {
-	for _, c := range b.Copies {
-		n += int(packBits(c.Site == site && k.trusted(c)))
-	}
-	return n
-}
+// trustedAt counts machines, as far as two.
+func (k *txnContext) trustedAt(b *Blob, site int) int { return k.spread(b, k.trusted).At(site) }
 
 // wants reports whether a blob has use for another copy at a site, even a doubtful
 // one: the site needs one that can be trusted, and two if it is the only site.
 func (k *txnContext) wants(b *Blob, site int) bool {
 	have := k.trustedAt(b, site)
 	return have == 0 || have == 1 && k.asKnown(b).sites() != wire.BothSites
+}
+
+// wantsOn is wants for a copy on a given store. One beside a trusted copy, on the same
+// machine, would pass for the second and keep repair from making that.
+func (k *txnContext) wantsOn(b *Blob, s *Store) bool {
+	beside := func(c Copy) bool {
+		return c.Store != s.ID && c.Site == s.Site && k.trusted(c) && k.store(c.Store).Machine() == s.Machine()
+	}
+	return k.wants(b, s.Site) && !slices.ContainsFunc(b.Copies, beside)
 }
 
 // needless divides a blob's copies into those to keep and those to give up. A

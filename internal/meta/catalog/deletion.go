@@ -122,9 +122,9 @@ func (k *txnContext) judge(sites wire.Sites, s *Store, c *Candidate) Verdict {
 	case s.State != Up || c.Serial > s.Compared:
 		// Above that serial, a receipt for a deleted copy would still be believed.
 		return Keep
-	case alive && f.wants(b, s.Site):
+	case alive && f.wantsOn(b, s):
 		return TakeBack
-	case alive && !b.covers(sites, answered):
+	case alive && !k.covers(b, sites, answered):
 		return Keep
 	case c.InUse || !sites.Has(s.Site) || Kept(k.r, s.Site):
 		return Keep

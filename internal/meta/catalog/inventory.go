@@ -193,7 +193,7 @@ func (k *txnContext) discover(s *Store, l *wire.ListedCopy) {
 	if d.Serial <= max(s.Compared, s.Began()) {
 		d.Version = f.version // it is no new upload, so an older layout may have listed it
 	}
-	if d.isOf(b) && f.wants(b, s.Site) {
+	if d.isOf(b) && f.wantsOn(b, s) {
 		f.takeBack(b, s.copy(d.Serial))
 	} else if !s.GivenUp() { // it can delete nothing, and is compared again when it registers
 		k.bury(s.ID, d)

@@ -222,7 +222,7 @@ func (s *saving) checkSafety(stored uint64) error {
 		if b.live == 0 {
 			continue
 		}
-		if b.Inline == 0 && !b.covers(s.env.Sites, anyCopy) {
+		if b.Inline == 0 && !s.covers(b, s.env.Sites, anyCopy) {
 			return wire.Errorf(wire.NeedsCopy, "upload %v has %d valid copies, which do not cover sites %02b",
 				b.ID, len(b.Copies), s.env.Sites)
 		}

@@ -58,6 +58,9 @@ const FirstSerial = 1 << wire.IncarnationShift
 
 var everything = Span{0, math.MaxUint64}
 
+// Machine names the machine that the store runs on.
+func (s *Store) Machine() string { return wire.MachineOf(s.Name, s.Address) }
+
 // Began returns the serial that the present incarnation's copies come after.
 func (s *Store) Began() uint64 { return s.Incarnation << wire.IncarnationShift }
 

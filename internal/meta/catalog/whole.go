@@ -111,7 +111,7 @@ func (k *txnContext) asKnown(b *Blob) *Blob {
 }
 
 func (k *txnContext) whole(b *Blob, sites wire.Sites) bool {
-	return b.Inline != 0 || b.covers(sites, k.available)
+	return b.Inline != 0 || k.covers(b, sites, k.available)
 }
 
 // A survey is the finding that a file is whole. The zero value says nothing.

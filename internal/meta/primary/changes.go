@@ -134,19 +134,19 @@ func (p *Primary) submit(c Call, repairs int) {
 		done: func(err error) {
 			p.changes.took.Add(int64(time.Since(began)))
 			p.changes.count.Add(1)
-			switch {
+			switch now := p.lease.sites(); {
 			case err != nil:
 				c.refuse(err)
 			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && repairs > 0:
 				p.spawn(func() { p.repairFirst(c, reply.Attr.GetIno(), repairs-1) })
-			case namespace.Overtaken(c.Request, reply, p.lease.sites()):
-				p.spawn(func() { p.copyFirst(c, reply) })
+			case namespace.Overtaken(c.Request, reply, now), namespace.Stranded(c.Request, reply, sites, now):
+				p.spawn(func() { p.copyFirst(c, reply, sites) })
 			case c.GetOpenSession() != nil && reply.Failure == nil:
 				p.sessions.Keep(reply.Session, nil)
 				c.From.session.Store(reply.Session)
 				c.answer(reply)
 			default:
-				reply.Narrow(sites, p.lease.sites())
+				reply.Narrow(sites, now)
 				c.answer(reply)
 			}
 		},
@@ -185,18 +185,25 @@ func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	p.submit(c, repairs)
 }
 
-// copyFirst confirms a save once its contents have reached a site that joined while
-// it was on its way.
-func (p *Primary) copyFirst(c Call, reply *wire.Reply) {
+// copyFirst confirms a save once its contents are where the mode requires, which has changed
+// since it ran: at a site that has joined, or on two machines of the one that is left.
+func (p *Primary) copyFirst(c Call, reply *wire.Reply, ranWith wire.Sites) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
-	sites := p.lease.sites()
-	switch err := p.repairer.Expedite(ctx, reply.Attr.GetIno()); {
+	var err error
+	var sites wire.Sites
+	for settled := false; !settled; ranWith |= sites {
+		sites = p.lease.sites()
+		reply.Narrow(ranWith, sites)
+		err = p.repairer.Expedite(ctx, reply.Attr.GetIno())
+		settled = ctx.Err() != nil && err != nil || sites == p.lease.sites()
+	}
+	switch {
 	case err == nil:
-		reply.Layout.Sites |= uint32(sites & p.lease.sites())
+		reply.Layout.Sites |= uint32(sites)
 		c.answer(reply)
 	case p.lease.holds():
-		c.refuse(wire.Errorf(wire.Unknown, "the save is at only one site so far: %v", err))
+		c.refuse(wire.Errorf(wire.Unknown, "the save is short of a copy so far: %v", err))
 	default:
 		c.TurnAway(wire.Deposed)
 	}

@@ -125,6 +125,11 @@ func (r *Repairer) compose(ctx context.Context, m *catalog.Merge, id catalog.Blo
 			return nil, err
 		}
 		not = append(not, stores[i].Id)
+		for id, s := range sc.stores {
+			if s.Site == site && s.Machine() == sc.machineOf(stores[i].Id) {
+				not = append(not, id)
+			}
+		}
 	}
 
 	var group sync.WaitGroup

@@ -125,24 +125,31 @@ func (p *planner) wants(b *catalog.Blob, site int) int {
 	if !p.mode.Has(site) {
 		return 0
 	}
-	now := p.urgent || b.Inline != 0
-	have, elsewhere := 0, p.mode == wire.BothSites
+	var machines wire.Spread
+	elsewhere := p.mode == wire.BothSites
 	for _, c := range b.Copies {
 		switch {
 		case c.Site != site:
-			elsewhere = elsewhere || !now && !c.Damaged
-		case c.Good() && (!now || p.clusterState.up(c.Store)):
-			have++
+			elsewhere = elsewhere || !p.pressing(b) && !c.Damaged
+		case p.counts(b, c):
+			machines.Add(site, p.clusterState.machineOf(c.Store))
 		}
 	}
+	have := machines.At(site)
 	if elsewhere {
 		return max(1-have, 0)
 	}
 	return max(2-have, 0)
 }
 
-// target returns a store for one more copy of b, or nil. It prefers those that
-// the batch already uses.
+func (p *planner) pressing(b *catalog.Blob) bool { return p.urgent || b.Inline != 0 }
+
+func (p *planner) counts(b *catalog.Blob, c catalog.Copy) bool {
+	return c.Good() && (!p.pressing(b) || p.clusterState.up(c.Store))
+}
+
+// target returns a store for one more copy of b, or nil. It is on a machine that has no
+// copy which counts. It prefers those that the batch already uses.
 func (p *planner) target(ctx context.Context, b *catalog.Blob, site int, taken []*wire.StoreInfo) *wire.StoreInfo {
 	for i := 0; ; i++ {
 		if i == len(p.picked[site]) && !p.pickAnother(ctx, site) {
@@ -150,8 +157,15 @@ func (p *planner) target(ctx context.Context, b *catalog.Blob, site int, taken [
 		}
 		store := p.picked[site][i]
 		known := p.clusterState.stores[store.Id]
-		holds := slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool { return c.Store == store.Id && !c.Damaged })
-		if !holds && !slices.Contains(taken, store) && (known == nil || !known.Draining && known.State == catalog.Up) {
+		machine := p.clusterState.machineOf(store.Id)
+		holds := slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool {
+			beside := c.Site == site && p.counts(b, c) && p.clusterState.machineOf(c.Store) == machine
+			return beside || c.Store == store.Id && !c.Damaged
+		})
+		gets := slices.ContainsFunc(taken, func(other *wire.StoreInfo) bool {
+			return slices.Contains(p.picked[site], other) && p.clusterState.machineOf(other.Id) == machine
+		})
+		if !holds && !gets && (known == nil || !known.Draining && known.State == catalog.Up) {
 			return store
 		}
 	}

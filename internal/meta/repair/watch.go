@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,7 @@ type clusterState struct {
 	stores map[uint32]*catalog.Store
 	// The stores at each site that are up, and those that are down but not given up.
 	running, silent [2]int
+	usable          wire.Spread // the machines with a store that could take a new copy
 	sites           wire.Sites
 	since           [2]time.Duration // when each site was last seen out of sync
 	ripe            uint64           // what died at or before this place has had its grace
@@ -40,6 +42,14 @@ type clusterState struct {
 // up reports whether a store is worth asking.
 func (s *clusterState) up(store uint32) bool {
 	return s.stores[store] != nil && s.stores[store].State == catalog.Up
+}
+
+// machineOf names a store's machine. One that has only just registered is taken to have its own.
+func (s *clusterState) machineOf(store uint32) string {
+	if known := s.stores[store]; known != nil {
+		return known.Machine()
+	}
+	return wire.MachineOf(fmt.Sprint(store), "")
 }
 
 // readable reports whether a store is worth copying from.
@@ -253,6 +263,9 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports *delay) error {
 		switch s.State {
 		case catalog.Up:
 			is.running[s.Site]++
+			if takesCopies(s) {
+				is.usable.Add(s.Site, s.Machine())
+			}
 		case catalog.Down:
 			is.silent[s.Site]++
 		}
@@ -335,13 +348,17 @@ func (r *Repairer) judge(ctx context.Context, id uint32) {
 // UsableStores counts the stores at each site that could take a new copy.
 func (r *Repairer) UsableStores() (usable [2]int) {
 	for _, s := range r.clusterState.Load().stores {
-		if s.State == catalog.Up && !s.Draining && !s.Full {
+		if takesCopies(s) {
 			usable[s.Site]++
 		}
 	}
 	return usable
 }
 
+func takesCopies(s *catalog.Store) bool { return s.State == catalog.Up && !s.Draining && !s.Full }
+
 // CanDestage reports whether inline bytes would find the stores that a save to the
 // given sites needs.
-func (r *Repairer) CanDestage(sites wire.Sites) bool { return sites.CoveredBy(r.UsableStores()) }
+func (r *Repairer) CanDestage(sites wire.Sites) bool {
+	return sites.CoveredBy(r.clusterState.Load().usable)
+}

@@ -32,15 +32,6 @@ const (
 	LinkXattrs = "user.twinfs-link."
 )
 
-// CoveredBy reports whether copies, counted by site, are enough for a save that must
-// reach these sites: one at each of two, or two at one.
-func (s Sites) CoveredBy(copies [2]int) bool {
-	if s == BothSites {
-		return copies[0] > 0 && copies[1] > 0
-	}
-	return s.Has(0) && copies[0] > 1 || s.Has(1) && copies[1] > 1
-}
-
 // SaveIn returns the save that a request is, or that goes inline in its Create, or nil.
 func SaveIn(r *Request) *Save {
 	if save := r.GetSave(); save != nil {

@@ -29,6 +29,7 @@ const (
 	forSession
 	forDependencies
 	forLink
+	forDigest
 )
 
 // sealer keeps its buffers between uses, so that sealing does not allocate.
@@ -93,10 +94,24 @@ func (s *Seal) CheckGrant(g *wire.Grant) bool {
 func (s *Seal) SealReceipt(r *wire.Receipt) {
 	sum := s.receiptSum(r)
 	r.Seal = sum[:]
+	if len(r.Digest) > 0 {
+		sum := s.digestSum(r)
+		r.DigestSeal = sum[:]
+	}
+}
+
+// digestSum ties a digest to the rest of its receipt, through the seal on that.
+func (s *Seal) digestSum(r *wire.Receipt) [sealLength]byte {
+	return s.sum(forDigest, string(r.Seal)+string(r.Digest))
 }
 
 // CheckReceipt reports whether a server sealed the receipt as it stands.
 func (s *Seal) CheckReceipt(r *wire.Receipt) bool {
+	if len(r.GetDigest())+len(r.GetDigestSeal()) > 0 {
+		if sum := s.digestSum(r); !hmac.Equal(sum[:], r.DigestSeal) {
+			return false
+		}
+	}
 	sum := s.receiptSum(r)
 	return hmac.Equal(sum[:], r.GetSeal())
 }

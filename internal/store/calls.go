@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"sync"
@@ -174,7 +175,9 @@ func (s *server) put(ctx context.Context, put *wire.PutBlob) (r *wire.Receipt, f
 		return nil, nil, errChecksum
 	}
 	keep := func() {
-		r, err = s.receipt(s.disk.Put(blobOf(put.Header.Ino, put.Header.Blob), data, sum))
+		digest := sha256.Sum256(data)
+		c, failure := s.disk.Put(blobOf(put.Header.Ino, put.Header.Blob), data, sum)
+		r, err = s.receiptWith(digest[:], c, failure)
 		if err == nil && put.Header.TellPrimary && s.TellPrimary != nil {
 			s.TellPrimary(r)
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"math"
 	"sync"
@@ -69,9 +70,7 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 			return s.compose(ctx, cmd.Compose, !cmd.Urgent)
 		})
 	case len(cmd.Verify) > 0:
-		reply.Results = eachItem(ctx, memory, len(cmd.Verify), fixedCost(largeItemCost/2), func(i int) (*wire.Receipt, error) {
-			return nil, s.verify(ctx, nameOf(cmd.Verify[i]))
-		})
+		reply.Results = s.verifyAll(ctx, memory, cmd)
 	case len(cmd.Delete) > 0:
 		err = s.within(cmd.Incarnation, func() (err error) {
 			reply.Results, err = s.delete(cmd)
@@ -88,6 +87,39 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 		})
 	}
 	return reply, err
+}
+
+func (s *server) verifyAll(ctx context.Context, memory *semaphore.Weighted, cmd *wire.StoreCommand) []*wire.Placed {
+	digests := make([][]byte, len(cmd.Verify))
+	results := eachItem(ctx, memory, len(cmd.Verify), fixedCost(largeItemCost/2), func(i int) (_ *wire.Receipt, err error) {
+		name := nameOf(cmd.Verify[i])
+		if err = s.verify(ctx, name); err == nil && cmd.Digest {
+			digests[i], err = s.digest(ctx, name)
+		}
+		return nil, err
+	})
+	for i, result := range results {
+		result.Digest = digests[i]
+	}
+	return results
+}
+
+func (s *server) digest(ctx context.Context, name disk.Name) ([]byte, error) {
+	r, err := s.disk.Reader(name)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	buffer, digest := parts.Get().(*[storeclient.PartSize]byte), sha256.New()
+	defer parts.Put(buffer)
+	for offset := int64(0); offset < r.Size; offset += int64(len(buffer)) {
+		data := buffer[:min(int64(len(buffer)), r.Size-offset)]
+		if err := cmp.Or(ctx.Err(), r.Fill(data, offset)); err != nil {
+			return nil, err
+		}
+		digest.Write(data)
+	}
+	return digest.Sum(nil), nil
 }
 
 // verify tells the primary of a copy that is missing, as the disk does of one that is

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/twinfs/twinfs/internal/base/durable"
@@ -69,7 +68,7 @@ func (s *server) register(ctx context.Context) bool {
 		// The same request gets the same answer, for as long as it describes the disk.
 		last := s.disk.Suspend()
 		if now := [2]uint64{s.disk.ID(), s.disk.Findings()}; req == nil || now != described || last != req.LastSerial {
-			req, described = &wire.RegisterStore{Boot: rand.Uint64() | 1, Address: s.Address, LastSerial: last, Stamp: s.readStamp()}, now
+			req, described = &wire.RegisterStore{Boot: wire.NewBoot(), Address: s.Address, LastSerial: last, Stamp: s.readStamp()}, now
 		}
 		space := s.disk.Space()
 		req.Capacity, req.Free, req.Full = uint64(space.Capacity), uint64(space.Free), space.Full

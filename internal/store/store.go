@@ -198,13 +198,18 @@ func idOf(b disk.Blob) *wire.BlobID { return &wire.BlobID{Session: b.Session, Nu
 // receipt seals the outcome of a write to the disk, which takes copies only once
 // the store has an identity.
 func (s *server) receipt(c disk.Copy, err error) (*wire.Receipt, error) {
+	return s.receiptWith(nil, c, err)
+}
+
+// receiptWith is receipt for a copy that a client may bring to a save, which needs its digest.
+func (s *server) receiptWith(digest []byte, c disk.Copy, err error) (*wire.Receipt, error) {
 	writes[monitor.OutcomeOf(wire.FailureOf(err))].Inc()
 	if err != nil {
 		return nil, err
 	}
 	writtenBytes.Add(float64(c.Size))
 	r := &wire.Receipt{
-		Ino: c.Ino, Blob: idOf(c.Blob), Size: uint64(c.Size), Checksum: c.Checksum,
+		Ino: c.Ino, Blob: idOf(c.Blob), Size: uint64(c.Size), Checksum: c.Checksum, Digest: digest,
 		Copy: &wire.Copy{Store: s.identity.Load().store, Serial: c.Serial},
 	}
 	s.seal.SealReceipt(r)

@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -11,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk"
 )
 
 // A boundedPart keeps to maxEnvelope.
@@ -106,6 +109,26 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 // personOf counts a forwarded upload against the client that it came from.
 func personOf(h *wire.UploadHeader) limits.Person { return limits.Of(h.Grant.GetHolder()).For(h.User) }
 
+// A digestWriter builds a copy whose receipt will have its digest.
+type digestWriter struct {
+	*disk.Writer
+	digest hash.Hash
+}
+
+func (s *server) create(blob disk.Blob) digestWriter {
+	return digestWriter{s.disk.Create(blob), sha256.New()}
+}
+
+func (w digestWriter) Write(p []byte) (int, error) {
+	w.digest.Write(p)
+	return w.Writer.Write(p)
+}
+
+func (s *server) commit(w digestWriter) (*wire.Receipt, error) {
+	c, err := w.Commit()
+	return s.receiptWith(w.digest.Sum(nil), c, err)
+}
+
 // A relay is an upload's second hop. Its failure does not stop the first: the
 // client can have the copy fetched from here afterwards.
 type relay struct {
@@ -142,7 +165,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	}
 	grown := growth{pool: s.growingBytes, who: personOf(h)}
 	defer grown.release()
-	w := s.disk.Create(blobOf(h.Ino, h.Blob))
+	w := s.create(blobOf(h.Ino, h.Blob))
 	defer w.Close()
 	for {
 		part, err := next()
@@ -164,7 +187,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 		if size, sum := w.Sum(); uint64(size) != part.Size || sum != part.Checksum {
 			return nil, errChecksum
 		}
-		receipt, err := s.receipt(w.Commit())
+		receipt, err := s.commit(w)
 		if err != nil {
 			return nil, err
 		}
@@ -224,7 +247,7 @@ func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Recei
 	if err := s.disk.Accepting(from.Length); err != nil {
 		return nil, err
 	}
-	w := s.disk.Create(blobOf(from.Ino, from.Blob.GetId()))
+	w := s.create(blobOf(from.Ino, from.Blob.GetId()))
 	defer w.Close()
 	sink := &faultWriter{Writer: w}
 	if err := s.others.Copy(ctx, sink, from); sink.err != nil {
@@ -235,5 +258,5 @@ func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Recei
 	if _, sum := w.Sum(); sum != from.Blob.GetChecksum() {
 		return nil, sourceError{errChecksum}
 	}
-	return s.receipt(w.Commit())
+	return s.commit(w)
 }

@@ -83,6 +83,10 @@ type Reading struct {
 	BlobName
 	Copy   Copy
 	Intact bool
+	Digest string // if the store was asked for one, and is of a build that gives them
+	// Foreign says that a copy which was taken back is intact, but has other bytes than the
+	// blob's sound copies. Its writer uploaded both under one name, with one checksum.
+	Foreign bool
 }
 
 // Prove records readings. A copy that was taken back counts from now if it is
@@ -100,6 +104,10 @@ func Prove(tx kv.Txn, env Env, readings []Reading) error {
 		}
 		if i := b.find(r.Copy.Store, r.Copy.Serial); i >= 0 && b.Copies[i].Unproven {
 			f.change(b, func() {
+				if r.Foreign {
+					f.disown(b, i)
+					return
+				}
 				sound := f.makeRoomOn(b, r.Copy.Store)
 				b.Copies[i].Damaged, b.Copies[i].Unproven = !sound, false
 				f.tidy(env, b, NoAnswers)
@@ -108,6 +116,16 @@ func Prove(tx kv.Txn, env Env, readings []Reading) error {
 		}
 	}
 	return k.close()
+}
+
+// disown takes a foreign copy out of a blob's record. It is buried under another
+// checksum, so that it is not taken for that blob again.
+func (f *file) disown(b *Blob, i int) {
+	other := *b
+	other.Checksum = ^b.Checksum
+	f.version++
+	f.buryCopy(&other, b.Copies[i])
+	b.Copies = slices.Delete(b.Copies, i, i+1)
 }
 
 // Tidy gives up the blobs' needless copies and inline bytes, where that is safe.

@@ -128,9 +128,18 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		b.Inline = s.env.Sites
 		return b, nil
 	}
+	var digest []byte
 	for _, r := range u.Receipts {
 		if r.GetCopy() == nil || !s.env.Seal.CheckReceipt(r) || !b.matches(r) {
 			return nil, wire.Errorf(wire.Unauthorized, "a receipt is forged, or is not for upload %v to inode %d", b.ID, s.ino)
+		}
+		switch store := s.store(r.Copy.Store); {
+		case len(r.Digest) == 0 && store != nil && wire.GivesDigests(store.boot):
+			continue // it was stripped, or is from before the store's upgrade
+		case len(digest) == 0:
+			digest = r.Digest
+		case len(r.Digest) > 0 && !slices.Equal(digest, r.Digest):
+			return nil, wire.Errorf(wire.Invalid, "the copies of upload %v have different bytes", b.ID)
 		}
 		// A copy at a site that has been dropped is of no use without this record, and
 		// would keep the file from being counted as single-site. An inventory finds it.

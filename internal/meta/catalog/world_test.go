@@ -325,7 +325,7 @@ func (w *world) prove() {
 		for _, d := range w.queued(need) {
 			for _, c := range d.Copies {
 				if _, there := w.disks[c.Store][c.Serial]; c.Unproven {
-					readings = append(readings, Reading{d.BlobName, c, there})
+					readings = append(readings, Reading{BlobName: d.BlobName, Copy: c, Intact: there})
 				}
 			}
 		}

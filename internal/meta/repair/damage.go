@@ -99,6 +99,13 @@ func (r *Repairer) verifyOne(ctx context.Context, s suspect) error {
 // readThrough has stores read copies from start to end, and returns the outcomes. A copy
 // whose store did not answer for it is left out.
 func (r *Repairer) readThrough(ctx context.Context, asked []catalog.Reading, urgent bool) (answered []catalog.Reading) {
+	return r.readAs(ctx, asked, manner{urgent: urgent})
+}
+
+// A manner is how copies are to be read through.
+type manner struct{ urgent, digest bool }
+
+func (r *Repairer) readAs(ctx context.Context, asked []catalog.Reading, how manner) (answered []catalog.Reading) {
 	sc, byStore := r.clusterState.Load(), make(map[uint32][]catalog.Reading)
 	for _, reading := range asked {
 		if id := reading.Copy.Store; sc.up(id) {
@@ -110,7 +117,7 @@ func (r *Repairer) readThrough(ctx context.Context, asked []catalog.Reading, urg
 	for id, readings := range byStore {
 		group.Go(func() {
 			r.note(ctx, "verifying copies", r.contain(func() error {
-				outcomes, err := r.readThroughOn(ctx, sc.stores[id].Info(), readings, urgent)
+				outcomes, err := r.readThroughOn(ctx, sc.stores[id].Info(), readings, how)
 				mu.Lock()
 				defer mu.Unlock()
 				answered = append(answered, outcomes...)
@@ -122,15 +129,15 @@ func (r *Repairer) readThrough(ctx context.Context, asked []catalog.Reading, urg
 	return answered
 }
 
-func (r *Repairer) readThroughOn(ctx context.Context, store *wire.StoreInfo, readings []catalog.Reading, urgent bool) (answered []catalog.Reading, err error) {
-	cmd := &wire.StoreCommand{Urgent: urgent}
+func (r *Repairer) readThroughOn(ctx context.Context, store *wire.StoreInfo, readings []catalog.Reading, how manner) (answered []catalog.Reading, err error) {
+	cmd := &wire.StoreCommand{Urgent: how.urgent, Digest: how.digest}
 	for _, reading := range readings {
 		cmd.Verify = append(cmd.Verify, &wire.CopyName{Ino: reading.Ino, Blob: reading.ID.Wire(), Serial: reading.Copy.Serial})
 	}
 	reply, err := r.command(ctx, store, len(readings), cmd)
 	for i, result := range reply.GetResults() {
 		err := result.GetFailure().Err()
-		readings[i].Intact = err == nil
+		readings[i].Intact, readings[i].Digest = err == nil, string(result.GetDigest())
 		if err == nil || errors.Is(err, wire.Damaged) || errors.Is(err, wire.NotFound) {
 			answered = append(answered, readings[i])
 		}
@@ -165,9 +172,38 @@ func (r *Repairer) proveTakenBack(ctx context.Context, backlog []catalog.QueueEn
 	if len(asked) == 0 {
 		return backlog, nil
 	}
-	readings, gained := r.readThrough(ctx, asked, urgent), make(map[catalog.BlobName]bool)
+	how := manner{urgent: urgent, digest: true}
+	readings, gained := r.readAs(ctx, asked, how), make(map[catalog.BlobName]bool)
+	r.findForeign(ctx, backlog, readings, how)
 	for _, reading := range readings {
-		gained[reading.BlobName] = gained[reading.BlobName] || reading.Intact
+		gained[reading.BlobName] = gained[reading.BlobName] || reading.Intact // a foreign copy must not be a source either
 	}
 	return slices.DeleteFunc(slices.Clone(backlog), func(d catalog.QueueEntry) bool { return gained[d.BlobName] }), r.record(ctx, readings)
+}
+
+// findForeign compares each copy that was taken back with one that its blob counts on, if any answers.
+func (r *Repairer) findForeign(ctx context.Context, backlog []catalog.QueueEntry, readings []catalog.Reading, how manner) {
+	sc, found := r.clusterState.Load(), make(map[catalog.BlobName]bool)
+	for _, reading := range readings {
+		found[reading.BlobName] = found[reading.BlobName] || reading.Digest != ""
+	}
+	var originals []catalog.Reading
+	for _, d := range backlog {
+		if i := slices.IndexFunc(d.Copies, sc.dependable); i >= 0 && found[d.BlobName] {
+			originals = append(originals, catalog.Reading{BlobName: d.BlobName, Copy: d.Copies[i]})
+		}
+	}
+	digests := make(map[catalog.BlobName]string)
+	for _, original := range r.readAs(ctx, originals, how) {
+		digests[original.BlobName] = original.Digest
+	}
+	for i, reading := range readings {
+		want := digests[reading.BlobName]
+		readings[i].Foreign = want != "" && reading.Digest != "" && reading.Digest != want
+	}
+}
+
+// dependable reports whether a copy is sound, and on a store that is worth asking at a site in sync.
+func (sc *clusterState) dependable(c catalog.Copy) bool {
+	return !c.Damaged && sc.up(c.Store) && sc.sites.Has(c.Site)
 }

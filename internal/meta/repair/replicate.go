@@ -200,9 +200,14 @@ func (p *planner) add(store *wire.StoreInfo, d catalog.QueueEntry) {
 
 // source describes a blob to a store that is to read it. Damaged copies are
 // offered too, last: two that are damaged in different blocks make a sound one.
+// An unproven one may have other bytes, so it is the last resort.
 func (sc *clusterState) source(b *catalog.Blob) *wire.Blob {
 	blob := b.Wire()
-	blob.Copies = slices.DeleteFunc(blob.Copies, func(c *wire.Copy) bool { return !sc.readable(c.Store) })
+	choice := slices.ContainsFunc(b.Copies, sc.dependable)
+	blob.Copies = slices.DeleteFunc(blob.Copies, func(c *wire.Copy) bool {
+		unproven := func(held catalog.Copy) bool { return held.Unproven && held.Store == c.Store && held.Serial == c.Serial }
+		return !sc.readable(c.Store) || choice && slices.ContainsFunc(b.Copies, unproven)
+	})
 	return blob
 }
 

@@ -139,6 +139,7 @@ type Placed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,60,opt,name=digest,proto3" json:"digest,omitempty"`                            // of a copy that was verified, if the command asked
 	PermitWait    int64                  `protobuf:"varint,14,opt,name=permit_wait,json=permitWait,proto3" json:"permit_wait,omitempty"` // of a forwarded upload: the nanoseconds that it waited for its turns on the link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -184,6 +185,13 @@ func (x *Placed) GetReceipt() *Receipt {
 func (x *Placed) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *Placed) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
 	}
 	return nil
 }
@@ -921,7 +929,8 @@ type StoreCommand struct {
 	// Read and check each copy. It fails with NotFound or Damaged if it is bad.
 	Verify []*CopyName `protobuf:"bytes,7,rep,name=verify,proto3" json:"verify,omitempty"`
 	List   *ListCopies `protobuf:"bytes,8,opt,name=list,proto3" json:"list,omitempty"`
-	Urgent bool        `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"` // a save waits for this
+	Urgent bool        `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"`  // a save waits for this
+	Digest bool        `protobuf:"varint,60,opt,name=digest,proto3" json:"digest,omitempty"` // with verify: give each copy's SHA-256
 	// If not zero, listing and deleting fail with Changed in any other incarnation.
 	Incarnation   uint64 `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1010,6 +1019,13 @@ func (x *StoreCommand) GetList() *ListCopies {
 func (x *StoreCommand) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *StoreCommand) GetDigest() bool {
+	if x != nil {
+		return x.Digest
 	}
 	return false
 }
@@ -1360,10 +1376,11 @@ const file_store_proto_rawDesc = "" +
 	"\bCopyName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\"\x85\x01\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"\x9d\x01\n" +
 	"\x06Placed\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12,\n" +
-	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x1f\n" +
+	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x16\n" +
+	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
 	"\vpermit_wait\x18\x0e \x01(\x03R\n" +
 	"permitWait\"7\n" +
 	"\x05Chunk\x12\x12\n" +
@@ -1418,7 +1435,7 @@ const file_store_proto_rawDesc = "" +
 	"\bchecksum\x18\x14 \x01(\aR\bchecksum\"^\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
-	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xf7\x02\n" +
+	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\x8f\x03\n" +
 	"\fStoreCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\treplicate\x18\x02 \x03(\v2\x14.twinfs.v1.InodeBlobR\treplicate\x12&\n" +
@@ -1427,7 +1444,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06delete\x18\x06 \x03(\v2\x13.twinfs.v1.CopyNameR\x06delete\x12+\n" +
 	"\x06verify\x18\a \x03(\v2\x13.twinfs.v1.CopyNameR\x06verify\x12)\n" +
 	"\x04list\x18\b \x01(\v2\x15.twinfs.v1.ListCopiesR\x04list\x12\x16\n" +
-	"\x06urgent\x18\t \x01(\bR\x06urgent\x12 \n" +
+	"\x06urgent\x18\t \x01(\bR\x06urgent\x12\x16\n" +
+	"\x06digest\x18< \x01(\bR\x06digest\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnationJ\x04\b\x04\x10\x05\"B\n" +
 	"\tInodeBlob\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12#\n" +

@@ -938,13 +938,17 @@ func (x *Layout) GetWithheld() bool {
 
 // Receipt is a store's sealed word that a copy is on its disk.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Blob          *BlobID                `protobuf:"bytes,2,opt,name=blob,proto3" json:"blob,omitempty"`
-	Size          uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint32                 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Copy          *Copy                  `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
-	Seal          []byte                 `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Ino      uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Blob     *BlobID                `protobuf:"bytes,2,opt,name=blob,proto3" json:"blob,omitempty"`
+	Size     uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum uint32                 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Copy     *Copy                  `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
+	Seal     []byte                 `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The SHA-256 of an upload, since a writer can give different bytes one checksum. It has a seal
+	// of its own, so that release 0.1.0, which gives none, can still check the first.
+	Digest        []byte `protobuf:"bytes,60,opt,name=digest,proto3" json:"digest,omitempty"`
+	DigestSeal    []byte `protobuf:"bytes,61,opt,name=digest_seal,json=digestSeal,proto3" json:"digest_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1021,20 @@ func (x *Receipt) GetCopy() *Copy {
 func (x *Receipt) GetSeal() []byte {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *Receipt) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Receipt) GetDigestSeal() []byte {
+	if x != nil {
+		return x.DigestSeal
 	}
 	return nil
 }
@@ -1493,14 +1511,17 @@ const file_types_proto_rawDesc = "" +
 	"\x05blobs\x18\x03 \x03(\v2\x0f.twinfs.v1.BlobR\x05blobs\x12\x1b\n" +
 	"\tmore_from\x18\x04 \x01(\x04R\bmoreFrom\x12\x14\n" +
 	"\x05sites\x18\x05 \x01(\rR\x05sites\x12\x1a\n" +
-	"\bwithheld\x18\x06 \x01(\bR\bwithheld\"\xab\x01\n" +
+	"\bwithheld\x18\x06 \x01(\bR\bwithheld\"\xe4\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12#\n" +
 	"\x04copy\x18\x05 \x01(\v2\x0f.twinfs.v1.CopyR\x04copy\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\fR\x04seal\"\xff\x01\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x16\n" +
+	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
+	"\vdigest_seal\x18= \x01(\fR\n" +
+	"digestSeal\"\xff\x01\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +

@@ -242,7 +242,7 @@ func (*Upkeep_SetLinkPolicy) isUpkeep_Op() {}
 // it gets the same answer.
 type RegisterStore struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Boot       uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // random and not zero, new for each incarnation
+	Boot       uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // random and not zero, new for each incarnation; see NewBoot
 	Address    string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	LastSerial uint64                 `protobuf:"varint,3,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest that its disk ever made durable
 	Capacity   uint64                 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`

@@ -7,12 +7,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -28,10 +29,18 @@ func sWithFixedChecksum(text string) []byte {
 // A modified client sends each site its own bytes under one blob's name. Whoever checks the file at
 // one site must have checked what the other serves: either the save is refused, or the two agree.
 func TestS8OneGenerationHasTheSameBytesAtBothSites(t *testing.T) {
-	knownbug.Open(t, "S8")
+	t.Run("both in one save", func(t *testing.T) { sendTwoContents(t, false) })
+	t.Run("one left for repair to find", func(t *testing.T) { sendTwoContents(t, true) })
+}
+
+func sendTwoContents(t *testing.T, singleSite bool) {
 	g := startCopyGrid(t, "--stores=2")
 	for _, line := range []string{"user add mallory", "credential issue user/mallory"} {
 		g.Run(strings.Fields(line)...)
+	}
+	if singleSite {
+		g.Run("mode", "single-site", gridtest.North)
+		g.WaitFor("single-site mode", inMode(status.SingleSite))
 	}
 	grid := g.Config()
 	dialer, err := transport.NewDialer(grid, grid.Credential("mallory"), gridtest.North)
@@ -48,15 +57,30 @@ func TestS8OneGenerationHasTheSameBytesAtBothSites(t *testing.T) {
 		defer stores.Close()
 		sent, err := stores.Upload(g.ctx, storeclient.Upload{Ino: ino, ID: upload.Id, Grant: session.Grant, Source: sWholeSource{bytes.NewReader(data)}})
 		g.must(err)
-		upload.Receipts = append(upload.Receipts, sent.Receipts[0])
+		if !singleSite {
+			upload.Receipts = append(upload.Receipts, sent.Receipts[0])
+		} else if site == 0 {
+			upload.Receipts = sent.Receipts
+		}
 	}
 	save := &wire.Save{Uploads: []*wire.Upload{upload}, Edits: []*wire.Edit{{Kind: wire.Edit_WRITE, Length: upload.Size}}}
 	create := &wire.Create{
 		Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte("setup.sh"), Ino: ino, Mode: syscall.S_IFREG | 0o755, Exclusive: true, Write: true, Save: save,
 	}
-	if _, err := router.Do(g.ctx, &wire.Request{Session: session.ID(), Op: &wire.Request_Create{Create: create}}); err != nil {
-		t.Logf("the save was refused: %v", err)
-		return
+	commit := func() error {
+		_, err := router.Do(g.ctx, &wire.Request{Session: session.ID(), Op: &wire.Request_Create{Create: create}})
+		return err
+	}
+	if !singleSite {
+		if err := commit(); err != nil {
+			t.Logf("the save was refused: %v", err)
+			return
+		}
+	} else {
+		gridtest.Eventually(t, "saves to need only Northgate", commit)
+		time.Sleep(5 * time.Second) // the attack needs an inventory to find the other copies first
+		g.Run("mode", "two-site")
+		g.WaitFor("the file to be at both sites", func(r *status.Report) bool { return r.Mode == status.TwoSite && r.SingleSiteFiles == 0 })
 	}
 
 	// An administrator reads it, likes it, takes it over and shuts its author out.

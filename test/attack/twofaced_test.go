@@ -7,13 +7,11 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// Only a size and a CRC32C tie a blob's two receipts together, and a client may get each by itself.
+// A size and a CRC32C are not enough to tie a blob's two receipts together: a client may get each by itself.
 func TestG11OneGenerationHasOneContentsAndATrueDigest(t *testing.T) {
-	knownbug.Open(t, "G11")
 	g := newTarget(t)
 	ctx, m := t.Context(), g.connect(t, "mallory")
 	shown := bytes.Repeat([]byte("harmless "), 100)

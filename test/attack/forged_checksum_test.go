@@ -7,15 +7,23 @@ import (
 
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// One generation has one content. The primary compares the two stores' receipts only by size and
-// CRC-32C, and any bytes that end in their own CRC have the same one. So a writer can have a file
-// checked, or its digest recorded, at one site, while jobs at the other read something else.
+// One generation has one content. Any bytes that end in their own CRC-32C have the same one, so
+// if that were all that tied receipts together, a writer could have a file checked at one site
+// while jobs at the other read something else.
 func TestK7BothSitesGiveTheSameBytesForOneGeneration(t *testing.T) {
-	knownbug.Open(t, "K7")
+	for how, tamper := range map[string]func(first, second *wire.Receipt){
+		"as they are":       func(_, _ *wire.Receipt) {},
+		"with one stripped": func(_, second *wire.Receipt) { second.Digest, second.DigestSeal = nil, nil },
+		"with one copied":   func(first, second *wire.Receipt) { second.Digest, second.DigestSeal = first.Digest, first.DigestSeal },
+	} {
+		t.Run(how, func(t *testing.T) { saveTwoContents(t, tamper) })
+	}
+}
+
+func saveTwoContents(t *testing.T, tamper func(first, second *wire.Receipt)) {
 	g := newTarget(t)
 	mallory := g.connect(t, "mallory")
 	ino, blob := wire.FirstIno(mallory.session)+1, &wire.BlobID{Session: mallory.session, Number: 1}
@@ -37,6 +45,7 @@ func TestK7BothSitesGiveTheSameBytesForOneGeneration(t *testing.T) {
 		}
 		upload.Receipts = append(upload.Receipts, reply.Receipt)
 	}
+	tamper(upload.Receipts[0], upload.Receipts[1])
 	if _, err := mallory.do(&wire.Save{File: file, Uploads: []*wire.Upload{upload}, Edits: []*wire.Edit{{Length: upload.Size}}}); err != nil {
 		t.Logf("the save was rightly refused: %v", err)
 		return

@@ -105,6 +105,10 @@ type RenameOptions struct {
 	// IfVersion, unless zero, makes it fail with ErrChanged if the old name does not
 	// have that version.
 	IfVersion Version
+	// Displace, if set, is what must have the new name, or it fails with ErrChanged. It may be of any
+	// type, or a whole tree. It is not removed, but gets the free name Aside in its directory.
+	Displace *Info
+	Aside    string
 }
 
 // RenameWith is Rename, on conditions that are checked in the same step.
@@ -119,6 +123,9 @@ func (d *Dir) RenameWith(ctx context.Context, oldName, newName string, o RenameO
 		return err
 	}
 	rename := &wire.Rename{FromDir: from.ref, FromName: fromName, ToDir: to.ref, ToName: toName, NoReplace: o.NoReplace}
+	if o.Displace != nil {
+		rename.Aside = &wire.Rename_Aside{Ino: o.Displace.Inode(), Name: []byte(o.Aside)}
+	}
 	_, err = d.client.do(ctx, &wire.Request{Expect: o.IfVersion.expectedAt(from, fromName), Op: &wire.Request_Rename{Rename: rename}})
 	return err
 }

@@ -23,6 +23,19 @@ const (
 // It stops at the first failure. It is not an error if name does not exist. It
 // never follows a symbolic link in the tree, even one put there as it works.
 func (d *Dir) RemoveAll(ctx context.Context, name string) error {
+	return d.removeAll(ctx, name, nil)
+}
+
+// RemoveTree is RemoveAll for the very file or directory that top describes. If the name
+// has another, it removes nothing and fails with ErrChanged.
+func (d *Dir) RemoveTree(ctx context.Context, name string, top *Info) error {
+	if !top.IsDir() {
+		return d.RemoveVersion(ctx, name, top.Version())
+	}
+	return d.removeAll(ctx, name, top)
+}
+
+func (d *Dir) removeAll(ctx context.Context, name string, only *Info) error {
 	dir, last, err := d.entry(ctx, name)
 	var top *place
 	if err == nil {
@@ -30,6 +43,9 @@ func (d *Dir) RemoveAll(ctx context.Context, name string) error {
 	}
 	if absent(err) {
 		return nil
+	}
+	if err == nil && only != nil && top.ref.Ino != only.Inode() {
+		err = wire.Changed
 	}
 	d.describe(ctx, &err, "remove", name)
 	if err != nil {

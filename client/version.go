@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -18,11 +19,20 @@ var ErrChanged error = wire.Changed
 type Version struct {
 	Inode, Generation uint64
 
-	stale bool
+	stale        bool
+	xattr, value string
 }
 
 // Version returns the version that i describes.
-func (i *Info) Version() Version { return Version{i.Inode(), i.Generation(), i.stale} }
+func (i *Info) Version() Version {
+	return Version{Inode: i.Inode(), Generation: i.Generation(), stale: i.stale}
+}
+
+// WithXattr returns a Version that matches only while the file also has an extended attribute with this value.
+func (v Version) WithXattr(attribute string, value []byte) Version {
+	v.xattr, v.value = attribute, string(value)
+	return v
+}
 
 func (v Version) expectedAt(dir *Dir, name []byte) *wire.Expect {
 	if v == (Version{}) {
@@ -31,18 +41,46 @@ func (v Version) expectedAt(dir *Dir, name []byte) *wire.Expect {
 	if v.stale {
 		v.Inode = 0 // no file has that
 	}
-	return &wire.Expect{Dir: dir.ref, Name: name, Ino: v.Inode, Generation: v.Generation}
+	return &wire.Expect{Dir: dir.ref, Name: name, Ino: v.Inode, Generation: v.Generation, Xattr: []byte(v.xattr), XattrValue: []byte(v.value)}
 }
 
 // RemoveVersion removes a file, or fails with ErrChanged if the name does not have
 // that version.
-func (d *Dir) RemoveVersion(ctx context.Context, name string, v Version) (err error) {
+func (d *Dir) RemoveVersion(ctx context.Context, name string, v Version) error {
+	return d.removeVersion(ctx, name, v, false)
+}
+
+// RemoveDirVersion is RemoveVersion for an empty directory.
+func (d *Dir) RemoveDirVersion(ctx context.Context, name string, v Version) error {
+	return d.removeVersion(ctx, name, v, true)
+}
+
+func (d *Dir) removeVersion(ctx context.Context, name string, v Version, directory bool) (err error) {
 	defer d.describe(ctx, &err, "remove", name)
 	dir, last, err := d.entry(ctx, name)
 	if err != nil {
 		return err
 	}
-	remove := &wire.Request_Remove{Remove: &wire.Remove{Dir: dir.ref, Name: last}}
+	remove := &wire.Request_Remove{Remove: &wire.Remove{Dir: dir.ref, Name: last, Directory: directory}}
 	_, err = d.client.do(ctx, &wire.Request{Expect: v.expectedAt(dir, last), Op: remove})
+	return err
+}
+
+// SetXattrVersion sets an extended attribute, or fails with ErrChanged if the name does
+// not have that version. A final symbolic link is not followed.
+func (d *Dir) SetXattrVersion(ctx context.Context, name, attribute string, value []byte, v Version) (err error) {
+	defer d.describe(ctx, &err, "setxattr", name)
+	dir, last, err := d.entry(ctx, name)
+	if err != nil {
+		return err
+	}
+	at, err := dir.walk(ctx, string(last), false)
+	if err != nil {
+		return err
+	} else if at.ref.Ino != v.Inode {
+		return wire.Changed
+	}
+	set := &wire.SetXattr{File: at.ref, Name: []byte(attribute), Value: bytes.Clone(value)}
+	_, err = d.client.do(ctx, &wire.Request{Expect: v.expectedAt(dir, last), Op: &wire.Request_SetXattr{SetXattr: set}})
 	return err
 }

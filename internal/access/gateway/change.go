@@ -19,6 +19,8 @@ const umask = 0o022
 
 var errPrecondition = refuse(http.StatusPreconditionFailed, "the condition does not hold, so nothing was changed")
 
+var errOvertaken = refuse(http.StatusConflict, "someone else changed that name meanwhile, so nothing was changed")
+
 // look describes what a change is about to act on, or returns nil if there is
 // nothing. A stale answer will not do.
 func (x *exchange) look(stat statFunc, name string) (*client.Info, error) {
@@ -165,16 +167,14 @@ func (x *exchange) remove() error {
 	case err != nil:
 		return err
 	case info.IsDir():
-		err = x.removeTree(x.path)
+		if err = x.onTree(func() error { return x.grid.RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {
+			return errOvertaken
+		}
 	default:
 		err = x.grid.RemoveVersion(x.ctx, x.path, version)
 	}
 	x.w.WriteHeader(http.StatusNoContent)
 	return err
-}
-
-func (x *exchange) removeTree(p string) error {
-	return x.onTree(func() error { return x.grid.RemoveAll(x.ctx, p) })
 }
 
 // onTree does work on a whole tree, when the user's turn for that has come.

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -108,7 +110,7 @@ func (x *exchange) checkLinkMove(link, to string) error {
 }
 
 // move replaces a file with a file in one step. WebDAV also has a directory give way,
-// which happens only once the rename has been refused for that reason alone.
+// or a file give way to a directory, which a plain rename refuses.
 func (x *exchange) move() error {
 	info, version, err := x.source(x.grid.Lstat)
 	if err != nil {
@@ -131,14 +133,47 @@ func (x *exchange) move() error {
 	o := client.RenameOptions{NoReplace: !to.overwrite, IfVersion: version}
 	err = x.grid.RenameWith(x.ctx, from, to.path, o)
 	if to.old != nil && (errors.Is(err, wire.NotEmpty) || errors.Is(err, wire.IsDirectory) || errors.Is(err, wire.NotDirectory)) {
-		if err = x.removeTree(to.path); err == nil {
-			err = x.grid.RenameWith(x.ctx, from, to.path, o)
-		}
+		err = x.onTree(func() error { return x.takePlace(from, cmp.Or(version, info.Version()), to) })
 	}
 	if errors.Is(err, wire.Exists) {
 		return errPrecondition
 	}
 	return cmp.Or(err, x.made(to.old != nil))
+}
+
+// spareName returns a path beside another, for a tree that is on its way there or out.
+func spareName(beside, kind string) string {
+	return path.Join(path.Dir(beside), ".twinfs-"+rand.Text()+"."+kind)
+}
+
+// takePlace renames a file or a tree to a destination, if both are still what they were seen to be.
+// That is one step, in which what is in the way only gets another name. It is deleted afterwards.
+func (x *exchange) takePlace(from string, version client.Version, to destination) error {
+	aside := spareName(to.path, "replaced")
+	o := client.RenameOptions{IfVersion: version, NoReplace: to.old == nil, Displace: to.old, Aside: path.Base(aside)}
+	switch err := x.grid.RenameWith(x.ctx, from, to.path, o); {
+	case errors.Is(err, client.ErrChanged), errors.Is(err, wire.Exists) && to.overwrite:
+		return errOvertaken
+	case err != nil:
+		return err
+	}
+	if to.old != nil {
+		x.discard(aside, to.old)
+	}
+	return nil
+}
+
+// discard deletes what has a spare name. That can undo nobody's work, so it goes on without the
+// client. If it fails, the request's outcome is the same, and the rest stays under that name.
+func (x *exchange) discard(spare string, top *client.Info) {
+	ctx := context.WithoutCancel(x.ctx)
+	now, err := x.grid.Lstat(ctx, spare)
+	if err == nil && now.Inode() == top.Inode() {
+		err = x.grid.RemoveTree(ctx, spare, now)
+	}
+	if err != nil && !missing(err) {
+		x.log.Warn("a tree that was replaced or half copied could not be deleted", "user", x.account.name, "path", spare, "error", err)
+	}
 }
 
 func (x *exchange) copy() error {
@@ -170,25 +205,32 @@ func (x *exchange) copyHere() error {
 	if err != nil {
 		return err
 	}
-	if to.old != nil && (to.old.IsDir() || info.IsDir()) {
-		// Nothing gives way to a source that cannot be read.
-		if err := x.checkReadable(from, info); err != nil {
-			return err
-		}
-		if err := x.removeTree(to.path); err != nil {
-			return err
-		}
-	}
-	job := treecopy.New(x.grid, treecopy.Options{Recursive: true, Width: copiesAtOnce, Admit: admitter(version, depth != "0")})
-	work := func() error {
-		return job.CopyAs(x.ctx, treecopy.Scheme+from, treecopy.Scheme+to.path, to.overwrite && !info.IsDir())
-	}
-	if info.IsDir() {
-		err = x.onTree(work)
+	job := treecopy.New(x.grid, treecopy.Options{Recursive: info.IsDir(), Width: copiesAtOnce, Admit: admitter(version, depth != "0")})
+	if info.IsDir() || to.old != nil && to.old.IsDir() {
+		err = x.onTree(func() error { return x.copyBeside(job, from, to) })
 	} else {
-		err = work()
+		err = job.CopyAs(x.ctx, treecopy.Scheme+from, treecopy.Scheme+to.path, to.overwrite)
 	}
 	return cmp.Or(creating(err, !to.overwrite), x.made(to.old != nil))
+}
+
+// copyBeside makes a copy under a spare name, and puts it in place only when it is whole.
+func (x *exchange) copyBeside(job *treecopy.Job, from string, to destination) error {
+	spare := spareName(to.path, "partial")
+	err := job.CopyAs(x.ctx, treecopy.Scheme+from, treecopy.Scheme+spare, false)
+	made, lookErr := x.grid.Lstat(context.WithoutCancel(x.ctx), spare)
+	if lookErr != nil {
+		return cmp.Or(err, lookErr)
+	}
+	if err = cmp.Or(err, x.ctx.Err()); err == nil {
+		err = x.takePlace(spare, made.Version(), to)
+		// A rename that may yet be made would put what is left of the copy in place.
+		if err == nil || errors.Is(err, client.ErrUnknownOutcome) || x.ctx.Err() != nil {
+			return err
+		}
+	}
+	x.discard(spare, made)
+	return err
 }
 
 func (x *exchange) checkReadable(p string, info *client.Info) error {

@@ -7,6 +7,7 @@
 //   - A change is answered with success only once the client has made it safe.
 //   - A response's body, ETag and digests are all of one generation.
 //   - A condition on a file is checked again by the primary, in the change itself.
+//   - What a COPY or MOVE replaces is deleted only once its successor is in place.
 //   - Nothing that a user has stored is ever shown as a page.
 //   - No other origin can have a browser change anything.
 //   - It connects to no server that the operator has not listed.

@@ -207,6 +207,7 @@ func (x *exchange) index() error {
 			}
 		}
 		x.w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		x.w.Header().Set(listingHeader, "1")
 		return indexPage.Execute(x.w, map[string]any{"Dir": path.Clean("/" + x.URL.Path), "Names": names, "Stale": x.w.Header().Get(staleHeader) == "1"})
 	})
 }

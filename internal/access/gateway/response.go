@@ -18,7 +18,8 @@ import (
 const (
 	generationHeader = "Twinfs-Generation"
 	sitesHeader      = "Twinfs-Sites"
-	staleHeader      = "Twinfs-Stale" // in a request, "refuse"
+	staleHeader      = "Twinfs-Stale"   // in a request, "refuse"
+	listingHeader    = "Twinfs-Listing" // the body is a directory's list, and no file
 	errorHeader      = "Twinfs-Error"
 )
 

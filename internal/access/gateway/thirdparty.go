@@ -139,12 +139,12 @@ func (t *transfer) fetch(ctx context.Context) (*http.Response, error) {
 }
 
 // isIndex tells a directory's list from a file of HTML. Web servers show one at an address that ends
-// in a slash. Those of WebDAV need no slash, but can be asked.
+// in a slash. Those of WebDAV need no slash, but can be asked. A twinfs says so, as its links to share cannot be.
 func (t *transfer) isIndex(ctx context.Context, page *http.Response) bool {
 	if !strings.HasPrefix(strings.ToLower(page.Header.Get("Content-Type")), "text/html") {
 		return false
 	}
-	if strings.HasSuffix(page.Request.URL.Path, "/") {
+	if page.Header.Get(listingHeader) != "" || strings.HasSuffix(page.Request.URL.Path, "/") {
 		return true
 	}
 	header := t.forwarded.Clone()

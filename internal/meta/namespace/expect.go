@@ -1,6 +1,10 @@
 package namespace
 
-import "github.com/twinfs/twinfs/internal/net/wire"
+import (
+	"bytes"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
 
 // checkExpected holds a change to its condition, if it has one.
 func (c *call) checkExpected(e *wire.Expect) error {
@@ -11,7 +15,27 @@ func (c *call) checkExpected(e *wire.Expect) error {
 		return c.checkUnfinished(e.Ino)
 	}
 	p, err := c.find(e.Dir, e.Name)
-	if err == nil && (p.file == nil || p.file.ino != e.Ino || p.file.contents.Generation != e.Generation) {
+	switch {
+	case err != nil:
+		return err
+	case p.file == nil || p.file.ino != e.Ino || p.file.contents.Generation != e.Generation:
+		return wire.Changed
+	case len(e.Xattr) > 0:
+		return c.checkXattr(p.file, e.Xattr, e.XattrValue)
+	}
+	return nil
+}
+
+// checkXattr fails with Changed unless an attribute, which the caller must be allowed to read, has a value.
+func (c *call) checkXattr(n *inode, name, value []byte) error {
+	if c.scopeRights(n.ino)&mayRead == 0 {
+		return errOutOfScope
+	}
+	if err := c.mayUseXattr(n, string(name), mayRead); err != nil {
+		return err
+	}
+	x, err := c.loadXattrs(n)
+	if i, found := x.find(name); err == nil && (!found || !bytes.Equal(x[i].value, value)) {
 		return wire.Changed
 	}
 	return err

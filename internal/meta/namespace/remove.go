@@ -70,7 +70,7 @@ func (c *call) unlink(p place) error {
 }
 
 func (c *call) rename(op *wire.Rename) error {
-	if op.GetNoReplace() && op.GetExchange() {
+	if op.GetNoReplace() && op.GetExchange() || op.GetAside() != nil && (op.NoReplace || op.Exchange) {
 		return wire.Invalid
 	}
 	from, err := c.find(op.GetFromDir(), op.GetFromName())
@@ -95,25 +95,23 @@ func (c *call) rename(op *wire.Rename) error {
 	if err == nil && op.Exchange {
 		err = c.mayCross(to.file, to.dir.ino, from.dir, true)
 	}
-	if err := cmp.Or(err, c.mayRename(from, to, op.Exchange)); err != nil {
+	if err := cmp.Or(err, c.checkAside(to, op.Aside), c.mayRename(from, to, op)); err != nil {
 		return err
 	}
 
 	if err := cmp.Or(c.detach(from, moved), c.dropLinks(from.file)); err != nil {
 		return err
 	}
-	if op.Exchange {
-		if err := cmp.Or(c.detach(to, moved), c.dropLinks(to.file)); err != nil {
-			return err
-		}
-		if err := c.reattach(to.file, from.dir, from.name); err != nil {
-			return err
-		}
-		to.file.store(c.tx)
-	} else if to.file != nil {
-		if err := c.unlink(to); err != nil {
-			return err
-		}
+	switch {
+	case op.Exchange:
+		err = c.displace(to, from.dir, from.name)
+	case op.Aside != nil:
+		err = c.displace(to, to.dir, op.Aside.Name)
+	case to.file != nil:
+		err = c.unlink(to)
+	}
+	if err != nil {
+		return err
 	}
 	if err := c.reattach(from.file, to.dir, to.name); err != nil {
 		return err
@@ -122,9 +120,36 @@ func (c *call) rename(op *wire.Rename) error {
 	return nil
 }
 
+// displace gives another name to the file that is in a rename's way.
+func (c *call) displace(p place, dir *inode, name []byte) error {
+	if err := cmp.Or(c.detach(p, moved), c.dropLinks(p.file)); err != nil {
+		return err
+	}
+	if err := c.reattach(p.file, dir, name); err != nil {
+		return err
+	}
+	p.file.store(c.tx)
+	return nil
+}
+
+// checkAside holds a rename to what it says is in its way, and to a free name for that.
+func (c *call) checkAside(to place, aside *wire.Rename_Aside) error {
+	if aside == nil {
+		return nil
+	}
+	if to.file == nil || to.file.ino != aside.Ino {
+		return wire.Changed
+	}
+	taken, err := c.search(to.dir, aside.Name)
+	if err == nil && taken != nil {
+		return wire.Exists
+	}
+	return err
+}
+
 // mayRename makes its checks in Linux's order, so that it fails as Linux would.
-func (c *call) mayRename(from, to place, exchange bool) error {
-	moves := from.dir.ino != to.dir.ino
+func (c *call) mayRename(from, to place, op *wire.Rename) error {
+	moves, exchange := from.dir.ino != to.dir.ino, op.Exchange
 	if moves {
 		if err := c.refuseInside(to.dir, from.file, wire.Invalid); err != nil {
 			return err
@@ -142,7 +167,7 @@ func (c *call) mayRename(from, to place, exchange bool) error {
 	case err != nil:
 	case to.file == nil:
 		err = c.require(to.dir, mayWrite|mayExec)
-	case exchange:
+	case exchange, op.Aside != nil:
 		err = c.mayDetach(to, to.file.isDir())
 	default:
 		err = c.mayDetach(to, from.file.isDir())

@@ -146,3 +146,22 @@ func TestACreationBringsItsAttributes(t *testing.T) {
 	c.refused(wire.NotPermitted, put)
 	equal(t, "the inode after a refusal", c.stat("dir/f").Ino, a.Ino)
 }
+
+func TestG5ARenameSetsAsideOnlyWhatItWasToldOf(t *testing.T) {
+	c := newGrid(t).root
+	moved, old := c.create("new", 0o644).Attr.Ino, c.create("old", typeDir|0o755).Attr.Ino
+	c.create("old/kept", 0o644)
+	c.create("taken", 0o644)
+	top := &wire.Ref{Ino: wire.RootIno}
+	aside := func(ino uint64, name string) *wire.Rename {
+		return &wire.Rename{FromDir: top, FromName: []byte("new"), ToDir: top, ToName: []byte("old"), Aside: &wire.Rename_Aside{Ino: ino, Name: []byte(name)}}
+	}
+	c.refused(wire.Changed, aside(moved, "spare"))
+	for _, name := range []string{"taken", "new", "old", ".", ".."} {
+		c.refused(wire.Exists, aside(old, name))
+	}
+	c.ok(aside(old, "spare"))
+	equal(t, "what has the name", c.stat("old").Ino, moved)
+	equal(t, "what was set aside", c.stat("spare").Ino, old)
+	c.stat("spare/kept")
+}

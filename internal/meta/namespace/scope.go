@@ -273,6 +273,8 @@ func (c *call) renameInScope(op *wire.Rename) bool {
 	switch {
 	case !mayMove(from, to), op.Exchange && !mayMove(to, from):
 		return false
+	case op.Aside != nil && !mayMove(to, c.reachOfName(op.ToDir.GetIno(), op.Aside.Name)):
+		return false
 	case !op.NoReplace && c.taken(op.ToDir, op.ToName):
 		return to.at&auth.Modify != 0
 	}

@@ -345,7 +345,7 @@ func CanTry(req *wire.Request) bool {
 		plain.RangeLease, plain.Hold = c.RangeLease, c.Hold
 		return c.Exclusive && c.EqualVT(plain) && req.Expect == nil
 	case *wire.Request_Remove, *wire.Request_Rename, *wire.Request_SetAttr, *wire.Request_SetXattr:
-		return req.Expect == nil
+		return req.Expect == nil && req.GetRename().GetAside() == nil
 	}
 	return false
 }

@@ -1511,12 +1511,16 @@ func (*Request_AnswerHolder) isRequest_Op() {}
 // Expect makes a change fail with Changed unless, as it is made, a name has this
 // generation of this file.
 type Expect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`
-	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Multipart     bool                   `protobuf:"varint,260,opt,name=multipart,proto3" json:"multipart,omitempty"` // instead, ino must be one of the caller's unfinished uploads
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Dir        *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Name       []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Ino        uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`
+	Generation uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Multipart  bool                   `protobuf:"varint,260,opt,name=multipart,proto3" json:"multipart,omitempty"` // instead, ino must be one of the caller's unfinished uploads
+	// If set, the file must also have this extended attribute, with this value. A server
+	// of protocol 4 does not check it.
+	Xattr         []byte `protobuf:"bytes,70,opt,name=xattr,proto3" json:"xattr,omitempty"`
+	XattrValue    []byte `protobuf:"bytes,71,opt,name=xattr_value,json=xattrValue,proto3" json:"xattr_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1588,20 @@ func (x *Expect) GetMultipart() bool {
 		return x.Multipart
 	}
 	return false
+}
+
+func (x *Expect) GetXattr() []byte {
+	if x != nil {
+		return x.Xattr
+	}
+	return nil
+}
+
+func (x *Expect) GetXattrValue() []byte {
+	if x != nil {
+		return x.XattrValue
+	}
+	return nil
 }
 
 // Reply has the fields that its request's comment names.
@@ -3365,13 +3383,16 @@ func (x *Remove) GetDirectory() bool {
 }
 
 type Rename struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromDir       *Ref                   `protobuf:"bytes,1,opt,name=from_dir,json=fromDir,proto3" json:"from_dir,omitempty"`
-	FromName      []byte                 `protobuf:"bytes,2,opt,name=from_name,json=fromName,proto3" json:"from_name,omitempty"`
-	ToDir         *Ref                   `protobuf:"bytes,3,opt,name=to_dir,json=toDir,proto3" json:"to_dir,omitempty"`
-	ToName        []byte                 `protobuf:"bytes,4,opt,name=to_name,json=toName,proto3" json:"to_name,omitempty"`
-	NoReplace     bool                   `protobuf:"varint,5,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
-	Exchange      bool                   `protobuf:"varint,6,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FromDir   *Ref                   `protobuf:"bytes,1,opt,name=from_dir,json=fromDir,proto3" json:"from_dir,omitempty"`
+	FromName  []byte                 `protobuf:"bytes,2,opt,name=from_name,json=fromName,proto3" json:"from_name,omitempty"`
+	ToDir     *Ref                   `protobuf:"bytes,3,opt,name=to_dir,json=toDir,proto3" json:"to_dir,omitempty"`
+	ToName    []byte                 `protobuf:"bytes,4,opt,name=to_name,json=toName,proto3" json:"to_name,omitempty"`
+	NoReplace bool                   `protobuf:"varint,5,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
+	Exchange  bool                   `protobuf:"varint,6,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	// If set, what has to_name is not removed but renamed, whatever its type. A server of
+	// protocol 4 makes a plain rename of this, which fails where a directory is in the way.
+	Aside         *Rename_Aside `protobuf:"bytes,70,opt,name=aside,proto3" json:"aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3446,6 +3467,13 @@ func (x *Rename) GetExchange() bool {
 		return x.Exchange
 	}
 	return false
+}
+
+func (x *Rename) GetAside() *Rename_Aside {
+	if x != nil {
+		return x.Aside
+	}
+	return nil
 }
 
 // AttrChange is chmod, chown and utimes. The size changes through Save.
@@ -4698,6 +4726,58 @@ func (x *Join_Range) GetLength() uint64 {
 	return 0
 }
 
+type Rename_Aside struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`  // what must have to_name, or the change fails with Changed
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // in to_dir, and free
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rename_Aside) Reset() {
+	*x = Rename_Aside{}
+	mi := &file_meta_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rename_Aside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rename_Aside) ProtoMessage() {}
+
+func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rename_Aside.ProtoReflect.Descriptor instead.
+func (*Rename_Aside) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{28, 0}
+}
+
+func (x *Rename_Aside) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Rename_Aside) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 var File_meta_proto protoreflect.FileDescriptor
 
 const file_meta_proto_rawDesc = "" +
@@ -4820,7 +4900,7 @@ const file_meta_proto_rawDesc = "" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromote\x12>\n" +
 	"\ranswer_holder\x18W \x01(\v2\x17.twinfs.v1.AnswerHolderH\x00R\fanswerHolderB\x04\n" +
-	"\x02op\"\x8f\x01\n" +
+	"\x02op\"\xc6\x01\n" +
 	"\x06Expect\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -4828,7 +4908,10 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
-	"\tmultipart\x18\x84\x02 \x01(\bR\tmultipart\"\x80\f\n" +
+	"\tmultipart\x18\x84\x02 \x01(\bR\tmultipart\x12\x14\n" +
+	"\x05xattr\x18F \x01(\fR\x05xattr\x12\x1f\n" +
+	"\vxattr_value\x18G \x01(\fR\n" +
+	"xattrValue\"\x80\f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4988,7 +5071,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Remove\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
-	"\tdirectory\x18\x03 \x01(\bR\tdirectory\"\xcb\x01\n" +
+	"\tdirectory\x18\x03 \x01(\bR\tdirectory\"\xa9\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\bfrom_dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\afromDir\x12\x1b\n" +
 	"\tfrom_name\x18\x02 \x01(\fR\bfromName\x12%\n" +
@@ -4996,7 +5079,11 @@ const file_meta_proto_rawDesc = "" +
 	"\ato_name\x18\x04 \x01(\fR\x06toName\x12\x1d\n" +
 	"\n" +
 	"no_replace\x18\x05 \x01(\bR\tnoReplace\x12\x1a\n" +
-	"\bexchange\x18\x06 \x01(\bR\bexchange\"\xf0\x01\n" +
+	"\bexchange\x18\x06 \x01(\bR\bexchange\x12-\n" +
+	"\x05aside\x18F \x01(\v2\x17.twinfs.v1.Rename.AsideR\x05aside\x1a-\n" +
+	"\x05Aside\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xf0\x01\n" +
 	"\n" +
 	"AttrChange\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -5124,7 +5211,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),  // 0: twinfs.v1.Availability.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
@@ -5178,67 +5265,68 @@ var file_meta_proto_goTypes = []any{
 	(*GetStatus)(nil),       // 49: twinfs.v1.GetStatus
 	(*Promote)(nil),         // 50: twinfs.v1.Promote
 	(*Join_Range)(nil),      // 51: twinfs.v1.Join.Range
-	(*LeaseRequest)(nil),    // 52: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 53: twinfs.v1.Position
-	(*Receipt)(nil),         // 54: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 55: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 56: twinfs.v1.Caller
-	(*Delegated)(nil),       // 57: twinfs.v1.Delegated
-	(*AccountQuery)(nil),    // 58: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 59: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 60: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),        // 61: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),  // 62: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),    // 63: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),     // 64: twinfs.v1.OpenVersion
-	(*AccountChange)(nil),   // 65: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 66: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 67: twinfs.v1.TrashChange
-	(*VersionChange)(nil),   // 68: twinfs.v1.VersionChange
-	(*Delegate)(nil),        // 69: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 70: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),       // 71: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),  // 72: twinfs.v1.AbortMultipart
-	(*Upkeep)(nil),          // 73: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 74: twinfs.v1.Ref
-	(*Failure)(nil),         // 75: twinfs.v1.Failure
-	(*Attr)(nil),            // 76: twinfs.v1.Attr
-	(*Layout)(nil),          // 77: twinfs.v1.Layout
-	(*Grant)(nil),           // 78: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 79: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 80: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 81: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 82: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 83: twinfs.v1.TrashPage
-	(*AccessKey)(nil),       // 84: twinfs.v1.AccessKey
-	(*Multipart)(nil),       // 85: twinfs.v1.Multipart
-	(*HistoryPage)(nil),     // 86: twinfs.v1.HistoryPage
-	(*Status)(nil),          // 87: twinfs.v1.Status
-	(*Dependencies)(nil),    // 88: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 89: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 90: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 91: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 92: twinfs.v1.LostChange
-	(*Digest)(nil),          // 93: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 94: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 95: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 96: twinfs.v1.BlobID
+	(*Rename_Aside)(nil),    // 52: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),    // 53: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 54: twinfs.v1.Position
+	(*Receipt)(nil),         // 55: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 56: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 57: twinfs.v1.Caller
+	(*Delegated)(nil),       // 58: twinfs.v1.Delegated
+	(*AccountQuery)(nil),    // 59: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 60: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 61: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),        // 62: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),  // 63: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),    // 64: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),     // 65: twinfs.v1.OpenVersion
+	(*AccountChange)(nil),   // 66: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 67: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 68: twinfs.v1.TrashChange
+	(*VersionChange)(nil),   // 69: twinfs.v1.VersionChange
+	(*Delegate)(nil),        // 70: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 71: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),       // 72: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),  // 73: twinfs.v1.AbortMultipart
+	(*Upkeep)(nil),          // 74: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 75: twinfs.v1.Ref
+	(*Failure)(nil),         // 76: twinfs.v1.Failure
+	(*Attr)(nil),            // 77: twinfs.v1.Attr
+	(*Layout)(nil),          // 78: twinfs.v1.Layout
+	(*Grant)(nil),           // 79: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 80: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 81: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 82: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 83: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 84: twinfs.v1.TrashPage
+	(*AccessKey)(nil),       // 85: twinfs.v1.AccessKey
+	(*Multipart)(nil),       // 86: twinfs.v1.Multipart
+	(*HistoryPage)(nil),     // 87: twinfs.v1.HistoryPage
+	(*Status)(nil),          // 88: twinfs.v1.Status
+	(*Dependencies)(nil),    // 89: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 90: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 91: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 92: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 93: twinfs.v1.LostChange
+	(*Digest)(nil),          // 94: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 95: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 96: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 97: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	52,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	53,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	54,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	53,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	54,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	55,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
 	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	53,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	55,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	54,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	56,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	53,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
-	56,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	54,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	57,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	57,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	58,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
 	11,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	12,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
 	13,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
@@ -5249,13 +5337,13 @@ var file_meta_proto_depIdxs = []int32{
 	19,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
 	43,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	20,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	58,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	59,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	60,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	61,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	62,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	63,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	64,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	59,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	60,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	61,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	62,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	63,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	64,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	65,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
 	21,  // 31: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	23,  // 32: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	22,  // 33: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
@@ -5267,112 +5355,113 @@ var file_meta_proto_depIdxs = []int32{
 	36,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
 	37,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
 	44,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	65,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	66,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	67,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	68,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	66,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	67,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	68,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	69,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
 	28,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
 	27,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	69,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	70,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	70,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	71,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
 	38,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
 	39,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	71,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	72,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	72,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	73,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
 	24,  // 54: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	73,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	74,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
 	47,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
 	48,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
 	45,  // 58: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
 	49,  // 59: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
 	50,  // 60: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
 	46,  // 61: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	74,  // 62: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	75,  // 63: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	76,  // 64: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	77,  // 65: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	78,  // 66: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	75,  // 62: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	76,  // 63: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	77,  // 64: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	78,  // 65: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	79,  // 66: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
 	15,  // 67: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
 	42,  // 68: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	79,  // 69: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	80,  // 70: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	81,  // 71: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	82,  // 72: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	83,  // 73: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	84,  // 74: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	85,  // 75: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	86,  // 76: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	87,  // 77: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	88,  // 78: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	53,  // 79: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	80,  // 69: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	81,  // 70: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	82,  // 71: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	83,  // 72: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	84,  // 73: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	85,  // 74: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	86,  // 75: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	87,  // 76: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	88,  // 77: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	89,  // 78: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	54,  // 79: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
 	10,  // 80: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	89,  // 81: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	70,  // 82: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	90,  // 83: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	91,  // 84: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	74,  // 85: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	74,  // 86: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	74,  // 87: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	90,  // 81: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	71,  // 82: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	91,  // 83: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	92,  // 84: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	75,  // 85: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	75,  // 86: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	75,  // 87: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
 	33,  // 88: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	74,  // 89: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	78,  // 90: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	76,  // 91: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	77,  // 92: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	78,  // 93: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	74,  // 94: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	74,  // 95: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	78,  // 96: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	74,  // 97: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	74,  // 98: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	75,  // 89: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	79,  // 90: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	77,  // 91: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	78,  // 92: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	79,  // 93: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	75,  // 94: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	75,  // 95: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	79,  // 96: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	75,  // 97: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	75,  // 98: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
 	25,  // 99: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	92,  // 100: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	74,  // 101: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	93,  // 100: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	75,  // 101: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
 	37,  // 102: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
 	1,   // 103: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
 	33,  // 104: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
 	36,  // 105: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	93,  // 106: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	74,  // 107: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	74,  // 108: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	74,  // 109: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	74,  // 110: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	94,  // 106: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	75,  // 107: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	75,  // 108: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	75,  // 109: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	75,  // 110: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
 	30,  // 111: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
 	51,  // 112: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
 	26,  // 113: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	74,  // 114: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	74,  // 115: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	74,  // 116: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	74,  // 117: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	33,  // 118: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	35,  // 119: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	93,  // 120: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	74,  // 121: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	74,  // 122: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	78,  // 123: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	40,  // 124: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	41,  // 125: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	33,  // 126: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	94,  // 127: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	74,  // 128: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	78,  // 129: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	94,  // 130: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	95,  // 131: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	96,  // 132: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	54,  // 133: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 134: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 135: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	74,  // 136: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	42,  // 137: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	74,  // 138: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	42,  // 139: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	78,  // 140: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 141: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 142: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	142, // [142:143] is the sub-list for method output_type
-	141, // [141:142] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	75,  // 114: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	75,  // 115: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	75,  // 116: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	52,  // 117: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	75,  // 118: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	33,  // 119: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	35,  // 120: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	94,  // 121: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	75,  // 122: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	75,  // 123: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	79,  // 124: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	40,  // 125: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	41,  // 126: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	33,  // 127: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	95,  // 128: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	75,  // 129: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	79,  // 130: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	95,  // 131: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	96,  // 132: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	97,  // 133: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	55,  // 134: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 135: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 136: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	75,  // 137: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	42,  // 138: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	75,  // 139: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	42,  // 140: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	79,  // 141: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 142: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 143: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	143, // [143:144] is the sub-list for method output_type
+	142, // [142:143] is the sub-list for method input_type
+	142, // [142:142] is the sub-list for extension type_name
+	142, // [142:142] is the sub-list for extension extendee
+	0,   // [0:142] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5448,7 +5537,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

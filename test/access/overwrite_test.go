@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Each of these is refused for a reason that held before it began, and so must change nothing.
 func TestG5ARefusedMoveOrCopyKeepsItsDestination(t *testing.T) {
-	knownbug.Open(t, "G5")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t, time.Hour)
 	ctx, admin, files := t.Context(), w.Client(gridtest.North), w.ClientOf("ada", gridtest.North)
 	large := []byte(strings.Repeat("x", 2<<20))
@@ -53,7 +53,8 @@ func TestG5ARefusedMoveOrCopyKeepsItsDestination(t *testing.T) {
 
 // The source shows a folder as a page of HTML, and answers no PROPFIND through a link.
 func TestG7APullOfASharedFolderFails(t *testing.T) {
-	knownbug.Open(t, "G7")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t, time.Hour)
 	w.allowCopies(t)
 	ada, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
@@ -71,7 +72,8 @@ func TestG7APullOfASharedFolderFails(t *testing.T) {
 // A MOVE clears its way by name, so one that is late deletes what an earlier one has just moved there.
 // The wait for one of the user's four turns at a tree makes that likely.
 func TestG13RepeatedMovesNeverLoseTheirSource(t *testing.T) {
-	knownbug.Open(t, "G13")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t, time.Hour)
 	ctx, files, ada := t.Context(), w.ClientOf("ada", gridtest.North), w.visit(t, gridtest.North, "ada")
 	for _, requests := range []int{1, 2, 8, 16} {

@@ -139,7 +139,6 @@ const oDirs, oEntries = 8, 1000
 // A site returns over a narrow link. Nothing is cut, so promise 2 holds at its mounts, which ask the lease
 // holder. One program there reads a file again and again, while others list directories.
 func TestO2AnOpenSeesTheLastCloseAcrossAFullLink(t *testing.T) {
-	knownbug.Open(t, "O2")
 	gridtest.Long(t)
 	for name, listers := range map[string]int{"control, no listings": 0, "beside listings": oDirs} {
 		t.Run(name, func(t *testing.T) {
@@ -188,7 +187,6 @@ func TestO2AnOpenSeesTheLastCloseAcrossAFullLink(t *testing.T) {
 
 // Eight listings at once, from a centre whose path is narrow. The replies are 1.5 MB in all, or 6 s at 2 Mbit/s.
 func TestO3ListingsOnANarrowPathAreOnlySlow(t *testing.T) {
-	knownbug.Open(t, "O3")
 	gridtest.Long(t)
 	for name, mbit := range map[string]float64{"control, 40 Mbit": 40, "2 Mbit": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -272,7 +270,6 @@ func oQueuedClient(t *testing.T, g *gridtest.Grid, wait func(role string) time.D
 
 // A server's handshake limiter keeps a client waiting for up to 3 s by design, and then has it dial again.
 func TestO4ANewClientWaitsForBusyMetadataServers(t *testing.T) {
-	knownbug.Open(t, "O4")
 	gridtest.Long(t)
 	g := gridtest.Start(t, "--mounts=0")
 	succeed(t, g.Client(gridtest.North).WriteFile(t.Context(), "closed", []byte("x"), 0o644))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -29,11 +30,12 @@ const (
 )
 
 // A conn is what a client knows of one metadata server, and the stream that it has to it.
-// All but the first four fields are guarded by dispatcher.mu.
+// All but the first five fields are guarded by dispatcher.mu.
 type conn struct {
 	name   string
 	near   bool // it is at the site that the client prefers
 	server server
+	pulse  pulse
 	// answered tells the transport that no ping or new stream is waiting for the server.
 	answered atomic.Bool
 
@@ -75,7 +77,7 @@ type outbox struct {
 }
 
 func newConn(name string, near bool, s server) *conn {
-	return &conn{name: name, near: near, server: s, calls: map[uint64]*Call{}}
+	return &conn{name: name, near: near, server: s, pulse: new(transport.Pulse), calls: map[uint64]*Call{}}
 }
 
 // role is what the server can be relied on for.
@@ -95,6 +97,14 @@ func (l *conn) live() bool { return l.state == live }
 
 // silent is not the opposite of live: a server that is being dialled is neither.
 func (l *conn) silent() bool { return l.state == suspect || l.state == down }
+
+// suspectDue returns when a server that has been asked will have been silent for too long. Its answer
+// may be behind a long message, so the time runs from the last part of that.
+func (l *conn) suspectDue() time.Time { return later(l.asked, l.pulse.Flowed()).Add(suspectAfter) }
+
+func (l *conn) lastSignOfLife() time.Time {
+	return later(l.heard, later(l.pulse.Flowed(), l.pulse.TurnedAway()))
+}
 
 // reach returns the connection if a call can be sent on it, and neither it nor an error if the call should wait.
 func (l *conn) reach() (*conn, error) {

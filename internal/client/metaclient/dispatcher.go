@@ -29,6 +29,12 @@ const (
 	// and suspectAfter it has even an idle client refuse changes within 10 s of a fault.
 	backdating = 2 * time.Second
 
+	// readOnlyAtLast takes the place of readOnlyAfter while the servers are only slow. It runs from the
+	// earliest that a fault can have struck, so changes are still refused within 10 s of one.
+	readOnlyAtLast = 9 * time.Second
+	// crowdedFor is how long reads wait for a busy server's next sign of life, if no other can answer.
+	crowdedFor = 30 * time.Second
+
 	// A server that comes within reach more than probationAfter into an outage must stay so for
 	// probation before it counts as a primary. Paths flap as they change over, and a glimpse
 	// too brief to finish any call would otherwise make each wait all of readOnlyAfter again.

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -15,6 +16,13 @@ import (
 type server interface {
 	open(context.Context) (stream, error) // the stream ends with the context
 	close()                               // it may be opened again
+}
+
+// A pulse is what the transport knows of a server that has not spoken. See transport.Pulse.
+type pulse interface {
+	Flowed() time.Time
+	TurnedAway() time.Time
+	Accepted() bool
 }
 
 type stream interface {

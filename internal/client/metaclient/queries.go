@@ -88,7 +88,7 @@ func (d *dispatcher) fallBack(c *Call, now time.Time) (*conn, error) {
 	if err := d.servers.rejection(); err != nil {
 		return nil, err
 	}
-	if !d.servers.current.overdue(now) && !d.servers.leftOut() {
+	if !d.servers.current.overdue(now) && !d.servers.leftOut(now) {
 		return nil, nil
 	}
 	best := d.servers.bestStale()
@@ -182,17 +182,18 @@ func (l *conn) canYieldTo(other *conn) bool {
 }
 
 func (d *dispatcher) expireQueries(now time.Time) {
-	expire := func(c *Call) {
-		if c.class != wire.Change && !c.finished && now.Sub(c.started) >= queryLimit {
-			d.finish(c, nil, wire.Errorf(wire.Unreachable, "no metadata server answered in %v", queryLimit))
+	expire := func(c *Call, progressed time.Time) {
+		waited := now.Sub(c.started)
+		if c.class != wire.Change && !c.finished && (now.Sub(later(c.started, progressed)) >= queryLimit || waited >= changeLimit) {
+			d.finish(c, nil, wire.Errorf(wire.Unreachable, "no metadata server answered in %v", waited.Round(time.Second)))
 		}
 	}
 	for _, c := range d.queries.unsent {
-		expire(c)
+		expire(c, d.servers.crowded)
 	}
 	for _, l := range d.servers.conns {
 		for _, c := range l.calls {
-			expire(c)
+			expire(c, later(d.servers.crowded, l.pulse.Flowed()))
 		}
 	}
 }

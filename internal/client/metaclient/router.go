@@ -121,7 +121,8 @@ func New(o Options) *Router {
 	var conns []*conn
 	for _, node := range o.Dialer.Grid.Metas() {
 		l := newConn(node.Name, node.Site == o.Dialer.Site, nil)
-		l.server = &grpcServer{dialer: o.Dialer.Resting(l.answered.Load), node: node}
+		pulse := new(transport.Pulse)
+		l.pulse, l.server = pulse, &grpcServer{dialer: o.Dialer.Resting(l.answered.Load).Feeling(pulse), node: node}
 		conns = append(conns, l)
 	}
 	o.idleRenewal = min(o.Dialer.Grid.Tuning.SessionTimeout/5, time.Minute)

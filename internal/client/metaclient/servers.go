@@ -18,6 +18,8 @@ type serverSet struct {
 	conns         []*conn
 	prefersSecond bool // of its site's two servers, for news of commits
 	turn          int  // rotates reads among equally good servers
+	started       time.Time
+	crowded       time.Time // when a server that was too busy to answer last gave a sign of life
 
 	current  outage // of servers whose answers are current
 	readable outage // of servers that answer at all
@@ -31,12 +33,13 @@ func newServerSet(conns []*conn, now time.Time) serverSet {
 	}
 	return serverSet{
 		conns:         conns,
+		started:       now,
 		prefersSecond: rand.N(2) == 1,
 		current:       outage{limit: staleAfter, backdating: staleAfter / 4, since: now},
 		readable:      outage{limit: silentAfter, backdating: silentAfter / 4, since: now},
 		newest:        outage{limit: staleAfter, since: now},
 		// A newcomer waits just long enough for a failover that began this moment.
-		writable: outage{limit: readOnlyAfter, backdating: backdating, announced: true, since: now.Add(-backdating)},
+		writable: outage{limit: readOnlyAfter, backdating: backdating, announced: true, since: now.Add(-backdating), earliest: now},
 	}
 }
 
@@ -49,6 +52,46 @@ func (s *serverSet) noteOutages(now time.Time) {
 	s.newest.note(s.choose(func(l *conn) bool {
 		return l.role() >= wire.Availability_FOLLOWER || l == best && !l.availability.Lagging
 	}), now)
+	s.allowForSlowness()
+}
+
+// allowForSlowness puts off the end of the callers' wait, for as long as there are signs that servers are
+// busy and not gone. See journal/bugs/O4-busy-metadata-servers.md.
+func (s *serverSet) allowForSlowness() {
+	var turnedAway time.Time
+	var answering int
+	var accepted, queued, restoring, stale bool
+	alive := s.started
+	for _, l := range s.conns {
+		turnedAway = later(turnedAway, l.pulse.TurnedAway())
+		if !l.live() && l.pulse.Accepted() {
+			accepted, queued = true, queued || l.heard.IsZero()
+		}
+		if !l.live() {
+			alive = later(alive, l.lastSignOfLife())
+		}
+		if l.live() && l.diskHung() == 0 {
+			answering++
+			restoring = restoring || l.role() == wire.Availability_NONE
+			stale = stale || l.role() == wire.Availability_STALE
+		}
+	}
+	// A server that turns the client away is running and in reach, and may be the primary.
+	s.writable.grace = turnedAway.Add(readOnlyAtLast)
+	s.current.grace = s.writable.grace
+	s.readable.grace = turnedAway.Add(crowdedFor)
+	// One that has only taken the connection may hang. But the alternative is an error.
+	if accepted {
+		s.readable.grace = later(alive, turnedAway).Add(crowdedFor)
+		if !s.readable.since.IsZero() {
+			s.crowded = alive
+		}
+	}
+	s.crowded = later(s.crowded, turnedAway)
+	// Three are a majority of the voters. But a stale server beside silent ones is what a cut looks like.
+	if answering >= 3 || restoring || queued && !stale {
+		s.writable.grace = later(s.writable.grace, s.writable.earliest.Add(readOnlyAtLast))
+	}
 }
 
 // primary returns the answering primary with the highest epoch, or nil.
@@ -131,7 +174,10 @@ func compareStale(a, b *wire.Availability) int {
 
 // leftOut reports whether the grid has gone on without every server in reach,
 // so that there is no failover to wait for.
-func (s *serverSet) leftOut() (some bool) {
+func (s *serverSet) leftOut(now time.Time) (some bool) {
+	if now.Before(s.current.grace) {
+		return false
+	}
 	for _, l := range s.conns {
 		switch {
 		case l.live() && l.availability.LeftOut:
@@ -165,6 +211,8 @@ func (s *serverSet) describe() string {
 		switch {
 		case errors.Is(l.err, transport.ErrIncompatible):
 			state = "runs an incompatible build"
+		case transport.IsBusy(l.err):
+			state = "is too busy to take more clients"
 		case l.err != nil:
 			state = "is out of reach"
 		case !l.live():
@@ -193,6 +241,8 @@ type outage struct {
 	last       *conn         // the server that offered it most recently
 	since      time.Time     // zero while one does
 	noticed    time.Time     // when since was set
+	earliest   time.Time     // that the fault can have struck
+	grace      time.Time     // until when callers wait, even beyond the limit
 }
 
 // note records which server offers the service now, if any.
@@ -202,16 +252,18 @@ func (o *outage) note(l *conn, now time.Time) {
 		o.last, o.since = l, time.Time{}
 	case o.since.IsZero() && o.announced && o.last.live():
 		o.since, o.noticed = now.Add(-o.backdating), now
+		o.earliest = o.since
 	case o.since.IsZero():
 		// An idle client, or one that was itself suspended, may have heard from the
 		// server long before the fault. It still gives the failover most of the limit.
 		o.since, o.noticed = later(o.last.heard, now.Add(-o.backdating)), now
+		o.earliest = o.last.heard
 	}
 }
 
 // overdue reports whether the outage has outlasted any failover.
 func (o *outage) overdue(now time.Time) bool {
-	return !o.since.IsZero() && now.Sub(o.since) >= o.limit
+	return !o.since.IsZero() && now.Sub(o.since) >= o.limit && !now.Before(o.grace)
 }
 
 // prolonged reports whether the outage has outlasted most failovers, but callers still wait.

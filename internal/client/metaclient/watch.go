@@ -66,7 +66,7 @@ func (d *dispatcher) listen(now time.Time) {
 		switch {
 		case l.state == suspect:
 		case !l.asked.IsZero():
-			if now.Sub(l.asked) >= suspectAfter {
+			if !now.Before(l.suspectDue()) {
 				d.log.Info("a metadata server is silent", "server", l.name)
 				l.state = suspect
 				d.takeBackQueries(l)
@@ -104,7 +104,7 @@ func (d *dispatcher) pause(now time.Time) time.Duration {
 		case l.live() && !l.probationEnds.IsZero():
 			return tick
 		case !l.asked.IsZero():
-			pause = min(pause, l.asked.Add(suspectAfter).Sub(now))
+			pause = min(pause, l.suspectDue().Sub(now))
 		case l.role() == wire.Availability_PRIMARY:
 			pause = min(pause, l.idlePingDue().Sub(now))
 		}

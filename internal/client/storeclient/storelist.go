@@ -106,8 +106,11 @@ func (sl *storeList) size() int {
 }
 
 func (sl *storeList) fetch(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
-	defer cancel()
+	if sl.current.Load() != nil { // nothing can be done without the first, so that is waited for like any read
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, listingTimeout)
+		defer cancel()
+	}
 	stores, err := sl.list(ctx)
 	if err != nil {
 		return wire.Errorf(wire.Unreachable, "the stores cannot be listed: %v", err)

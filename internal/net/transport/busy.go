@@ -7,26 +7,43 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/base/config"
 )
 
 var errBusy = errors.New("too many are connecting to it at once")
 
-// IsBusy reports whether a call failed because its store, which is running, has turned this client away.
+// IsBusy reports whether a call failed because its server, which is running, has turned this client away.
 // It goes by the text, as gRPC keeps no more of a handshake's error. See journal/122-a-thousand-nodes.md.
 func IsBusy(err error) bool { return err != nil && strings.HasSuffix(err.Error(), errBusy.Error()) }
 
 const (
 	firstBusyWait   = time.Second
 	longestBusyWait = 16 * time.Second
+	// A client tells a busy metadata server from a cut by its refusals, so those must come more often.
+	longestMetaBusyWait = 4 * time.Second
 )
 
-// A busyWait keeps one channel from dialling a store that has turned it away, for twice as long each
-// time. A crowd that came straight back would keep the store from ever finishing a handshake. No other
-// failure starts it, so a store that was dead or cut off is still found as soon as it is back.
+// A busyWait keeps one channel from dialling a server that has turned it away, for twice as long each
+// time. A crowd that came straight back would keep the server from ever finishing a handshake. No other
+// failure starts it, so a server that was dead or cut off is still found as soon as it is back.
 type busyWait struct {
+	limit time.Duration
+
 	mu      sync.Mutex
-	longest time.Duration // of the last wait; zero unless the store is busy
+	longest time.Duration // of the last wait; zero unless the server is busy
 	until   time.Time
+}
+
+// busyWaitFor returns nil if the dialer is one of the grid's own servers, which have a shorter queue.
+func (d *Dialer) busyWaitFor(to config.Node) *busyWait {
+	switch {
+	case d.Cred.Identity().Role.Server():
+		return nil
+	case to.Role == config.RoleStore:
+		return &busyWait{limit: longestBusyWait}
+	}
+	return &busyWait{limit: longestMetaBusyWait}
 }
 
 // waiting reports whether it is too soon to dial. A nil busyWait never waits.
@@ -47,14 +64,13 @@ func (b *busyWait) note(err error) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	// A store that is crowded enough cannot even say so in time.
-	timeout, _ := errors.AsType[net.Error](err)
-	stillBusy := b.longest > 0 && timeout != nil && timeout.Timeout()
+	// A server that is crowded enough cannot even say so in time.
+	stillBusy := b.longest > 0 && timedOut(err)
 	if !turnedAway(err) && !stillBusy {
 		b.longest = 0
 		return err
 	}
-	b.longest = min(max(2*b.longest, firstBusyWait), longestBusyWait)
+	b.longest = min(max(2*b.longest, firstBusyWait), b.limit)
 	b.until = time.Now().Add(b.longest/2 + rand.N(b.longest/2))
 	return errBusy
 }

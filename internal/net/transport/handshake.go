@@ -37,7 +37,8 @@ type handshaker struct {
 	probe func(context.Context) // makes a live peer send something
 	idle  func() bool           // may be nil
 	meter *meter                // nil within a site
-	busy  *busyWait             // nil unless a client dials a store
+	busy  *busyWait             // nil unless a client dials
+	pulse *Pulse                // may be nil
 }
 
 type peerInfo struct {
@@ -146,7 +147,9 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	socket := newSocket(raw)
 	info.shown, info.socket = settings.Certificates[0].Leaf, socket
 	secure := tls.Client(socket, settings)
-	if err := h.busy.note(secure.HandshakeContext(ctx)); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+	err := secure.HandshakeContext(ctx)
+	h.pulse.noteHandshake(err)
+	if err := h.busy.note(err); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)
@@ -156,6 +159,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		return nil, nil, err
 	}
 	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
+	socket.pulse = h.pulse
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
 	c.alerted = h.cred.Refused

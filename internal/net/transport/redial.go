@@ -41,6 +41,7 @@ func (d *Dialer) connector(to config.Node, busy *busyWait) func(context.Context,
 		}
 		c, err := d.connect(ctx, to)
 		failed.Store(err != nil)
+		d.pulse.noteAccepted(err == nil)
 		if err != nil {
 			return nil, busy.note(err)
 		}

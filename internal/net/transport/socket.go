@@ -35,6 +35,7 @@ type socket struct {
 	reads  atomic.Uint64 // that returned data
 	writes atomic.Uint64 // begun plus finished, so odd during one
 	meter  *meter        // nil unless its bytes are counted
+	pulse  *Pulse        // may be nil
 	leave  func()        // ends a handshake's turn; nil unless it has one
 
 	writing  sync.Mutex // TLS's reader may write too, to send an alert
@@ -70,6 +71,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	if n > 0 {
 		s.reads.Add(1)
+		s.pulse.noteRead(n)
 		if s.meter != nil {
 			s.meter.received.Add(uint64(n))
 		}

@@ -154,6 +154,7 @@ type Dialer struct {
 	host   *Host // of the process that made it, if known
 	class  Class
 	idle   func() bool
+	pulse  *Pulse
 	speaks versions // if not this build's
 }
 
@@ -235,16 +236,13 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	if err := checkGrid(d.Grid, d.Cred); err != nil {
 		return nil, err
 	}
-	var busy *busyWait
-	if to.Role == config.RoleStore && !d.Cred.Identity().Role.Server() {
-		busy = new(busyWait)
-	}
+	busy := d.busyWaitFor(to)
 	var channel *grpc.ClientConn
 	probe := func(ctx context.Context) { Ping(ctx, channel) }
 	channel, err := grpc.NewClient("passthrough:///"+to.Name,
 		grpc.WithContextDialer(d.connector(to, busy)),
 		grpc.WithTransportCredentials(&handshaker{
-			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy,
+			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy, pulse: d.pulse,
 		}),
 		grpc.WithStreamInterceptor(watchRefusals(d.Cred)),
 		grpc.WithUserAgent(agent+Build()),

@@ -1,0 +1,71 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// flowBytes is more than probes and their answers come to. A read of as many is part of a message.
+const flowBytes = 1 << 10
+
+// A Pulse holds the signs of life that a peer gives beneath its messages. By those, a caller that has
+// had no answer can tell a peer that is busy, or at the end of a narrow path, from one that is gone.
+//
+// The zero Pulse is ready for use, and a nil one records nothing.
+type Pulse struct {
+	flowed, turnedAway atomic.Pointer[time.Time]
+	accepted           atomic.Bool
+}
+
+// Feeling returns a dialer whose connections, which must all be to one peer, report to p.
+func (d *Dialer) Feeling(p *Pulse) *Dialer {
+	feeling := *d
+	feeling.pulse = p
+	return &feeling
+}
+
+// Flowed returns when part of a long message last arrived.
+func (p *Pulse) Flowed() time.Time { return timeOf(&p.flowed) }
+
+// TurnedAway returns when the peer last said that too many are connecting to it.
+func (p *Pulse) TurnedAway() time.Time { return timeOf(&p.turnedAway) }
+
+// Accepted reports whether the peer's kernel took the latest connection, and its handshake met nothing
+// worse than a long wait. That is no proof of life: a process that hangs looks the same.
+func (p *Pulse) Accepted() bool { return p.accepted.Load() }
+
+func timeOf(t *atomic.Pointer[time.Time]) time.Time {
+	if at := t.Load(); at != nil {
+		return *at
+	}
+	return time.Time{}
+}
+
+func (p *Pulse) noteRead(n int) {
+	if p != nil && n >= flowBytes {
+		p.flowed.Store(new(time.Now()))
+	}
+}
+
+func (p *Pulse) noteAccepted(accepted bool) {
+	if p != nil {
+		p.accepted.Store(accepted)
+	}
+}
+
+func (p *Pulse) noteHandshake(err error) {
+	switch {
+	case p == nil || err == nil || timedOut(err):
+	case turnedAway(err):
+		p.turnedAway.Store(new(time.Now()))
+	default:
+		p.accepted.Store(false)
+	}
+}
+
+func timedOut(err error) bool {
+	e, ok := errors.AsType[net.Error](err)
+	return ok && e.Timeout()
+}

@@ -14,10 +14,16 @@ import (
 // returns its path. It lasts as long as the grid's test.
 func (g *Grid) AddMount(site string, flags ...string) string {
 	g.t.Helper()
+	return g.AddMountWith(nil, site, flags...)
+}
+
+// AddMountWith is AddMount for a process that is set apart, as by a namespace.
+func (g *Grid) AddMountWith(attr *syscall.SysProcAttr, site string, flags ...string) string {
+	g.t.Helper()
 	dir := g.t.TempDir()
 	cmd := g.Command(append([]string{"mount", dir, "--site", site}, flags...)...)
 	var log bytes.Buffer
-	cmd.Stderr = &log
+	cmd.Stderr, cmd.SysProcAttr = &log, attr
 	g.check(cmd.Start())
 	g.t.Cleanup(func() {
 		err := errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())

@@ -47,6 +47,7 @@ type fileSystem struct {
 	locked    fileSet // through which a lock has been asked for
 	retries   retries
 	following stalePaths // to the name after a symbolic link
+	flagged   stalePaths // the threads that have had a stale look-up since their last rename or link
 	untold    untoldFlags
 	saves     stages.Log
 

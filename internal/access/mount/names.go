@@ -45,6 +45,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if attr.Mode&unix.S_IFMT == unix.S_IFREG {
 		n.foundBy(name)
 	}
+	if stale {
+		fs.flagged.set(c, new(stalePath))
+	}
 	n.stalePaths.set(c, c.step(dir, name, attr, stale, toLink))
 	return fuse.OK
 }
@@ -53,7 +56,9 @@ func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err
 	op := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}
 	last := c.isLastTryToChange()
 	reply, err := c.ask(dir, &wire.Request{Op: op})
-	if reply.GetStale() && last { // no try is left in case the answer proves wrong
+	// If the answer proves wrong, a last try has no other left. And the kernel may end a rename
+	// by itself, with success, so the mount would not be asked again.
+	if reply.GetStale() && (last || c.systemCall().followsTwoPaths()) {
 		reply, err = c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: op})
 	}
 	return reply.GetAttr(), reply.GetStale(), err
@@ -102,7 +107,7 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	file, dir := fs.nodes.get(in.Oldnodeid), fs.nodes.get(in.NodeId)
-	if status := c.revalidateToChange(file, dir); !status.Ok() {
+	if status := c.revalidateBothPaths(file, dir); !status.Ok() {
 		return status
 	}
 	if err := c.saveBeforeChange(file); err != nil {
@@ -147,7 +152,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	fromDir, toDir := fs.nodes.get(in.NodeId), fs.nodes.get(in.Newdir)
-	if status := c.revalidateToChange(fromDir, toDir); !status.Ok() {
+	if status := c.revalidateBothPaths(fromDir, toDir); !status.Ok() {
 		return status
 	}
 	exchange := in.Flags&unix.RENAME_EXCHANGE != 0

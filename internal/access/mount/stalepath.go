@@ -136,6 +136,26 @@ func (c *call) revalidateToChange(nodes ...*node) fuse.Status {
 	return fuse.OK
 }
 
+// revalidateBothPaths is revalidateToChange for a rename or a link. A node keeps one stale path for
+// each thread, so the second path can erase the doubt on the first. That is why their look-ups take
+// no stale answer. But if the call cannot be seen they may have, and then it must start again.
+func (c *call) revalidateBothPaths(from, to *node) fuse.Status {
+	if status := c.revalidateToChange(from, to); !status.Ok() || c.fs.flagged.of(c.thread()) == nil {
+		return status
+	}
+	var err error
+	if !c.systemCall().followsTwoPaths() {
+		// The next try is the last, so it waits here until answers are current.
+		root := &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: &wire.Ref{Ino: wire.RootIno}}}
+		if _, err := c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: root}); err != nil {
+			return c.changeStatus(err)
+		}
+		err = errPathChanged
+	}
+	c.fs.flagged.set(c, nil)
+	return c.changeStatus(err)
+}
+
 // revalidateToCreate is revalidateToChange for an open, which follows a link to a free name.
 func (c *call) revalidateToCreate(dir *node, name string) fuse.Status {
 	if _, err := c.revalidate(c.linkBehind(dir, name), true); err != nil {

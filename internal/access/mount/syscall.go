@@ -98,6 +98,11 @@ func (c systemCall) looksByPath() bool {
 	return c.looks()
 }
 
+// followsTwoPaths reports whether the call is a rename, an exchange or a link.
+func (c systemCall) followsTwoPaths() bool {
+	return c.number == unix.SYS_RENAMEAT || c.number == unix.SYS_RENAMEAT2 || c.number == unix.SYS_LINKAT
+}
+
 // readsLink reports whether the call is readlink.
 func (c systemCall) readsLink() bool { return c.number == unix.SYS_READLINKAT }
 

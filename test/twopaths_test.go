@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -15,7 +16,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -63,7 +64,6 @@ func rAwaitFlag(t *testing.T, mount string) {
 // A rename follows two paths. The first is answered, flagged, at a site that is cut off. The cut heals,
 // and the second comes to the same directory by its new name. The first is still in doubt.
 func TestR1ARenameWhosePathsStraddleAHealMovesTheFileThatHasTheName(t *testing.T) {
-	knownbug.Open(t, "R1")
 	gridtest.Long(t)
 	t.Parallel()
 	g, ctx := gridtest.Start(t), t.Context()
@@ -124,7 +124,6 @@ func TestR1ARenameWhosePathsStraddleAHealMovesTheFileThatHasTheName(t *testing.T
 // Both paths of a rename are answered, flagged, at a site that is cut off, and lead to one directory.
 // The cut heals while the rename waits for a primary. Each path must then be followed again.
 func TestR2ARenameThatOutlastsACutFollowsBothItsPathsAgain(t *testing.T) {
-	knownbug.Open(t, "R2")
 	gridtest.Long(t)
 	t.Parallel()
 	g, ctx := gridtest.Start(t), t.Context()
@@ -174,7 +173,6 @@ func TestR2ARenameThatOutlastsACutFollowsBothItsPathsAgain(t *testing.T) {
 // The kernel ends a rename by itself, with success, if both names lead to one file. So at a site that is
 // cut off, flagged look-ups alone can make one succeed that did nothing, and had something to do.
 func TestR3ARenameAtACutOffSiteDoesNotSucceedOnFlaggedLookUps(t *testing.T) {
-	knownbug.Open(t, "R3")
 	gridtest.Long(t)
 	t.Parallel()
 	g, ctx := gridtest.Start(t), t.Context()
@@ -202,7 +200,6 @@ func TestR3ARenameAtACutOffSiteDoesNotSucceedOnFlaggedLookUps(t *testing.T) {
 // in the kernel. A name that the kernel knows is asked for without that lock, and is answered at once, flagged.
 // One that it does not know waits for the mkdir, and so for the heal.
 func TestR4ARenameOfAFileThatIsGoneFailsThoughAHealOvertakesIt(t *testing.T) {
-	knownbug.Open(t, "R4")
 	gridtest.Long(t)
 	t.Parallel()
 	g, ctx := gridtest.Start(t), t.Context()
@@ -238,5 +235,66 @@ func TestR4ARenameOfAFileThatIsGoneFailsThoughAHealOvertakesIt(t *testing.T) {
 				t.Errorf("moving b/file, which was gone before the call began, gave %v", err)
 			}
 		})
+	}
+}
+
+// An exchange and a link follow two paths too.
+func TestR3NoExchangeOrLinkRestsOnAFlaggedLookUp(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, mount := g.Client(gridtest.North), g.Mount(gridtest.South)
+	moveLatestDuringACut(t, g, north, mount)
+	from, to := mount+"/latest/f", mount+"/run1/f"
+	if err := unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_EXCHANGE); !errors.Is(err, unix.EROFS) {
+		t.Errorf("exchanging latest/f, which is run2/f, with run1/f gave %v, not EROFS", err)
+	}
+	succeed(t, north.Remove(ctx, "run1/f"))
+	if err := unix.Link(from, to); !errors.Is(err, unix.EROFS) {
+		t.Errorf("linking latest/f to run1/f, which is free, gave %v, not EROFS", err)
+	}
+	g.Heal()
+}
+
+// moveLatestDuringACut cuts the south off, and then points the link "latest" from run1 to run2. Each has a
+// file f that holds its name. It returns once the mount flags its answers.
+func moveLatestDuringACut(t *testing.T, g *gridtest.Grid, north *client.Client, mount string) {
+	ctx := t.Context()
+	for _, dir := range []string{"run1", "run2"} {
+		succeed(t, errors.Join(north.Mkdir(ctx, dir, 0o755), north.WriteFile(ctx, dir+"/f", []byte(dir), 0o644)))
+	}
+	succeed(t, north.Symlink(ctx, "run1", "latest"))
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	succeed(t, errors.Join(north.Remove(ctx, "latest"), north.Symlink(ctx, "run2", "latest")))
+	rAwaitFlag(t, mount)
+}
+
+// A mount in a container cannot see that its caller is in a rename, so it gives both paths flagged answers.
+func TestR2ARenameThatTheMountCannotSeeFollowsBothItsPathsAgain(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.NeedFUSE(t)
+	if err := exec.Command("unshare", "--pid", "--fork", "true").Run(); err != nil {
+		gridtest.Skip(t, "it needs a process namespace, and so root: %v", err)
+	}
+	g, ctx := gridtest.Start(t, "--mounts=0"), t.Context()
+	north, mount := g.Client(gridtest.North), g.AddMountWith(&syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South)
+	moveLatestDuringACut(t, g, north, mount)
+	// The second path is held at its start, so the heal falls after the first has been followed.
+	gate, reached, open := rNewGate(t, mount+"/run1")
+	result := make(chan error, 1)
+	go func() { result <- unix.Rename(mount+"/latest/f", gate+"/best") }()
+	select {
+	case <-reached:
+	case err := <-result:
+		t.Fatalf("the rename gave %v before it had followed its paths", err)
+	}
+	g.Heal()
+	gridtest.Eventually(t, "the south to write", func() error { return os.WriteFile(mount+"/probe", nil, 0o644) })
+	open()
+	succeed(t, <-result)
+	if data, _ := north.ReadFile(ctx, "run1/best"); string(data) != "run2" {
+		t.Errorf("latest/f was run2/f, but moving it moved the file that holds %q", data)
 	}
 }

@@ -33,7 +33,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	err = cmp.Or(earlier.Wait(c), err)
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
 	if f.node.lockers.Load() > 0 {
-		err = cmp.Or(err, f.node.pages.Load().Save(c))
+		err = cmp.Or(err, f.node.pages.Load().Settle(c))
 		err = errors.Join(err, f.Unlock(c, in.LockOwner, false))
 	}
 	return fs.status(err)
@@ -68,7 +68,7 @@ func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 	defer c.end()
 	f := fs.files.remove(in.Fh)
 	err := f.node.pages.Load().Save(c)
-	if err = cmp.Or(f.Close(c), err); err != nil {
+	if err = cmp.Or(f.Release(c), err); err != nil {
 		fs.log.Warn("a closed file was not saved", "inode", f.node.ino, "error", err)
 	}
 	fs.forgetOpen(f)
@@ -119,7 +119,7 @@ func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]fu
 			if n.ino == found.Ino {
 				*moves = append(*moves, func() { n.parent.Store(toDir) })
 			}
-			if err := c.saveBeforeChange(n); err != nil {
+			if err := cmp.Or(c.saveBeforeChange(n), n.failedWriter()); err != nil {
 				return err
 			}
 		case isDir && n.attr.Load().Nlink > 1:
@@ -130,6 +130,17 @@ func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]fu
 			}
 		}
 		seen[n] = true
+	}
+	return nil
+}
+
+// failedWriter fails while the file is open to one whose bytes have been dropped. A close may have said
+// so, but that may have been a child's, and a new name would publish half a file.
+func (n *node) failedWriter() error {
+	for _, f := range n.open.list() {
+		if err := f.Failure(); err != nil && !f.releasing.Load() {
+			return err
+		}
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 		made.caller = c.callerWithoutGroups()
 	}
 	var plain *files.Flags
-	if opens && flags&unix.O_EXCL == 0 {
+	if opens && flags&unix.O_EXCL == 0 && flags&unix.O_ACCMODE != unix.O_RDONLY { // a reader's close waits for nothing
 		plain = new(openFlags(uint32(flags) &^ openForExec))
 	}
 	var err error

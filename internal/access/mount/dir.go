@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -22,7 +23,8 @@ type dirStream struct {
 	mu     sync.Mutex
 	cursor cursor
 	stale  atomic.Bool
-	losses metaclient.LossMark
+	losses metaclient.LossMark // of changes that were written behind
+	unmade files.LossMark      // of files whose creation was deferred
 }
 
 // note flags the directory, if an answer was, until this open of it has closed.
@@ -48,7 +50,7 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	}
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{File: n.ref(), Read: true}}})
 	if err == nil {
-		stream := &dirStream{node: n, grant: reply.Grant}
+		stream := &dirStream{node: n, grant: reply.Grant, unmade: fs.engine.LossMark()}
 		stream.losses.Store(fs.router.Losses())
 		stream.note(stale || reply.Stale)
 		fs.untold.take(c.thread()) // the stream has it
@@ -63,11 +65,13 @@ func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	}
 }
 
-// FsyncDir has nothing to do unless the mount writes behind.
+// FsyncDir commits the directory's deferred files, and what has been written behind.
 func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	return fs.status(c.barrier(metaclient.Sync, &fs.streams.get(in.Fh).losses).Wait(c))
+	stream := fs.streams.get(in.Fh)
+	err := fs.engine.SyncDir(c, stream.node.ino, &stream.unmade)
+	return fs.status(cmp.Or(c.barrier(metaclient.Sync, &stream.losses).Wait(c), err))
 }
 
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {

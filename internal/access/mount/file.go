@@ -92,7 +92,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) 
 
 // read is read(2), past the page cache.
 func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
-	if err := f.node.pages.Load().Save(c); err != nil {
+	if err := f.node.pages.Load().Settle(c); err != nil {
 		return 0, err
 	}
 	// O_DIRECT asks for what the servers have. And one who reads on after finding the end
@@ -248,7 +248,7 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	f := fs.files.get(in.Fh)
-	if err := c.savePages(f.node); err != nil {
+	if err := c.settlePages(f.node); err != nil {
 		return fs.status(err)
 	}
 	return c.seek(f.Handle, in, out)

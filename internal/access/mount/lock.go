@@ -148,7 +148,7 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	}
 	var unsaved error
 	if held && lock.Kind != wire.Lock_EXCLUSIVE {
-		unsaved = c.savePages(f.node)
+		unsaved = c.settlePages(f.node) // Lock tells the holder of an exclusive lock of what is dropped
 	}
 	request := files.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().locksOpenFile() }}
 	if err := f.Lock(ctx, request); err != nil || lock.Kind == wire.Lock_UNLOCK {

@@ -110,7 +110,7 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	if status := c.revalidateBothPaths(file, dir); !status.Ok() {
 		return status
 	}
-	if err := c.saveBeforeChange(file); err != nil {
+	if err := cmp.Or(c.saveBeforeChange(file), file.failedWriter()); err != nil {
 		return fs.status(err)
 	}
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Link{Link: &wire.Link{

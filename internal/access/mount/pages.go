@@ -75,6 +75,14 @@ func (c *call) savePages(n *node) error {
 	return pages.Save(c)
 }
 
+// settlePages is savePages for a call that another's failure is not to fail.
+func (c *call) settlePages(n *node) error {
+	if err := c.savePages(n); c.Err() != nil {
+		return err
+	}
+	return nil
+}
+
 // dropOldPages drops the pages if the vnode has moved since they were read.
 func (c *call) dropOldPages(f *openFile) {
 	if moves := f.Moves(); f.node.pagesAsOf.Load() != moves {

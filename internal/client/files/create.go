@@ -108,7 +108,7 @@ func (c *Creation) tryDeferring(f Flags) {
 	c.expect(example)
 	v := e.vnodes.acquire(c.create.Ino, false)
 	e.vnodes.retain(v) // for the creation itself
-	c.handle = &Handle{vnode: v, access: newAccess(e.router, c.caller, true), flags: f, created: true, made: c}
+	c.handle = &Handle{vnode: v, access: newAccess(e.router, c.caller, true), flags: f, created: true, made: c, losses: e.LossMark()}
 	c.handle.access.bind(&wire.Reply{Attr: c.attr, Grant: c.session.Grant()})
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -210,6 +210,7 @@ func (c *Creation) tellHandle(withSave bool) {
 		}
 		c.engine.log.Warn("a new file is lost", "directory", c.create.Dir.GetIno(), "name", string(c.create.Name), "error", c.err)
 		h.failed = c.err
+		c.engine.losses.add(c.create.Dir.GetIno(), c.err)
 		v.failOpen(c.err)
 	case withSave: // which brings the vnode up to date by itself
 		h.access.bind(c.reply)

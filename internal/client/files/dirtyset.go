@@ -57,8 +57,7 @@ type dirtySet struct {
 	made   *wire.Made    // what it saved, if the answer showed something later
 	err    error
 
-	confirmed time.Time    // when the file was last known to be at both sites with this work
-	clock     stages.Clock // of its save
+	clock stages.Clock // of its save
 }
 
 func (v *vnode) newDirtySet() *dirtySet {
@@ -145,7 +144,15 @@ func (v *vnode) failOpen(err error) {
 		v.open = nil
 		v.moves++
 		close(d.frozen)
+		v.noteLoss(d, err)
 		d.finish(err)
+	}
+}
+
+// noteLoss is for a dirty set that has failed. One with only a truncation or the like had a caller waiting.
+func (v *vnode) noteLoss(d *dirtySet, err error) {
+	if !v.private && (len(d.buffers) > 0 || d.attrs != nil) {
+		v.engine.losses.add(v.ino, err)
 	}
 }
 
@@ -171,6 +178,7 @@ func (v *vnode) failWriters(err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.moves++
+	v.engine.losses.add(v.ino, err)
 	for _, h := range v.writers {
 		h.failed = cmp.Or(h.failed, err)
 	}

@@ -12,7 +12,7 @@
 //	             └─────▶ lease, lockTable
 //
 // To follow a save, read write.go (a write becomes an edit and a buffer), upload.go (the
-// buffer becomes a blob) and save.go (the edits are committed). A read starts in read.go.
+// buffer becomes a blob) and save.go (the edits are committed). vouch.go is close and fsync. A read starts in read.go.
 // lease.go keeps writes in order with other clients', and pages.go and maplease.go are for
 // what programs store through mappings.
 //
@@ -21,7 +21,7 @@
 //     still stacked on it.
 //   - One write call lands in one dirty set, and a dirty set commits whole or not at all.
 //   - A vnode's dirty sets commit in order. When one fails, the next is dropped too,
-//     and every handle that wrote to either stays failed.
+//     and every handle that wrote to either stays failed. The inode remembers the loss (losses.go).
 //   - Only written bytes wait for a save, and under a hold a new file's creation (create.go)
 //     and attributes (deferattrs.go). Every other change is committed before
 //     it returns, and saves the file's written bytes first, so nothing is reordered.
@@ -88,6 +88,7 @@ type Engine struct {
 	log    *slog.Logger
 	limits limits
 	stores storelist.Copy
+	losses lossTable
 
 	workers    *workers
 	vnodes     *vnodeTable

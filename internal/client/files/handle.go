@@ -47,13 +47,13 @@ type Handle struct {
 	made       *Creation // if the file was made for it, by Make
 	readStreak readStreak
 	written    atomic.Int64 // bytes, ever
+	losses     LossMark
 
 	// Guarded by vnode.mu.
 	doubts   uint64    // the vnode's count when it was opened
 	last     *dirtySet // the newest that has work of this handle's
 	failed   error     // why it can never save again
 	reported bool      // a flush has returned that
-	heardOf  []*Handle // the others whose failures its Sync has returned
 	flushed  bool      // some copy of its descriptor has been closed, which may have been the last
 	closed   bool
 	pattern  pattern
@@ -126,7 +126,7 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 		v = e.vnodes.acquire(opened.Attr.GetIno(), true)
 	}
 	readable := opened.Grant.GetRead() || opened.Grant != nil && opened.Grant.Ino == 0 // a session's grant covers what it makes
-	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, readable), flags: f, created: opened.Created}
+	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, readable), flags: f, created: opened.Created, losses: v.engine.LossMark()}
 	h.access.version = f.Version
 	h.access.bind(opened)
 	v.mu.Lock()
@@ -169,7 +169,8 @@ func (h *Handle) beginWriting() error {
 	return nil
 }
 
-func (h *Handle) failure() error {
+// Failure returns why the handle can never save again, if it cannot.
+func (h *Handle) Failure() error {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	return h.failed
@@ -239,9 +240,18 @@ func (h *Handle) Version() Version {
 
 // Close saves the handle's work, drops its locks and releases it, even on failure.
 func (h *Handle) Close(ctx context.Context) error {
+	return h.close(ctx, func() error { return h.Flush(ctx) })
+}
+
+// Release is Close for when nobody waits, so that there is nobody to vouch to.
+func (h *Handle) Release(ctx context.Context) error {
+	return h.close(ctx, func() error { return h.flush(ctx, true) })
+}
+
+func (h *Handle) close(ctx context.Context, save func() error) error {
 	defer h.Discard()
 	locks := h.leaveLocks()
-	err := h.Flush(ctx)
+	err := save()
 	for owner, held := range locks {
 		if unlocked := h.unlock(ctx, held, owner.everything()); err == nil {
 			err = unlocked

@@ -92,6 +92,7 @@ type heldLock struct {
 	handle    *Handle
 	exclusive bool // some of them may be
 	state     lockState
+	losses    LossMark // as of the first of them
 	// leaving is set once all are to be released. From then on it is not replaced, only
 	// removed. The kernel gives the name of an owner that has gone to the next, without
 	// waiting, and that one must neither inherit these locks nor lose its own with them.
@@ -152,20 +153,35 @@ type LockRequest struct {
 // Lock carries out a request. Taking a lock brings the vnode up to date, and releasing
 // or weakening one saves the vnode first.
 func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
-	l := r.Lock
-	if l.Kind == wire.Lock_UNLOCK {
-		// Writes that went with a lost lock must not pass for published.
-		return cmp.Or(h.unlock(ctx, h.vnode.toUnlock(l), l), h.failure())
+	if r.Kind == wire.Lock_UNLOCK {
+		held := h.vnode.toUnlock(r.Lock)
+		return cmp.Or(h.unlock(ctx, held, r.Lock), h.unpublished(held))
 	}
 	if err := h.dropNamesake(ctx, r); err != nil {
 		return err
 	}
-	held := h.vnode.heldBy(ownerOf(l))
-	if l.Kind == wire.Lock_SHARED && held != nil && held.exclusive {
-		if err := h.vnode.sync(ctx); err != nil {
-			return err
-		}
+	held := h.vnode.heldBy(ownerOf(r.Lock))
+	if r.Kind != wire.Lock_SHARED || held == nil || !held.exclusive {
+		return h.takeLock(ctx, r, held)
 	}
+	if err := h.vnode.sync(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(h.takeLock(ctx, r, held), h.unpublished(held))
+}
+
+// unpublished is for a call that lets others in. It fails if writes that were made under the
+// lock, through any descriptor, have been dropped: they must not pass for published.
+func (h *Handle) unpublished(held *heldLock) error {
+	if err := h.Failure(); err != nil || held == nil || !held.exclusive {
+		return err
+	}
+	return h.vnode.engine.losses.since(h.vnode.ino, &held.losses)
+}
+
+// takeLock asks for a lock, of an owner who has those in held.
+func (h *Handle) takeLock(ctx context.Context, r LockRequest, held *heldLock) error {
+	l := r.Lock
 	for pause := firstLockPoll; ; pause = min(2*pause, lastLockPoll) {
 		err := h.tryLock(ctx, l)
 		if errors.Is(err, wire.Held) {
@@ -257,7 +273,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	v.locks.ordering.Lock()
 	v.mu.Lock()
 	v.forfeitLocks()
-	held := heldLock{epoch: epoch, handle: h, exclusive: l.Kind == wire.Lock_EXCLUSIVE}
+	held := heldLock{epoch: epoch, handle: h, exclusive: l.Kind == wire.Lock_EXCLUSIVE, losses: v.engine.LossMark()}
 	before := v.locks.byOwner[owner]
 	if before != nil && (before.leaving || before.state == lockLost) {
 		leaving := before.leaving
@@ -272,7 +288,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 		return h.tryLock(ctx, l)
 	}
 	if before != nil {
-		held.exclusive, held.state = held.exclusive || before.exclusive, before.state
+		held.exclusive, held.state, held.losses = held.exclusive || before.exclusive, before.state, before.losses
 	}
 	if v.locks.byOwner == nil {
 		v.locks.byOwner = map[lockOwner]*heldLock{}

@@ -104,7 +104,7 @@ func (p *Pages) Read(ctx context.Context, h *Handle, pages []byte, off int64) (i
 	}
 	p.leases.noteRead(read)
 	if p.isDirty(off, off+int64(len(pages))) {
-		if err := p.Save(ctx); err != nil {
+		if err := p.Settle(ctx); err != nil {
 			return 0, err
 		}
 	}
@@ -153,8 +153,12 @@ func (p *Pages) keepTwins(data []byte, off int64) {
 
 // WriteBack takes whole pages, of which the last may end with the file.
 func (p *Pages) WriteBack(ctx context.Context, h *Handle, pages []byte, off int64) error {
-	if err := p.takePages(h, pages, off); err != nil || p.dirtyPages.Load() < maxDirtyPages {
+	if err := p.takePages(h, pages, off); err != nil {
+		h.vnode.failWriters(err) // the kernel tells only the first close, whosever that is
 		return err
+	}
+	if p.dirtyPages.Load() < maxDirtyPages {
+		return nil
 	}
 	return p.Save(ctx)
 }
@@ -255,6 +259,15 @@ func (p *Pages) Save(ctx context.Context) error {
 		return interrupted
 	}
 	return err
+}
+
+// Settle is Save for one who only reads. It fails only if ctx ends: stores that cannot be saved
+// are dropped, which is for the file's writers to hear.
+func (p *Pages) Settle(ctx context.Context) error {
+	if p.Save(ctx) != nil && ctx.Err() != nil {
+		return interrupted(ctx)
+	}
+	return nil
 }
 
 // merge goes on for as long as it loses races, since each is won by someone.
@@ -367,7 +380,7 @@ func (p *Pages) saveSpans(ctx context.Context, w *Handle, spans []span) error {
 		d.guarded, d.mapping = true, lease
 	}
 	w.vnode.mu.Unlock()
-	return w.Flush(ctx)
+	return w.flush(ctx, true)
 }
 
 // overlay puts the changed bytes into data, which is the file from off on.
@@ -389,8 +402,13 @@ func (p *Pages) overlay(data []byte, off int64) []byte {
 // or after it. That is not counted as a move, since the kernel's pages have those bytes.
 func (v *vnode) takeOwnSave(before uint64, saver *Handle) bool {
 	attr, sites := saver.Attr(), saver.Sites()
+	saver.vnode.mu.Lock()
+	defer saver.vnode.mu.Unlock()
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if confirmed := saver.vnode.confirmed; confirmed.at.After(v.confirmed.at) {
+		v.confirmed, v.copiesInDoubt = confirmed, false
+	}
 	if v.saving != nil || v.base.generation() != before || attr.Generation != before+1 {
 		return false
 	}

@@ -17,16 +17,8 @@ import (
 // maxRounds bounds how often one save is amended and sent again.
 const maxRounds = 8
 
-// reconfirmAfter is how long a save's answer vouches for its copies. It is well under
-// the time that the grid takes to miss a store.
-const reconfirmAfter = time.Second
-
-// Flush is close(2). It returns nil once all that this handle has written is
-// safe, whoever's save took it along, and costs nothing if that has just been confirmed.
-// If ctx ends, the save goes on. That of a private handle is withdrawn.
-func (h *Handle) Flush(ctx context.Context) error { return h.flush(ctx, true) }
-
-// flush is Flush. If the file's only writer is closing, its save also ends the lease.
+// flush returns nil once all that this handle has written has been saved, whoever's save took
+// it along. If the file's only writer is closing, its save also ends the lease.
 func (h *Handle) flush(ctx context.Context, closing bool) error {
 	v := h.vnode
 	v.mu.Lock()
@@ -40,7 +32,6 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 		v.want(d)
 	}
 	deferred := v.deferred // read with h.failed, which is where its failure goes once it is decided
-	dated := d != nil && isClosed(d.done) && time.Since(d.confirmed) > reconfirmAfter
 	v.mu.Unlock()
 	if err == nil {
 		err = d.outcome(ctx)
@@ -48,9 +39,6 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 	if deferred != nil {
 		_, made := deferred.Wait(ctx)
 		err = cmp.Or(err, made)
-	}
-	if err == nil && dated {
-		err = h.reconfirm(ctx, d)
 	}
 	if err != nil {
 		v.mu.Lock()
@@ -60,77 +48,12 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 	return err
 }
 
-// reconfirm waits until a file that was saved a while ago is at both sites again, if it
-// has lost a copy since. The writer may not know of that save: a child process that
-// closes its copy of the descriptor causes one. Its own close makes the promise afresh.
-func (h *Handle) reconfirm(ctx context.Context, d *dirtySet) error {
-	v, router := h.vnode, h.vnode.engine.router
-	if router.Sites() != wire.BothSites || router.Writable() != nil {
-		return nil
-	}
-	body := &wire.Save{File: h.access.ref(), Grant: h.access.held(), Brief: true}
-	_, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_Save{Save: body}})
-	switch {
-	case err == nil:
-		v.mu.Lock()
-		v.noteConfirmed(d)
-		v.mu.Unlock()
-	case errors.Is(err, wire.NeedsRepair), ctx.Err() != nil:
-		return err
-	}
-	// Any other failure says nothing against the save: the file is gone, or the sites are parted.
-	return nil
-}
-
-func (v *vnode) noteConfirmed(d *dirtySet) {
-	if v.engine.router.Sites() == wire.BothSites {
-		d.confirmed = time.Now()
-	}
-}
-
-// Save is like Flush, but for the work of every handle of the vnode.
+// Save saves the work of every handle of the vnode.
 func (h *Handle) Save(ctx context.Context) error {
 	if err := h.vnode.sync(ctx); err != nil {
 		return cmp.Or(h.flush(ctx, false), err)
 	}
 	return h.flush(ctx, false)
-}
-
-// Sync is fsync(2). It saves, and brings the vnode up to date with others' saves, since
-// that is how MPI programs pass data between machines.
-func (h *Handle) Sync(ctx context.Context) error {
-	v := h.vnode
-	v.mu.Lock()
-	unsaved := v.open != nil
-	v.mu.Unlock()
-	if err := h.Save(ctx); err != nil {
-		return err
-	}
-	if err := h.hearOfLosses(); err != nil || unsaved { // a save's answer is the newest generation
-		return err
-	}
-	return h.Refresh(ctx)
-}
-
-// hearOfLosses fails, once for each, if other handles' bytes have been lost and they have yet to
-// hear of it. An fsync vouches for the whole file, whichever descriptor wrote to it. The error
-// is Unknown, since this handle's own bytes have been saved.
-func (h *Handle) hearOfLosses() (err error) {
-	v := h.vnode
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	var losers []*Handle
-	for _, w := range v.writers {
-		if !w.hasUnreportedFailure() {
-			continue
-		}
-		losers = append(losers, w)
-		if !slices.Contains(h.heardOf, w) {
-			err = wire.Errorf(wire.Unknown, "what another descriptor wrote to the file was lost: %v", w.failed)
-		}
-	}
-	h.heardOf = losers
-	return err
 }
 
 func (h *Handle) hasUnreportedFailure() bool { return h.failed != nil && !h.reported }
@@ -265,10 +188,16 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 			v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
 		}
 		v.moves++
+		v.noteLoss(s.dirty, err)
 		v.failOpen(err)
 	} else {
 		s.dirty.made = reply.Made
-		v.noteConfirmed(s.dirty)
+		if len(s.buffers) > 0 { // any other save may have changed nothing, and so checked nothing
+			v.confirmed, v.copiesInDoubt = confirmationIn(reply), false
+		}
+		if !v.private && reply.Attr.GetSize() == 0 && s.dirty.truncates() {
+			v.engine.losses.supersede(v.ino)
+		}
 		// Only a save of bytes is sure to make a generation. After any other, the next one may be another's.
 		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.buffers) == 0 {
 			v.moves++

@@ -32,6 +32,9 @@ type vnode struct {
 	writers   []*Handle
 	locks     lockTable
 
+	confirmed     confirmation
+	copiesInDoubt bool // a primary has since been asked for another, and has not given it
+
 	lease    *lease
 	leasing  chan struct{} // nil unless a call is asking for more of a lease; closed when it is done
 	recalled time.Time     // when a lease last was

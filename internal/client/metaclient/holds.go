@@ -308,6 +308,11 @@ func (t *Holds) commitNoticed(ctx context.Context, req *wire.Request) error {
 	return commit(ctx, t.attrsNoticedBy(req)) // of the files that have only now been made
 }
 
+// CommitIn returns once all that is deferred in a directory has its outcome.
+func (t *Holds) CommitIn(ctx context.Context, dir uint64) error {
+	return t.commitNoticed(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: &wire.Ref{Ino: dir}}}})
+}
+
 func commit(ctx context.Context, files []Deferred) error {
 	for _, f := range files {
 		f.Send()

@@ -79,7 +79,7 @@ func (c *call) save(op *wire.Save) (result, error) {
 	if writable || held != 0 || c.permits(n, mayRead) {
 		res.show |= showLayout
 	}
-	if len(op.Edits) == 0 && op.Change == nil && writable {
+	if len(op.Edits) == 0 && op.Change == nil && res.show&showLayout != 0 { // an fsync, which a reader may make too
 		if err := catalog.Confirm(c.tx, c.env.Env, n.ino, n.contents); err != nil {
 			c.reply.Attr = &wire.Attr{Ino: n.ino}
 			return result{}, err

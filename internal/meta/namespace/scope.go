@@ -168,6 +168,9 @@ func (c *call) inScope(req *wire.Request) bool {
 	case *wire.Request_SetLock:
 		return op.SetLock.GetLock().GetKind() == wire.Lock_UNLOCK || c.lockInScope(op.SetLock)
 	case *wire.Request_Save:
+		if s := op.Save; len(s.GetEdits()) == 0 && len(s.GetUploads()) == 0 && s.GetChange() == nil && s.GetLease() == nil {
+			return may(s.GetFile(), mayRead|mayWrite) // an fsync
+		}
 		return may(op.Save.GetFile(), mayWrite)
 	case *wire.Request_TakeRanges:
 		return may(op.TakeRanges.GetFile(), mayWrite)

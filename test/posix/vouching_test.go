@@ -8,14 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Each file is saved unknown to its writer, and then loses its copy at Southmere. With both sites
 // up, no close, msync or fsync of it may succeed until it has one again.
+// It is not parallel, since other tests' children would close copies of its descriptors.
 func TestF4EveryCloseAndSyncVouchesForWhatWasSavedEarlier(t *testing.T) {
-	knownbug.Open(t, "F4")
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
 	dir := twins{g.Mount(gridtest.North), g.Mount(gridtest.South)}.fresh(t)
 	data := bytes.Repeat([]byte("results "), 128<<10)

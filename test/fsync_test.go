@@ -9,15 +9,14 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // "While both sites are up, a close or fsync that succeeds has put the whole file and its metadata on
 // disk at both", even one "with nothing left to save". `sync FILE` is such an fsync.
 func TestS6AnFsyncThroughANewDescriptorPutsTheFileAtBothSites(t *testing.T) {
-	knownbug.Open(t, "S6")
 	t.Parallel()
+	gridtest.Long(t)
 	for how, reopen := range map[string]bool{"control, by the writer's descriptor": false, "by a new descriptor": true} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()

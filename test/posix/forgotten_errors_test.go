@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -9,14 +10,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // One process writes and exits, and another syncs: a database's workers and its checkpointer,
 // or "echo >>FILE; sync FILE". The close at an exit has nobody to report to.
 func TestF2DroppedBytesAreReportedThoughNobodyHeardTheirClose(t *testing.T) {
-	knownbug.Open(t, "F2")
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=2ms")
 	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t).join("file")
 	save(t, file.here, "first\n")
@@ -65,16 +65,7 @@ func TestF2DroppedBytesAreReportedThoughNobodyHeardTheirClose(t *testing.T) {
 
 // The kernel tells only the first close of a failed write-back, whosever that is.
 func TestF3ACloseFailsIfItsStoresWereDroppedForAFullSpool(t *testing.T) {
-	knownbug.Open(t, "F3")
-	if os.Geteuid() != 0 {
-		gridtest.Skip(t, "only root can mount a small spool")
-	}
-	g := gridtest.Start(t, "--rtt=2ms")
-	spool := t.TempDir()
-	must(t, unix.Mount("tmpfs", spool, "tmpfs", 0, "size=1m"))
-	t.Cleanup(func() { unix.Unmount(spool, unix.MNT_DETACH) })
-	mounts := twins{mountAgain(t, g, "--spool", spool).dir, g.Mount(gridtest.North)}
-	_ = os.WriteFile(filepath.Join(spool, "filler"), make([]byte, 2<<20), 0o600)
+	mounts := withFullSpool(t)
 
 	for name, meanwhile := range map[string]func(path string){
 		"by itself":                  func(string) {},
@@ -94,5 +85,53 @@ func TestF3ACloseFailsIfItsStoresWereDroppedForAFullSpool(t *testing.T) {
 				wantContents(t, file.there, "new contents")
 			}
 		})
+	}
+}
+
+// withFullSpool returns mounts of which the first cannot save what is stored through a mapping.
+func withFullSpool(t *testing.T) twins {
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can mount a small spool")
+	}
+	g := gridtest.Start(t, "--rtt=2ms")
+	spool := t.TempDir()
+	must(t, unix.Mount("tmpfs", spool, "tmpfs", 0, "size=1m"))
+	t.Cleanup(func() { unix.Unmount(spool, unix.MNT_DETACH) })
+	mounts := twins{mountAgain(t, g, "--spool", spool).dir, g.Mount(gridtest.North)}
+	_ = os.WriteFile(filepath.Join(spool, "filler"), make([]byte, 2<<20), 0o600)
+	return mounts
+}
+
+func TestX20ADowngradeFailsIfWhatItPublishesWasDropped(t *testing.T) {
+	file := withFullSpool(t).fresh(t).join("file")
+	save(t, file.here, "old contents")
+	f := open(t, file.here, os.O_RDWR)
+	must(t, flock(f, unix.LOCK_EX))
+	copy(mapFile(t, f, len("old contents"), unix.PROT_READ|unix.PROT_WRITE), "new")
+	if flock(f, unix.LOCK_SH) == nil {
+		wantContents(t, file.there, "new contents")
+	}
+}
+
+// A read first saves what others on its mount have stored through mappings.
+func TestP4AReaderIsNotFailedByAnothersMappedPages(t *testing.T) {
+	g := gridtest.Start(t, "--rtt=2ms")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	must(t, os.Mkdir(dir.join("project").here, 0o755))
+	g.Run("quota", "set", "project", "/project", "--bytes", "64KiB")
+	file := dir.join("project/file")
+	const size = 1 << 20
+	save(t, file.here, "old")
+	must(t, os.Truncate(file.here, size))
+	reader, writer := open(t, file.here, os.O_RDWR), open(t, file.here, os.O_RDWR)
+	memory := mapFile(t, writer, size, unix.PROT_READ|unix.PROT_WRITE)
+	copy(memory, bytes.Repeat([]byte("x"), size))
+
+	got := make([]byte, size)
+	if _, err := reader.ReadAt(got, 0); err != nil {
+		t.Errorf("the read failed: %v", err)
+	}
+	if unix.Msync(memory, unix.MS_SYNC) == nil {
+		t.Error("the stores were saved beyond the quota")
 	}
 }

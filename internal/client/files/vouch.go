@@ -1,0 +1,139 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// An fsync, and the close of a descriptor that can write, vouch for the whole file, whoever wrote it.
+// They succeed only if all that this client has accepted for it is saved, none has been lost, and a
+// server has just said that its copies are where they must be.
+
+// reconfirmAfter is how long an answer vouches for a file's copies. It is well under
+// the time that the grid takes to miss a store.
+const reconfirmAfter = time.Second
+
+// A confirmation is a primary's word that a generation was where the mode then required.
+type confirmation struct {
+	generation uint64
+	sites      wire.Sites
+	at         time.Time
+}
+
+func confirmationIn(reply *wire.Reply) confirmation {
+	return confirmation{reply.Attr.GetGeneration(), wire.Sites(reply.Layout.GetSites()), time.Now()}
+}
+
+// serves reports whether a call that began at some time can rest on it. The other site may
+// join at any moment, so the word that one site is enough is good only for the calls that waited for it.
+func (c confirmation) serves(generation uint64, began time.Time) bool {
+	return c.generation >= generation && (c.at.After(began) || c.sites == wire.BothSites && time.Since(c.at) <= reconfirmAfter)
+}
+
+// Flush is close(2). It costs nothing if the file has just been confirmed, or the handle only reads.
+// If ctx ends, the save goes on. That of a private handle is withdrawn.
+func (h *Handle) Flush(ctx context.Context) error {
+	v, began := h.vnode, time.Now()
+	v.mu.Lock()
+	latest := cmp.Or(v.open, v.saving)
+	v.mu.Unlock()
+	if err := h.flush(ctx, true); err != nil || !h.flags.writes() {
+		return err
+	}
+	if latest != nil && !isClosed(latest.done) { // it is other handles' work, and its failure is a loss
+		v.mu.Lock()
+		v.want(latest)
+		v.mu.Unlock()
+		if err := await(ctx, latest.done); err != nil {
+			return err
+		}
+	}
+	if err := h.loss(); err != nil {
+		return err
+	}
+	return h.confirm(ctx, began)
+}
+
+// Sync is fsync(2). It also brings the vnode up to date with others' saves, since
+// that is how MPI programs pass data between machines.
+func (h *Handle) Sync(ctx context.Context) error {
+	v, began := h.vnode, time.Now()
+	v.mu.Lock()
+	unsaved := v.open != nil
+	v.mu.Unlock()
+	err := h.Save(ctx)
+	if ctx.Err() == nil && !v.private { // a caller that has gone hears of nothing
+		err = cmp.Or(err, v.engine.losses.report(v.ino, &h.losses))
+	}
+	if err == nil && !unsaved { // a save's answer is the newest generation
+		err = h.Refresh(ctx)
+	}
+	if err = cmp.Or(err, h.loss()); err != nil {
+		return err
+	}
+	return h.confirm(ctx, began)
+}
+
+// SyncDir is fsync(2) of a directory, whose new files may be waiting for their first saves.
+func (e *Engine) SyncDir(ctx context.Context, dir uint64, mark *LossMark) error {
+	if err := e.router.Holds().CommitIn(ctx, dir); err != nil {
+		return err
+	}
+	return e.losses.report(dir, mark)
+}
+
+// loss fails if bytes that were written to the file have been dropped while the handle was open,
+// until its Sync has said so. A private vnode has only its own handle's, which stays failed.
+func (h *Handle) loss() error {
+	if v := h.vnode; !v.private {
+		return v.engine.losses.since(v.ino, &h.losses)
+	}
+	return nil
+}
+
+// confirm waits until the file is where the mode requires. It may have lost a copy since it was saved,
+// or have been saved while a site was away, by a process that the caller knows nothing of.
+func (h *Handle) confirm(ctx context.Context, began time.Time) error {
+	v, router := h.vnode, h.vnode.engine.router
+	v.mu.Lock()
+	needless := v.base.attr.GetStored() == 0 || v.confirmed.serves(v.base.generation(), began) || h.flags.Version != 0
+	generation, inDoubt := v.base.generation(), v.copiesInDoubt
+	v.mu.Unlock()
+	if needless {
+		return nil
+	}
+	var reply *wire.Reply
+	err := router.Writable()
+	if err == nil {
+		body := &wire.Save{File: h.access.ref(), Grant: h.access.held(), Brief: true}
+		reply, err = router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_Save{Save: body}})
+	}
+	readOnly := errors.Is(err, wire.ReadOnly)
+	if readOnly && !inDoubt && h.wasSafeWhenParted(ctx, generation) {
+		return nil
+	}
+	if err == nil && reply.Attr.GetGeneration() < generation {
+		err = errors.New("its generation is of a history that was given up")
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err != nil {
+		v.copiesInDoubt = v.copiesInDoubt || !readOnly
+		return wire.Errorf(wire.Unknown, "the file cannot be shown to be safe: %v", err)
+	}
+	v.confirmed, v.copiesInDoubt = confirmationIn(reply), false
+	return nil
+}
+
+// wasSafeWhenParted is for a client that can reach no primary, which may be its own trouble. It reports whether
+// a server shows that the sites are not working together, and that the generation had reached both by then.
+func (h *Handle) wasSafeWhenParted(ctx context.Context, generation uint64) bool {
+	router := h.vnode.engine.router
+	reply, err := router.DoAfresh(ctx, openRequest(h.access.caller, &wire.Open{File: h.access.ref(), Held: h.access.held()}, 0))
+	return err == nil && (reply.Stale || router.Sites() != wire.BothSites) &&
+		reply.Attr.GetGeneration() >= generation && wire.Sites(reply.Layout.GetSites()) == wire.BothSites
+}

@@ -18,6 +18,11 @@ import (
 // it was opened, from start to end, with its own writes on top; only Sync moves
 // it on. Others see its writes at Sync or Close, all at once.
 //
+// One save holds about 32,000 writes that do not adjoin. A file that is being
+// replaced whole, as by Create, may have millions. Otherwise a write beyond that
+// fails with EFBIG until Sync has been called, or, if this open made the file,
+// calls it by itself.
+//
 // The context that opened it governs all its calls. If that ends before Close,
 // unsaved writes are dropped.
 type File struct {

@@ -32,6 +32,7 @@ type dirtySet struct {
 	layers     stack
 	buffers    []*writeBuffer
 	writers    []*Handle
+	scatter    int            // see maxScatter
 	written    time.Time      // of the last edit
 	keepsMtime bool           // that has been set since
 	attrs      *deferredAttrs // nil unless some have been put off

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,6 +48,7 @@ type Handle struct {
 	made       *Creation // if the file was made for it, by Make
 	readStreak readStreak
 	written    atomic.Int64 // bytes, ever
+	joining    sync.RWMutex // keeps edits out of joinGathered
 	losses     LossMark
 
 	// Guarded by vnode.mu.

@@ -94,6 +94,10 @@ var errNotLeased = errors.New("the vnode has no lease for the edit")
 
 // editInOrder is edit, with a lease taken first if need be.
 func (h *Handle) editInOrder(ctx context.Context, e edit) error {
+	if h.flags.Replace {
+		h.joining.RLock()
+		defer h.joining.RUnlock()
+	}
 	err := h.edit(ctx, e)
 	if err != errNotLeased {
 		return err

@@ -331,6 +331,9 @@ func (p *Pages) tryMerge(ctx context.Context, h *Handle, spans []span) (rest []s
 func (v *vnode) firstSave(spans []span) (first, rest []span) {
 	room := wire.MaxFingerprinted / 2 // an earlier write of the save may split an extent
 	for i, s := range spans {
+		if i == maxScatter {
+			return spans[:i:i], spans[i:]
+		}
 		pieces, _, _ := v.locate(s.from, s.to-s.from)
 		if len(pieces) > room {
 			cut := pieces[room].off

@@ -20,6 +20,9 @@ const maxRounds = 8
 // flush returns nil once all that this handle has written has been saved, whoever's save took
 // it along. If the file's only writer is closing, its save also ends the lease.
 func (h *Handle) flush(ctx context.Context, closing bool) error {
+	if err := h.joinGathered(ctx); err != nil {
+		return err
+	}
 	v := h.vnode
 	v.mu.Lock()
 	v.forfeitLocks()
@@ -50,6 +53,9 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 
 // Save saves the work of every handle of the vnode.
 func (h *Handle) Save(ctx context.Context) error {
+	if err := h.joinGathered(ctx); err != nil {
+		return err
+	}
 	if err := h.vnode.sync(ctx); err != nil {
 		return cmp.Or(h.flush(ctx, false), err)
 	}

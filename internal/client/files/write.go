@@ -15,16 +15,21 @@ func (h *Handle) WriteAt(ctx context.Context, p []byte, off int64) error {
 	if err := checkRange(off, int64(len(p))); err != nil || len(p) == 0 {
 		return err
 	}
+	return h.editInOrder(ctx, h.write(p, off))
+}
+
+func (h *Handle) write(p []byte, off int64) edit {
 	written := need{Range: ranges.Of(uint64(off), uint64(len(p)))}
-	return h.editInOrder(ctx, edit{need: written, data: p, record: func(d *dirtySet, pieces []piece) {
+	return edit{need: written, data: p, record: func(d *dirtySet, pieces []piece) {
 		h.pattern = h.pattern.after(written.Range)
-		at := off
+		at, before := off, d.layers.count()
 		for _, p := range pieces {
 			p.off = at
 			d.top(false).put(p)
 			at = p.end()
 		}
-	}})
+		h.vnode.noteScatter(d, off, at-off, d.layers.count()-before)
+	}}
 }
 
 // Append writes p at the end of the file as it will be when the write is saved.
@@ -163,7 +168,7 @@ func (h *Handle) tryEdit(e edit) error {
 	}
 	d := v.dirtySetFor(h)
 	d.beginsLease = d.beginsLease || e.granted != nil && e.need == everything
-	if d.full(v.engine.limits) {
+	if h.isFull(d) {
 		return errDirtySetFull
 	}
 	pieces := make([]piece, 0, 1)
@@ -228,7 +233,11 @@ func (h *Handle) awaitRoom(ctx context.Context) error {
 		v.mu.Unlock()
 		return err
 	}
-	if d.full(e.limits) {
+	if h.isFull(d) {
+		if !h.savesUnasked() {
+			v.mu.Unlock()
+			return errTooScattered
+		}
 		v.want(d)
 		v.mu.Unlock()
 		return await(ctx, d.frozen)

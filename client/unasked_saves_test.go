@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Create keeps the old contents until Sync or Close, and drops what was written if its context ends first.
 func TestF7AFileThatIsGivenUpKeepsItsOldContents(t *testing.T) {
-	knownbug.Open(t, "F7")
+	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
 	near, far := g.Client(gridtest.North), g.Client(gridtest.South)
 	for _, writes := range []int64{30_000, 70_000} {

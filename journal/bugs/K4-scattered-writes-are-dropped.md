@@ -1,0 +1,8 @@
+# K4 = F9. Scattered writes to a fragmented file were refused at close, and dropped
+
+- **Showed:** 20,000 writes all over a file of 1.5 million extents succeeded, and `close` gave `EFBIG`.
+- **Cause:** The client gathered 32,768 edits, and the primary rewrites only 10 MiB of a file's pages in one save.
+- **Fix:** The client estimates the pages that its writes over saved bytes touch, and saves at 3,000. A merge of mapped pages keeps to the same bound.
+- **Test:** `TestK4WritesScatteredOverAFragmentedFileAreSaved`, `TestF9ScatteredWritesToAFileOfManyExtentsAreSaved`.
+- **Cost:** A commit for each 3,000 scattered overwrites, where there was one for 32,768.
+- **Left:** the estimate takes extents to be 512 bytes or more. Long writes over millions of shorter ones can still be refused. So can a private handle's one atomic save, which leaves the file as it was.

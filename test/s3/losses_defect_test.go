@@ -21,7 +21,8 @@ import (
 
 // The HTTPS gateway refuses a destination that is its source, "even through a symbolic link".
 func TestH2AMoveBetweenTwoNamesOfOneDirectoryLosesNothing(t *testing.T) {
-	knownbug.Open(t, "H2")
+	gridtest.Long(t)
+	t.Parallel()
 	gridtest.Need(t, aws)
 	w := newWorld(t)
 	ctx, s3, ada := t.Context(), w.hAt(t, gridtest.North), w.ClientOf("ada", gridtest.North)
@@ -146,7 +147,8 @@ func (w *world) hSign(t *testing.T, request *http.Request, payload string) {
 // When they presign, Amazon's libraries move x-amz- headers into the query. Go's does so with the offset
 // of an append, and JavaScript's with the source of a copy. Each must be carried out or refused.
 func TestH6APresignedPutIsHeldToItsParameters(t *testing.T) {
-	knownbug.Open(t, "H6")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, s3, web := t.Context(), w.hAt(t, gridtest.North), w.hWeb(t)
 	succeed(t, hPut(ctx, s3, "source", "the source"))

@@ -18,7 +18,6 @@ import (
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -82,7 +81,8 @@ func hCode(err error) string {
 // A copy onto itself is how a client changes an object's metadata: rclone does so to set a time. In
 // either order with a PUT, the object ends with that PUT's bytes.
 func TestH3ACopyOntoItselfUndoesNoPut(t *testing.T) {
-	knownbug.Open(t, "H3")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, north, south := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)
 	for _, key := range []string{"control", "raced"} {
@@ -135,7 +135,8 @@ func hBesidePruning(t *testing.T, w *world, name string, work func(s3 *awss3.Cli
 
 // Hadoop's S3A, s3fs and the consoles make a folder in this way.
 func TestH5AFolderThatWasPutOutlivesItsLastKey(t *testing.T) {
-	knownbug.Open(t, "H5")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	for name, last := range map[string]string{"control": "new", "folder": ""} {
 		outcomes := hBesidePruning(t, w, name, func(s3 *awss3.Client, dir string) string {
@@ -152,7 +153,8 @@ func TestH5AFolderThatWasPutOutlivesItsLastKey(t *testing.T) {
 
 // docs/s3.md: a condition on a put is "checked by the primary in the change itself".
 func TestH5OnlyOneExclusivePutOfAFolderSucceeds(t *testing.T) {
-	knownbug.Open(t, "H5")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	gateways := []*awss3.Client{w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)}
 	for name, end := range map[string]string{"control": "", "folder": "/"} {
@@ -178,7 +180,8 @@ func TestH5OnlyOneExclusivePutOfAFolderSucceeds(t *testing.T) {
 
 // A client whose CompleteMultipartUpload is held up, as by a failover, sends it again. Both are then under way.
 func TestH4ACompleteThatIsRepeatedDoesNotDenyItsOwnSuccess(t *testing.T) {
-	knownbug.Open(t, "H4")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, gateways := t.Context(), []*awss3.Client{w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)}
 	for name, condition := range map[string]*string{"plain": nil, "exclusive": new("*")} {
@@ -218,7 +221,8 @@ func TestH4ACompleteThatIsRepeatedDoesNotDenyItsOwnSuccess(t *testing.T) {
 
 // "A directory that was made only to hold a key goes with its last key", also if the DELETE had to be repeated.
 func TestH11ARepeatedDeleteLeavesNoPrefixBehind(t *testing.T) {
-	knownbug.Open(t, "H11")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, north, south, ada := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South), w.ClientOf("ada", gridtest.North)
 	for _, dir := range []string{"control", "interrupted"} {
@@ -249,6 +253,40 @@ func TestH11ARepeatedDeleteLeavesNoPrefixBehind(t *testing.T) {
 		succeed(t, err)
 		if err := hPut(ctx, north, dir, "x"); err != nil || len(page.CommonPrefixes) > 0 {
 			t.Errorf("%s/ has no keys, but %d prefix is listed, and a PUT of that name gives %s", dir, len(page.CommonPrefixes), hCode(err))
+		}
+	}
+}
+
+// An object of over 5 GiB is copied in parts, and stock tools do so with far smaller ones.
+func TestH3ACopyInPartsOntoItselfUndoesNoPut(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t)
+	ctx, s3 := t.Context(), w.hAt(t, gridtest.North)
+	succeed(t, w.ClientOf("ada", gridtest.North).Symlink(ctx, ".", "/ada/partly/here"))
+	for key, want := range map[string][2]string{"control": {"OK", "old"}, "raced": {"PreconditionFailed", "new"}} {
+		succeed(t, hPut(ctx, s3, key, "old"))
+		begun, err := s3.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: hBucket, Key: &key})
+		succeed(t, err)
+		copyFrom := func(source string) (*awss3.UploadPartCopyOutput, error) {
+			return s3.UploadPartCopy(ctx, &awss3.UploadPartCopyInput{
+				Bucket: hBucket, Key: &key, UploadId: begun.UploadId, PartNumber: new(int32(1)), CopySource: new(*hBucket + "/" + source),
+			})
+		}
+		if _, err := copyFrom("here/" + key); hCode(err) != "InvalidArgument" {
+			t.Errorf("a copy from the same object by another key gave %s", hCode(err))
+		}
+		part, err := copyFrom(key)
+		succeed(t, err)
+		if key == "raced" {
+			succeed(t, hPut(ctx, s3, key, "new"))
+		}
+		_, err = s3.CompleteMultipartUpload(ctx, &awss3.CompleteMultipartUploadInput{
+			Bucket: hBucket, Key: &key, UploadId: begun.UploadId,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag}}},
+		})
+		if got := [2]string{hCode(err), hGet(ctx, s3, key)}; got != want {
+			t.Errorf("%s: the answer and the object are %q, not %q", key, got, want)
 		}
 	}
 }

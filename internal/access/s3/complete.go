@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,21 +17,18 @@ import (
 	"github.com/twinfs/twinfs/client"
 )
 
-// joinAttempts allows for late parts, and for directories that are pruned as they are made.
-const joinAttempts = 4
-
 func (backend) CompleteMultipartUpload(ctx context.Context, in *awss3.CompleteMultipartUploadInput) (s3response.CompleteMultipartUploadResult, string, error) {
 	out, err := answer(ctx, func(x *exchange) (out s3response.CompleteMultipartUploadResult, _ error) {
 		var r record
 		err := x.withUpload(*in.Bucket, *in.Key, *in.UploadId, func(u *upload) (err error) {
-			for range joinAttempts {
+			for range attempts {
 				if r, err = x.complete(u, in); !errors.Is(err, client.ErrChanged) && err != errParentGone {
 					return err
 				}
 			}
 			return slowDown("the upload or the object keeps changing; try again")
 		})
-		if _, ended := err.(s3err.NoSuchUploadError); ended {
+		if err != nil { // a repetition can fail at any step, for the very reason that the first has succeeded
 			r, err = x.completed(in, err)
 		}
 		out = s3response.CompleteMultipartUploadResult{Bucket: in.Bucket, Key: in.Key, ETag: &r.ETag}
@@ -49,11 +45,14 @@ func (backend) CompleteMultipartUpload(ctx context.Context, in *awss3.CompleteMu
 func (x *exchange) completed(in *awss3.CompleteMultipartUploadInput, otherwise error) (record, error) {
 	bucket, err := x.bucket(*in.Bucket)
 	if err != nil {
-		return record{}, err
+		return record{}, otherwise
 	}
 	o, err := x.find(bucket, *in.Key)
+	if _, ended := otherwise.(s3err.NoSuchUploadError); err != nil && ended {
+		return record{}, err // it cannot be told how the upload ended
+	}
 	if etag, _ := vgw.ComputeMultipartETagFromPartETags(in.MultipartUpload.Parts); o == nil || uploadID(o.Upload) != *in.UploadId || o.ETag != etag {
-		return record{}, cmp.Or(err, otherwise)
+		return record{}, otherwise
 	}
 	return o.record, x.unlessStale(nil)
 }
@@ -69,6 +68,9 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 	}
 	parts, err := chooseParts(all, in)
 	if err != nil {
+		return record{}, err
+	}
+	if t.ifVersion, err = x.versionToReplace(t, parts); err != nil {
 		return record{}, err
 	}
 	r := record{Upload: u.ID, headers: u.Headers}
@@ -87,6 +89,29 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 		return u.Join(x.ctx, dir, name, join)
 	})
 	return r, err
+}
+
+// versionToReplace makes an upload that copies from its own object depend on the version that it has copied.
+// That is how a large object's metadata is changed, which must not bring back contents that have been replaced.
+func (x *exchange) versionToReplace(t target, parts []part) (client.Version, error) {
+	version := t.ifVersion
+	for _, p := range parts {
+		if p.Of == [2]uint64{} {
+			continue
+		}
+		if version == (client.Version{}) {
+			now, err := x.findEntry(t.bucket, t.key)
+			if err != nil {
+				return version, err
+			} else if now != nil {
+				version = now.Info().Version()
+			}
+		}
+		if p.Of != [2]uint64{version.Inode, version.Generation} {
+			return version, s3err.GetAPIError(s3err.ErrPreconditionFailed)
+		}
+	}
+	return version, nil
 }
 
 // chooseParts returns the parts that a client has listed, if they are as it says.

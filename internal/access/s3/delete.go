@@ -28,30 +28,30 @@ func (backend) DeleteObject(ctx context.Context, in *awss3.DeleteObjectInput) (*
 			return nil, err
 		}
 		conditions := vgw.ObjectDeletePreconditions{IfMatch: in.IfMatch, IfMatchLastModTime: in.IfMatchLastModifiedTime, IfMatchSize: in.IfMatchSize}
-		deleted, err := x.delete(bucket, *in.Key, conditions)
-		if deleted {
+		// If the key has gone already, it may be by a request that did not live to prune.
+		if err = x.delete(bucket, *in.Key, conditions); err == nil && isPath(*in.Key) {
 			x.prune(bucket, *in.Key)
 		}
 		return new(awss3.DeleteObjectOutput), err
 	})
 }
 
-// delete reports whether there was an object. As in S3, it is no error if there was none.
-func (x *exchange) delete(bucket *client.Dir, key string, conditions vgw.ObjectDeletePreconditions) (bool, error) {
+// delete deletes an object. As in S3, it is no error if there is none.
+func (x *exchange) delete(bucket *client.Dir, key string, conditions vgw.ObjectDeletePreconditions) error {
 	if !isPath(key) {
-		return false, nil
+		return nil
 	}
 	var o *object
 	var err error
 	if isFolderKey(key) || conditions != (vgw.ObjectDeletePreconditions{}) {
 		if o, err = x.find(bucket, key); o == nil {
-			return false, x.unlessStale(err)
+			return x.unlessStale(err)
 		}
 		if aws.ToString(conditions.IfMatch) == "*" {
 			conditions.IfMatch = nil
 		}
 		if err := vgw.EvaluateObjectDeletePreconditions(o.ETag, o.info.ModTime(), o.size(), conditions); err != nil {
-			return false, err
+			return err
 		}
 	}
 	switch {
@@ -63,9 +63,9 @@ func (x *exchange) delete(bucket *client.Dir, key string, conditions vgw.ObjectD
 		err = bucket.RemoveVersion(x.ctx, key, client.Version{})
 	}
 	if x.isAbsent(err) || errors.Is(err, wire.IsDirectory) {
-		return false, x.unlessStale(nil)
+		return x.unlessStale(nil)
 	}
-	return err == nil, err
+	return err
 }
 
 // unlessStale keeps a stale "not found" from passing for a deletion.
@@ -118,7 +118,7 @@ func (x *exchange) deleteListed(bucket *client.Dir, o types.ObjectIdentifier) er
 	if o.ETag != nil {
 		conditions.IfMatch = vgw.TrimEtag(o.ETag)
 	}
-	_, err := x.delete(bucket, aws.ToString(o.Key), conditions)
+	err := x.delete(bucket, aws.ToString(o.Key), conditions)
 	if err != nil && x.isStale() && !errors.Is(err, client.ErrUnknownOutcome) { // as answer does for a whole request
 		return errCutOff
 	}

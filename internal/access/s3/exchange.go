@@ -133,6 +133,26 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 // unsupportedHeaders begin the names of those that versitygw would ignore, though their sender relies on them.
 var unsupportedHeaders = []string{"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-write-offset-bytes", "x-amz-rename-source"}
 
+func isUnsupported(header string) bool {
+	return slices.ContainsFunc(unsupportedHeaders, func(prefix string) bool { return strings.HasPrefix(header, prefix) })
+}
+
+// harmlessParameters are a presigned link's signature, and what says nothing of the change that it asks for.
+var harmlessParameters = []string{
+	"x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-expires", "x-amz-signedheaders", "x-amz-signature", "x-amz-security-token",
+	"x-amz-content-sha256", "x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-request-payer", "x-amz-storage-class",
+}
+
+// isHarmless reports whether an x-amz- parameter may be ignored, as versitygw will. Amazon's
+// libraries make parameters of such headers when they presign a request.
+func isHarmless(c fiber.Ctx, name, value string) bool {
+	if c.Method() == fiber.MethodGet || c.Method() == fiber.MethodHead {
+		return !isUnsupported(name)
+	}
+	// JavaScript's library gives every link the checksum of an empty body.
+	return slices.Contains(harmlessParameters, name) || name == "x-amz-checksum-crc32" && value == "AAAAAA=="
+}
+
 // plainParameters are those with which a request is still about an object's contents.
 var plainParameters = []string{"partNumber", "uploadId", "versionId"}
 
@@ -141,7 +161,7 @@ func checkRequest(c fiber.Ctx) error {
 	header, query := &c.Request().Header, c.Request().URI().QueryArgs()
 	for name := range header.All() {
 		lower := strings.ToLower(string(name))
-		if slices.ContainsFunc(unsupportedHeaders, func(prefix string) bool { return strings.HasPrefix(lower, prefix) }) {
+		if isUnsupported(lower) {
 			return notImplemented("the header " + lower)
 		}
 	}
@@ -165,9 +185,13 @@ func checkRequest(c fiber.Ctx) error {
 	_, key, _ := strings.Cut(strings.TrimLeft(decoded, "/"), "/")
 	key = strings.Trim(key, "/")
 	upload := c.Method() == fiber.MethodPut && key != "" && c.Get("X-Amz-Copy-Source") == ""
-	for name := range query.All() {
+	for name, value := range query.All() {
 		switch name := string(name); {
-		case name == "x-id", strings.HasPrefix(strings.ToLower(name), "x-amz-"):
+		case name == "x-id":
+		case strings.HasPrefix(strings.ToLower(name), "x-amz-"):
+			if !isHarmless(c, strings.ToLower(name), string(value)) {
+				return notImplemented(name + " as a parameter; send it as a header")
+			}
 		case key == "" && c.Method() == fiber.MethodDelete: // likewise, it would delete the bucket
 			return notImplemented("the parameter " + name)
 		case key == "", slices.Contains(plainParameters, name):

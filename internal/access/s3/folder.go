@@ -1,12 +1,15 @@
 package s3
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/versity/versitygw/s3err"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
@@ -29,6 +32,11 @@ const (
 )
 
 func (k folderKind) xattrs() map[string][]byte { return map[string][]byte{folderXattr: marshal(k)} }
+
+// of is the condition that a directory is still of this kind.
+func (k folderKind) of(dir *client.Info) client.Version {
+	return dir.Version().WithXattr(folderXattr, marshal(k))
+}
 
 func newDirectory(xattrs map[string][]byte) client.NewFile {
 	return client.NewFile{Mode: fs.ModeDir | 0o777, Umask: umask, Xattrs: xattrs}
@@ -100,7 +108,7 @@ func (x *exchange) prune(bucket *client.Dir, key string) {
 		if same, err := x.isAsMade(bucket, above, entry); err != nil || !same {
 			return
 		}
-		if err := bucket.RemoveDir(x.ctx, above); err != nil && !absent(err) {
+		if err := bucket.RemoveDirVersion(x.ctx, above, impliedFolder.of(entry.Info())); err != nil && !absent(err) && !errors.Is(err, client.ErrChanged) {
 			return
 		}
 	}
@@ -153,15 +161,21 @@ func (x *exchange) asImplied(entry *client.Entry) (*client.Dir, error) {
 // pruneBelow removes the implied directories that are left in a bucket. If there is anything
 // else, it fails with wire.NotEmpty and leaves them, as some may have rights of their own.
 func (x *exchange) pruneBelow(bucket *client.Dir) error {
-	if err := x.eachImplied(bucket, 0, func(*client.Dir, string) error { return nil }); err != nil {
+	if err := x.eachImplied(bucket, 0, func(*client.Dir, *client.Info) error { return nil }); err != nil {
 		return err
 	}
-	return x.eachImplied(bucket, 0, func(dir *client.Dir, name string) error { return dir.RemoveDir(x.ctx, name) })
+	return x.eachImplied(bucket, 0, func(dir *client.Dir, info *client.Info) error {
+		err := dir.RemoveDirVersion(x.ctx, info.Name(), impliedFolder.of(info))
+		if errors.Is(err, client.ErrChanged) {
+			return nil // if something is there now, the directory above is not empty
+		}
+		return err
+	})
 }
 
 // eachImplied visits the implied directories below dir, from the leaves up. It fails
 // with wire.NotEmpty at the first thing that is not one.
-func (x *exchange) eachImplied(dir *client.Dir, depth int, visit func(parent *client.Dir, name string) error) error {
+func (x *exchange) eachImplied(dir *client.Dir, depth int, visit func(parent *client.Dir, info *client.Info) error) error {
 	for info, err := range dir.ReadDir(x.ctx, ".") {
 		if err != nil {
 			return err
@@ -173,30 +187,50 @@ func (x *exchange) eachImplied(dir *client.Dir, depth int, visit func(parent *cl
 		if err := x.eachImplied(below, depth+1, visit); err != nil {
 			return err
 		}
-		if err := visit(dir, info.Name()); err != nil {
+		if err := visit(dir, info); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (x *exchange) putFolder(bucket *client.Dir, key string) error {
-	return x.inParent(bucket, strings.TrimSuffix(key, "/"), func(dir *client.Dir, name string) error {
-		_, err := dir.Make(x.ctx, name, newDirectory(explicitFolder.xattrs()))
-		if !errors.Is(err, fs.ErrExist) {
-			return err
+func (x *exchange) putFolder(t target) error {
+	if t.ifVersion != (client.Version{}) { // it has been seen to be an object, and has no contents to replace
+		return x.unlessStale(nil)
+	}
+	return x.inParent(t.bucket, strings.TrimSuffix(t.key, "/"), func(dir *client.Dir, name string) error {
+		for range attempts {
+			existed, err := x.makeFolder(dir, name)
+			if existed && t.ifAbsent {
+				return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+			} else if !errors.Is(err, client.ErrChanged) && !x.isAbsent(err) || errors.Is(err, wire.NotDirectory) {
+				return err
+			}
 		}
-		entry, err := dir.Lookup(x.ctx, name)
-		if err != nil {
-			return err
-		} else if !entry.Info().IsDir() {
-			return wire.Errorf(wire.NotDirectory, "%s is an object, so it cannot be a folder too", name)
-		}
-		if kind, err := x.kindOfFolder(entry); err != nil || kind != impliedFolder {
-			return err
-		}
-		return entry.SetXattr(x.ctx, folderXattr, marshal(explicitFolder))
+		return errParentGone
 	})
+}
+
+// makeFolder makes a name a folder that is an object, and reports whether it was one already.
+func (x *exchange) makeFolder(dir *client.Dir, name string) (existed bool, _ error) {
+	_, err := dir.Make(x.ctx, name, newDirectory(explicitFolder.xattrs()))
+	if !errors.Is(err, fs.ErrExist) {
+		return false, err
+	}
+	entry, err := dir.Lookup(x.ctx, name)
+	if err != nil {
+		return false, err
+	} else if !entry.Info().IsDir() {
+		return false, wire.Errorf(wire.NotDirectory, "%s is an object, so it cannot be a folder too", name)
+	}
+	// Not kindOfFolder, which takes a directory that has just been pruned for a plain one.
+	switch kind, err := entry.Xattr(x.ctx, folderXattr); {
+	case err != nil && !errors.Is(err, wire.NoAttribute) && !errors.Is(err, wire.AccessDenied):
+		return false, err
+	case !bytes.Equal(kind, marshal(impliedFolder)):
+		return true, x.unlessStale(nil)
+	}
+	return false, dir.SetXattrVersion(x.ctx, name, folderXattr, marshal(explicitFolder), impliedFolder.of(entry.Info()))
 }
 
 // deleteFolder deletes the object that a directory is. One that still has keys in it stays for them.
@@ -211,6 +245,6 @@ func (x *exchange) deleteFolder(bucket *client.Dir, key string, entry *client.En
 	if err := entry.SetXattr(x.ctx, folderXattr, marshal(impliedFolder)); err != nil {
 		return err
 	}
-	bucket.RemoveDir(x.ctx, name) // in case its last key went meanwhile, and found it explicit
+	bucket.RemoveDirVersion(x.ctx, name, impliedFolder.of(entry.Info())) // in case its last key went meanwhile, and found it explicit
 	return nil
 }

@@ -100,7 +100,7 @@ func (backend) UploadPart(ctx context.Context, in *awss3.UploadPartInput) (*awss
 			if err != nil {
 				return err
 			}
-			p, err := x.appendPart(u.Multipart, *in.PartNumber, contents)
+			p, err := x.appendPart(u.Multipart, part{Number: *in.PartNumber}, contents)
 			out.ETag = &p.ETag
 			p.Checksum.putIn(out)
 			return err
@@ -111,12 +111,18 @@ func (backend) UploadPart(ctx context.Context, in *awss3.UploadPartInput) (*awss
 func (backend) UploadPartCopy(ctx context.Context, in *awss3.UploadPartCopyInput) (s3response.CopyPartResult, error) {
 	return answer(ctx, func(x *exchange) (out s3response.CopyPartResult, err error) {
 		err = x.withUpload(*in.Bucket, *in.Key, *in.UploadId, func(u *upload) error {
-			source, _, _, err := x.openSource(*in.CopySource, vgw.PreConditions{
+			source, bucket, key, err := x.openSource(*in.CopySource, vgw.PreConditions{
 				IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch,
 				IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
 			})
 			if err != nil {
 				return err
+			}
+			p := part{Number: *in.PartNumber}
+			if ontoItself, err := x.isOntoItself(bucket, key, *in.Bucket, *in.Key); err != nil {
+				return err
+			} else if ontoItself {
+				p.Of = [2]uint64{source.info.Inode(), source.info.Generation()}
 			}
 			offset, length, err := vgw.ParseCopySourceRange(source.size(), aws.ToString(in.CopySourceRange))
 			if err != nil {
@@ -126,7 +132,7 @@ func (backend) UploadPartCopy(ctx context.Context, in *awss3.UploadPartCopyInput
 			if err != nil {
 				return err
 			}
-			p, err := x.appendPart(u.Multipart, *in.PartNumber, contents)
+			p, err = x.appendPart(u.Multipart, p, contents)
 			out.ETag, out.LastModified = &p.ETag, time.Unix(p.Time, 0).UTC()
 			p.Checksum.putIn(&out)
 			return err

@@ -24,13 +24,16 @@ type part struct {
 	Time     int64    `json:"time"` // in seconds since 1970
 	ETag     string   `json:"etag"`
 	Checksum checksum `json:"checksum,omitzero"`
+	// Of has the inode and generation of the object that the upload is to replace, if this is a copy from that.
+	Of [2]uint64 `json:"of,omitzero"`
 
 	offset int64
 }
 
-// appendPart saves a part.
-func (x *exchange) appendPart(upload *client.Multipart, number int32, contents *body) (part, error) {
-	t := &trailer{contents: contents, part: part{Number: number, Size: contents.size}}
+// appendPart saves a part, of which it fills in all that the contents tell.
+func (x *exchange) appendPart(upload *client.Multipart, p part, contents *body) (part, error) {
+	p.Size = contents.size
+	t := &trailer{contents: contents, part: p}
 	err := upload.Append(x.ctx, io.MultiReader(contents, t))
 	return t.part, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"path"
 	"strings"
 	"sync"
 
@@ -137,7 +138,7 @@ func (x *exchange) putEmptyFolder(t target, contents *body) error {
 	if _, err := io.Copy(io.Discard, contents); err != nil {
 		return err
 	}
-	return x.putFolder(t.bucket, t.key)
+	return x.putFolder(t)
 }
 
 // openSource opens what a copy is of.
@@ -158,9 +159,45 @@ func (x *exchange) openSource(header string, conditions vgw.PreConditions) (o *o
 	return o, bucket, key, nil
 }
 
+// realPath returns where a key's last name is, with no symbolic links on the way, or "" if it has no directory.
+func (x *exchange) realPath(bucketName, key string) (string, error) {
+	bucket, err := x.bucket(bucketName)
+	if err != nil || !isPath(key) {
+		return "", err
+	}
+	key = strings.TrimSuffix(key, "/")
+	dir, err := bucket.OpenDir(x.ctx, path.Dir(key))
+	if x.isAbsent(err) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	return path.Join(dir.Path(), path.Base(key)), nil
+}
+
+// isOntoItself reports whether a copy's destination is its source. It refuses one that is so under
+// another key: a client that is moving an object would go on to delete the only copy.
+func (x *exchange) isOntoItself(fromBucket, fromKey, toBucket, toKey string) (bool, error) {
+	if fromBucket == toBucket && fromKey == toKey {
+		return true, nil
+	}
+	from, fromErr := x.realPath(fromBucket, fromKey)
+	to, toErr := x.realPath(toBucket, toKey)
+	if err := cmp.Or(fromErr, toErr); err != nil || from != to {
+		return false, err
+	}
+	return false, invalid("the source and the destination are one object, through a symbolic link")
+}
+
+var errSourceChanged = slowDown("the object keeps changing as it is copied onto itself; try again")
+
 func (backend) CopyObject(ctx context.Context, in s3response.CopyObjectInput) (s3response.CopyObjectOutput, error) {
 	return answer(ctx, func(x *exchange) (out s3response.CopyObjectOutput, err error) {
-		out.CopyObjectResult, err = x.copy(in)
+		for range attempts {
+			if out.CopyObjectResult, err = x.copy(in); err != errSourceChanged {
+				break
+			}
+		}
 		return out, err
 	})
 }
@@ -176,10 +213,14 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 	if source.size() > maxPutSize {
 		return nil, s3err.GetCopySourceObjectTooLargeErr(maxPutSize)
 	}
+	ontoItself, err := x.isOntoItself(bucket, key, *in.Bucket, *in.Key)
+	if err != nil {
+		return nil, err
+	}
 	h := source.headers
 	if in.MetadataDirective == types.MetadataDirectiveReplace {
 		h = headersOf(in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata)
-	} else if bucket == *in.Bucket && key == *in.Key {
+	} else if ontoItself {
 		return nil, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	var tags map[string]string
@@ -196,8 +237,16 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 	if isFolderKey(t.key) {
 		return &s3response.CopyObjectResult{ETag: new(emptyETag), LastModified: new(source.info.ModTime())}, x.putEmptyFolder(t, contents)
 	}
+	if ontoItself { // it only changes the metadata, so it must not bring back contents that have been replaced
+		if t.ifVersion != (client.Version{}) && t.ifVersion != source.info.Version() {
+			return nil, errSourceChanged
+		}
+		t.ifVersion = source.info.Version()
+	}
 	info, r, err := x.put(t, contents, h, tags)
-	if err != nil {
+	if ontoItself && errors.Is(err, client.ErrChanged) {
+		return nil, errSourceChanged
+	} else if err != nil {
 		return nil, err
 	}
 	out := &s3response.CopyObjectResult{ETag: &r.ETag, LastModified: new(info.ModTime().UTC()), ChecksumType: r.Checksum.Type}

@@ -58,6 +58,9 @@ const (
 const (
 	maxRequests    = 8192
 	maxHeaderBytes = 16 << 10
+	// attempts is how often a change is begun, if what it rests on keeps changing: by a late
+	// part, say, or a directory that is pruned as it is made.
+	attempts = 4
 	// maxDocument bounds the body of any request but an upload, since that is held in memory.
 	maxDocument = 4 << 20
 	// stallLimit is how long a client may send or take nothing.

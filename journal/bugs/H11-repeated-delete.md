@@ -1,0 +1,7 @@
+# H11. A repeated DELETE left a prefix that had no keys
+
+- **Showed.** After a gateway died in a DELETE, `dir/` stayed listed.
+- **Cause.** Only the request that deleted the key pruned.
+- **Fix.** Every DELETE that succeeds prunes.
+- **Test.** `TestH11...` in `test/s3`.
+- **Cost.** A look-up or so when there is no such key.

@@ -24,7 +24,8 @@ func (w *world) hCutOffSouthmere() {
 // A cut-off site may give an older generation of an object. An unfinished upload has the
 // object's inode, but it is no generation of it: it is some of the parts, in any order, with their trailers.
 func TestH8ACutOffSiteNeverServesAnUnfinishedUploadAsItsObject(t *testing.T) {
-	knownbug.Open(t, "H8")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, north, south := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)
 	const partSize = 8 << 20

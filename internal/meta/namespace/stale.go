@@ -74,7 +74,7 @@ func (f fallback) lacks(state kv.Reader, attr *wire.Attr) bool {
 func (f fallback) wasFile(ino uint64) bool {
 	return slices.ContainsFunc(f.older, func(state kv.Reader) bool {
 		n, err := loadInode(state, ino)
-		return err == nil && n.kind() == typeFile
+		return err == nil && n.kind() == typeFile && !isUnfinished(state, ino)
 	})
 }
 
@@ -130,7 +130,8 @@ func (f fallback) newestReadable(ino uint64, tries []*wire.Request) *wire.Reply 
 		var unsettled []*wire.Request // those that led to a file which the site lacked then too
 		for _, req := range tries {
 			reply := Read(state, f.env, req)
-			if !isFile(reply.Attr) {
+			// An upload has the inode of the file that it became, but its parts are no generation of that.
+			if !isFile(reply.Attr) || isUnfinished(state, reply.Attr.Ino) {
 				continue
 			}
 			found := reply.Attr.Ino

@@ -160,12 +160,13 @@ the credential or token that made it. Its buckets are the directories in its roo
 	root := cmd.Flags().String("root", "/", "the `directory` whose subdirectories are the buckets")
 	note := cmd.Flags().String("note", "", "what the key is for")
 	valid := cmd.Flags().Duration("valid", 0, "how long it lasts; 0 is until it is revoked")
+	acceptStale := cmd.Flags().Bool("accept-stale", false, "have a cut-off site answer its listings, which may then lack new objects")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return a.keyCommand(cmd, func(k keyring, _ []string) error {
 		if *valid < 0 {
 			return errors.New("--valid cannot be negative")
 		}
-		key := &wire.AccessKey{Id: "TW" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Note: *note}
+		key := &wire.AccessKey{Id: "TW" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Note: *note, AcceptsStale: *acceptStale}
 		onGrid, err := a.leaveMount(k.ctx, *root)
 		if err != nil {
 			return err

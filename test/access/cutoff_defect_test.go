@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -16,7 +15,8 @@ func hOneSite(r *status.Report) bool { return r.Mode == status.SingleSite }
 // WebDAV has no rmdir, so rclone lists a directory and then sends DELETE, which it repeats after a 503.
 // It never shows Twinfs-Stale. `rclone rmdirs` is meant to be unable to delete a file.
 func TestH9RemovingEmptyDirectoriesAcrossACutDeletesNoFile(t *testing.T) {
-	knownbug.Open(t, "H9")
+	gridtest.Long(t)
+	t.Parallel()
 	gridtest.Need(t, "rclone")
 	w := newWorld(t, time.Hour)
 	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")

@@ -260,8 +260,15 @@ func TestACutOffGatewayFlagsReadsAndRefusesWrites(t *testing.T) {
 
 	// Ada has not been to this gateway before, so her certificate comes from the cut-off site.
 	for request, status := range map[string]int{"GET /f": 200, "GET /g": 404, "PROPFIND /empty": 207} {
-		equal(t, request, south.want(status, request, "", "Depth: 1").Header.Get("Twinfs-Stale"), "1")
+		equal(t, request, south.want(status, request, "", "Depth: 1", "Twinfs-Stale: accept").Header.Get("Twinfs-Stale"), "1")
 		equal(t, request, south.want(503, request, "", "Depth: 1", "Twinfs-Stale: refuse").Header.Get("Twinfs-Error"), "stale")
+	}
+	// Unasked, it gives a named file and no listing.
+	for request, status := range map[string]int{"GET /f": 200, "GET /g": 404, "PROPFIND /f": 207} {
+		equal(t, request, south.want(status, request, "", "Depth: 1").Header.Get("Twinfs-Stale"), "1")
+	}
+	for _, request := range []string{"PROPFIND /empty", "PROPFIND /g", "GET /empty", "GET /g/", "GET /empty?do=list"} {
+		equal(t, request, south.want(503, request, "", "Depth: 1").Header.Get("Twinfs-Error"), "stale")
 	}
 	for _, request := range []string{"PUT /f", "PUT /h", "DELETE /g", "MKCOL /d", "COPY /f", "MOVE /f"} {
 		equal(t, request, south.want(503, request, "", "Destination: /x").Header.Get("Twinfs-Error"), "read-only")

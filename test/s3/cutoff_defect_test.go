@@ -12,7 +12,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -101,7 +100,8 @@ func TestH8ACutOffSiteNeverServesAnUnfinishedUploadAsItsObject(t *testing.T) {
 // `twinfs sync --delete` refuses stale answers, "since an old listing would delete new files". awscli can
 // neither see Twinfs-Stale nor send it, and neither a key nor a gateway can be made to refuse them.
 func TestH9ASyncAtACutOffSiteDeletesNothing(t *testing.T) {
-	knownbug.Open(t, "H9")
+	gridtest.Long(t)
+	t.Parallel()
 	gridtest.Need(t, aws)
 	w := newWorld(t)
 	local := t.TempDir()

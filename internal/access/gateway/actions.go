@@ -152,10 +152,10 @@ func (x *exchange) download() error {
 	return x.get()
 }
 
-// refuseStaleUnlessAsked is for a browser's download, which can neither send a header nor show one.
-// The page asks its user before it takes a copy that may be stale.
+// refuseStaleUnlessAsked is for where a flag would not be seen. A browser's download can neither send a
+// header nor show one, so the page asks its user. And stock tools delete on the strength of a listing.
 func (x *exchange) refuseStaleUnlessAsked() {
-	if x.URL.Query().Get("stale") != "accept" {
+	if x.URL.Query().Get("stale") != "accept" && x.Header.Get(staleHeader) != "accept" {
 		x.Header.Set(staleHeader, "refuse")
 	}
 }

@@ -20,6 +20,9 @@ import (
 const maxRanges = 1024
 
 func (x *exchange) get() error {
+	if strings.HasSuffix(x.URL.Path, "/") {
+		x.refuseStaleUnlessAsked()
+	}
 	f, err := x.grid.Open(x.ctx, x.path)
 	switch {
 	case errors.Is(err, wire.IsDirectory):
@@ -124,13 +127,16 @@ type entry struct {
 
 func (x *exchange) list(withEntries bool, use func(*listing) error) error {
 	self, err := x.grid.Stat(x.ctx, x.path)
+	if withEntries && (err != nil || self.IsDir()) { // "not found" would pass for an empty list
+		x.refuseStaleUnlessAsked()
+	}
 	if err != nil {
 		return err
 	}
 	l := &listing{self: self}
 	defer func() { x.account.entries.Add(-l.charged) }()
 	// An empty page has no entry to carry the flag, so the client's count is used.
-	// That may also flag an answer for its neighbour's fault, which is harmless.
+	// That may also flag an answer for its neighbour's fault, which errs on the safe side.
 	staleBefore := x.grid.StaleAnswers()
 	if withEntries && self.IsDir() {
 		if err := x.gather(l); err != nil {

@@ -18,7 +18,7 @@ import (
 const (
 	generationHeader = "Twinfs-Generation"
 	sitesHeader      = "Twinfs-Sites"
-	staleHeader      = "Twinfs-Stale"   // in a request, "refuse"
+	staleHeader      = "Twinfs-Stale"   // in a request, "refuse" or "accept"
 	listingHeader    = "Twinfs-Listing" // the body is a directory's list, and no file
 	errorHeader      = "Twinfs-Error"
 )

@@ -46,9 +46,10 @@ type exchange struct {
 
 	cleanUps []func() // run last first
 
-	staleBefore uint64      // the client's count of stale answers at the start
-	stale       atomic.Bool // something that was read is flagged
-	failure     error       // as the grid gave it, for the log
+	refusesStale bool
+	staleBefore  uint64      // the client's count of stale answers at the start
+	stale        atomic.Bool // something that was read is flagged
+	failure      error       // as the grid gave it, for the log
 
 	lastBucket struct {
 		name string
@@ -119,6 +120,7 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 		return nil, err
 	}
 	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.client, root: v.terms.Root, user: v.account.name, body: body, staleBefore: v.client.StaleAnswers()}
+	x.refusesStale = refusesStale(c, v.terms)
 	x.atEnd(func() {
 		cancel()
 		if errors.Is(x.failure, wire.Unauthorized) {
@@ -178,12 +180,10 @@ func checkRequest(c fiber.Ctx) error {
 		return invalid("objects have no version ids")
 	}
 	// versitygw would take an unknown part of an object for the object itself.
-	decoded, err := url.PathUnescape(c.Path())
+	key, err := keyOf(c)
 	if err != nil {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
-	_, key, _ := strings.Cut(strings.TrimLeft(decoded, "/"), "/")
-	key = strings.Trim(key, "/")
 	upload := c.Method() == fiber.MethodPut && key != "" && c.Get("X-Amz-Copy-Source") == ""
 	for name, value := range query.All() {
 		switch name := string(name); {
@@ -238,6 +238,26 @@ func checkChange(c fiber.Ctx) error {
 	return nil
 }
 
+// refusesStale reports whether a read is to fail, and not be flagged. Stock tools delete on the
+// strength of a listing and never see the flag, so that is the rule for listings.
+func refusesStale(c fiber.Ctx, terms *wire.KeyTerms) bool {
+	if asked := c.Get(staleHeader); asked == "refuse" || asked == "accept" {
+		return asked == "refuse"
+	}
+	key, _ := keyOf(c)
+	query := c.Request().URI().QueryArgs()
+	// Some clients ask for a bucket's settings before they read an object.
+	lists := key == "" && !query.Has("location") && !query.Has("versioning") || query.Has("uploadId")
+	return c.Method() == fiber.MethodGet && lists && !terms.AcceptsStale
+}
+
+// keyOf returns "" for a request that is about no object.
+func keyOf(c fiber.Ctx) (string, error) {
+	decoded, err := url.PathUnescape(c.Path())
+	_, key, _ := strings.Cut(strings.TrimLeft(decoded, "/"), "/")
+	return strings.Trim(key, "/"), err
+}
+
 // isStale errs on the safe side: the count is of all the key's requests.
 func (x *exchange) isStale() bool { return x.stale.Load() || x.grid.StaleAnswers() != x.staleBefore }
 
@@ -269,7 +289,7 @@ func answer[T any](ctx context.Context, do func(*exchange) (T, error)) (result T
 		x.stale.Store(true)
 	}
 	switch stale := x.isStale(); {
-	case stale && x.reads() && string(x.http.Request.Header.Peek(staleHeader)) == "refuse":
+	case stale && x.reads() && x.refusesStale:
 		err = wire.Errorf(wire.StaleRefused, "the answer may be older than the last change")
 	case err == nil:
 		return done, nil

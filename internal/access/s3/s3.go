@@ -10,6 +10,7 @@
 //   - A response's body, ETag and checksum are all of one generation.
 //   - A condition on a change is checked again by the primary, in the change itself.
 //   - An answer that rests on anything possibly stale is flagged, and no change is refused on one.
+//     Such a listing is given only to those who ask for it.
 //   - It keeps nothing of its own, so any gateway can carry on what another began.
 package s3
 

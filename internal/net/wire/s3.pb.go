@@ -23,12 +23,13 @@ const (
 
 // AccessKey lets whoever knows its secret act as its owner through an S3 gateway.
 type AccessKey struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Secret  string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"` // never in a reply
-	Root    string                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`     // the directory whose subdirectories are its buckets
-	Note    string                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
-	Expires int64                  `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"` // nanoseconds since 1970, or zero for never
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Secret       string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"` // never in a reply
+	Root         string                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`     // the directory whose subdirectories are its buckets
+	Note         string                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	Expires      int64                  `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`                                // nanoseconds since 1970, or zero for never
+	AcceptsStale bool                   `protobuf:"varint,70,opt,name=accepts_stale,json=acceptsStale,proto3" json:"accepts_stale,omitempty"` // its listings are answered at a cut-off site, flagged
 	// The server fills in the rest.
 	Owner         string    `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"` // "role/name"
 	Created       int64     `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
@@ -101,6 +102,13 @@ func (x *AccessKey) GetExpires() int64 {
 		return x.Expires
 	}
 	return 0
+}
+
+func (x *AccessKey) GetAcceptsStale() bool {
+	if x != nil {
+		return x.AcceptsStale
+	}
+	return false
 }
 
 func (x *AccessKey) GetOwner() string {
@@ -449,6 +457,7 @@ type KeyTerms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SigningKey    []byte                 `protobuf:"bytes,1,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"` // it checks signatures of the same day and region
 	Root          string                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	AcceptsStale  bool                   `protobuf:"varint,70,opt,name=accepts_stale,json=acceptsStale,proto3" json:"accepts_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +504,13 @@ func (x *KeyTerms) GetRoot() string {
 		return x.Root
 	}
 	return ""
+}
+
+func (x *KeyTerms) GetAcceptsStale() bool {
+	if x != nil {
+		return x.AcceptsStale
+	}
+	return false
 }
 
 // Multipart is an unfinished multipart upload: a file with no name, to which parts are
@@ -661,13 +677,14 @@ var File_s3_proto protoreflect.FileDescriptor
 
 const file_s3_proto_rawDesc = "" +
 	"\n" +
-	"\bs3.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\xf5\x01\n" +
+	"\bs3.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\x9a\x02\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x03R\aexpires\x12\x14\n" +
+	"\aexpires\x18\x05 \x01(\x03R\aexpires\x12#\n" +
+	"\raccepts_stale\x18F \x01(\bR\facceptsStale\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\tR\x05owner\x12\x18\n" +
 	"\acreated\x18\a \x01(\x03R\acreated\x12)\n" +
 	"\x05maker\x18\b \x01(\v2\x13.twinfs.v1.KeyMakerR\x05maker\x12#\n" +
@@ -692,11 +709,12 @@ const file_s3_proto_rawDesc = "" +
 	"\fKeySignature\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12$\n" +
 	"\x0estring_to_sign\x18\x02 \x01(\tR\fstringToSign\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\tR\tsignature\"?\n" +
+	"\tsignature\x18\x03 \x01(\tR\tsignature\"d\n" +
 	"\bKeyTerms\x12\x1f\n" +
 	"\vsigning_key\x18\x01 \x01(\fR\n" +
 	"signingKey\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\tR\x04root\"\\\n" +
+	"\x04root\x18\x02 \x01(\tR\x04root\x12#\n" +
+	"\raccepts_stale\x18F \x01(\bR\facceptsStale\"\\\n" +
 	"\tMultipart\x12#\n" +
 	"\x04attr\x18\x01 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12\x14\n" +
 	"\x05begun\x18\x02 \x01(\x03R\x05begun\x12\x14\n" +

@@ -29,6 +29,7 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.Root = m.Root
 	r.Note = m.Note
 	r.Expires = m.Expires
+	r.AcceptsStale = m.AcceptsStale
 	r.Owner = m.Owner
 	r.Created = m.Created
 	r.Maker = m.Maker.CloneVT()
@@ -152,6 +153,7 @@ func (m *KeyTerms) CloneVT() *KeyTerms {
 	}
 	r := new(KeyTerms)
 	r.Root = m.Root
+	r.AcceptsStale = m.AcceptsStale
 	if rhs := m.SigningKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -257,6 +259,9 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 		return false
 	}
 	if this.MakerRevoked != that.MakerRevoked {
+		return false
+	}
+	if this.AcceptsStale != that.AcceptsStale {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -423,6 +428,9 @@ func (this *KeyTerms) EqualVT(that *KeyTerms) bool {
 	if this.Root != that.Root {
 		return false
 	}
+	if this.AcceptsStale != that.AcceptsStale {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -528,6 +536,18 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsStale {
+		i--
+		if m.AcceptsStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MakerRevoked {
 		i--
@@ -911,6 +931,18 @@ func (m *KeyTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsStale {
+		i--
+		if m.AcceptsStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Root) > 0 {
 		i -= len(m.Root)
 		copy(dAtA[i:], m.Root)
@@ -1103,6 +1135,9 @@ func (m *AccessKey) SizeVT() (n int) {
 	if m.MakerRevoked {
 		n += 2
 	}
+	if m.AcceptsStale {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1233,6 +1268,9 @@ func (m *KeyTerms) SizeVT() (n int) {
 	l = len(m.Root)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsStale {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1571,6 +1609,26 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MakerRevoked = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2423,6 +2481,26 @@ func (m *KeyTerms) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Root = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -299,6 +299,8 @@ class BeforeCut(unittest.TestCase):
     def test_save(self):
         north.create_bucket(Bucket="cut")
         south.put_object(Bucket="cut", Key="f", Body=b"before")
+        key = json.loads(twinfs("s3", "key", "create", "--credential", "ada", "--root", "/ada", "--accept-stale", "--json"))
+        twinfs("cp", "-", "twinfs:/ada/lenient-key", stdin=f"{key['id']} {key['secret']}".encode())
 
 
 class DuringCut(Case):
@@ -312,7 +314,13 @@ class DuringCut(Case):
             self.assertEqual(header(self.put(key, b"after"), "twinfs-sites"), "northgate")
         got = south.get_object(**self.at("f"))
         self.assertEqual((got["Body"].read(), header(got, "twinfs-stale")), (b"before", "1"))
-        self.assertEqual(header(south.list_objects_v2(Bucket="cut", Prefix="new"), "twinfs-stale"), "1")
+        for bucket in ("cut", "none"):
+            self.assertEqual(header(self.refused("ServiceUnavailable", south.list_objects_v2, Bucket=bucket), "twinfs-error"), "stale")
+        self.refused("ServiceUnavailable", south.list_buckets)
+        by_header, by_key = connect("southmere"), connect("southmere", *twinfs("cat", "/ada/lenient-key").decode().split())
+        by_header.meta.events.register("before-sign.s3", lambda request, **_: request.headers.add_header("Twinfs-Stale", "accept"))
+        for lenient in (by_header, by_key):
+            self.assertEqual(header(lenient.list_objects_v2(Bucket="cut", Prefix="new"), "twinfs-stale"), "1")
         self.assertEqual(header(self.refused("NoSuchKey", self.get, "new"), "twinfs-stale"), "1")
         self.assertEqual(header(self.refused("ServiceUnavailable", self.put, "f", b"x", south), "twinfs-error"), "read-only")
         for key in ("new", "new/", "none/f"):

@@ -36,7 +36,7 @@ async function load() {
   let shown;
   try {
     if (!login.me) await withLogin(() => askWhoIAm(path));
-    const answer = await ask(path, "list");
+    const answer = await ask(path, "list", { stale: "accept" });
     if (turn !== view.turn) return;
     view.folder = answer.self.dir ? new Folder(path, answer, view.folder) : null;
     shown = [answer.stale && staleNotice(), view.folder?.nodes ?? fileCard(path, { ...answer.self, described: true })].flat();

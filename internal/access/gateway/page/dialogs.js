@@ -112,7 +112,7 @@ function showVersions(path, row) {
       refresh();
     }));
   dialog.run(async () => {
-    const { versions, stale, more } = await ask(path, "versions");
+    const { versions, stale, more } = await ask(path, "versions", { stale: "accept" });
     dialog.show(
       stale && staleNotice(),
       versions.length === 0 ? el("p.soft", "There are none. They are kept only in projects that have asked for it.") : el("ul.items", versions.map(item)),

@@ -55,7 +55,7 @@ func (i *Issuer) identifySigner(peer auth.Identity, signed *wire.KeySignature) (
 	case id.Role == auth.RoleAdmin && !gateway.Admins:
 		err = wire.Errorf(wire.Unauthorized, "an administrator's key cannot come through this gateway; use a user's")
 	}
-	return id, &wire.KeyTerms{SigningKey: signingKey, Root: key.Root}, err
+	return id, &wire.KeyTerms{SigningKey: signingKey, Root: key.Root, AcceptsStale: key.AcceptsStale}, err
 }
 
 // checkSignature follows AWS Signature Version 4. The string to sign has four lines: the

@@ -190,7 +190,7 @@ func (e editor) addKey(owner string, asked *wire.AccessKey) error {
 	}
 	e.tx.Put(append(ownersKeys(owner), asked.Id...), nil)
 	return put(e.tx, nameKey(keyTable, asked.Id), &wire.AccessKey{
-		Id: asked.Id, Secret: asked.Secret, Root: asked.Root, Note: asked.Note, Expires: asked.Expires,
+		Id: asked.Id, Secret: asked.Secret, Root: asked.Root, Note: asked.Note, Expires: asked.Expires, AcceptsStale: asked.AcceptsStale,
 		Owner: owner, Created: max(e.now, holder.TokensRevoked+1), Maker: maker,
 	})
 }

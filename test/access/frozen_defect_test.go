@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Under HTTP/1.1, net/http looks for a client's hanging up only once the body has been read, and by then
 // the commit is on its way. HTTP/2 is the control: there the request is cancelled at once.
 func TestH1AFrozenGatewayUndoesNoSaveMadeAtTheOther(t *testing.T) {
-	knownbug.Open(t, "H1")
+	gridtest.Long(t)
+	t.Parallel()
 	const files = 8
 	w := newWorld(t, time.Hour)
 	south := w.visit(t, gridtest.South, "ada")

@@ -44,7 +44,8 @@ func TestH2AMoveBetweenTwoNamesOfOneDirectoryLosesNothing(t *testing.T) {
 
 // The gateway never learns that a client has hung up, so a request that waits for its turn is carried out however late.
 func TestH1ARequestWhoseClientHasGoneUndoesNoLaterSave(t *testing.T) {
-	knownbug.Open(t, "H1")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, north, south, web := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South), w.hWeb(t)
 	succeed(t, hPut(ctx, north, "deleted", "first"))
@@ -101,7 +102,8 @@ func TestH1ARequestWhoseClientHasGoneUndoesNoLaterSave(t *testing.T) {
 
 // Here the request waits in the socket of a gateway that is frozen, as on a machine that swaps or is being migrated.
 func TestH1AFrozenGatewayUndoesNoSaveMadeAtTheOther(t *testing.T) {
-	knownbug.Open(t, "H1")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, south := t.Context(), w.hAt(t, gridtest.South)
 	requests := map[string]func(context.Context, *awss3.Client) error{

@@ -183,5 +183,8 @@ func (x *exchange) onTree(work func() error) error {
 		return err
 	}
 	defer x.account.trees.Release(1)
+	if err := x.ctx.Err(); err != nil {
+		return err
+	}
 	return work()
 }

@@ -4,8 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-
-	"golang.org/x/net/netutil"
+	"sync"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -37,5 +36,50 @@ func OpenFront(grid *config.Grid, w config.Gateway) (*Front, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Front{Dialer: dialer, Listener: netutil.LimitListener(listener, maxConnections), Certificate: certificate.current}, nil
+	return &Front{Dialer: dialer, Listener: limit(listener, maxConnections), Certificate: certificate.current}, nil
+}
+
+// A limitedListener has only so many connections at once. Unlike x/net's, they do not hide their sockets.
+type limitedListener struct {
+	net.Listener
+	inUse  chan struct{}
+	closed chan struct{}
+	close  func()
+}
+
+func limit(inner net.Listener, most int) net.Listener {
+	closed := make(chan struct{})
+	return &limitedListener{inner, make(chan struct{}, most), closed, sync.OnceFunc(func() { close(closed) })}
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	select {
+	case l.inUse <- struct{}{}:
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+	release := sync.OnceFunc(func() { <-l.inUse })
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return &limitedConn{conn, release}, nil
+}
+
+func (l *limitedListener) Close() error {
+	l.close()
+	return l.Listener.Close()
+}
+
+type limitedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c *limitedConn) NetConn() net.Conn { return c.Conn }
+
+func (c *limitedConn) Close() error {
+	defer c.release()
+	return c.Conn.Close()
 }

@@ -8,6 +8,7 @@
 //   - A response's body, ETag and digests are all of one generation.
 //   - A condition on a file is checked again by the primary, in the change itself.
 //   - What a COPY or MOVE replaces is deleted only once its successor is in place.
+//   - No change is sent once its client has been seen to hang up.
 //   - Nothing that a user has stored is ever shown as a page.
 //   - No other origin can have a browser change anything.
 //   - It connects to no server that the operator has not listed.
@@ -88,7 +89,10 @@ func Run(ctx context.Context, o Options) error {
 	web := &http.Server{
 		Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug),
-		HTTP2:    &http.HTTP2Config{WriteByteTimeout: stallLimit},
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		HTTP2: &http.HTTP2Config{WriteByteTimeout: stallLimit},
 		TLSConfig: &tls.Config{
 			// TLS 1.2 would show a client's certificate to anyone on the path.
 			MinVersion: tls.VersionTLS13, GetCertificate: front.Certificate,
@@ -101,6 +105,8 @@ func Run(ctx context.Context, o Options) error {
 	o.Log.Info("serving", "url", o.Gateway.URL())
 	return s.serve(ctx, web, front.Listener)
 }
+
+type connKey struct{}
 
 type server struct {
 	name     string
@@ -236,6 +242,11 @@ func (s *server) answer(w *response, r *http.Request) (who string, err error) {
 	if err != nil {
 		return "", err
 	}
+	if conn, ok := x.ctx.Value(connKey{}).(net.Conn); ok && !reads(r) {
+		var stop context.CancelFunc
+		x.ctx, stop = WhileConnected(x.ctx, conn)
+		defer stop()
+	}
 	return x.admitTo(work)
 }
 
@@ -268,7 +279,7 @@ func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
 	}
 	defer x.pool.leave(v)
 	x.grid, x.account, x.identity = v.client, v.account, v.identity
-	if x.link != nil {
+	if err = x.ctx.Err(); err == nil && x.link != nil {
 		err = x.checkMark()
 	}
 	if err == nil {

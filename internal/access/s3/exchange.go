@@ -19,6 +19,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/gateway"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -113,7 +114,7 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 	if signature == nil {
 		return nil, nil
 	}
-	ctx, cancel := context.WithCancel(s.requests)
+	ctx, cancel := s.contextFor(c)
 	v, err := s.pool.enter(ctx, signature)
 	if err != nil {
 		cancel()
@@ -130,6 +131,14 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 	})
 	x.http.SetUserValue(exchangeKey{}, x)
 	return x, nil
+}
+
+// contextFor returns a request's context. That of a change ends with its client's connection.
+func (s *server) contextFor(c fiber.Ctx) (context.Context, context.CancelFunc) {
+	if c.Method() == fiber.MethodGet || c.Method() == fiber.MethodHead {
+		return context.WithCancel(s.requests)
+	}
+	return gateway.WhileConnected(s.requests, c.RequestCtx().Conn())
 }
 
 // unsupportedHeaders begin the names of those that versitygw would ignore, though their sender relies on them.
@@ -284,7 +293,11 @@ func answer[T any](ctx context.Context, do func(*exchange) (T, error)) (result T
 	if x == nil {
 		return result, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
-	done, err := do(x)
+	var done T
+	err := x.ctx.Err()
+	if err == nil {
+		done, err = do(x)
+	}
 	if errors.Is(err, client.ErrStale) {
 		x.stale.Store(true)
 	}

@@ -140,7 +140,10 @@ func (p *pool) enter(ctx context.Context, s *signature) (*pooledClient, error) {
 	if err := p.claim(v, s.kind); err != nil {
 		return nil, err
 	}
-	if err := v.account.atWork[s.kind].Acquire(ctx, 1); err != nil {
+	// A client behind a proxy, or on a machine that has died, gives up without a sign.
+	waiting, stop := context.WithTimeout(ctx, stallLimit)
+	defer stop()
+	if err := v.account.atWork[s.kind].Acquire(waiting, 1); err != nil {
 		p.unclaim(v, s.kind)
 		return nil, errCrowded
 	}

@@ -197,6 +197,8 @@ type impatientConn struct {
 	readBy time.Time // if not zero, it replaces the limit
 }
 
+func (c *impatientConn) NetConn() net.Conn { return c.Conn }
+
 func (c *impatientConn) SetReadDeadline(t time.Time) error {
 	c.readBy = t
 	return c.Conn.SetReadDeadline(t)

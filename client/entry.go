@@ -40,12 +40,18 @@ func (d *Dir) Lookup(ctx context.Context, name string) (e *Entry, err error) {
 
 // Entry returns the file that was seen in a listing of d, or made in it.
 func (d *Dir) Entry(info *Info) *Entry {
-	at := Dir{client: d.client, ref: info.attr.Ref(), names: slices.Concat(d.names, []string{info.name}), stale: info.stale}
+	at := Dir{client: d.client, ref: info.attr.Ref(), names: slices.Concat(d.names, []string{info.name}), stale: info.stale, plain: d.plain}
 	return &Entry{at: place{Dir: at, kind: info.attr.GetMode() & syscall.S_IFMT}, info: info}
 }
 
 // Info describes the file as it was when it was found.
 func (e *Entry) Info() *Info { return e.info }
+
+// Stat describes the file as it is now.
+func (e *Entry) Stat(ctx context.Context) (info *Info, err error) {
+	defer e.describe(ctx, &err, "stat")
+	return e.at.info(ctx, e.info.name)
+}
 
 func (e *Entry) describe(ctx context.Context, err *error, op string) {
 	if *err != nil {

@@ -32,6 +32,17 @@ type Dir struct {
 	stale  bool     // some step on the way was possibly stale
 
 	changing bool // what is found from here is to be changed, so no stale answer will do
+	plain    bool // no symbolic link is followed from here
+}
+
+var errNotFollowed = wire.Errorf(wire.AccessDenied, "a symbolic link is not followed here")
+
+// WithoutSymlinks returns a handle on the same directory, from which a path that leads through a symbolic
+// link fails with syscall.EACCES. That goes for the directories that are opened from it too.
+func (d *Dir) WithoutSymlinks() *Dir {
+	plain := *d
+	plain.plain = true
+	return &plain
 }
 
 // toChange returns d, for look-ups that lead to a change.
@@ -150,6 +161,9 @@ func (d *Dir) walk(ctx context.Context, name string, followLast bool) (*place, e
 		if at.kind != syscall.S_IFLNK || len(rest) == 0 && !followLast {
 			continue
 		}
+		if d.plain {
+			return nil, flagged(errNotFollowed, at.stale)
+		}
 		links++
 		if links > maxSymlinks {
 			return nil, wire.SymlinkLoop
@@ -242,6 +256,9 @@ func (d *Dir) fileEntry(ctx context.Context, name string, follow bool) (*Dir, []
 		// Whatever made the look-up fail is for the change itself to report.
 		if _, err := at.descend(ctx, []string{string(last)}); err != nil || at.kind != syscall.S_IFLNK {
 			return dir, last, nil
+		}
+		if d.plain {
+			return nil, nil, errNotFollowed
 		}
 		if name, err = at.readlink(ctx); err != nil {
 			return nil, nil, err

@@ -11,7 +11,6 @@ import (
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -35,7 +34,8 @@ func gExchanger(t *testing.T, w *world, credential, dir, a, b string) func(conte
 // The gateway reads a link's mark by path, and then opens the path again. Bob, who may rename things in
 // the team's directory but not read Ada's diary, changes what the path leads to in between.
 func TestG1ALinkShowsOnlyTheFileThatHasItsMark(t *testing.T) {
-	knownbug.Open(t, "G1")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t, time.Hour)
 	ctx, ada, bob := t.Context(), w.ClientOf("ada", gridtest.North), w.ClientOf("bob", gridtest.North)
 	const public, private = "for anyone who has the link", "for Ada alone"
@@ -85,7 +85,8 @@ func TestG1ALinkShowsOnlyTheFileThatHasItsMark(t *testing.T) {
 
 // A PUT copies a file's marks to the new file, and the old one keeps them under any other name that it has.
 func TestG2AWithdrawnLinkStaysEnded(t *testing.T) {
-	knownbug.Open(t, "G2")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t, time.Hour)
 	ctx, bob := t.Context(), w.ClientOf("bob", gridtest.North)
 	files, ada, stranger := w.ClientOf("ada", gridtest.North), w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.North, "")

@@ -7,13 +7,13 @@ import (
 
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Ada presigns a link to one object, in a bucket that her colleague Bob may write.
 func TestG4APresignedLinkShowsNoFileOutsideItsBucket(t *testing.T) {
-	knownbug.Open(t, "G4")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, s3 := t.Context(), w.connect(t, w.keys["ada"])
 	ada, bob := w.ClientOf("ada", gridtest.North), w.ClientOf("bob", gridtest.North)

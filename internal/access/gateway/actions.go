@@ -128,7 +128,7 @@ func (x *exchange) describeRows() error {
 		}
 		names[i] = name
 	}
-	dir, err := x.grid.OpenDir(x.ctx, x.path)
+	dir, err := x.subject.Dir(x.ctx)
 	if err != nil {
 		return err
 	}

@@ -144,7 +144,8 @@ type exchange struct {
 	*http.Request
 	ctx      context.Context
 	w        *response
-	path     string // absolute and clean
+	path     string  // absolute and clean
+	subject  subject // what path names. All that a link allows goes by this
 	grid     *client.Client
 	account  *account
 	identity auth.Identity
@@ -279,10 +280,12 @@ func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
 	}
 	defer x.pool.leave(v)
 	x.grid, x.account, x.identity = v.client, v.account, v.identity
-	if err = x.ctx.Err(); err == nil && x.link != nil {
-		err = x.checkMark()
-	}
-	if err == nil {
+	switch err = x.ctx.Err(); {
+	case err != nil:
+	case x.link != nil:
+		err = x.throughLink(work)
+	default:
+		x.subject = named{x.grid.Dir, x.path}
 		err = work(x)
 	}
 	return v.account.name, x.unlessExpired(err)

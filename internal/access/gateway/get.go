@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"html/template"
 	"io"
@@ -19,11 +20,28 @@ import (
 // maxRanges keeps one small request from costing very many reads.
 const maxRanges = 1024
 
+// A subject is what a request reads.
+type subject interface {
+	Open(context.Context) (*client.File, error)
+	Stat(context.Context) (*client.Info, error)
+	Dir(context.Context) (*client.Dir, error)
+}
+
+// named is whatever a path leads to from a directory.
+type named struct {
+	from *client.Dir
+	path string
+}
+
+func (n named) Open(ctx context.Context) (*client.File, error) { return n.from.Open(ctx, n.path) }
+func (n named) Stat(ctx context.Context) (*client.Info, error) { return n.from.Stat(ctx, n.path) }
+func (n named) Dir(ctx context.Context) (*client.Dir, error)   { return n.from.OpenDir(ctx, n.path) }
+
 func (x *exchange) get() error {
 	if strings.HasSuffix(x.URL.Path, "/") {
 		x.refuseStaleUnlessAsked()
 	}
-	f, err := x.grid.Open(x.ctx, x.path)
+	f, err := x.subject.Open(x.ctx)
 	switch {
 	case errors.Is(err, wire.IsDirectory):
 		return x.index()
@@ -60,7 +78,7 @@ func (x *exchange) serve(f *client.File) error {
 
 // stat answers a HEAD for one who may see a file but not read it, such as an uploader.
 func (x *exchange) stat(unreadable error) error {
-	info, err := x.grid.Stat(x.ctx, x.path)
+	info, err := x.subject.Stat(x.ctx)
 	if err != nil {
 		return err
 	}
@@ -126,7 +144,7 @@ type entry struct {
 }
 
 func (x *exchange) list(withEntries bool, use func(*listing) error) error {
-	self, err := x.grid.Stat(x.ctx, x.path)
+	self, err := x.subject.Stat(x.ctx)
 	if withEntries && (err != nil || self.IsDir()) { // "not found" would pass for an empty list
 		x.refuseStaleUnlessAsked()
 	}
@@ -151,7 +169,11 @@ func (x *exchange) list(withEntries bool, use func(*listing) error) error {
 
 // gather leaves out what HTTP cannot show: special files, and links that lead nowhere.
 func (x *exchange) gather(l *listing) error {
-	for info, err := range x.grid.ReadDir(x.ctx, x.path) {
+	dir, err := x.subject.Dir(x.ctx)
+	if err != nil {
+		return err
+	}
+	for info, err := range dir.ReadDir(x.ctx, ".") {
 		if err != nil {
 			return err
 		}
@@ -165,7 +187,7 @@ func (x *exchange) gather(l *listing) error {
 		}
 		name := info.Name()
 		if info.Type() == fs.ModeSymlink {
-			info, err = x.grid.Stat(x.ctx, path.Join(x.path, name))
+			info, err = dir.Stat(x.ctx, name)
 			if leadsNowhere(err) {
 				continue
 			} else if err != nil {

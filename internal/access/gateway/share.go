@@ -64,18 +64,57 @@ func withoutLink(p string) string {
 	return linkPrefix + "LINK/" + rest
 }
 
-// checkMark reads the mark as the link's maker, so it also fails once they may not read the file.
-func (x *exchange) checkMark() error {
-	_, err := x.grid.GetXattr(x.ctx, string(x.link.Path), markPrefix+markID(x.link))
+// lookUps is how often a link's path is resolved for one request, if its file keeps being replaced.
+const lookUps = 4
+
+// throughLink does a link's work on the very file or directory that has its mark. The path could
+// lead to another from one moment to the next, and the link has all its maker's rights there.
+func (x *exchange) throughLink(work func(*exchange) error) (err error) {
+	var last uint64
+	for range lookUps {
+		top, lookErr := x.grid.Lookup(x.ctx, string(x.link.Path))
+		if lookErr != nil {
+			return unlessEnded(lookErr)
+		} else if top.Info().Inode() == last {
+			break
+		}
+		last = top.Info().Inode()
+		// It is read as the link's maker, so this also fails once they may not read the file.
+		if _, err = top.Xattr(x.ctx, markPrefix+markID(x.link)); err != nil {
+			err = unlessEnded(err)
+		} else if x.subject, err = x.beneath(top); err == nil {
+			err = work(x)
+		}
+		if x.w.sent || err != errLinkEnded && !errors.Is(err, wire.Gone) {
+			break
+		}
+	}
+	return err
+}
+
+// unlessEnded explains a failure to find a link's mark.
+func unlessEnded(err error) error {
 	switch {
-	case err == nil:
-		return nil
 	case errors.Is(err, client.ErrStale): // the link may be newer than what this site knows
 		return client.ErrStale
 	case leadsNowhere(err), errors.Is(err, wire.NoAttribute), errors.Is(err, wire.Unauthorized):
 		return errLinkEnded
 	}
 	return err
+}
+
+// beneath returns what a request names, at or below what is shared. A symbolic link there is not
+// followed, as its target would be found by path again.
+func (x *exchange) beneath(top *client.Entry) (subject, error) {
+	rest := "." + strings.TrimPrefix(x.path, strings.TrimSuffix(string(x.link.Path), "/"))
+	if rest == "." && !top.Info().IsDir() {
+		return top, nil
+	}
+	dir, err := top.Dir(x.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return named{dir.WithoutSymlinks(), rest}, nil
 }
 
 func (x *exchange) share() error {

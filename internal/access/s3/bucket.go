@@ -33,7 +33,7 @@ func (x *exchange) bucket(name string) (*client.Dir, error) {
 	if !isName(name) {
 		return nil, s3err.GetBucketErr(s3err.ErrInvalidBucketName, name)
 	}
-	dir, err := x.grid.OpenDir(x.ctx, path.Join(x.root, name))
+	dir, err := x.openBucket(name)
 	if x.isAbsent(err) {
 		return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucket, name)
 	} else if err != nil {
@@ -41,6 +41,19 @@ func (x *exchange) bucket(name string) (*client.Dir, error) {
 	}
 	x.lastBucket.name, x.lastBucket.dir = name, dir
 	return dir, nil
+}
+
+// openBucket follows no symbolic link for a presigned request. Whoever has been given
+// one could otherwise plant a link, and use the signer's rights on any file.
+func (x *exchange) openBucket(name string) (*client.Dir, error) {
+	if !x.presigned {
+		return x.grid.OpenDir(x.ctx, path.Join(x.root, name))
+	}
+	root, err := x.grid.OpenDir(x.ctx, x.root)
+	if err != nil {
+		return nil, err
+	}
+	return root.WithoutSymlinks().OpenDir(x.ctx, name)
 }
 
 func (x *exchange) owner() s3response.Owner { return s3response.Owner{ID: x.user, DisplayName: x.user} }

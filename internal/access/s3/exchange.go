@@ -45,6 +45,8 @@ type exchange struct {
 	user string
 	body *rawBody
 
+	presigned bool // so its sender may be anyone
+
 	cleanUps []func() // run last first
 
 	refusesStale bool
@@ -121,7 +123,7 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 		return nil, err
 	}
 	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.client, root: v.terms.Root, user: v.account.name, body: body, staleBefore: v.client.StaleAnswers()}
-	x.refusesStale = refusesStale(c, v.terms)
+	x.presigned, x.refusesStale = signature.kind == presigned, refusesStale(c, v.terms)
 	x.atEnd(func() {
 		cancel()
 		if errors.Is(x.failure, wire.Unauthorized) {

@@ -58,6 +58,9 @@ func (c *call) unlink(p place) error {
 		}
 	}
 	err := c.detach(p, removed)
+	if err == nil && p.file.links > 0 { // another of its names could give it this one back
+		err = c.dropLinks(p.file)
+	}
 	switch {
 	case err != nil:
 	case p.file.links == 0:

@@ -103,7 +103,7 @@ func (a xattr) marksLink() bool { return bytes.HasPrefix(a.name, []byte(wire.Lin
 // right to read whatever has its mark, so a user who could set one could choose what that is.
 func (c *call) handlesLinks() bool { return c.env.Peer.ViaGateway || c.who.Root() }
 
-// dropLinks ends the links that share a file which is renamed or comes out of the trash. They
+// dropLinks ends the links that share a file which is renamed, loses a name or comes out of the trash. They
 // would otherwise work again, unasked, once it had its old name.
 func (c *call) dropLinks(n *inode) error {
 	x, err := c.loadXattrs(n)

@@ -103,11 +103,15 @@ type rawBody struct {
 	ended  error
 	// allowed is how many more bytes may be read just now.
 	allowed int
+	// endsItself is set for signed chunks. Their reader stops at the last, which vouches for the one before. If it
+	// is told of the body's end, it takes that for the last chunk, and checks neither a signature nor the checksum.
+	endsItself bool
 }
 
 // watchBody has versitygw read an upload through a rawBody.
 func watchBody(c fiber.Ctx) *rawBody {
 	b := &rawBody{stream: c.Request().BodyStream(), allowed: maxFraming}
+	b.endsItself = strings.HasPrefix(c.Get("X-Amz-Content-Sha256"), "STREAMING-AWS4-")
 	if b.stream != nil {
 		utils.ContextKeyBodyReader.Set(c, b)
 	}
@@ -122,7 +126,13 @@ func (b *rawBody) Read(p []byte) (n int, _ error) {
 		n, b.ended = b.stream.Read(p)
 		b.allowed -= n
 	}
-	return n, b.ended
+	switch {
+	case b.ended == nil || !b.endsItself:
+		return n, b.ended
+	case n > 0:
+		return n, nil
+	}
+	return 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
 }
 
 // finish discards what has not been read, which must not be taken for the next request. Even a good upload
@@ -135,7 +145,7 @@ func (b *rawBody) finish(c fiber.Ctx) {
 	conn := c.RequestCtx().Conn()
 	conn.SetReadDeadline(time.Now().Add(discardLimit))
 	defer conn.SetReadDeadline(time.Time{})
-	b.allowed = math.MaxInt
+	b.allowed, b.endsItself = math.MaxInt, false
 	if _, err := io.Copy(io.Discard, b); err != nil {
 		c.Response().SetConnectionClose()
 	}

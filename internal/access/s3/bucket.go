@@ -65,7 +65,7 @@ func (backend) ListBuckets(ctx context.Context, in s3response.ListBucketsInput) 
 			switch listed := out.Buckets.Bucket; {
 			case err != nil:
 				return out, err
-			case !info.IsDir() || !strings.HasPrefix(info.Name(), in.Prefix):
+			case !info.IsDir() || isBeyondXML(info.Name()) || !strings.HasPrefix(info.Name(), in.Prefix):
 			case len(listed) > 0 && len(listed) >= int(in.MaxBuckets):
 				out.ContinuationToken = listed[len(listed)-1].Name
 				return out, nil
@@ -94,7 +94,11 @@ func (backend) CreateBucket(ctx context.Context, in *awss3.CreateBucketInput, _ 
 		if !newBucketName.MatchString(name) || ambiguousBucketName.MatchString(name) {
 			return s3err.GetBucketErr(s3err.ErrInvalidBucketName, name)
 		}
-		_, err := x.grid.Make(x.ctx, path.Join(x.root, name), newDirectory(nil))
+		dir := newDirectory(nil)
+		if x.asksPrivate() {
+			dir.Mode = fs.ModeDir | 0o700
+		}
+		_, err := x.grid.Make(x.ctx, path.Join(x.root, name), dir)
 		if errors.Is(err, fs.ErrExist) {
 			if _, err := x.bucket(name); err == nil {
 				return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, name)

@@ -62,6 +62,11 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 	if err != nil {
 		return record{}, err
 	}
+	if t.private = t.private || u.Private; t.private {
+		if err := x.checkReplaceable(t); err != nil {
+			return record{}, err
+		}
+	}
 	all, version, err := x.readParts(u.Multipart)
 	if err != nil {
 		return record{}, err
@@ -89,6 +94,17 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 		return u.Join(x.ctx, dir, name, join)
 	})
 	return r, err
+}
+
+// checkReplaceable refuses to replace what a PUT would not: a symbolic link, or a file that the user may not write.
+func (x *exchange) checkReplaceable(t target) error {
+	upload, err := t.bucket.Upload(x.ctx, t.key, client.NewFile{Replace: client.Overwrite})
+	if err == nil {
+		upload.Abort()
+	} else if x.isAbsent(err) {
+		return nil
+	}
+	return err
 }
 
 // versionToReplace makes an upload that copies from its own object depend on the version that it has copied.

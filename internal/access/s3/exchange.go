@@ -32,6 +32,8 @@ const (
 	sitesHeader      = "Twinfs-Sites"
 )
 
+const aclHeader = "x-amz-acl"
+
 var answered = monitor.New.NewCounterVec(prometheus.CounterOpts{
 	Name: "twinfs_s3_requests_total", Help: "Requests that the S3 gateway answered.",
 }, []string{"method", "status"})
@@ -132,7 +134,7 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 		s.pool.leave(v, signature.kind)
 	})
 	x.http.SetUserValue(exchangeKey{}, x)
-	return x, nil
+	return x, x.admitDocument(c, v.account.documents[signature.kind])
 }
 
 // contextFor returns a request's context. That of a change ends with its client's connection.
@@ -144,7 +146,7 @@ func (s *server) contextFor(c fiber.Ctx) (context.Context, context.CancelFunc) {
 }
 
 // unsupportedHeaders begin the names of those that versitygw would ignore, though their sender relies on them.
-var unsupportedHeaders = []string{"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-write-offset-bytes", "x-amz-rename-source"}
+var unsupportedHeaders = []string{"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-write-offset-bytes", "x-amz-rename-source", "x-amz-grant-"}
 
 func isUnsupported(header string) bool {
 	return slices.ContainsFunc(unsupportedHeaders, func(prefix string) bool { return strings.HasPrefix(header, prefix) })
@@ -195,7 +197,6 @@ func checkRequest(c fiber.Ctx) error {
 	if err != nil {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
-	upload := c.Method() == fiber.MethodPut && key != "" && c.Get("X-Amz-Copy-Source") == ""
 	for name, value := range query.All() {
 		switch name := string(name); {
 		case name == "x-id":
@@ -205,15 +206,13 @@ func checkRequest(c fiber.Ctx) error {
 			}
 		case key == "" && c.Method() == fiber.MethodDelete: // likewise, it would delete the bucket
 			return notImplemented("the parameter " + name)
-		case key == "", slices.Contains(plainParameters, name):
-		case name == "tagging":
-			upload = false
+		case key == "", slices.Contains(plainParameters, name), name == "tagging":
 		case name == "torrent" || c.Method() == fiber.MethodPut || c.Method() == fiber.MethodDelete:
 			return notImplemented("the parameter " + name)
 		}
 	}
 	switch length := header.ContentLength(); {
-	case upload:
+	case isUpload(c):
 	case length == -1:
 		return s3err.GetAPIError(s3err.ErrMissingContentLength)
 	case length > maxDocument:
@@ -233,6 +232,10 @@ func checkChange(c fiber.Ctx) error {
 		switch name {
 		case "content-range", "if-unmodified-since":
 			return notImplemented("the header " + name + " on a change")
+		case aclHeader:
+			if len(value) > 0 && string(value) != "private" {
+				return notImplemented(`any ACL but "private"; rights are the file system's`)
+			}
 		case "if-match", "x-amz-copy-source", "x-amz-copy-source-if-match":
 			understood = strings.Trim(string(value), `"`) != ""
 		case "if-none-match":
@@ -282,6 +285,16 @@ func (x *exchange) note(info *client.Info) {
 func (x *exchange) describe(info *client.Info) {
 	x.http.Response.Header.Set(generationHeader, strconv.FormatUint(info.Generation(), 10))
 	x.http.Response.Header.Set(sitesHeader, strings.Join(info.Sites(), ","))
+}
+
+// asksPrivate reports whether what the request makes is to be its user's alone. No other ACL gets this far.
+func (x *exchange) asksPrivate() bool {
+	for name, value := range x.http.Request.Header.All() {
+		if strings.EqualFold(string(name), aclHeader) && len(value) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (x *exchange) reads() bool { return x.http.IsGet() || x.http.IsHead() }

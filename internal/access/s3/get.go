@@ -95,9 +95,8 @@ func (backend) GetObject(ctx context.Context, in *awss3.GetObjectInput) (*awss3.
 }
 
 func (x *exchange) get(in *awss3.GetObjectInput) (*awss3.GetObjectOutput, error) {
-	o, err := x.open(*in.Bucket, *in.Key, vgw.PreConditions{
-		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModSince: in.IfModifiedSince, IfUnmodeSince: in.IfUnmodifiedSince,
-	})
+	// If-Modified-Since is ignored: a later generation can have the same time, or an earlier one.
+	o, err := x.open(*in.Bucket, *in.Key, vgw.PreConditions{IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfUnmodeSince: in.IfUnmodifiedSince})
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +155,7 @@ func (backend) HeadObject(ctx context.Context, in *awss3.HeadObjectInput) (*awss
 	return answer(ctx, func(x *exchange) (*awss3.HeadObjectOutput, error) {
 		got, err := x.get(&awss3.GetObjectInput{
 			Bucket: in.Bucket, Key: in.Key, Range: in.Range, PartNumber: in.PartNumber, ChecksumMode: in.ChecksumMode,
-			IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
+			IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfUnmodifiedSince: in.IfUnmodifiedSince,
 		})
 		if err != nil {
 			return nil, err

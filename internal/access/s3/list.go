@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/base64"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
@@ -32,6 +34,14 @@ func (p *page) encode(name string) *string {
 	return &name
 }
 
+// isBeyondXML reports whether a name would arrive as another, with U+FFFD in it. If that were
+// given back as a marker, the next page would begin somewhere else.
+func isBeyondXML(name string) bool {
+	return !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool {
+		return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xFFFE || r == 0xFFFF
+	})
+}
+
 // optional is encode for what is left out if it is empty.
 func (p *page) optional(name string) *string { return utils.GetStringPtr(*p.encode(name)) }
 
@@ -47,6 +57,9 @@ func (x *exchange) list(bucketName, prefix, delimiter, after string, most int32,
 	w, err := x.walk(bucket, prefix, delimiter, after, int(most))
 	if err != nil {
 		return nil, err
+	}
+	if p.encoding == "" && slices.ContainsFunc(slices.Concat(w.keys, w.prefixes), isBeyondXML) {
+		return nil, invalid("a name in this listing has a character that XML cannot carry; ask for encoding-type=url")
 	}
 	if p.truncated = w.truncated; p.truncated {
 		p.last = w.after

@@ -31,6 +31,7 @@ type label struct {
 	Headers  headers           `json:"headers"`
 	Tags     map[string]string `json:"tags,omitempty"`
 	Checksum checksum          `json:"checksum,omitzero"` // with no value
+	Private  bool              `json:"private,omitempty"`
 }
 
 // An upload is an unfinished multipart upload.
@@ -80,7 +81,7 @@ func (backend) CreateMultipartUpload(ctx context.Context, in s3response.CreateMu
 			return out, err
 		}
 		id, err := dir.BeginMultipart(x.ctx, rest, marshal(label{
-			Bucket: []byte(path.Join(x.root, *in.Bucket)), Key: []byte(*in.Key), Tags: tags,
+			Bucket: []byte(path.Join(x.root, *in.Bucket)), Key: []byte(*in.Key), Tags: tags, Private: x.asksPrivate(),
 			Headers:  headersOf(in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata),
 			Checksum: checksum{Algorithm: in.ChecksumAlgorithm, Type: in.ChecksumType},
 		}))
@@ -190,6 +191,9 @@ func (backend) ListMultipartUploads(ctx context.Context, in *awss3.ListMultipart
 			first = first[:out.MaxUploads]
 		}
 		for _, u := range first {
+			if isBeyondXML(u.Key) {
+				return out, invalid("an upload's key has a character that XML cannot carry")
+			}
 			if u.UploadID == "" {
 				out.CommonPrefixes = append(out.CommonPrefixes, s3response.CommonPrefix{Prefix: u.Key})
 			} else {

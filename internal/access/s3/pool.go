@@ -44,15 +44,17 @@ var errCrowded = slowDown("the gateway has too many users just now")
 // An account is what the requests of one user share.
 // Each kind of signature has its own limit, so that strangers with a link cannot shut out its maker.
 type account struct {
-	name     string
-	requests [signatureKinds]int // at work or waiting; guarded by pool.mu
-	atWork   [signatureKinds]*semaphore.Weighted
+	name      string
+	requests  [signatureKinds]int // at work or waiting; guarded by pool.mu
+	atWork    [signatureKinds]*semaphore.Weighted
+	documents [signatureKinds]*semaphore.Weighted // in bytes
 }
 
 func newAccount(name string) *account {
 	a := &account{name: name}
 	for kind := range a.atWork {
 		a.atWork[kind] = semaphore.NewWeighted(userRequests)
+		a.documents[kind] = semaphore.NewWeighted(userDocuments)
 	}
 	return a
 }
@@ -140,14 +142,21 @@ func (p *pool) enter(ctx context.Context, s *signature) (*pooledClient, error) {
 	if err := p.claim(v, s.kind); err != nil {
 		return nil, err
 	}
-	// A client behind a proxy, or on a machine that has died, gives up without a sign.
-	waiting, stop := context.WithTimeout(ctx, stallLimit)
-	defer stop()
-	if err := v.account.atWork[s.kind].Acquire(waiting, 1); err != nil {
+	if err := acquire(ctx, v.account.atWork[s.kind], 1); err != nil {
 		p.unclaim(v, s.kind)
-		return nil, errCrowded
+		return nil, err
 	}
 	return v, nil
+}
+
+// acquire waits only so long, since a client behind a proxy, or on a machine that has died, gives up without a sign.
+func acquire(ctx context.Context, limit *semaphore.Weighted, n int64) error {
+	ctx, cancel := context.WithTimeout(ctx, stallLimit)
+	defer cancel()
+	if limit.Acquire(ctx, n) != nil {
+		return slowDown("your other requests have kept this one waiting for too long")
+	}
+	return nil
 }
 
 func (p *pool) leave(v *pooledClient, kind signatureKind) {

@@ -24,13 +24,14 @@ import (
 type target struct {
 	bucket    *client.Dir
 	key       string
+	private   bool
 	ifAbsent  bool
 	ifVersion client.Version
 }
 
 // target checks a key and the request's conditions, which the primary will check again.
 func (x *exchange) target(bucketName, key string) (t target, err error) {
-	t.key = key
+	t.key, t.private = key, x.asksPrivate()
 	if err := checkNewKey(key); err != nil {
 		return t, err
 	}
@@ -61,6 +62,9 @@ func (x *exchange) target(bucketName, key string) (t target, err error) {
 
 // place has save put a new file at the target.
 func (x *exchange) place(t target, n client.NewFile, save func(dir *client.Dir, name string, n client.NewFile) (*client.Info, error)) (info *client.Info, err error) {
+	if t.private { // so it takes neither the owner nor the rights of a file that it replaces
+		n.Mode, n.Replace = 0o600, client.Unlink
+	}
 	if t.ifAbsent {
 		n.Replace = client.Never
 	}

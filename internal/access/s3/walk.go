@@ -195,7 +195,8 @@ func (w *walk) names(dir *client.Dir, base string) iter.Seq2[*client.Info, error
 				return
 			}
 		}
-		for info, err := range dir.ReadDirAfter(w.x.ctx, ".", first) {
+		// No name is longer than wire.MaxName, so none lies between first and that much of it.
+		for info, err := range dir.ReadDirAfter(w.x.ctx, ".", first[:min(len(first), wire.MaxName)]) {
 			if err == nil && !strings.HasPrefix(info.Name(), start) || !yield(info, err) {
 				return
 			}

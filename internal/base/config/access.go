@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // Guest names the credential with which a user redeems a token. It can do nothing
@@ -44,6 +45,10 @@ type Gateway struct {
 
 // CopiesWith reports whether a third-party copy may reach the host of an https address.
 func (w Gateway) CopiesWith(u *url.URL) bool {
+	// Such a name is dialled as IDNA spells it, which may be another domain's than its lower case is.
+	if strings.ContainsFunc(u.Hostname(), func(r rune) bool { return r > unicode.MaxASCII }) {
+		return false
+	}
 	host, port := strings.ToLower(u.Hostname()), cmp.Or(u.Port(), "443")
 	return slices.ContainsFunc(w.CopyHosts, func(pattern string) bool {
 		allowed := url.URL{Host: strings.ToLower(pattern)}

@@ -120,7 +120,7 @@ class Objects(Case):
         etag = self.put("f", b"1")["ETag"]
         at = south.head_object(**self.at("f"))["LastModified"]
         self.refused("304", self.get, "f", IfNoneMatch=etag)
-        self.refused("304", self.get, "f", IfModifiedSince=at)
+        self.assertEqual(self.get("f", IfModifiedSince=at), b"1")  # a time cannot show that it is the same
         self.assertEqual(self.get("f", IfUnmodifiedSince=at), b"1")
         twinfs("cp", "-", "twinfs:" + self.path + "/f", stdin=b"2")
         self.refused("PreconditionFailed", self.get, "f", IfMatch=etag)

@@ -6,14 +6,14 @@ import (
 
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Unless encoding-type=url is asked for, XML turns a byte that is not UTF-8, or a control character, into
 // U+FFFD. That happens to NextMarker too, so the next page begins somewhere else.
 func TestG9AListingByMarkersIsWholeOrFails(t *testing.T) {
-	knownbug.Open(t, "G9")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, s3, ada := t.Context(), w.connect(t, w.keys["ada"]), w.ClientOf("ada", gridtest.North)
 	for bucket, second := range map[string]string{"control": "run-1", "escape": "run\x1b[A", "latin1": "\xfcbung"} {

@@ -9,14 +9,14 @@ import (
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // A file's time can stand still or go back as it changes: in one second, by cp -p or rsync, or by
 // restoring a version. The HTTPS gateway ignores If-Modified-Since for that reason.
 func TestG16AConditionalGetSeesTheLastClose(t *testing.T) {
-	knownbug.Open(t, "G16")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, s3, ada := t.Context(), w.connect(t, w.keys["ada"]), w.ClientOf("ada", gridtest.North)
 	for key, later := range map[string]time.Duration{"control": time.Minute, "older": -time.Minute} {
@@ -37,7 +37,8 @@ func TestG16AConditionalGetSeesTheLastClose(t *testing.T) {
 
 // A directory refuses to be listed after a name of over 255 bytes, and the walk takes that for its absence.
 func TestG17AListingAfterALongKeyIsWholeOrFails(t *testing.T) {
-	knownbug.Open(t, "G17")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, s3, ada := t.Context(), w.connect(t, w.keys["ada"]), w.ClientOf("ada", gridtest.North)
 	succeed(t, ada.MkdirAll(ctx, "/ada/bucket/dir", 0o755))

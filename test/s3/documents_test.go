@@ -13,7 +13,6 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -33,7 +32,8 @@ func gPeakMemory(t *testing.T, w *world, name string) (peak int) {
 // docs/s3.md allows a key about 300 MiB. A document is bounded at 4 MiB, but not what it is decoded
 // to. This sends 24 at once, where a user may have 128 at work, and as many through presigned links.
 func TestG15AKeysDocumentsStayWithinItsMemory(t *testing.T) {
-	knownbug.Open(t, "G15")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, k, web := t.Context(), w.keys["bob"], w.connect(t, w.keys["bob"]).Options().HTTPClient
 	const requests, allowed = 24, 600 // MiB

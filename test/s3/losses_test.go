@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,7 +17,6 @@ import (
 	sigv4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -187,7 +188,8 @@ func TestH6APresignedPutIsHeldToItsParameters(t *testing.T) {
 
 // Each chunk's signature is checked only when the next chunk's header is read, and a trailer's checksum only with the last.
 func TestH7SignedChunksAreNotSavedUnchecked(t *testing.T) {
-	knownbug.Open(t, "H7")
+	gridtest.Long(t)
+	t.Parallel()
 	w := newWorld(t)
 	ctx, s3, web := t.Context(), w.hAt(t, gridtest.North), w.hWeb(t)
 	forged := ";chunk-signature=" + strings.Repeat("0", 64) + "\r\n"
@@ -210,6 +212,42 @@ func TestH7SignedChunksAreNotSavedUnchecked(t *testing.T) {
 		response.Body.Close()
 		if got := hGet(ctx, s3, key); got != "old" {
 			t.Errorf("%s: a body whose signature is all zeros got %s, and the object is %q", key, response.Status, got)
+		}
+	}
+}
+
+func TestH7ChunksThatAreWellSignedAreSaved(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t)
+	ctx, s3, web := t.Context(), w.hAt(t, gridtest.North), w.hWeb(t)
+	for _, chunks := range [][]string{{""}, {"short", ""}, {strings.Repeat("a", 64<<10), strings.Repeat("b", 300<<10), "c", ""}} {
+		whole, length := strings.Join(chunks, ""), 0
+		const frame = "%x;chunk-signature=%x\r\n%s\r\n"
+		for _, chunk := range chunks {
+			length += len(fmt.Sprintf(frame, len(chunk), make([]byte, 32), chunk))
+		}
+		var body bytes.Buffer
+		request, err := http.NewRequestWithContext(ctx, "PUT", w.urls[gridtest.North+"-s3"]+"/partly/signed", io.NopCloser(&body))
+		succeed(t, err)
+		request.ContentLength = int64(length)
+		request.Header.Set("Content-Encoding", "aws-chunked")
+		request.Header.Set("X-Amz-Decoded-Content-Length", fmt.Sprint(len(whole)))
+		w.hSign(t, request, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD")
+		seed, seedErr := sigv4.GetSignedRequestSignature(request)
+		signedAt, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
+		succeed(t, errors.Join(seedErr, err))
+		signer := sigv4.NewStreamSigner(w.hCredentials(), "s3", w.keys["ada"].Region, seed)
+		for _, chunk := range chunks {
+			signature, err := signer.GetSignature(ctx, nil, []byte(chunk), signedAt)
+			succeed(t, err)
+			fmt.Fprintf(&body, frame, len(chunk), signature, chunk)
+		}
+		response, err := web.Do(request)
+		succeed(t, err)
+		response.Body.Close()
+		if got := hGet(ctx, s3, "signed"); response.StatusCode != http.StatusOK || got != whole[:min(len(whole), 40)] {
+			t.Errorf("%d bytes in signed chunks got %s, and the object is %q", len(whole), response.Status, got)
 		}
 	}
 }

@@ -1,0 +1,7 @@
+# G16. S3 answered "not modified" for a file that had been replaced
+
+- **Showed.** A GET with `If-Modified-Since` got 304 after a later close.
+- **Cause.** New contents can have the same time as the old, or an earlier one.
+- **Fix.** The header is ignored, as at the HTTPS gateway.
+- **Test.** `TestG16...` in `test/s3`.
+- **Cost.** Such a GET always brings the whole object.

@@ -10,7 +10,7 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-func hOneSite(r *status.Report) bool { return r.Mode == status.SingleSite }
+func isSingleSite(r *status.Report) bool { return r.Mode == status.SingleSite }
 
 // WebDAV has no rmdir, so rclone lists a directory and then sends DELETE, which it repeats after a 503.
 // It never shows Twinfs-Stale. `rclone rmdirs` is meant to be unable to delete a file.
@@ -36,7 +36,7 @@ func TestH9RemovingEmptyDirectoriesAcrossACutDeletesNoFile(t *testing.T) {
 	north.holds("/control/out/result", "a week's work")
 
 	w.Cut(gridtest.North, gridtest.South)
-	w.WaitFor("one site to go on", hOneSite)
+	w.WaitFor("one site to go on", isSingleSite)
 	north.want(201, "PUT /runs/out/result", "a week's work")
 	south.try("HEAD /runs", nil) // by its answer, the gateway knows that it is cut off
 	cmd := rmdirs("runs")

@@ -14,8 +14,8 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// gExchanger returns a function that swaps two names of a directory in the root, as `mv --exchange` does.
-func gExchanger(t *testing.T, w *world, credential, dir, a, b string) func(context.Context) error {
+// exchanger returns a function that swaps two names of a directory in the root, as `mv --exchange` does.
+func exchanger(t *testing.T, w *world, credential, dir, a, b string) func(context.Context) error {
 	grid := w.Config()
 	dialer, err := transport.NewDialer(grid, grid.Credential(credential), gridtest.North)
 	succeed(t, err)
@@ -50,7 +50,7 @@ func TestG1ALinkShowsOnlyTheFileThatHasItsMark(t *testing.T) {
 	succeed(t, bob.Mkdir(ctx, "/team/decoy", 0o755))
 	succeed(t, bob.Rename(ctx, "/team/diary", "/team/decoy/report"))
 	w.visit(t, gridtest.North, "bob").want(403, "GET /team/decoy/report", "")
-	exchange := gExchanger(t, w, "bob", "team", "out", "decoy")
+	exchange := exchanger(t, w, "bob", "team", "out", "decoy")
 
 	// While nothing moves, the link shows nothing but the file that has its mark.
 	succeed(t, exchange(ctx))

@@ -15,7 +15,7 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-func (w *world) hCutOffSouthmere() {
+func (w *world) cutOffSouthmere() {
 	w.Cut(gridtest.North, gridtest.South)
 	w.WaitFor("one site to go on", func(r *status.Report) bool { return r.Mode == status.SingleSite })
 }
@@ -26,7 +26,7 @@ func TestH8ACutOffSiteNeverServesAnUnfinishedUploadAsItsObject(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t)
-	ctx, north, south := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)
+	ctx, north, south := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)
 	const partSize = 8 << 20
 	whole := make([]byte, 5*partSize)
 	rand.Read(whole)
@@ -36,14 +36,14 @@ func TestH8ACutOffSiteNeverServesAnUnfinishedUploadAsItsObject(t *testing.T) {
 	}
 	uploads := map[string]*upload{"control": {}, "begun": {}, "half-sent": {}}
 	begin := func(key string) {
-		begun, err := north.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: hBucket, Key: &key})
+		begun, err := north.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: usualBucket, Key: &key})
 		succeed(t, err)
 		uploads[key].id = begun.UploadId
 	}
 	send := func(key string, i int) {
 		number := new(int32(i + 1))
 		part, err := north.UploadPart(ctx, &awss3.UploadPartInput{
-			Bucket: hBucket, Key: &key, UploadId: uploads[key].id, PartNumber: number, Body: bytes.NewReader(whole[i*partSize:][:partSize]),
+			Bucket: usualBucket, Key: &key, UploadId: uploads[key].id, PartNumber: number, Body: bytes.NewReader(whole[i*partSize:][:partSize]),
 		})
 		succeed(t, err)
 		uploads[key].parts[i] = types.CompletedPart{PartNumber: number, ETag: part.ETag}
@@ -55,7 +55,7 @@ func TestH8ACutOffSiteNeverServesAnUnfinishedUploadAsItsObject(t *testing.T) {
 	w.WaitHealthy()
 
 	// The link fails while they are being sent, and they are finished at Northgate.
-	w.hCutOffSouthmere()
+	w.cutOffSouthmere()
 	begin("control")
 	for key, u := range uploads {
 		for i := range u.parts {
@@ -64,7 +64,7 @@ func TestH8ACutOffSiteNeverServesAnUnfinishedUploadAsItsObject(t *testing.T) {
 			}
 		}
 		_, err := north.CompleteMultipartUpload(ctx, &awss3.CompleteMultipartUploadInput{
-			Bucket: hBucket, Key: &key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts[:]},
+			Bucket: usualBucket, Key: &key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts[:]},
 		})
 		succeed(t, err)
 	}
@@ -73,20 +73,20 @@ func TestH8ACutOffSiteNeverServesAnUnfinishedUploadAsItsObject(t *testing.T) {
 	w.Run("lab", "link", "--mbit=8")
 	w.Heal()
 	w.WaitFor("every server to be in sync", (*status.Report).Healthy)
-	w.hCutOffSouthmere()
+	w.cutOffSouthmere()
 	w.Run("lab", "link", "--mbit=0")
 
 	for key := range uploads {
-		current, err := north.HeadObject(ctx, &awss3.HeadObjectInput{Bucket: hBucket, Key: &key})
+		current, err := north.HeadObject(ctx, &awss3.HeadObjectInput{Bucket: usualBucket, Key: &key})
 		succeed(t, err)
-		answer, err := south.GetObject(ctx, &awss3.GetObjectInput{Bucket: hBucket, Key: &key, IfMatch: current.ETag})
+		answer, err := south.GetObject(ctx, &awss3.GetObjectInput{Bucket: usualBucket, Key: &key, IfMatch: current.ETag})
 		var got []byte
 		if err == nil {
 			got, err = io.ReadAll(answer.Body)
 			answer.Body.Close()
 		}
 		if err != nil {
-			t.Logf("%s cannot be read, which is no wrong answer: %s", key, hCode(err))
+			t.Logf("%s cannot be read, which is no wrong answer: %s", key, codeOf(err))
 		} else if !bytes.Equal(got, whole) {
 			t.Errorf("%s has only ever had %d bytes. With If-Match of its current ETag, the site gives %d, which end in %q",
 				key, len(whole), len(got), bytes.TrimSpace(got[max(0, len(got)-320):]))
@@ -112,7 +112,7 @@ func TestH9ASyncAtACutOffSiteDeletesNothing(t *testing.T) {
 	}
 	for _, name := range []string{"control", "result"} {
 		if name == "result" {
-			w.hCutOffSouthmere()
+			w.cutOffSouthmere()
 		}
 		succeed(t, os.WriteFile(filepath.Join(local, name), []byte("a week's work"), 0o644))
 		at(gridtest.North, local, "s3://partly/runs/")

@@ -16,8 +16,8 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// gPeakMemory returns the most MiB that a process of the grid has had.
-func gPeakMemory(t *testing.T, w *world, name string) (peak int) {
+// peakMemory returns the most MiB that a process of the grid has had.
+func peakMemory(t *testing.T, w *world, name string) (peak int) {
 	for _, p := range w.State().Processes {
 		if p.Name == name {
 			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID))
@@ -39,7 +39,7 @@ func TestG15AKeysDocumentsStayWithinItsMemory(t *testing.T) {
 	const requests, allowed = 24, 600 // MiB
 	for _, filler := range []string{"       ", "<Part/>"} {
 		document := "<CompleteMultipartUpload>" + strings.Repeat(filler, 590_000) + "</CompleteMultipartUpload>"
-		before := gPeakMemory(t, w, gridtest.North+"-s3")
+		before := peakMemory(t, w, gridtest.North+"-s3")
 		var senders sync.WaitGroup
 		for range requests {
 			request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.urls[gridtest.North+"-s3"]+"/partly/key?uploadId=1", strings.NewReader(document))
@@ -54,7 +54,7 @@ func TestG15AKeysDocumentsStayWithinItsMemory(t *testing.T) {
 			})
 		}
 		senders.Wait()
-		grown := gPeakMemory(t, w, gridtest.North+"-s3") - before
+		grown := peakMemory(t, w, gridtest.North+"-s3") - before
 		if t.Logf("with %q, the peak rose by %d MiB", filler, grown); grown > allowed {
 			t.Errorf("%d requests of 4 MiB, about an upload that does not exist, took %d MiB of the gateway", requests, grown)
 		}

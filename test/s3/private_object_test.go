@@ -42,29 +42,29 @@ func TestK8EveryWayToPutAnObjectKeepsItPrivate(t *testing.T) {
 	ada, bob, private := w.connect(t, w.keys["ada"]), w.connect(t, w.keys["bob"]), types.ObjectCannedACLPrivate
 	keys := []string{"put", "copied", "joined"}
 	for _, key := range keys {
-		succeed(t, hPut(ctx, ada, key, "public"))
+		succeed(t, putObject(ctx, ada, key, "public"))
 	}
-	_, err := ada.PutObject(ctx, &awss3.PutObjectInput{Bucket: hBucket, Key: &keys[0], Body: strings.NewReader("secret"), ACL: private})
+	_, err := ada.PutObject(ctx, &awss3.PutObjectInput{Bucket: usualBucket, Key: &keys[0], Body: strings.NewReader("secret"), ACL: private})
 	succeed(t, err)
-	_, err = ada.CopyObject(ctx, &awss3.CopyObjectInput{Bucket: hBucket, Key: &keys[1], CopySource: new(*hBucket + "/put"), ACL: private})
+	_, err = ada.CopyObject(ctx, &awss3.CopyObjectInput{Bucket: usualBucket, Key: &keys[1], CopySource: new(*usualBucket + "/put"), ACL: private})
 	succeed(t, err)
-	begun, err := ada.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: hBucket, Key: &keys[2], ACL: private})
+	begun, err := ada.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: usualBucket, Key: &keys[2], ACL: private})
 	succeed(t, err)
 	one := new(int32(1))
-	part, err := ada.UploadPart(ctx, &awss3.UploadPartInput{Bucket: hBucket, Key: &keys[2], UploadId: begun.UploadId, PartNumber: one, Body: strings.NewReader("secret")})
+	part, err := ada.UploadPart(ctx, &awss3.UploadPartInput{Bucket: usualBucket, Key: &keys[2], UploadId: begun.UploadId, PartNumber: one, Body: strings.NewReader("secret")})
 	succeed(t, err)
 	_, err = ada.CompleteMultipartUpload(ctx, &awss3.CompleteMultipartUploadInput{
-		Bucket: hBucket, Key: &keys[2], UploadId: begun.UploadId,
+		Bucket: usualBucket, Key: &keys[2], UploadId: begun.UploadId,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: one, ETag: part.ETag}}},
 	})
 	succeed(t, err)
 	for _, key := range keys {
-		if hers, his := hGet(ctx, ada, key), hGet(ctx, bob, key); hers != "secret" || his != "(AccessDenied)" {
+		if hers, his := startOf(ctx, ada, key), startOf(ctx, bob, key); hers != "secret" || his != "(AccessDenied)" {
 			t.Errorf("%s: Ada gets %s, and Bob %s", key, hers, his)
 		}
 	}
-	_, err = ada.PutObject(ctx, &awss3.PutObjectInput{Bucket: hBucket, Key: new("other"), ACL: types.ObjectCannedACLPublicRead})
-	if hCode(err) != "NotImplemented" {
-		t.Errorf("another ACL gave %s", hCode(err))
+	_, err = ada.PutObject(ctx, &awss3.PutObjectInput{Bucket: usualBucket, Key: new("other"), ACL: types.ObjectCannedACLPublicRead})
+	if codeOf(err) != "NotImplemented" {
+		t.Errorf("another ACL gave %s", codeOf(err))
 	}
 }

@@ -2,14 +2,8 @@ package s3
 
 import (
 	"bytes"
-	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -21,76 +15,19 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// hWeb trusts both S3 gateways.
-func (w *world) hWeb(t *testing.T) *http.Client {
-	roots := x509.NewCertPool()
-	for _, site := range []string{gridtest.North, gridtest.South} {
-		text, err := os.ReadFile(w.certificate(site))
-		succeed(t, err)
-		roots.AppendCertsFromPEM(text)
-	}
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 64}
-	t.Cleanup(transport.CloseIdleConnections)
-	return &http.Client{Transport: transport}
-}
-
-// hAt is Ada's client of one site's gateway. It never repeats a request.
-func (w *world) hAt(t *testing.T, site string) *awss3.Client {
-	return awss3.New(w.connect(t, w.keys["ada"]).Options(), func(o *awss3.Options) {
-		o.BaseEndpoint, o.HTTPClient = new(w.urls[site+"-s3"]), w.hWeb(t)
-	})
-}
-
-var hBucket = new("partly")
-
-func hPut(ctx context.Context, s3 *awss3.Client, key, contents string) error {
-	_, err := s3.PutObject(ctx, &awss3.PutObjectInput{Bucket: hBucket, Key: &key, Body: strings.NewReader(contents)})
-	return err
-}
-
-func hDelete(ctx context.Context, s3 *awss3.Client, key string) error {
-	_, err := s3.DeleteObject(ctx, &awss3.DeleteObjectInput{Bucket: hBucket, Key: &key})
-	return err
-}
-
-// hGet returns the start of an object, or its error's code in brackets.
-func hGet(ctx context.Context, s3 *awss3.Client, key string) string {
-	got, err := s3.GetObject(ctx, &awss3.GetObjectInput{Bucket: hBucket, Key: &key})
-	if err != nil {
-		return "(" + hCode(err) + ")"
-	}
-	defer got.Body.Close()
-	start, _ := io.ReadAll(io.LimitReader(got.Body, 40))
-	return string(start)
-}
-
-type hRefusal interface {
-	error
-	ErrorCode() string
-}
-
-func hCode(err error) string {
-	if refusal, ok := errors.AsType[hRefusal](err); ok {
-		return refusal.ErrorCode()
-	} else if err != nil {
-		return err.Error()
-	}
-	return "OK"
-}
-
 // A copy onto itself is how a client changes an object's metadata: rclone does so to set a time. In
 // either order with a PUT, the object ends with that PUT's bytes.
 func TestH3ACopyOntoItselfUndoesNoPut(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t)
-	ctx, north, south := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)
+	ctx, north, south := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)
 	for _, key := range []string{"control", "raced"} {
-		succeed(t, hPut(ctx, north, key, strings.Repeat("old ", 16<<20)))
+		succeed(t, putObject(ctx, north, key, strings.Repeat("old ", 16<<20)))
 		copied := make(chan error, 1)
 		go func() {
 			_, err := north.CopyObject(ctx, &awss3.CopyObjectInput{
-				Bucket: hBucket, Key: &key, CopySource: new(*hBucket + "/" + key),
+				Bucket: usualBucket, Key: &key, CopySource: new(*usualBucket + "/" + key),
 				MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"mtime": "1"},
 			})
 			copied <- err
@@ -99,31 +36,31 @@ func TestH3ACopyOntoItselfUndoesNoPut(t *testing.T) {
 			copied <- <-copied
 		}
 		time.Sleep(50 * time.Millisecond)
-		succeed(t, hPut(ctx, south, key, "new"))
-		outcome := hCode(<-copied)
-		if got := hGet(ctx, south, key); got != "new" {
+		succeed(t, putObject(ctx, south, key, "new"))
+		outcome := codeOf(<-copied)
+		if got := startOf(ctx, south, key); got != "new" {
 			t.Errorf("%s: a PUT was confirmed, a change of metadata gave %s, and the object is back to %.12q", key, outcome, got)
 		}
 	}
 }
 
-// hBesidePruning does work beside the deletion of a directory's only key, each time a little later.
-func hBesidePruning(t *testing.T, w *world, name string, work func(s3 *awss3.Client, dir string) string) map[string]int {
-	ctx, north, south := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)
+// besidePruning does work beside the deletion of a directory's only key, each time a little later.
+func besidePruning(t *testing.T, w *world, name string, work func(s3 *awss3.Client, dir string) string) map[string]int {
+	ctx, north, south := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)
 	outcomes := map[string]int{}
 	for i := range 200 {
 		dir := fmt.Sprint(name, i, "/")
-		succeed(t, hPut(ctx, north, dir+"old", "x"))
+		succeed(t, putObject(ctx, north, dir+"old", "x"))
 		began := time.Now()
-		succeed(t, hPut(ctx, north, dir+"old", "y"))
+		succeed(t, putObject(ctx, north, dir+"old", "y"))
 		oneChange := time.Since(began)
 		deleted := make(chan error, 1)
-		go func() { deleted <- hDelete(ctx, north, dir+"old") }()
+		go func() { deleted <- deleteObject(ctx, north, dir+"old") }()
 		time.Sleep(oneChange * time.Duration(i%20) / 10)
 		outcome := work(south, dir)
 		succeed(t, <-deleted)
 		if key, made := strings.CutPrefix(outcome, "made "); made {
-			if outcome = "OK"; strings.HasPrefix(hGet(ctx, south, key), "(") {
+			if outcome = "OK"; strings.HasPrefix(startOf(ctx, south, key), "(") {
 				outcome = "lost"
 			}
 		}
@@ -139,9 +76,9 @@ func TestH5AFolderThatWasPutOutlivesItsLastKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	for name, last := range map[string]string{"control": "new", "folder": ""} {
-		outcomes := hBesidePruning(t, w, name, func(s3 *awss3.Client, dir string) string {
-			if err := hPut(t.Context(), s3, dir+last, ""); err != nil {
-				return hCode(err)
+		outcomes := besidePruning(t, w, name, func(s3 *awss3.Client, dir string) string {
+			if err := putObject(t.Context(), s3, dir+last, ""); err != nil {
+				return codeOf(err)
 			}
 			return "made " + dir + last
 		})
@@ -156,7 +93,7 @@ func TestH5OnlyOneExclusivePutOfAFolderSucceeds(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t)
-	gateways := []*awss3.Client{w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)}
+	gateways := []*awss3.Client{w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)}
 	for name, end := range map[string]string{"control": "", "folder": "/"} {
 		twice := 0
 		for i := range 50 {
@@ -164,7 +101,7 @@ func TestH5OnlyOneExclusivePutOfAFolderSucceeds(t *testing.T) {
 			var failures [2]error
 			for n, s3 := range gateways {
 				both.Go(func() {
-					_, failures[n] = s3.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: hBucket, Key: new(fmt.Sprint(name, i, end)), IfNoneMatch: new("*")})
+					_, failures[n] = s3.PutObject(t.Context(), &awss3.PutObjectInput{Bucket: usualBucket, Key: new(fmt.Sprint(name, i, end)), IfNoneMatch: new("*")})
 				})
 			}
 			both.Wait()
@@ -183,16 +120,16 @@ func TestH4ACompleteThatIsRepeatedDoesNotDenyItsOwnSuccess(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t)
-	ctx, gateways := t.Context(), []*awss3.Client{w.hAt(t, gridtest.North), w.hAt(t, gridtest.South)}
+	ctx, gateways := t.Context(), []*awss3.Client{w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)}
 	for name, condition := range map[string]*string{"plain": nil, "exclusive": new("*")} {
 		outcomes := map[string]int{}
 		for i := range 100 {
 			key := new(fmt.Sprint(name, i))
-			begun, err := gateways[0].CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: hBucket, Key: key})
+			begun, err := gateways[0].CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: usualBucket, Key: key})
 			succeed(t, err)
 			began := time.Now()
 			part, err := gateways[0].UploadPart(ctx, &awss3.UploadPartInput{
-				Bucket: hBucket, Key: key, UploadId: begun.UploadId, PartNumber: new(int32(1)), Body: bytes.NewReader(make([]byte, 1000)),
+				Bucket: usualBucket, Key: key, UploadId: begun.UploadId, PartNumber: new(int32(1)), Body: bytes.NewReader(make([]byte, 1000)),
 			})
 			succeed(t, err)
 			oneChange := time.Since(began)
@@ -201,7 +138,7 @@ func TestH4ACompleteThatIsRepeatedDoesNotDenyItsOwnSuccess(t *testing.T) {
 			for n, s3 := range gateways {
 				both.Go(func() {
 					_, failures[n] = s3.CompleteMultipartUpload(ctx, &awss3.CompleteMultipartUploadInput{
-						Bucket: hBucket, Key: key, UploadId: begun.UploadId, IfNoneMatch: condition,
+						Bucket: usualBucket, Key: key, UploadId: begun.UploadId, IfNoneMatch: condition,
 						MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}},
 					})
 				})
@@ -209,7 +146,7 @@ func TestH4ACompleteThatIsRepeatedDoesNotDenyItsOwnSuccess(t *testing.T) {
 			}
 			both.Wait()
 			for _, err := range failures {
-				outcomes[hCode(err)]++
+				outcomes[codeOf(err)]++
 			}
 		}
 		t.Log(name, outcomes)
@@ -224,15 +161,15 @@ func TestH11ARepeatedDeleteLeavesNoPrefixBehind(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t)
-	ctx, north, south, ada := t.Context(), w.hAt(t, gridtest.North), w.hAt(t, gridtest.South), w.ClientOf("ada", gridtest.North)
+	ctx, north, south, ada := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South), w.ClientOf("ada", gridtest.North)
 	for _, dir := range []string{"control", "interrupted"} {
-		succeed(t, hPut(ctx, south, dir+"/key", "x"))
+		succeed(t, putObject(ctx, south, dir+"/key", "x"))
 	}
-	succeed(t, hDelete(ctx, south, "control/key"))
+	succeed(t, deleteObject(ctx, south, "control/key"))
 
 	w.Run("lab", "link", "--rtt=600ms") // which leaves time to kill the gateway before it hears that the key has gone
 	first := make(chan error, 1)
-	go func() { first <- hDelete(ctx, south, "interrupted/key") }()
+	go func() { first <- deleteObject(ctx, south, "interrupted/key") }()
 	time.Sleep(500 * time.Millisecond)
 	w.Kill(gridtest.South + "-s3")
 	w.Run("lab", "link", "--rtt=1ms")
@@ -245,14 +182,14 @@ func TestH11ARepeatedDeleteLeavesNoPrefixBehind(t *testing.T) {
 		}
 		return nil
 	})
-	succeed(t, hDelete(ctx, north, "interrupted/key"))
+	succeed(t, deleteObject(ctx, north, "interrupted/key"))
 
 	for _, dir := range []string{"control", "interrupted"} {
-		succeed(t, hDelete(ctx, north, dir+"/"))
-		page, err := north.ListObjectsV2(ctx, &awss3.ListObjectsV2Input{Bucket: hBucket, Prefix: &dir, Delimiter: new("/")})
+		succeed(t, deleteObject(ctx, north, dir+"/"))
+		page, err := north.ListObjectsV2(ctx, &awss3.ListObjectsV2Input{Bucket: usualBucket, Prefix: &dir, Delimiter: new("/")})
 		succeed(t, err)
-		if err := hPut(ctx, north, dir, "x"); err != nil || len(page.CommonPrefixes) > 0 {
-			t.Errorf("%s/ has no keys, but %d prefix is listed, and a PUT of that name gives %s", dir, len(page.CommonPrefixes), hCode(err))
+		if err := putObject(ctx, north, dir, "x"); err != nil || len(page.CommonPrefixes) > 0 {
+			t.Errorf("%s/ has no keys, but %d prefix is listed, and a PUT of that name gives %s", dir, len(page.CommonPrefixes), codeOf(err))
 		}
 	}
 }
@@ -262,30 +199,30 @@ func TestH3ACopyInPartsOntoItselfUndoesNoPut(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t)
-	ctx, s3 := t.Context(), w.hAt(t, gridtest.North)
+	ctx, s3 := t.Context(), w.adaAt(t, gridtest.North)
 	succeed(t, w.ClientOf("ada", gridtest.North).Symlink(ctx, ".", "/ada/partly/here"))
 	for key, want := range map[string][2]string{"control": {"OK", "old"}, "raced": {"PreconditionFailed", "new"}} {
-		succeed(t, hPut(ctx, s3, key, "old"))
-		begun, err := s3.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: hBucket, Key: &key})
+		succeed(t, putObject(ctx, s3, key, "old"))
+		begun, err := s3.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: usualBucket, Key: &key})
 		succeed(t, err)
 		copyFrom := func(source string) (*awss3.UploadPartCopyOutput, error) {
 			return s3.UploadPartCopy(ctx, &awss3.UploadPartCopyInput{
-				Bucket: hBucket, Key: &key, UploadId: begun.UploadId, PartNumber: new(int32(1)), CopySource: new(*hBucket + "/" + source),
+				Bucket: usualBucket, Key: &key, UploadId: begun.UploadId, PartNumber: new(int32(1)), CopySource: new(*usualBucket + "/" + source),
 			})
 		}
-		if _, err := copyFrom("here/" + key); hCode(err) != "InvalidArgument" {
-			t.Errorf("a copy from the same object by another key gave %s", hCode(err))
+		if _, err := copyFrom("here/" + key); codeOf(err) != "InvalidArgument" {
+			t.Errorf("a copy from the same object by another key gave %s", codeOf(err))
 		}
 		part, err := copyFrom(key)
 		succeed(t, err)
 		if key == "raced" {
-			succeed(t, hPut(ctx, s3, key, "new"))
+			succeed(t, putObject(ctx, s3, key, "new"))
 		}
 		_, err = s3.CompleteMultipartUpload(ctx, &awss3.CompleteMultipartUploadInput{
-			Bucket: hBucket, Key: &key, UploadId: begun.UploadId,
+			Bucket: usualBucket, Key: &key, UploadId: begun.UploadId,
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag}}},
 		})
-		if got := [2]string{hCode(err), hGet(ctx, s3, key)}; got != want {
+		if got := [2]string{codeOf(err), startOf(ctx, s3, key)}; got != want {
 			t.Errorf("%s: the answer and the object are %q, not %q", key, got, want)
 		}
 	}

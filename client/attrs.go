@@ -33,11 +33,12 @@ func (d *Dir) Chtimes(ctx context.Context, name string, atime, mtime time.Time) 
 	return d.setAttr(ctx, "chtimes", name, &wire.AttrChange{Atime: nanoseconds(atime), Mtime: nanoseconds(mtime)})
 }
 
+// nanoseconds gives the nearest time that can be stored, as Linux does.
 func nanoseconds(t time.Time) *int64 {
 	if t.IsZero() {
 		return nil
 	}
-	return new(t.UnixNano())
+	return new(int64(t.Sub(time.Unix(0, 0))))
 }
 
 func (d *Dir) setAttr(ctx context.Context, op, name string, change *wire.AttrChange) error {

@@ -80,11 +80,11 @@ func pour(ctx context.Context, to sink, from contents, spans []span, moved *atom
 			moved.Add(int64(n))
 			at += int64(n)
 			if err == io.EOF && at < end {
-				return nil // it has been cut short, and its copy ends there too
+				return from.checkUnchanged() // if it passes, it only overstates its size, as in /sys
 			}
 		}
 	}
-	return to.Skip(size - at)
+	return cmp.Or(from.checkUnchanged(), to.Skip(size-at))
 }
 
 // equalContents compares two files of one size. It does not read where both have a hole.

@@ -140,8 +140,7 @@ func (j *Job) sameContents(ctx context.Context, source, dest file) (bool, error)
 }
 
 // transfer puts a new file under the destination's name. It takes the attributes from the
-// open file before it reads. So a source that changes meanwhile ends up with a later time
-// than its copy, and is copied again by the next sync.
+// open file before it reads, and fails if the source changes meanwhile.
 func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fileRef, err error) {
 	n := newFile{kind: from.info.mode.Type(), device: from.info.device, replace: j.howToReplace(from, to)}
 	action, dataBytes := "copy", int64(0)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -92,6 +93,9 @@ func (d *gridDir) listed(_ context.Context, seen *info) (file, error) {
 }
 
 func (d *gridDir) refuses(ctx context.Context, want attrs) (refused Properties, err error) {
+	if t := want.mtime; !t.IsZero() && !time.Unix(0, t.UnixNano()).Equal(t) {
+		return 0, fmt.Errorf("a file for %s is dated %d, and the grid keeps only the years 1678 to 2261; give it another time", d.Path(), t.Year())
+	}
 	checks := map[Properties]ownerCheck{}
 	if want.uid != nil {
 		checks[Owner] = ownerCheck{Owner, *want.uid}
@@ -276,3 +280,6 @@ type gridContents struct {
 }
 
 func (c gridContents) close() { c.File.Close() }
+
+// checkUnchanged has nothing to do, as one generation is read from start to end.
+func (gridContents) checkUnchanged() error { return nil }

@@ -175,6 +175,17 @@ func (f *localFile) NextData(offset int64) (start, end int64, err error) {
 	return start, end, f.failure("seek", err)
 }
 
+func (f *localFile) checkUnchanged() error {
+	var s unix.Stat_t
+	if err := unix.Fstat(f.fd, &s); err != nil {
+		return f.failure("stat", err)
+	}
+	if now := localInfo(f.stat.name, &s); now.size != f.stat.size || !now.mtime.Equal(f.stat.mtime) {
+		return fmt.Errorf("%s changed while it was read, and was left out; copy it again once it is at rest", f.path)
+	}
+	return nil
+}
+
 func (f *localFile) enter(context.Context) (dir, error) {
 	fd, err := unix.FcntlInt(uintptr(f.fd), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
@@ -217,7 +228,7 @@ func timespec(t time.Time) unix.Timespec {
 	if t.IsZero() {
 		return unix.Timespec{Nsec: unix.UTIME_OMIT}
 	}
-	return unix.NsecToTimespec(t.UnixNano())
+	return unix.Timespec{Sec: t.Unix(), Nsec: int64(t.Nanosecond())}
 }
 
 func (f *localFile) setXattr(_ context.Context, name string, value []byte) error {

@@ -67,6 +67,8 @@ type contents interface {
 	io.ReaderAt
 	// NextData returns the first stretch from offset on that is not a hole, or io.EOF.
 	NextData(offset int64) (start, end int64, err error)
+	// checkUnchanged fails if what has been read may not be what the file had when it was opened.
+	checkUnchanged() error
 }
 
 // A fileRef finds a file again, to give it a further name. It holds nothing open.

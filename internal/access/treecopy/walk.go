@@ -61,11 +61,18 @@ type ownWork struct {
 const (
 	markXattr  = "user.twinfs-unfinished" // on the grid
 	markPrefix = ".twinfs-unfinished-"    // of a local file's name
+	markBytes  = 12
 )
 
 func (j *Job) markOf(source file) string {
 	sum := sha256.Sum256(fmt.Append(nil, source.identity(), " ", j.Archive))
-	return fmt.Sprintf("%x", sum[:12])
+	return fmt.Sprintf("%x", sum[:markBytes])
+}
+
+// isMark reports whether a file is the mark of an unfinished copy.
+func isMark(i *info) bool {
+	digits, ok := strings.CutPrefix(i.name, markPrefix)
+	return ok && i.mode.IsRegular() && i.size == 0 && len(digits) == 2*markBytes && strings.Trim(digits, "0123456789abcdef") == ""
 }
 
 // partialName is for a file that is about to be renamed into place.
@@ -356,7 +363,7 @@ func (j *Job) merge(ctx context.Context, children *sync.WaitGroup, from entry, s
 		if destErr != nil || ctx.Err() != nil {
 			return destErr
 		}
-		if !j.excluded.match(to.below, i) && !strings.HasPrefix(i.name, markPrefix) {
+		if !j.excluded.match(to.below, i) && !isMark(i) {
 			j.start(ctx, children, from.child(source, i.name, i), to)
 		}
 	}

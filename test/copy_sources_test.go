@@ -4,16 +4,18 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/access/treecopy"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // "A file shows only when it is whole": a copy that succeeds has contents that its source had.
 func TestT14ACopyOfAFileThatIsRewrittenMeanwhileFailsOrIsWhole(t *testing.T) {
-	knownbug.Open(t, "T14")
+	t.Parallel()
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--mbit=400")
 	c := g.Client(gridtest.North)
 	const size = 128 << 20
@@ -43,7 +45,7 @@ func TestT14ACopyOfAFileThatIsRewrittenMeanwhileFailsOrIsWhole(t *testing.T) {
 }
 
 func TestT15ASyncThatSucceedsLeavesNothingOut(t *testing.T) {
-	knownbug.Open(t, "T15")
+	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
 	source := t.TempDir()
 	dirs := []string{".control", ".twinfs-unfinished-notes"}
@@ -58,5 +60,22 @@ func TestT15ASyncThatSucceedsLeavesNothingOut(t *testing.T) {
 		if _, err := g.Try("cat", "/copy/"+dir+"/f"); err != nil {
 			t.Errorf("the sync succeeded, but: %v", err)
 		}
+	}
+}
+
+func TestX51ATimeThatCannotBeKeptIsNotTurnedIntoAnother(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	far := time.Date(2400, 1, 1, 0, 0, 0, 0, time.UTC)
+	putText(t, c, "/f", "")
+	succeed(t, c.Chtimes(t.Context(), "/f", far, far))
+	if info, err := c.Stat(t.Context(), "/f"); err != nil || info.ModTime().Year() != 2262 {
+		t.Errorf("the file is %v, %v; want the last time that can be kept", info, err)
+	}
+	source := filepath.Join(t.TempDir(), "f")
+	succeed(t, os.WriteFile(source, nil, 0o644))
+	succeed(t, syscall.UtimesNano(source, []syscall.Timespec{{Sec: far.Unix()}, {Sec: far.Unix()}}))
+	if info, err := os.Stat(source); err == nil && info.ModTime().Equal(far) { // not every file system can
+		wantRefusal(t, g, "dated", "cp", source, "twinfs:/copy")
 	}
 }

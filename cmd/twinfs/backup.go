@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/meta"
 	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func init() {
@@ -51,7 +53,19 @@ the credentials with it.`,
 		if err != nil {
 			return err
 		}
-		summary, err := backup.Take(ctx, dialer, source, args[0])
+		// A backup is worth most when the grid is in trouble, so one is taken even if it takes no changes.
+		record, err := announceBackup(ctx, router)
+		if err != nil && *from == "" && !errors.Is(err, wire.Invalid) { // which is release 0.1.0's answer
+			return fmt.Errorf("telling the primary: %w; try again, or do without by naming a server with --from", err)
+		}
+		if *from != "" {
+			record = 0
+		}
+		unannounced := err
+		summary, err := backup.Take(ctx, dialer, source, record, args[0])
+		if err == nil && unannounced != nil {
+			cmd.PrintErrf("warning: the primary was not told (%v), so a file that it goes on to compact cannot be restored from this backup\n", unannounced)
+		}
 		switch {
 		case err != nil:
 		case *asJSON:
@@ -61,6 +75,14 @@ the credentials with it.`,
 		}
 		return err
 	})
+}
+
+// announceBackup has the primary keep what a backup will list of the files that nobody changes. It returns
+// the record that the backup must have for that to hold.
+func announceBackup(ctx context.Context, router *metaclient.Router) (record uint64, err error) {
+	note := &wire.Upkeep{Op: &wire.Upkeep_NoteBackup{NoteBackup: &wire.NoteBackup{}}}
+	reply, err := router.Do(ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: note}})
+	return reply.GetUpkeep().GetRecord(), err
 }
 
 func restoreCommand(a *app) *cobra.Command {

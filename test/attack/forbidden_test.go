@@ -121,6 +121,7 @@ func (g *target) administer(t *testing.T, credential string) {
 		&wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{Address: "elsewhere:1"}}},
 		&wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Full: true}}},
 		&wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: &wire.ChangeStore{Name: "northgate-store1", Action: wire.ChangeStore_REMOVE}}},
+		&wire.Upkeep{Op: &wire.Upkeep_NoteBackup{NoteBackup: &wire.NoteBackup{}}},
 		&wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{}}},
 		&wire.Upkeep{Op: &wire.Upkeep_SetLinkPolicy{SetLinkPolicy: &wire.LinkPolicy{}}},
 	} {

@@ -24,6 +24,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -71,8 +72,10 @@ func Source(grid *config.Grid, report *status.Report, site string) (config.Node,
 	return node, nil
 }
 
-// Take copies a server's state to path, replacing what was there only if it succeeds.
-func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, path string) (*Summary, error) {
+var errBehind = errors.New("it is behind the primary; try again, or choose another with --from")
+
+// Take copies a server's state, as of the given record or a later one, to path. It replaces what was there only if it succeeds.
+func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, record uint64, path string) (*Summary, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), durable.TempPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("cannot write %s: %w; name a file in a folder that you may write to", path, cmp.Or(errors.Unwrap(err), err))
@@ -81,7 +84,14 @@ func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, path 
 	defer file.Close()
 	summary := &Summary{Server: from.Name, Time: time.Now()}
 	w := bufio.NewWriter(file)
-	if summary.Seq, err = fetch(ctx, dialer, from, w); err != nil {
+	// A follower hears of a commit a moment after the client does.
+	for pause := 10 * time.Millisecond; ; pause *= 2 {
+		summary.Seq, err = fetch(ctx, dialer, from, record, w)
+		if err != errBehind || pause > 10*time.Second || !wait.Sleep(ctx, pause) {
+			break
+		}
+	}
+	if err != nil {
 		return nil, fmt.Errorf("copying from %s: %w", from.Name, err)
 	}
 	if err := cmp.Or(w.Flush(), file.Sync()); err != nil {
@@ -96,7 +106,8 @@ func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, path 
 	return summary, durable.SyncDir(filepath.Dir(path))
 }
 
-func fetch(ctx context.Context, dialer *transport.Dialer, from config.Node, w io.Writer) (seq uint64, err error) {
+// fetch writes nothing if it fails with errBehind.
+func fetch(ctx context.Context, dialer *transport.Dialer, from config.Node, least uint64, w io.Writer) (seq uint64, err error) {
 	conn, err := dialer.Dial(from)
 	if err != nil {
 		return 0, err
@@ -106,18 +117,22 @@ func fetch(ctx context.Context, dialer *transport.Dialer, from config.Node, w io
 	if err != nil {
 		return 0, transport.FromError(err)
 	}
+	chunk, err := stream.Recv()
+	if err != nil {
+		return 0, transport.FromError(err)
+	}
+	if seq = chunk.GetHead().GetSeq(); seq < least {
+		return 0, errBehind
+	}
 	if err := writeLabel(w, &wire.BackupLabel{Grid: dialer.Grid.ID, Server: from.Name, Time: time.Now().UnixNano()}); err != nil {
 		return 0, err
 	}
-	var export metadb.SnapshotChecker
-	for {
-		chunk, err := stream.Recv()
-		if err != nil {
-			return 0, transport.FromError(err)
-		}
-		seq = cmp.Or(seq, chunk.GetHead().GetSeq())
+	for export := new(metadb.SnapshotChecker); ; {
 		if err := cmp.Or(export.Check(chunk), writeFrame(w, chunk)); err != nil || chunk.Last {
 			return seq, err
+		}
+		if chunk, err = stream.Recv(); err != nil {
+			return 0, transport.FromError(err)
 		}
 	}
 }

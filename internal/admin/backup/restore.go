@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -21,14 +22,16 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
-	// epochLead is the least by which a restore moves the epoch on from the backup's.
+	// epochLead is by how much a restore moves the epoch on from the backup's, if the clock is behind that.
 	epochLead = 1_000_000
 	// termsPerEpoch turns that epoch into a Raft term that no lost voter has reached.
 	termsPerEpoch = 1 << 20
+	userSpread    = 1 << 26
 )
 
 // Restore fills the empty disk of a stopped metadata server from a backup, and
@@ -85,8 +88,11 @@ func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err 
 	}
 	// Stores obey only the newest epoch that they have seen, and nobody is left who
 	// knows it. It may come from an earlier restore of this very backup, and the time
-	// is what tells two restores apart.
-	epoch = max(head.Epochs[len(head.Epochs)-1].GetEpoch()+epochLead, uint64(time.Now().Unix()))
+	// is what tells two restores apart. Elections never catch up with its milliseconds.
+	epoch = uint64(time.Now().UnixMilli())
+	if last := head.Epochs[len(head.Epochs)-1].GetEpoch(); epoch <= last {
+		epoch = last + epochLead
+	}
 	fresh := &wire.StateHead{Seq: head.Seq, Epochs: []*wire.Position{{Epoch: epoch, Seq: 1}}}
 	return epoch, head.Seq, metadb.Seed(ctx, vfs.Default, dir, fresh, func() (keys kv.Changes, last bool, err error) {
 		chunk := first
@@ -110,6 +116,8 @@ func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Lo
 	view := l.View(metadb.Latest)
 	tx := kv.NewDraft(view)
 	namespace.SkipNumbers(tx, age)
+	// Users' numbers are too few to outrun a directory that is imported, so two restores are kept apart by chance too.
+	accounts.SkipNumbers(tx, rand.Uint32N(userSpread))
 	catalog.KeepOrphans(tx, 0)
 	catalog.KeepOrphans(tx, 1)
 	if err = errors.Join(namespace.EndAllSessions(tx), view.Close()); err == nil {

@@ -73,6 +73,18 @@ func (c *comparison) compare(ctx context.Context, ino uint64) error {
 	return c.send(&wire.Salvaged{End: true, Failure: wire.FailureOf(c.sendContents(ctx, was))})
 }
 
+// lacksGivenUpBlob reports whether the grid's file is short of a copy of a blob that the other history no longer had.
+func (c *comparison) lacksGivenUpBlob(ino uint64) (lacks bool, err error) {
+	scanErr := catalog.EachExtent(c.now, ino, func(e catalog.Extent) bool {
+		name := catalog.BlobName{Ino: ino, ID: e.Blob}
+		is, isErr := catalog.FindBlob(c.now, name)
+		was, wasErr := catalog.FindBlob(c.then, name)
+		lacks, err = was == nil && is != nil && is.Need() != catalog.Nothing, errors.Join(isErr, wasErr)
+		return !lacks && err == nil
+	})
+	return lacks, errors.Join(err, scanErr)
+}
+
 // fingerprint sums up a file's extents. Each history may have saved a file once
 // more, so equal generations prove nothing.
 func fingerprint(r kv.Reader, ino uint64) []byte {

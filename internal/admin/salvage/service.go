@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -121,17 +122,36 @@ func (s *Service) read(ctx context.Context, old *metadb.DB, fork uint64, content
 		c.stores = storeclient.New(storeclient.Options{Dialer: s.Dialer, Stores: func(context.Context) ([]*wire.StoreInfo, error) { return stores, nil }})
 		defer c.stores.Close()
 	}
+	// Compaction changes no inode, yet deletes copies that the grid may be counting on.
 	var failed error
-	visit := func(key []byte) bool {
-		failed = cmp.Or(ctx.Err(), c.compare(ctx, namespace.InodeOf(key)), then.Err(), now.Err())
+	merged := map[uint64]bool{}
+	lo, hi := catalog.FileKeys()
+	err := old.ChangedKeys(fork, lo, hi, func(key []byte) bool {
+		var lacks bool
+		if lacks, failed = c.lacksGivenUpBlob(catalog.FileOf(key)); lacks {
+			merged[catalog.FileOf(key)] = true
+		}
+		failed = cmp.Or(failed, ctx.Err())
+		return failed == nil
+	})
+	compare := func(ino uint64) bool {
+		delete(merged, ino)
+		failed = cmp.Or(ctx.Err(), c.compare(ctx, ino), then.Err(), now.Err())
 		return failed == nil
 	}
-	lo, hi := namespace.InodeKeys()
-	err := old.ChangedKeys(fork, lo, hi, visit)
+	visit := func(key []byte) bool { return compare(namespace.InodeOf(key)) }
+	if lo, hi = namespace.InodeKeys(); err == nil && failed == nil {
+		err = old.ChangedKeys(fork, lo, hi, visit)
+	}
 	if errors.Is(err, metadb.ErrTrimmed) {
 		// This also lists files that only the grid has changed, which is the safe side.
 		then.Scan(lo, hi, func(key, _ []byte) bool { return visit(key) })
 		err = then.Err()
+	}
+	for _, ino := range slices.Sorted(maps.Keys(merged)) {
+		if err != nil || failed != nil || !compare(ino) {
+			break
+		}
 	}
 	return cmp.Or(failed, err)
 }

@@ -53,6 +53,23 @@ func (f *file) endReview() {
 	f.review, f.churn = 0, 0
 }
 
+var backupKey = []byte{'P'}
+
+// NoteBackup comes before a backup. A merge has its sources deleted, and a backup knows only those.
+// So the files that await compaction now are left as they are until they are next saved.
+func NoteBackup(tx kv.Txn) error {
+	k := writing(tx)
+	tx.Put(backupKey, appendUints(newValue(12), k.totals().place))
+	return k.close()
+}
+
+// inBackup reports whether the file has awaited compaction since before a backup.
+func (f *file) inBackup() bool {
+	var place uint64
+	f.load(backupKey, func(d *decoder) { place = d.Uint() })
+	return f.review != 0 && f.review <= place
+}
+
 // EachFragmented visits the files that compaction should look at.
 func EachFragmented(r kv.Reader, span Span, visit func(place, ino uint64) bool) error {
 	k := reading(r)
@@ -86,6 +103,9 @@ func (m *Merge) reset() { m.Sources, m.Pieces, m.Size = m.Sources[:0], m.Pieces[
 func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 	f, _ := reading(r).open(ino)
 	m := &Merge{Ino: ino, Version: f.version}
+	if f.inBackup() {
+		return m, f.close()
+	}
 	usable := make(map[BlobID]*Blob)
 	var candidates []*Blob
 	waiting, enough := 0, uint64(largeEnough)
@@ -188,8 +208,10 @@ func (f *file) chooseSources(candidates []*Blob) []*Blob {
 func Reviewed(tx kv.Txn, m *Merge) error {
 	f, ok := writing(tx).open(m.Ino)
 	if ok {
-		f.endReview()
-		if f.version != m.Version {
+		spared := f.inBackup()
+		if f.endReview(); spared {
+			f.churn = reviewAfter // so that its next save brings it back
+		} else if f.version != m.Version {
 			f.askForReview()
 		}
 		f.flush()
@@ -202,7 +224,7 @@ func Reviewed(tx kv.Txn, m *Merge) error {
 // the plan was made is left as the save has it.
 func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 	f, ok := writing(tx).open(m.Ino)
-	if !ok || len(receipts) == 0 {
+	if !ok || len(receipts) == 0 || f.inBackup() {
 		return f.close()
 	}
 	b := &Blob{BlobName: BlobName{m.Ino, IDOf(receipts[0].Blob)}, Size: m.Size, Checksum: receipts[0].Checksum}

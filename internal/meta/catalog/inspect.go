@@ -55,3 +55,14 @@ func CheckContents(r kv.Reader, ino uint64, c Contents) error {
 	}
 	return f.close()
 }
+
+// FileKeys returns the range of keys that holds the files' heads. Whatever changes a file's extents writes its key there.
+func FileKeys() (lo, hi []byte) { return headKey(0), kv.PrefixEnd(headKey(0)[:1]) }
+
+// FileOf returns the number of the inode that has a key in that range.
+func FileOf(key []byte) uint64 {
+	if len(key) != inoPrefix {
+		return 0
+	}
+	return binary.BigEndian.Uint64(key[1:])
+}

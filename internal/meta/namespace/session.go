@@ -25,8 +25,8 @@ const (
 	sessionSkip = 1 << 22
 	maxSkips    = 16
 	maxAge      = 2 * 366 * 24 * time.Hour
-	// sessionsPerSecond is more than a restored grid opens, on average, before it is restored again.
-	sessionsPerSecond = 1024
+	// sessionsPerSecond is more than a grid can open.
+	sessionsPerSecond = 1 << 14
 	// generationsPerSession puts the generations of two histories as far apart as their sessions.
 	generationsPerSession = 1 << 16
 	sweepBatch            = 1024 // keys that one EndSession deletes

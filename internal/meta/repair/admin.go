@@ -33,6 +33,11 @@ func (r *Repairer) administer(ctx context.Context, peer auth.Identity, req *wire
 		return err
 	case *wire.Upkeep_SetLinkPolicy:
 		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.SetLinkPolicy(tx, op.SetLinkPolicy) })
+	case *wire.Upkeep_NoteBackup:
+		return r.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) error {
+			reply.Record = env.Record
+			return catalog.NoteBackup(tx)
+		})
 	case *wire.Upkeep_ReleaseOrphans:
 		site := op.ReleaseOrphans.GetSite()
 		if site > 1 {

@@ -85,6 +85,7 @@ type Upkeep struct {
 	//	*Upkeep_SurveyStores
 	//	*Upkeep_ReleaseOrphans
 	//	*Upkeep_SetLinkPolicy
+	//	*Upkeep_NoteBackup
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -190,6 +191,15 @@ func (x *Upkeep) GetSetLinkPolicy() *LinkPolicy {
 	return nil
 }
 
+func (x *Upkeep) GetNoteBackup() *NoteBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_NoteBackup); ok {
+			return x.NoteBackup
+		}
+	}
+	return nil
+}
+
 type isUpkeep_Op interface {
 	isUpkeep_Op()
 }
@@ -223,6 +233,10 @@ type Upkeep_SetLinkPolicy struct {
 	SetLinkPolicy *LinkPolicy `protobuf:"bytes,20,opt,name=set_link_policy,json=setLinkPolicy,proto3,oneof"`
 }
 
+type Upkeep_NoteBackup struct {
+	NoteBackup *NoteBackup `protobuf:"bytes,26,opt,name=note_backup,json=noteBackup,proto3,oneof"`
+}
+
 func (*Upkeep_Register) isUpkeep_Op() {}
 
 func (*Upkeep_Heartbeat) isUpkeep_Op() {}
@@ -236,6 +250,8 @@ func (*Upkeep_SurveyStores) isUpkeep_Op() {}
 func (*Upkeep_ReleaseOrphans) isUpkeep_Op() {}
 
 func (*Upkeep_SetLinkPolicy) isUpkeep_Op() {}
+
+func (*Upkeep_NoteBackup) isUpkeep_Op() {}
 
 // RegisterStore begins a store's next incarnation. It takes no upload before the
 // reply, which has store, incarnation, epoch and now. Sent again with the same boot,
@@ -760,6 +776,43 @@ func (*SurveyStores) Descriptor() ([]byte, []int) {
 	return file_upkeep_proto_rawDescGZIP(), []int{7}
 }
 
+// NoteBackup keeps compaction from the files that a backup is about to list. Reply: record.
+type NoteBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackup) Reset() {
+	*x = NoteBackup{}
+	mi := &file_upkeep_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackup) ProtoMessage() {}
+
+func (x *NoteBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackup.ProtoReflect.Descriptor instead.
+func (*NoteBackup) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{8}
+}
+
 // ReleaseOrphans lets deletion go on at a site where a forced promotion stopped it.
 type ReleaseOrphans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -770,7 +823,7 @@ type ReleaseOrphans struct {
 
 func (x *ReleaseOrphans) Reset() {
 	*x = ReleaseOrphans{}
-	mi := &file_upkeep_proto_msgTypes[8]
+	mi := &file_upkeep_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +835,7 @@ func (x *ReleaseOrphans) String() string {
 func (*ReleaseOrphans) ProtoMessage() {}
 
 func (x *ReleaseOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[8]
+	mi := &file_upkeep_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +848,7 @@ func (x *ReleaseOrphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOrphans.ProtoReflect.Descriptor instead.
 func (*ReleaseOrphans) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{8}
+	return file_upkeep_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReleaseOrphans) GetSite() uint32 {
@@ -819,7 +872,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_upkeep_proto_msgTypes[9]
+	mi := &file_upkeep_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +884,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[9]
+	mi := &file_upkeep_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +897,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{9}
+	return file_upkeep_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreReport) GetInfo() *StoreInfo {
@@ -892,6 +945,7 @@ type UpkeepReply struct {
 	Register      bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
 	Stores        []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
 	Backlog       *Backlog               `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Record        uint64                 `protobuf:"varint,26,opt,name=record,proto3" json:"record,omitempty"` // that has the change
 	Revoked       []*ClientCredential    `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -899,7 +953,7 @@ type UpkeepReply struct {
 
 func (x *UpkeepReply) Reset() {
 	*x = UpkeepReply{}
-	mi := &file_upkeep_proto_msgTypes[10]
+	mi := &file_upkeep_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +965,7 @@ func (x *UpkeepReply) String() string {
 func (*UpkeepReply) ProtoMessage() {}
 
 func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[10]
+	mi := &file_upkeep_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +978,7 @@ func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpkeepReply.ProtoReflect.Descriptor instead.
 func (*UpkeepReply) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{10}
+	return file_upkeep_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpkeepReply) GetStore() uint32 {
@@ -983,6 +1037,13 @@ func (x *UpkeepReply) GetBacklog() *Backlog {
 	return nil
 }
 
+func (x *UpkeepReply) GetRecord() uint64 {
+	if x != nil {
+		return x.Record
+	}
+	return 0
+}
+
 func (x *UpkeepReply) GetRevoked() []*ClientCredential {
 	if x != nil {
 		return x.Revoked
@@ -1011,7 +1072,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_upkeep_proto_msgTypes[11]
+	mi := &file_upkeep_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1084,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[11]
+	mi := &file_upkeep_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1097,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{11}
+	return file_upkeep_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Backlog) GetSingleSiteFiles() uint64 {
@@ -1128,7 +1189,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
 	"\fupkeep.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\"\xb6\x03\n" +
+	"link.proto\x1a\vtypes.proto\"\xf0\x03\n" +
 	"\x06Upkeep\x126\n" +
 	"\bregister\x18\x01 \x01(\v2\x18.twinfs.v1.RegisterStoreH\x00R\bregister\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.twinfs.v1.StoreHeartbeatH\x00R\theartbeat\x12/\n" +
@@ -1137,7 +1198,9 @@ const file_upkeep_proto_rawDesc = "" +
 	" \x01(\v2\x16.twinfs.v1.ChangeStoreH\x00R\vchangeStore\x12>\n" +
 	"\rsurvey_stores\x18\v \x01(\v2\x17.twinfs.v1.SurveyStoresH\x00R\fsurveyStores\x12D\n" +
 	"\x0frelease_orphans\x18\f \x01(\v2\x19.twinfs.v1.ReleaseOrphansH\x00R\x0ereleaseOrphans\x12?\n" +
-	"\x0fset_link_policy\x18\x14 \x01(\v2\x15.twinfs.v1.LinkPolicyH\x00R\rsetLinkPolicyB\x04\n" +
+	"\x0fset_link_policy\x18\x14 \x01(\v2\x15.twinfs.v1.LinkPolicyH\x00R\rsetLinkPolicy\x128\n" +
+	"\vnote_backup\x18\x1a \x01(\v2\x15.twinfs.v1.NoteBackupH\x00R\n" +
+	"noteBackupB\x04\n" +
 	"\x02op\"\xbe\x01\n" +
 	"\rRegisterStore\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x18\n" +
@@ -1187,7 +1250,9 @@ const file_upkeep_proto_rawDesc = "" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\v\n" +
 	"\aRESTORE\x10\x03\"\x0e\n" +
-	"\fSurveyStores\"$\n" +
+	"\fSurveyStores\"\f\n" +
+	"\n" +
+	"NoteBackup\"$\n" +
 	"\x0eReleaseOrphans\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\"\xa6\x01\n" +
 	"\vStoreReport\x12(\n" +
@@ -1196,7 +1261,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\xb4\x02\n" +
+	"moreCopies\"\xcc\x02\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1206,7 +1271,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bregister\x18\x05 \x01(\bR\bregister\x12.\n" +
 	"\x06stores\x18\n" +
 	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12,\n" +
-	"\abacklog\x18\v \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x125\n" +
+	"\abacklog\x18\v \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x12\x16\n" +
+	"\x06record\x18\x1a \x01(\x04R\x06record\x125\n" +
 	"\arevoked\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\arevoked\"\xb5\x03\n" +
 	"\aBacklog\x12*\n" +
 	"\x11single_site_files\x18\x01 \x01(\x04R\x0fsingleSiteFiles\x12\x14\n" +
@@ -1238,7 +1304,7 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 }
 
 var file_upkeep_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_upkeep_proto_goTypes = []any{
 	(ChangeStore_Action)(0),  // 0: twinfs.v1.ChangeStore.Action
 	(*Upkeep)(nil),           // 1: twinfs.v1.Upkeep
@@ -1249,15 +1315,16 @@ var file_upkeep_proto_goTypes = []any{
 	(*ReportCopy)(nil),       // 6: twinfs.v1.ReportCopy
 	(*ChangeStore)(nil),      // 7: twinfs.v1.ChangeStore
 	(*SurveyStores)(nil),     // 8: twinfs.v1.SurveyStores
-	(*ReleaseOrphans)(nil),   // 9: twinfs.v1.ReleaseOrphans
-	(*StoreReport)(nil),      // 10: twinfs.v1.StoreReport
-	(*UpkeepReply)(nil),      // 11: twinfs.v1.UpkeepReply
-	(*Backlog)(nil),          // 12: twinfs.v1.Backlog
-	(*LinkPolicy)(nil),       // 13: twinfs.v1.LinkPolicy
-	(*DiskFault)(nil),        // 14: twinfs.v1.DiskFault
-	(*BlobID)(nil),           // 15: twinfs.v1.BlobID
-	(*Copy)(nil),             // 16: twinfs.v1.Copy
-	(*StoreInfo)(nil),        // 17: twinfs.v1.StoreInfo
+	(*NoteBackup)(nil),       // 9: twinfs.v1.NoteBackup
+	(*ReleaseOrphans)(nil),   // 10: twinfs.v1.ReleaseOrphans
+	(*StoreReport)(nil),      // 11: twinfs.v1.StoreReport
+	(*UpkeepReply)(nil),      // 12: twinfs.v1.UpkeepReply
+	(*Backlog)(nil),          // 13: twinfs.v1.Backlog
+	(*LinkPolicy)(nil),       // 14: twinfs.v1.LinkPolicy
+	(*DiskFault)(nil),        // 15: twinfs.v1.DiskFault
+	(*BlobID)(nil),           // 16: twinfs.v1.BlobID
+	(*Copy)(nil),             // 17: twinfs.v1.Copy
+	(*StoreInfo)(nil),        // 18: twinfs.v1.StoreInfo
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
@@ -1265,23 +1332,24 @@ var file_upkeep_proto_depIdxs = []int32{
 	6,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
 	7,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
 	8,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
-	9,  // 5: twinfs.v1.Upkeep.release_orphans:type_name -> twinfs.v1.ReleaseOrphans
-	13, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
-	5,  // 7: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
-	14, // 8: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
-	4,  // 9: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
-	15, // 10: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	16, // 11: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 12: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	17, // 13: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	10, // 14: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	12, // 15: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
-	5,  // 16: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 5: twinfs.v1.Upkeep.release_orphans:type_name -> twinfs.v1.ReleaseOrphans
+	14, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
+	9,  // 7: twinfs.v1.Upkeep.note_backup:type_name -> twinfs.v1.NoteBackup
+	5,  // 8: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
+	15, // 9: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
+	4,  // 10: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
+	16, // 11: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	17, // 12: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 13: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	18, // 14: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	11, // 15: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	13, // 16: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
+	5,  // 17: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -1299,6 +1367,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_SurveyStores)(nil),
 		(*Upkeep_ReleaseOrphans)(nil),
 		(*Upkeep_SetLinkPolicy)(nil),
+		(*Upkeep_NoteBackup)(nil),
 	}
 	file_upkeep_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
@@ -1307,7 +1376,7 @@ func file_upkeep_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeep_proto_rawDesc), len(file_upkeep_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,6 +103,15 @@ func (m *Upkeep_SetLinkPolicy) CloneVT() isUpkeep_Op {
 	return r
 }
 
+func (m *Upkeep_NoteBackup) CloneVT() isUpkeep_Op {
+	if m == nil {
+		return (*Upkeep_NoteBackup)(nil)
+	}
+	r := new(Upkeep_NoteBackup)
+	r.NoteBackup = m.NoteBackup.CloneVT()
+	return r
+}
+
 func (m *RegisterStore) CloneVT() *RegisterStore {
 	if m == nil {
 		return (*RegisterStore)(nil)
@@ -256,6 +265,22 @@ func (m *SurveyStores) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *NoteBackup) CloneVT() *NoteBackup {
+	if m == nil {
+		return (*NoteBackup)(nil)
+	}
+	r := new(NoteBackup)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NoteBackup) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *ReleaseOrphans) CloneVT() *ReleaseOrphans {
 	if m == nil {
 		return (*ReleaseOrphans)(nil)
@@ -306,6 +331,7 @@ func (m *UpkeepReply) CloneVT() *UpkeepReply {
 	r.Clock = m.Clock
 	r.Register = m.Register
 	r.Backlog = m.Backlog.CloneVT()
+	r.Record = m.Record
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreReport, len(rhs))
 		for k, v := range rhs {
@@ -560,6 +586,31 @@ func (this *Upkeep_SetLinkPolicy) EqualVT(thatIface isUpkeep_Op) bool {
 	return true
 }
 
+func (this *Upkeep_NoteBackup) EqualVT(thatIface isUpkeep_Op) bool {
+	that, ok := thatIface.(*Upkeep_NoteBackup)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.NoteBackup, that.NoteBackup; p != q {
+		if p == nil {
+			p = &NoteBackup{}
+		}
+		if q == nil {
+			q = &NoteBackup{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *RegisterStore) EqualVT(that *RegisterStore) bool {
 	if this == that {
 		return true
@@ -782,6 +833,22 @@ func (this *SurveyStores) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *NoteBackup) EqualVT(that *NoteBackup) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NoteBackup) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NoteBackup)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *ReleaseOrphans) EqualVT(that *ReleaseOrphans) bool {
 	if this == that {
 		return true
@@ -892,6 +959,9 @@ func (this *UpkeepReply) EqualVT(that *UpkeepReply) bool {
 				return false
 			}
 		}
+	}
+	if this.Record != that.Record {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1159,6 +1229,33 @@ func (m *Upkeep_SetLinkPolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Upkeep_NoteBackup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Upkeep_NoteBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.NoteBackup != nil {
+		size, err := m.NoteBackup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -1617,6 +1714,39 @@ func (m *SurveyStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *NoteBackup) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *NoteBackup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NoteBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ReleaseOrphans) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1762,6 +1892,13 @@ func (m *UpkeepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Record != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Record))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Revoked) > 0 {
 		for iNdEx := len(m.Revoked) - 1; iNdEx >= 0; iNdEx-- {
@@ -2044,6 +2181,20 @@ func (m *Upkeep_SetLinkPolicy) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Upkeep_NoteBackup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NoteBackup != nil {
+		l = m.NoteBackup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *RegisterStore) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2222,6 +2373,16 @@ func (m *SurveyStores) SizeVT() (n int) {
 	return n
 }
 
+func (m *NoteBackup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ReleaseOrphans) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2300,6 +2461,9 @@ func (m *UpkeepReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Record != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Record))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2665,6 +2829,47 @@ func (m *Upkeep) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Op = &Upkeep_SetLinkPolicy{SetLinkPolicy: v}
+			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteBackup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Upkeep_NoteBackup); ok {
+				if err := oneof.NoteBackup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NoteBackup{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Upkeep_NoteBackup{NoteBackup: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -3788,6 +3993,57 @@ func (m *SurveyStores) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *NoteBackup) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: NoteBackup: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: NoteBackup: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *ReleaseOrphans) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -4263,6 +4519,25 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
+			}
+			m.Record = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Record |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

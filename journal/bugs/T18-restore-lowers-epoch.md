@@ -1,0 +1,7 @@
+# T18. A restore could lower the epoch
+
+- **Showed:** after a restore from an older backup, the stores refused the primary for good.
+- **Cause:** a million was added to an epoch that was a time in seconds, which put it eleven days ahead.
+- **Fix:** the epoch is the time in milliseconds. The million is added only if the clock is behind the backup's epoch.
+- **Test:** `TestT18StoresObeyAGridThatIsRestoredFromAnOlderBackup`.
+- **Cost:** epochs have 13 digits after a restore. It still rests on the clock: one that was ahead at an earlier restore makes stores refuse commands, and loses nothing.

@@ -1,0 +1,99 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// No user changes anything after the backup, and no store is lost.
+func TestT10AFileThatNobodyTouchedSinceTheBackupIsRestored(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.fill("plain", 1) // the control
+	g.save("log", nil)
+	for range 14 {
+		g.must(g.appendTo("log", noise(100<<10)))
+	}
+	g.waitForOneCopyAtEachSite()
+	// Compaction leaves those pieces alone while a site is away, so the backup is sure to come before it.
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	for range 3 {
+		g.must(g.appendTo("log", noise(100<<10)))
+	}
+	file := filepath.Join(t.TempDir(), "backup")
+	g.Run("backup", file)
+	g.Start(gridtest.South)
+	g.WaitHealthy()
+	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		if copies, err := g.census(); err == nil && len(copies) < 12 {
+			break
+		}
+	}
+
+	voters := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2", "witness"}
+	g.Kill(voters...)
+	g.Wipe(voters[:4]...)
+	g.Run("restore", file, "northgate-meta1")
+	g.Start(voters...)
+	g.WaitFor("two-site mode", func(r *status.Report) bool { return r.Healthy() && r.StoresInSurvey == 0 })
+	c := g.Client(gridtest.North)
+	for name, want := range g.files {
+		if got, err := c.ReadFile(g.ctx, name); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s has %d bytes of %d: %v", name, len(got), len(want), err)
+		}
+	}
+}
+
+// A backup of a restored grid is restored, found wanting, and an older one is taken instead.
+func TestT18StoresObeyAGridThatIsRestoredFromAnOlderBackup(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	g.fill("f", 10)
+	g.waitForOneCopyAtEachSite()
+	older, newer := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
+	restore := func(file string) {
+		voters := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2", "witness"}
+		g.Wipe(voters...)
+		g.Run("restore", file, "northgate-meta1")
+		g.Start(voters...)
+		r := g.WaitFor("two-site mode", (*status.Report).Healthy)
+		t.Logf("the epoch is %d", r.Epoch)
+		g.WaitFor("the stores' inventories to be compared", func(r *status.Report) bool { return r.Healthy() && r.StoresInSurvey == 0 })
+	}
+	g.Run("backup", older)
+	restore(older) // this and the next are the controls
+	g.Run("backup", newer)
+	restore(newer)
+	restore(older)
+}
+
+func TestX54TwoRestoresOfOneBackupGiveOtherUserNumbers(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	file := filepath.Join(t.TempDir(), "backup")
+	g.Run("backup", file)
+	voters := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2", "witness"}
+	given := map[int]bool{}
+	for _, users := range []int{30, 1} {
+		g.Wipe(voters...)
+		g.Run("restore", file, "northgate-meta1")
+		g.Start(voters...)
+		g.WaitHealthy()
+		for i := range users {
+			var name string
+			var uid int
+			_, err := fmt.Sscanf(g.Run("user", "add", fmt.Sprint("user", i)), "added user %s with uid %d", &name, &uid)
+			if succeed(t, err); given[uid] {
+				t.Errorf("the number %d was given after each restore", uid)
+			}
+			given[uid] = true
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// A file's name reached both sites and its contents only one, which then compacted them while it was
+// alone. They are intact there. So after the runbook's steps, the grid or the salvage must have them.
+func TestT17AFileThatTheLostHistoryCompactedIsSalvaged(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	north, south := g.storesAt(gridtest.North), g.storesAt(gridtest.South)
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	whole := noise(2 << 20)
+	g.save("control", noise(1<<20))
+	g.save("compacted", whole)
+	// Full disks stand for any delay to compaction, and to catching up.
+	g.FillDisk(0, append(north, south...)...)
+	g.WaitFor("full stores", func(r *status.Report) bool { return r.Saves == status.SavesFail })
+	g.must(g.north.Truncate(g.ctx, "compacted", 500<<10))
+	g.files["compacted"] = whole[:500<<10]
+	g.Start(gridtest.South)
+	g.WaitFor("two-site mode", inMode(status.TwoSite))
+
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.MendDisk(append(north, south...)...)
+	for end := time.Now().Add(30 * time.Second); g.intactAt(gridtest.North, whole) && time.Now().Before(end); {
+		time.Sleep(time.Second)
+	}
+	g.save("new", noise(1000)) // another control
+	g.readAll(gridtest.North)
+
+	g.Kill(gridtest.North)
+	g.Start(gridtest.South)
+	gridtest.Eventually(t, "the promotion", func() error {
+		_, err := g.Try("promote", gridtest.South, "--lose", gridtest.North)
+		return err
+	})
+	g.Start(gridtest.North)
+	g.WaitFor("a grid that has copied all that it can", func(r *status.Report) bool {
+		return r.Healthy() && r.StoresInSurvey == 0 && r.SingleSiteFiles == r.UnreachableFiles
+	})
+	salvaged := filepath.Join(t.TempDir(), "salvaged")
+	listing := g.Run("salvage", salvaged)
+	c := g.Client(gridtest.South)
+	for name, want := range g.files {
+		inGrid, err := c.ReadFile(g.ctx, name)
+		if copied, _ := os.ReadFile(filepath.Join(salvaged, name)); !bytes.Equal(inGrid, want) && !bytes.Equal(copied, want) {
+			t.Errorf("%s is not in the grid (%v), and the salvage succeeded with only:\n%s", name, err, listing)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -29,7 +30,9 @@ type Trashed struct {
 	UID, DeletedBy   int
 	Deleted, Expires time.Time
 
-	parent uint64
+	parent    uint64
+	gid       int
+	hasXattrs bool
 }
 
 // Trash lists what was deleted at or below a path, and is the caller's to restore.
@@ -39,7 +42,7 @@ func (d *Dir) Trash(ctx context.Context, name string) iter.Seq2[Trashed, error] 
 	return func(yield func(Trashed, error) bool) {
 		above, whole, err := d.survivor(ctx, name)
 		if err == nil {
-			err = above.eachTrashed(ctx, whole, func(t Trashed) bool { return yield(t, nil) })
+			err = above.eachTrashed(ctx, func(t Trashed) bool { return !t.within(whole) || yield(t, nil) })
 		}
 		d.describe(ctx, &err, "trash", name)
 		if err != nil {
@@ -70,7 +73,11 @@ func (d *Dir) survivor(ctx context.Context, name string) (*Dir, string, error) {
 	}
 }
 
-func (d *Dir) eachTrashed(ctx context.Context, whole string, visit func(Trashed) bool) error {
+func (t Trashed) within(whole string) bool {
+	return whole == "/" || t.Path == whole || strings.HasPrefix(t.Path, whole+"/")
+}
+
+func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 	for from := []byte(nil); ; {
 		reply, err := d.read(ctx, &wire.Request{Op: &wire.Request_TrashQuery{TrashQuery: &wire.TrashQuery{Dir: d.ref, From: from}}})
 		if err != nil {
@@ -80,9 +87,9 @@ func (d *Dir) eachTrashed(ctx context.Context, whole string, visit func(Trashed)
 			t := Trashed{
 				Path: string(f.Path), Inode: f.Attr.GetIno(), Mode: fileMode(f.Attr.GetMode()), Size: int64(f.Attr.GetSize()),
 				UID: int(f.Attr.GetUid()), DeletedBy: int(f.DeletedBy), Deleted: time.Unix(0, f.Deleted), Expires: time.Unix(0, f.Expires),
-				parent: f.Parent,
+				parent: f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(),
 			}
-			if (whole == "/" || t.Path == whole || strings.HasPrefix(t.Path, whole+"/")) && !visit(t) {
+			if !visit(t) {
 				return nil
 			}
 		}
@@ -94,11 +101,11 @@ func (d *Dir) eachTrashed(ctx context.Context, whole string, visit func(Trashed)
 }
 
 // EmptyTrash deletes for good all that [Dir.Trash] would list, and says how many files
-// that was. Quotas fall at once.
+// that was. Quotas fall at once. It leaves other users' files, and then fails.
 func (d *Dir) EmptyTrash(ctx context.Context, name string) (int64, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var discarded atomic.Int64
+	var discarded, others atomic.Int64
 	var group sync.WaitGroup
 	workers := parallel.New()
 	for t, err := range d.toChange().Trash(ctx, name) {
@@ -109,6 +116,8 @@ func (d *Dir) EmptyTrash(ctx context.Context, name string) (int64, error) {
 		workers.Leaf(ctx, &group, 1, func() {
 			if _, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: t.Inode, Discard: true}); err == nil {
 				discarded.Add(1)
+			} else if errors.Is(err, wire.NotPermitted) {
+				others.Add(1)
 			} else if !absent(err) {
 				d.describe(ctx, &err, "discard", t.Path)
 				fail(err)
@@ -116,6 +125,9 @@ func (d *Dir) EmptyTrash(ctx context.Context, name string) (int64, error) {
 		})
 	}
 	group.Wait()
+	if others.Load() > 0 {
+		fail(wire.Errorf(wire.NotPermitted, "%s of other users' stayed in the trash; only a file's owner may delete it for good", human.Count(others.Load(), "file")))
+	}
 	return discarded.Load(), context.Cause(ctx)
 }
 
@@ -133,12 +145,14 @@ type RestoreOptions struct {
 // Restored is the outcome of [Dir.Restore].
 type Restored struct {
 	Files int64
-	Left  int64 // in the trash, because their names have been taken
+	Left  int64 // in the trash, because their names or their directories' have been taken
 }
 
 // Restore takes a path and all that was below it out of the trash: of each name, the
 // file that was deleted last. It replaces nothing. Where a directory still exists,
-// what was deleted from it is put back, so after a failure it can be called again.
+// what was deleted from it is put back, so after a failure it can be called again. So it is where
+// one has been made again, if that has the old one's owner and lets in nobody new. If not, the
+// rest is restored, and it fails.
 func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done Restored, err error) {
 	defer d.describe(ctx, &err, "restore", name)
 	d = d.toChange()
@@ -148,11 +162,16 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &restoration{client: d.client, workers: parallel.New(), fail: fail, inside: map[uint64]map[string]Trashed{}}
+	r := &restoration{client: d.client, workers: parallel.New(), fail: fail, inside: map[uint64]map[string]Trashed{}, pathless: map[uint64]bool{}}
 	var top Trashed
-	err = above.eachTrashed(ctx, whole, func(t Trashed) bool {
+	err = above.eachTrashed(ctx, func(t Trashed) bool {
 		switch {
 		case t.Deleted.Before(o.Since):
+		case !t.within(whole):
+			if strings.HasPrefix(t.Path, "?/") { // its path may just be too long to be spelt
+				r.note(t)
+				r.pathless[t.Inode] = true
+			}
 		case t.Path != whole:
 			r.note(t)
 		case t.Inode == o.Inode || o.Inode == 0 && t.Deleted.After(top.Deleted):
@@ -163,6 +182,10 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	if err == nil {
 		err = r.begin(ctx, d, name, top, o)
 	}
+	if blocked := r.blocked.Load(); blocked != nil {
+		fail(wire.Errorf(wire.Exists, "what was in %s stays in the trash, as its name is taken by a file, or a directory "+
+			"with another owner or other permissions; restore it to another path", *blocked))
+	}
 	return Restored{r.files.Load(), r.left.Load()}, cmp.Or(err, context.Cause(ctx))
 }
 
@@ -172,8 +195,11 @@ type restoration struct {
 	workers *parallel.Group
 	fail    context.CancelCauseFunc
 	inside  map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
+	// pathless has those that may be outside the tree, by inode. They come back only with their directories.
+	pathless map[uint64]bool
 
 	files, left atomic.Int64
+	blocked     atomic.Pointer[string] // a directory whose contents were left
 }
 
 func (r *restoration) note(t Trashed) {
@@ -193,13 +219,16 @@ func (r *restoration) begin(ctx context.Context, d *Dir, name string, top Trashe
 		} else if err != nil {
 			return err
 		}
-		err = r.tree(ctx, dir.ref, string(last), top)
-		if errors.Is(err, wire.Exists) {
-			return wire.Errorf(wire.Exists, "nothing is replaced; restore it to another path")
+		if err = r.tree(ctx, dir, string(last), top); !errors.Is(err, wire.Exists) {
+			return err
 		}
-		return err
+		if o.To == "" && len(r.inside[top.Inode]) > 0 {
+			return r.merge(ctx, dir, string(last), top)
+		}
+		return wire.Errorf(wire.Exists, "nothing is replaced; restore it to another path")
 	}
-	if len(r.inside) == 0 || o.Inode != 0 {
+	parents := r.outermost()
+	if len(parents) == 0 || o.Inode != 0 {
 		return wire.Errorf(wire.NotFound, "the trash has nothing there that you may restore")
 	}
 	dir, err := d.openDir(ctx, name)
@@ -209,34 +238,39 @@ func (r *restoration) begin(ctx context.Context, d *Dir, name string, top Trashe
 	case o.To != "":
 		return wire.Errorf(wire.Invalid, "the directory itself was not deleted; restore it in place, or name something in it")
 	}
-	r.around(ctx, dir)
+	r.around(ctx, dir, parents)
 	return nil
 }
 
-// around restores in place below a directory that was not deleted.
-func (r *restoration) around(ctx context.Context, top *Dir) {
-	trashed := map[uint64]bool{}
-	for _, names := range r.inside {
+// outermost returns the paths of the directories that have lost files, and are not themselves to be restored.
+func (r *restoration) outermost() map[uint64]string {
+	parents := map[uint64]string{}
+	for parent, names := range r.inside {
 		for _, t := range names {
-			trashed[t.Inode] = true
+			if !r.pathless[t.Inode] {
+				parents[parent] = path.Dir(t.Path)
+			}
 		}
 	}
+	for _, names := range r.inside {
+		for _, t := range names {
+			delete(parents, t.Inode)
+		}
+	}
+	return parents
+}
+
+// around restores in place below a directory that was not deleted.
+func (r *restoration) around(ctx context.Context, top *Dir, parents map[uint64]string) {
 	var dirs sync.WaitGroup
 	defer dirs.Wait()
-	for parent, names := range r.inside {
-		if trashed[parent] {
-			continue // it comes back with its directory
-		}
-		var where string
-		for _, t := range names {
-			where = path.Dir(t.Path)
-		}
+	for parent, where := range parents {
 		r.workers.Branch(&dirs, func() {
 			switch at, err := top.walk(ctx, where, false); {
 			case err == nil && at.kind == syscall.S_IFDIR && at.ref.Ino == parent:
-				r.contents(ctx, at.ref)
+				r.contents(ctx, &at.Dir, parent)
 			case err == nil || absent(err) || errors.Is(err, wire.NotDirectory): // an earlier directory of that name
-				r.left.Add(int64(len(names)))
+				r.left.Add(r.countBelow(parent))
 			default:
 				r.fail(err)
 			}
@@ -244,23 +278,64 @@ func (r *restoration) around(ctx context.Context, top *Dir) {
 	}
 }
 
-func (r *restoration) tree(ctx context.Context, dir *wire.Ref, name string, t Trashed) error {
-	reply, err := r.client.changeTrash(ctx, &wire.TrashChange{Ino: t.Inode, Dir: dir, Name: []byte(name)})
-	if err == nil {
-		r.files.Add(1)
-		r.contents(ctx, reply.Attr.Ref())
+func (r *restoration) countBelow(dir uint64) (files int64) {
+	for _, t := range r.inside[dir] {
+		files += 1 + r.countBelow(t.Inode)
 	}
-	return err
+	return files
 }
 
-func (r *restoration) contents(ctx context.Context, dir *wire.Ref) {
+func (r *restoration) tree(ctx context.Context, dir *Dir, name string, t Trashed) error {
+	reply, err := r.client.changeTrash(ctx, &wire.TrashChange{Ino: t.Inode, Dir: dir.ref, Name: []byte(name)})
+	if err != nil {
+		return err
+	}
+	r.files.Add(1)
+	if t.Mode.IsDir() {
+		r.contents(ctx, &dir.Entry(&Info{name: name, attr: reply.Attr}).at.Dir, t.Inode)
+	}
+	return nil
+}
+
+// merge is tree for a file whose name is taken. It stays in the trash, but what was in it need not.
+func (r *restoration) merge(ctx context.Context, dir *Dir, name string, t Trashed) error {
+	r.left.Add(1)
+	if len(r.inside[t.Inode]) == 0 {
+		return nil
+	}
+	at, err := dir.toChange().walk(ctx, name, false)
+	if err != nil {
+		return err
+	}
+	if t.mayGiveWayTo(at.attr) {
+		r.contents(ctx, &at.Dir, t.Inode)
+	} else {
+		r.left.Add(r.countBelow(t.Inode))
+		r.blocked.Store(&t.Path)
+	}
+	return nil
+}
+
+// mayGiveWayTo reports whether a deleted directory's files would be as private in another. An ACL
+// is an extended attribute, and the trash does not show the old one's.
+func (t Trashed) mayGiveWayTo(now *wire.Attr) bool {
+	const groupBits = 0o070
+	mode := fileMode(now.GetMode())
+	private := mode&groupBits == 0 || int(now.GetGid()) == t.gid && !now.GetHasXattrs() && !t.hasXattrs
+	return mode.IsDir() && int(now.GetUid()) == t.UID && mode.Perm()&^t.Mode.Perm()&0o077 == 0 && private
+}
+
+// contents puts what was deleted from one directory into another, or the same.
+func (r *restoration) contents(ctx context.Context, dir *Dir, from uint64) {
 	var children sync.WaitGroup
 	defer children.Wait()
-	for name, t := range r.inside[dir.Ino] {
+	for name, t := range r.inside[from] {
 		restore := func() {
-			if err := r.tree(ctx, dir, name, t); errors.Is(err, wire.Exists) {
-				r.left.Add(1)
-			} else if err != nil {
+			err := r.tree(ctx, dir, name, t)
+			if errors.Is(err, wire.Exists) {
+				err = r.merge(ctx, dir, name, t)
+			}
+			if err != nil {
 				r.fail(fmt.Errorf("%s: %w", t.Path, err))
 			}
 		}

@@ -30,13 +30,13 @@ func trashCommand(a *app) *cobra.Command {
 	})
 	empty := &cobra.Command{
 		Use:     "empty PATH",
-		Short:   "Delete for good what `twinfs trash list PATH` shows",
+		Short:   "Delete for good your files among those that `twinfs trash list PATH` shows",
 		Example: "  twinfs trash empty /projects/lhc/scratch",
 		Args:    argCount(1, 1),
 	}
 	a.commandOnMount(empty, func(ctx context.Context, c *client.Client, args []string) error {
 		n, err := c.EmptyTrash(ctx, gridPath(args[0]))
-		if err == nil {
+		if err == nil || n > 0 {
 			fmt.Fprintf(empty.OutOrStdout(), "deleted %s for good\n", human.Count(n, "file"))
 		}
 		return err

@@ -224,7 +224,10 @@ func (p *plan) isInPlace(ino uint64) bool {
 	return p.inPlace[ino]
 }
 
-var errMovedIn = wire.Errorf(wire.Exists, "it has been moved here since, and is older than that time; move it away yourself")
+var (
+	errMovedIn      = wire.Errorf(wire.Exists, "it has been moved here since, and is older than that time; move it away yourself")
+	errOfUnknownAge = wire.Errorf(wire.Exists, "it has been moved here since, and was made outside any project, perhaps before that time; move it away yourself")
+)
 
 // dispose removes a name that is left over, unless it is the last of a file that existed at the time.
 func (r *rollback) dispose(ctx context.Context, x *extra) {
@@ -234,6 +237,9 @@ func (r *rollback) dispose(ctx context.Context, x *extra) {
 	case x.fate != undecided:
 	case x.entry.Born > r.at, hasOtherName:
 		r.remove(ctx, x)
+	case x.entry.Born <= 1: // it has no stamp
+		x.fate = staying
+		r.failed(x.path, errOfUnknownAge)
 	default:
 		x.fate = staying
 		r.failed(x.path, errMovedIn)

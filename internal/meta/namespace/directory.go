@@ -148,7 +148,9 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
 	n.links++
 	if n.misplacedIn(dir) {
-		n.join(c.tx, dir.project)
+		if err := n.adoptInto(c.tx, dir.project, c.env.Now); err != nil {
+			return err
+		}
 	}
 	if n.links == 1 {
 		n.parent, n.name, n.stamps.named = dir.ino, name, c.stamp(n)

@@ -20,7 +20,7 @@ import (
 type stamps struct {
 	born   int64 // when it was made, or last came out of the trash
 	named  int64 // when it got the name that it has in the inode
-	filled int64 // when it was first saved, or else made
+	filled int64 // when it was first saved, or else made; for a directory, see noteHistoryBegins
 	saved  int64 // when it got its present contents
 }
 

@@ -40,7 +40,7 @@ func (c *call) historyQuery(op *wire.HistoryQuery) error {
 	if err != nil {
 		return err
 	}
-	c.reply.History = &wire.HistoryPage{Since: project.HistorySince(c.env.Now), Trash: project.Trash || project.Records > 0}
+	c.reply.History = &wire.HistoryPage{Since: dir.historySince(project, c.env.Now), Trash: project.Trash || project.Records > 0}
 	l := historyListing{c, op, dir, c.reply.History, c.newPathCache(0)}
 
 	// The present comes first, so that an entry which ends meanwhile is not missed.
@@ -138,13 +138,34 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 	entry.Born, entry.Filled, entry.Saved = n.stamps.born, n.stamps.filled, n.stamps.saved
 	versions, err := oldestVersions(l.r, n, maxVersions)
 	l.places.work += len(versions)
-	for _, v := range versions {
+	for i, v := range versions {
 		shown := &wire.Version{From: v.from, Until: v.until}
 		if l.concerns(v.record) && err == nil {
 			shown.By = v.by
 			shown.Attr, err = l.attr(v.asInode(), l.r.Peek)
 		}
 		entry.Versions = append(entry.Versions, shown)
+		next := n.stamps.saved
+		if i+1 < len(versions) {
+			next = versions[i+1].from
+		}
+		if next > v.until && err == nil {
+			err = l.addGap(entry, v, next)
+		}
+	}
+	return err
+}
+
+// addGap adds a version that nobody may see for the time after v, up to the next contents that are known,
+// unless sampling explains that. The file was then where no versions were kept, or they have expired.
+func (l *historyListing) addGap(entry *wire.HistoryEntry, v *version, next int64) error {
+	project, err := quota.Load(l.r.Peek, quota.Project(v.project))
+	sampled := v.until + spacing(project)
+	switch {
+	case next >= sampled+briefestEmpty:
+		entry.Versions = append(entry.Versions, &wire.Version{From: v.until, Until: next})
+	case next > sampled:
+		entry.Versions = append(entry.Versions, &wire.Version{From: sampled, Until: next})
 	}
 	return err
 }

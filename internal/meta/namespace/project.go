@@ -42,6 +42,32 @@ func (n *inode) join(tx kv.Txn, project uint64) {
 	}
 }
 
+// adoptInto is join, for an inode that is misplaced.
+func (n *inode) adoptInto(tx kv.Txn, project uint64, now int64) (err error) {
+	if n.isDir() && n.project != 0 && isDissolved(tx, n.project) {
+		err = n.noteHistoryBegins(tx, now)
+	}
+	n.join(tx, project)
+	return err
+}
+
+// noteHistoryBegins is for a directory that is leaving a dissolved project. The one that it joins
+// may have kept its history for longer, and must not be taken to have kept this directory's.
+func (n *inode) noteHistoryBegins(r kv.Reader, now int64) error {
+	account, err := quota.Load(r.Get, quota.Project(n.project))
+	n.stamps.filled = max(n.stamps.filled, cmp.Or(account.HistorySince(now), now))
+	return err
+}
+
+// historySince returns the earliest time of which a directory's history is whole, or zero if none is kept.
+func (n *inode) historySince(project quota.Account, now int64) int64 {
+	since := project.HistorySince(now)
+	if since != 0 && n.stamps.filled > n.stamps.saved {
+		return max(since, n.stamps.filled)
+	}
+	return since
+}
+
 // misplacedIn reports whether n should be in dir's project, and is not.
 func (n *inode) misplacedIn(dir *inode) bool { return n.project != dir.project && !n.isTop() }
 
@@ -101,7 +127,9 @@ func adoptEntries(tx *quota.Txn, dir *inode, entries [][]byte, now int64) error 
 		}
 		if n.misplacedIn(dir) {
 			sources[n.project] = true
-			n.join(tx, dir.project)
+			if err := n.adoptInto(tx, dir.project, now); err != nil {
+				return err
+			}
 			n.store(tx)
 		}
 	}
@@ -109,7 +137,8 @@ func adoptEntries(tx *quota.Txn, dir *inode, entries [][]byte, now int64) error 
 }
 
 // delayHistory has a new project's history begin no earlier than now, if it has only now taken over files
-// whose changes were not being kept. Those of a dissolved project do not cost the one around it its history.
+// whose changes were not being kept. Those of a dissolved project do not cost the one around it its history:
+// see noteHistoryBegins.
 func delayHistory(tx *quota.Txn, project uint64, sources []uint64, now int64) error {
 	for _, source := range sources {
 		account, err := quota.Load(tx.Get, quota.Project(source))
@@ -145,24 +174,32 @@ func (c *call) setProject(ref *wire.Ref, top bool) error {
 		return wire.NotFound
 	case top && dir.isTop():
 		return nil
-	case top:
-		if err := c.inheritTrash(dir); err != nil {
-			return err
-		}
-		dir.join(c.tx, dir.ino)
-	case !dir.isTop():
+	case !top && !dir.isTop():
 		return wire.Errorf(wire.Invalid, "the directory is not a project")
-	case dir.ino == wire.RootIno:
-		dir.join(c.tx, 0)
-	default:
-		parent, err := loadInode(c.r, dir.parent)
-		if err != nil {
-			return err
-		}
-		dir.join(c.tx, parent.project)
 	}
+	project := dir.ino
+	if !top {
+		if project, err = c.projectAround(dir); err == nil {
+			err = dir.noteHistoryBegins(c.tx, c.env.Now)
+		}
+	}
+	if err := cmp.Or(err, c.inheritTrash(dir, !top)); err != nil {
+		return err
+	}
+	dir.join(c.tx, project)
 	dir.store(c.tx)
 	return nil
+}
+
+func (c *call) projectAround(dir *inode) (uint64, error) {
+	if dir.ino == wire.RootIno {
+		return 0, nil
+	}
+	parent, err := loadInode(c.r, dir.parent)
+	if err != nil {
+		return 0, err
+	}
+	return parent.project, nil
 }
 
 // mayCross decides whether n, which has a name in the directory from, may get one in
@@ -179,10 +216,15 @@ func (c *call) mayCross(n *inode, from uint64, to *inode, moves bool) error {
 		return err
 	case was == will: // adoption has reached only one of the two
 		c.tx.Lenient = true
+		return nil
 	case !moves || n.isDir() || n.links > 1:
 		return wire.CrossProject
 	}
-	return nil
+	escapes, err := c.escapesTrash(n, to)
+	if escapes { // mv then copies it, and the original goes to the trash
+		return wire.CrossProject
+	}
+	return err
 }
 
 // topAbove returns the project that a directory will be in when all adoption is done.

@@ -278,8 +278,20 @@ func (c *call) renameInScope(op *wire.Rename) bool {
 		return false
 	case op.Aside != nil && !mayMove(to, c.reachOfName(op.ToDir.GetIno(), op.Aside.Name)):
 		return false
+	case from.at&auth.Modify == 0 && !c.madeBySession(op.FromDir, op.FromName): // or it could put another in its place
+		return false
 	case !op.NoReplace && c.taken(op.ToDir, op.ToName):
 		return to.at&auth.Modify != 0
 	}
 	return true
+}
+
+// madeBySession reports whether a name is free, or has a file that the caller's session made.
+func (c *call) madeBySession(dir *wire.Ref, name []byte) bool {
+	entry, taken := c.r.Get(entryKey(dir.GetIno(), name))
+	if !taken {
+		return true
+	}
+	ino, _, err := decodeEntry(entry)
+	return err == nil && numbers(c.r, c.session, ino) && c.checkSession() == nil
 }

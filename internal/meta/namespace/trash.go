@@ -97,7 +97,7 @@ func Expire(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	})
 }
 
-// mayTakeOut reports whether the caller may see, restore and discard n. It must be
+// mayTakeOut reports whether the caller may see and restore n. It must be
 // one who could remove n if n were still in its place. A directory may have been opened
 // up since, so it must also be the one who owns n or deleted it.
 func (c *call) mayTakeOut(n *inode, from location) bool {
@@ -108,6 +108,18 @@ func (c *call) mayTakeOut(n *inode, from location) bool {
 		c.mayDetach(place{dir: from.dir, file: n}, n.isDir()) == nil
 }
 
+// escapesTrash reports whether the caller would be taking another's file to a directory that keeps
+// less of it than its project does, and where it could then be destroyed with all its versions.
+func (c *call) escapesTrash(n, to *inode) (bool, error) {
+	if c.owns(n) || n.project == 0 || !n.misplacedIn(to) {
+		return false, nil
+	}
+	here, hereErr := quota.Load(c.r.Get, quota.Project(n.project))
+	there, thereErr := quota.Load(c.r.Get, quota.Project(to.project))
+	keepsLess := !there.Trash || there.Retention < here.Retention && !isDissolved(c.r, n.project)
+	return here.Trash && keepsLess, cmp.Or(hereErr, thereErr)
+}
+
 func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 	n, err := loadInode(c.r, op.GetIno())
 	switch {
@@ -115,6 +127,8 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 		return result{}, err
 	case err != nil, !n.trashed(), !c.who.Root() && !c.mayTakeOut(n, c.newPathCache(0).find(n.parent)):
 		return result{}, errNotInTrash
+	case op.Discard && !c.owns(n):
+		return result{}, wire.Errorf(wire.NotPermitted, "only its owner may delete it for good; it stays until it expires")
 	case op.Discard:
 		n.discard(c.tx)
 		return result{}, nil
@@ -127,6 +141,11 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 		return result{}, wire.Exists
 	case !c.permits(to.dir, mayWrite|mayExec), n.isDir() && to.dir.ino != n.parent && !c.permits(n, mayWrite):
 		return result{}, wire.AccessDenied
+	}
+	if escapes, err := c.escapesTrash(n, to.dir); err != nil {
+		return result{}, err
+	} else if escapes {
+		return result{}, wire.Errorf(wire.NotPermitted, "only its owner may take it out of its project; restore it within that")
 	}
 	n.leaveTrash(c.tx)
 	n.stamps.born = c.stamp(n)
@@ -184,20 +203,34 @@ func (c *call) ancestors(dir *inode) (inos map[uint64]bool, err error) {
 	return inos, err
 }
 
-// inheritTrash gives a new project the trash of the one around it, so that setting a
-// limit on a directory does not quietly take its safety net away.
-func (c *call) inheritTrash(dir *inode) error {
-	outer, err := c.topAbove(dir.parent)
-	if err != nil || outer == 0 {
-		return err
+// inheritTrash gives a project the trash of the one around it. A new one gets it so that setting a limit on a
+// directory does not quietly take its safety net away; a dissolved one, for the files that have yet to be adopted.
+func (c *call) inheritTrash(dir *inode, dissolving bool) error {
+	var around quota.Account
+	if dir.ino != wire.RootIno {
+		outer, err := c.topAbove(dir.parent)
+		if err == nil && outer != 0 {
+			around, err = quota.Load(c.r.Get, quota.Project(outer))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	around, err := quota.Load(c.r.Get, quota.Project(outer))
-	if err == nil && around.Trash {
-		c.tx.Adjust(quota.Project(dir.ino), func(a *quota.Account) {
-			a.Trash, a.Retention, a.VersionsSince = true, around.Retention, around.VersionsSince
-		})
-	}
-	return err
+	c.tx.Adjust(quota.Project(dir.ino), func(a *quota.Account) {
+		since := around.HistorySince(c.env.Now)
+		if dissolving && since != 0 {
+			since = cmp.Or(a.HistorySince(c.env.Now), c.env.Now)
+		}
+		a.Trash, a.VersionsSince = around.Trash, since
+		if !around.Trash {
+			return
+		}
+		if a.DeletedFiles == 0 && a.Records == 0 { // otherwise what it has kept must not expire sooner
+			a.Retention = 0
+		}
+		a.Retention = max(a.Retention, around.Retention)
+	})
+	return nil
 }
 
 // listTrash adds to the page from one project's trash.
@@ -220,6 +253,7 @@ func (c *call) listTrash(places *pathCache, project uint64, from []byte) error {
 			page.Files = append(page.Files, &wire.Trashed{
 				Attr: &wire.Attr{
 					Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Size: n.contents.Size, Stored: n.contents.Stored, Mtime: n.mtime,
+					HasXattrs: n.hasXattrs || n.access != nil,
 				},
 				Parent: n.parent, Path: []byte(at.join(n.name)),
 				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + account.Retention,

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -127,4 +128,73 @@ func TestADirectoryThatBecomesAProjectKeepsItsTrash(t *testing.T) {
 	g.adoptAll()
 	c.ok(c.removeOf("p/inner/after", false))
 	equal(t, "the trash", c.trash("p/inner"), "/p/inner/before /p/inner/after")
+}
+
+// The files are under a trash before the inner project is dissolved, and after. So they must be meanwhile too.
+func TestN5ATreeKeepsItsTrashWhileItsProjectIsDissolved(t *testing.T) {
+	for _, adopted := range []bool{true, false} {
+		t.Run(fmt.Sprint("adopted=", adopted), func(t *testing.T) {
+			g := newGrid(t)
+			g.project("outer", 0, 0)
+			g.keepVersions("outer", 24*time.Hour)
+			g.project("outer/inner", 1<<30, 0) // it inherits both
+			ada := g.root.as(1, 10)
+			ada.write("outer/inner/removed", "a thesis")
+			ada.write("outer/inner/overwritten", "results")
+
+			dissolve := g.root.projectOf("outer/inner")
+			dissolve.Dissolve = true
+			g.root.ok(dissolve)
+			if adopted {
+				g.adoptAll()
+			}
+			ada.ok(ada.removeOf("outer/inner/removed", false))
+			ada.overwrite("outer/inner/overwritten", "a mistake")
+			g.adoptAll()
+			g.reclaimAll()
+
+			equal(t, "the trash", ada.trash("outer"), "/outer/inner/removed")
+			equal(t, "the versions", ada.versionsOf("outer/inner/overwritten"), "results")
+		})
+	}
+}
+
+func TestN5ADissolvedProjectLeavesNoTrashForItsSuccessor(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 0, 0)
+	g.keepTrash("p", time.Hour)
+	g.project("p/inner", 0, 0)
+	dissolve := g.root.projectOf("p/inner")
+	dissolve.Dissolve = true
+	g.root.ok(dissolve)
+	g.keepTrash("p", 0)
+	g.root.ok(g.root.projectOf("p/inner"))
+	g.root.write("p/inner/f", "x")
+	g.root.ok(g.root.removeOf("p/inner/f", false))
+	equal(t, "the trash", g.root.trash("p"), "")
+}
+
+func TestT9AnothersFileCannotBeRestoredToWhereNothingIsKept(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 0, 0)
+	g.keepTrash("p", time.Hour)
+	g.root.create("elsewhere", typeDir|0o777)
+	ada, bob := g.root.as(1, 10), g.root.as(2, 20)
+	f := ada.write("p/f", "a thesis")
+	bob.ok(bob.removeOf("p/f", false))
+	bob.refused(wire.NotPermitted, bob.restoreOf(f, "elsewhere/f"))
+	bob.ok(bob.restoreOf(f, "p/g"))
+	ada.ok(ada.renameOf("p/g", "elsewhere/f"))
+}
+
+func TestX52ATruncationIsNotRefusedForAFormerProjectsQuota(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 10, 0)
+	g.keepVersions("p", time.Hour)
+	c := g.root
+	c.write("p/f", "12345")
+	c.ok(c.appendOf(c.ref("p/f"), nil, "6"))
+	c.ok(c.renameOf("p/f", "f"))
+	c.write("p/full", "1234567890")
+	c.ok(&wire.Save{File: c.ref("f"), Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}})
 }

@@ -159,9 +159,6 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 				a.Retention = *op.TrashNanos
 			}
 		}
-		if op.Dissolve {
-			a.Trash = false
-		}
 		switch {
 		case !a.Trash, op.Versions != nil && !*op.Versions:
 			a.VersionsSince = 0

@@ -178,6 +178,11 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 			written += e.GetLength()
 		}
 	}
+	// What is cut off only moves to a version, whose owner or project may be another, and at a limit.
+	cuts := len(op.Edits) == 1 && op.Edits[0].GetKind() == wire.Edit_TRUNCATE && op.Edits[0].GetOffset() < n.contents.Size
+	if cuts && (op.Change == nil || op.Change.Uid == nil && op.Change.Gid == nil) {
+		c.tx.Lenient = true
+	}
 	return c.nextGeneration(n, kept, project, written, func(env catalog.Env) error {
 		return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, op.Uploads, op.Edits)
 	})

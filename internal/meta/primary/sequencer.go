@@ -58,6 +58,7 @@ type sequencer struct {
 	// These are for sequence alone.
 	draft   kv.Draft // the record that is being made
 	resumed []*job   // to be run before any in the queue
+	stamped int64    // the time that the last job was given
 }
 
 // inFlight reports whether batches are queueing for their commits.
@@ -173,6 +174,7 @@ func (s *sequencer) runBatch(first *job) {
 			j.turnAway(wire.WrongServer)
 			continue
 		}
+		env.Now = s.stamp(env.Now)
 		s.runJob(j, tx, env)
 		if !j.putAside {
 			b.jobs = append(b.jobs, j)
@@ -185,6 +187,16 @@ func (s *sequencer) runBatch(first *job) {
 		return
 	}
 	s.numbered <- b
+}
+
+// stamp gives each job a later time than the last, since a batch reads the clock only once, and the trash
+// and the history tell the order of changes by their times. It follows a clock that has been set back.
+func (s *sequencer) stamp(now int64) int64 {
+	if now <= s.stamped && s.stamped-now < int64(time.Millisecond) {
+		now = s.stamped + 1
+	}
+	s.stamped = now
+	return now
 }
 
 // propose makes a record of what the batch's jobs wrote, if what they read was sound.

@@ -7,13 +7,12 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // docs/quotas.md: "Of each name it takes the file that was deleted last".
 func TestT12ARestoreTakesTheFileThatWasDeletedLast(t *testing.T) {
-	knownbug.Open(t, "T12")
+	t.Parallel()
 	g := gridtest.Start(t, "--stores=2", "--both-kinds")
 	c := g.Client(gridtest.North)
 	g.Run("mkdir", "/p")
@@ -54,7 +53,7 @@ func TestT12ARestoreTakesTheFileThatWasDeletedLast(t *testing.T) {
 
 // A job has made an empty directory again since the tree was removed.
 func TestT13ARestoreBringsBackOrCountsEveryFile(t *testing.T) {
-	knownbug.Open(t, "T13")
+	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
 	c, ctx := g.Client(gridtest.North), t.Context()
 	g.Run("mkdir", "/p")
@@ -79,5 +78,38 @@ func TestT13ARestoreBringsBackOrCountsEveryFile(t *testing.T) {
 		if err == nil && inTrash > done.Left {
 			t.Errorf("%s: the restore succeeded, with %d restored and %d left; but %d are left in the trash", top, done.Files, done.Left, inTrash)
 		}
+	}
+}
+
+func TestT13ATreeGoesOnlyIntoADirectoryThatIsAsPrivate(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	putText(t, c, "/p/out/sub/f", "secret")
+	succeed(t, c.Chmod(t.Context(), "/p/out", 0o700))
+	g.Run("rm", "-r", "/p/out")
+	succeed(t, c.Mkdir(t.Context(), "/p/out", 0o755))
+	if done, err := c.Restore(t.Context(), "/p", client.RestoreOptions{}); err == nil || done != (client.Restored{Left: 3}) {
+		t.Errorf("the restore gave %+v, %v; want it to leave 3 files and fail", done, err)
+	}
+	succeed(t, c.Chmod(t.Context(), "/p/out", 0o700))
+	g.Run("trash", "restore", "/p/out")
+	if got := textOf(t, c, "/p/out/sub/f"); got != "secret" {
+		t.Errorf("the file has %s", got)
+	}
+}
+
+func TestX53ARestoreReachesFilesWithVeryLongPaths(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	deep := "/p/top" + strings.Repeat("/"+strings.Repeat("x", 250), 20) + "/f"
+	putText(t, c, deep, "precious")
+	g.Run("rm", "-r", "/p/top")
+	g.Run("trash", "restore", "/p/top")
+	if textOf(t, c, deep) != "precious" {
+		t.Error("the restore succeeded, and the deepest file is not back")
 	}
 }

@@ -6,28 +6,19 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-func tHistoryGrid(t *testing.T) (*gridtest.Grid, *client.Client, func(name, text string), func(name string) string) {
-	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
-	c := g.Client(gridtest.North)
-	edit := func(name, text string) { succeed(t, writeInPlace(t.Context(), c, name, []byte(text), 0o644)) }
-	read := func(name string) string {
-		data, err := c.ReadFile(t.Context(), name)
-		if err != nil {
-			return "(" + err.Error() + ")"
-		}
-		return string(data)
-	}
-	return g, c, edit, read
+func startHistoryGrid(t *testing.T) (g *gridtest.Grid, c *client.Client, edit func(name, text string), read func(name string) string) {
+	g, c = startQuickGrid(t, "--mounts=0")
+	edit = func(name, text string) { succeed(t, writeInPlace(t.Context(), c, name, []byte(text), 0o644)) }
+	return g, c, edit, func(name string) string { return textOf(t, c, name) }
 }
 
 // A rollback that cannot know what a directory held must leave it, and fail.
 func TestT7ARollbackLeavesADissolvedProjectThatKeptNoHistory(t *testing.T) {
-	knownbug.Open(t, "T7")
-	g, c, edit, read := tHistoryGrid(t)
+	t.Parallel()
+	g, c, edit, read := startHistoryGrid(t)
 	for _, top := range []string{"/control", "/dissolved"} {
 		g.Run("mkdir", "-p", top+"/sub")
 		g.Run("quota", "set", "project", top+"/sub", "--bytes", "1TiB")
@@ -58,8 +49,8 @@ func TestT7ARollbackLeavesADissolvedProjectThatKeptNoHistory(t *testing.T) {
 
 // Contents that lasted for more than a thousandth of the keeping time were not "changing too fast".
 func TestT8AGapInAFilesHistoryIsNotFilledWithOlderContents(t *testing.T) {
-	knownbug.Open(t, "T8")
-	g, _, edit, read := tHistoryGrid(t)
+	t.Parallel()
+	g, _, edit, read := startHistoryGrid(t)
 	g.Run("mkdir", "-p", "/p/tree", "/p/scratch", "/scratch")
 	g.Run("versions", "on", "/p", "--keep", "10m")
 	for _, scratch := range []string{"/p/scratch", "/scratch"} { // the first is the control
@@ -80,8 +71,8 @@ func TestT8AGapInAFilesHistoryIsNotFilledWithOlderContents(t *testing.T) {
 }
 
 func TestT9OnlyItsOwnerCanDestroyAFilesVersions(t *testing.T) {
-	knownbug.Open(t, "T9")
-	g, root, _, _ := tHistoryGrid(t)
+	t.Parallel()
+	g, root, _, _ := startHistoryGrid(t)
 	for _, line := range []string{
 		"user add ada", "user add bob --home /bob", "credential issue user/ada", "credential issue user/bob", "mkdir /p", "versions on /p",
 	} {

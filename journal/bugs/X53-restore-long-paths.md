@@ -1,0 +1,7 @@
+# X53. `trash restore` passed over files with paths beyond 4,096 bytes
+
+- **Showed:** a tree came back without its deepest files, and the command succeeded.
+- **Cause:** the listing spells them `?/NAME`, and they were chosen by path.
+- **Fix:** they come back with their directory, which is known by its number. One whose directory was not deleted is still found only by `trash list /`.
+- **Test:** `TestX53ARestoreReachesFilesWithVeryLongPaths`.
+- **Cost:** none.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -32,8 +34,12 @@ func checkPath(written string) error {
 	switch {
 	case written == "" || written == treecopy.Scheme:
 		return treecopy.ErrEmptyPath
-	case !onGrid(written) && !path.IsAbs(written):
-		return fmt.Errorf("%s is not a path from the grid's root; write one that starts with / or %s/", written, treecopy.Scheme)
+	case onGrid(written) || path.IsAbs(written):
+		return nil
+	}
+	names := strings.Split(written, "/")
+	if _, err := os.Lstat(written); err == nil || names[0] == "." || slices.Contains(names, "..") {
+		return fmt.Errorf("%s is a local path, and not one from the grid's root; write one that starts with / or %s/", written, treecopy.Scheme)
 	}
 	return nil
 }

@@ -2,6 +2,6 @@
 
 - **Showed:** inside a mount, `rm`, `mv` and `find` acted on a tree at the top of the grid.
 - **Cause:** `gridPath` put a slash before any relative path.
-- **Fix:** commands that take the grid's paths refuse a relative one, and an absolute one that is another file on a mount, and say what to write (`checkGridPaths`).
+- **Fix:** commands that take the grid's paths refuse a relative one on a mount, and an absolute one that is another file there, and say what to write (`checkGridPaths`).
 - **Test:** `TestT1ARelativePathOnAMountNeverRemovesAnotherTree`, `TestT1AnAmbiguousPathIsRefused`.
-- **Cost:** `twinfs ls results` needs its slash. A path under a mount point needs that mount to answer, or `twinfs:` before it.
+- **Cost:** on a mount, `twinfs ls results` needs its slash. A path under a mount point needs that mount to answer, or `twinfs:` before it.

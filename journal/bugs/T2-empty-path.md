@@ -2,6 +2,6 @@
 
 - **Showed:** `twinfs trash empty "$UNSET"` emptied every trash. So did `sync --delete X "twinfs:$UNSET"` the grid.
 - **Cause:** as T1. On a mount, an empty path was the working directory.
-- **Fix:** `checkPath` refuses an empty path, a bare `twinfs:`, and a relative path that is not on a mount.
+- **Fix:** `checkPath` refuses an empty path, a bare `twinfs:`, and off a mount a relative path that starts with `.`, has `..`, or names a local file.
 - **Test:** `TestT2AnEmptyPathOrADotIsNotTheWholeGrid`, `TestT1AnAmbiguousPathIsRefused`.
 - **Cost:** the root is written `twinfs:/`.

@@ -67,6 +67,9 @@ func build(name string) (string, error) {
 	}
 	path := filepath.Join(scratch, name)
 	source := "github.com/twinfs/twinfs/cmd/" + name
+	if programs := os.Getenv("TWINFS_TEST_PROGRAMS"); programs != "" {
+		_ = os.Link(filepath.Join(programs, name), path) // which spares go build the linking, if it is up to date
+	}
 	args := []string{"build", "-buildvcs=false", "-ldflags=-w", "-o", path}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		args = append(args, "-race")

@@ -298,7 +298,6 @@ func TestO4ANewClientWaitsForBusyMetadataServers(t *testing.T) {
 // For 25 s the stores are too busy to come to new connections. They serve those that they have, and the
 // primary hears them every second and lists them as up.
 func TestO5AStoreThatIsListedAsUpIsWaitedFor(t *testing.T) {
-	knownbug.Open(t, "O5")
 	gridtest.Long(t)
 	g := gridtest.Start(t, "--mounts=0", "--stores=2")
 	data := noise(1 << 20)

@@ -105,7 +105,9 @@ func New(o Options) *Engine {
 		o.Spool = spool.In("")
 	}
 	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, workers: newWorkers()}
-	blobs := storeclient.New(storeclient.Options{Dialer: o.Dialer, Stores: e.Stores, Sites: o.Router.Sites, Report: e.report, Log: e.log})
+	blobs := storeclient.New(storeclient.Options{
+		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
+	})
 	e.vnodes = newVnodeTable(func(ino uint64, private bool) *vnode { return &vnode{engine: e, ino: ino, private: private} })
 	e.space = &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)}
 	e.space.shares.limit = cmp.Or(o.UserSpool, DefaultUserSpool)

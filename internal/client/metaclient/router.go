@@ -375,6 +375,14 @@ func (r *Router) Current() (current bool) {
 	return current
 }
 
+// CurrentAt is Current for the servers at the site that this client prefers, or else at the other.
+func (r *Router) CurrentAt(near bool) (current bool) {
+	r.dispatcher.withServers(func(s *serverSet) {
+		current = slices.ContainsFunc(s.conns, func(l *conn) bool { return l.near == near && l.role() >= wire.Availability_FOLLOWER })
+	})
+	return current
+}
+
 // PrimaryIsFar reports whether changes go to the site that this client does not prefer.
 func (r *Router) PrimaryIsFar() (far bool) {
 	r.dispatcher.withServers(func(s *serverSet) {

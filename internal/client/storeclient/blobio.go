@@ -7,6 +7,7 @@
 //   - No operation has a time limit. It is given up only when its store stops
 //     answering pings, so a slow link or a long queue never looks like a fault.
 //     A read that waits for a stalled disk also asks for another copy.
+//   - A store that was given up, but shows that it is only slow, is waited for (slow.go).
 //   - A limit makes an upload wait. It never makes one fail.
 //   - Small requests have a connection to themselves, apart from bulk data.
 //
@@ -65,6 +66,9 @@ type Options struct {
 	// Sites returns what a save must reach just now, without blocking. Only
 	// uploads need it.
 	Sites func() wire.Sites
+	// CurrentAt, if set, reports without blocking whether a metadata server at the near site,
+	// or else at the far one, gives current answers.
+	CurrentAt func(near bool) bool
 	// Report, if set, passes on word of a bad copy. One call runs at a time.
 	Report func(context.Context, *wire.ReportCopy)
 	// Pacer, if set, paces what a store forwards across the link.

@@ -53,10 +53,11 @@ type peer struct {
 	// decrypted by one processor.
 	wide [wideConns]*grpc.ClientConn
 
-	reads   atomic.Uint32 // large ones, ever
-	uploads atomic.Uint32 // likewise, beside other work
-	load    atomic.Int32  // operations in progress
-	heard   atomic.Bool   // since the last tick
+	reads   atomic.Uint32   // large ones, ever
+	uploads atomic.Uint32   // likewise, beside other work
+	load    atomic.Int32    // operations in progress
+	heard   atomic.Bool     // since the last tick
+	pulse   transport.Pulse // of all its connections
 
 	mu      sync.Mutex
 	alive   lifetime        // ends, and is replaced, when the store is given up
@@ -66,6 +67,11 @@ type peer struct {
 	stalled bool            // as its last answer to a ping said of its disk
 	pinging [2]bool         // on quick, and on spare
 	closed  bool
+
+	flowed   time.Time // the pulse's, at the last tick
+	revived  time.Time // when it last answered after being given up for its silence
+	revivals int       // in a row
+	disowned time.Time // when it was last given up on its own word
 
 	silent, sincePing, idle, backedOff int // in ticks
 }
@@ -112,7 +118,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		if client == &p.bulk {
 			class = transport.BulkContents
 		}
-		conn, err := c.opts.Dialer.For(class).Resting(p.atRest).Dial(node)
+		conn, err := c.opts.Dialer.For(class).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
 		if err != nil {
 			p.close()
 			return nil, err
@@ -120,7 +126,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		p.conns, *client = append(p.conns, conn), wire.NewStoreClient(conn)
 	}
 	for i := range p.wide {
-		conn, err := c.opts.Dialer.For(transport.BulkContents).Resting(p.atRest).Dial(node)
+		conn, err := c.opts.Dialer.For(transport.BulkContents).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
 		if err != nil {
 			p.close()
 			return nil, err
@@ -278,10 +284,12 @@ func (p *peer) tick(slept int) (idle int, settled bool) {
 	}
 	p.silent++
 	heard := p.heard.Swap(false)
-	if heard || !busy {
+	flowed := p.pulse.Flowed()
+	if heard || flowed.After(p.flowed) || !busy {
 		p.silent = 0
 	}
-	if p.silent >= silentTicks {
+	p.flowed = flowed
+	if p.silent >= p.silenceAllowedLocked() {
 		p.mute = true
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s does not answer", p.name))
 	}
@@ -307,6 +315,7 @@ func (p *peer) startPingLocked(via wire.StoreClient, pinging *bool) {
 // transport closes a silent connection.
 func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) {
 	reply, err := via.Ping(alive, &wire.StorePing{})
+	refused := transport.FromHandler(err)
 	err = transport.FromError(err)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -314,9 +323,14 @@ func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) 
 	switch {
 	case alive.Err() != nil:
 	case err == nil:
+		if p.mute {
+			p.reviveLocked()
+		}
 		p.failing, p.mute, p.stalled = false, false, reply.Stalled
 		p.heard.Store(true)
-	case wire.KindOf(err) == wire.Damaged: // the store's own word that its disk hangs
+	case refused && errors.Is(err, wire.Unreachable) && time.Since(p.disowned) >= silentTicks*tick:
+		// The store's own word that its disk hangs. Between whiles, it can still be read if no other has a copy.
+		p.disowned, p.revived, p.mute = time.Now(), time.Time{}, false
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s: %v", p.name, err))
 	}
 }

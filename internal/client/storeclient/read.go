@@ -9,16 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // readPatienceDivisor gives the share of Options.Patience for which a read waits
 // for a store that is still listed as up, as one is during a quick restart.
 const readPatienceDivisor = 4
-
-// busyPatience is how long a read waits instead, once such a store has said that it is only busy.
-const busyPatience = 3 * time.Minute
 
 // A Range is some bytes of a blob, and the authority to read them.
 type Range struct {
@@ -37,16 +33,14 @@ func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob
 		p = p[copy(p, data):]
 		return nil
 	}
-	var spent time.Duration
-	for {
-		began := time.Now()
+	fresh := patience{limit: c.opts.Patience / readPatienceDivisor}
+	for left := fresh; ; {
+		began, wanted := time.Now(), r.Length
 		err := r.round(ctx)
-		spent += min(time.Since(began), maxAttemptCharge) + maxRetryPause
-		patience := c.opts.Patience / readPatienceDivisor
-		if r.metBusy {
-			patience = busyPatience
+		if r.Length < wanted {
+			left = fresh
 		}
-		if !errors.Is(err, wire.Unreachable) || !r.hopeful && !r.busyNow || spent > patience {
+		if !errors.Is(err, wire.Unreachable) || !r.hopeful && !r.onlySlow || !left.spend(time.Since(began), maxRetryPause, r.onlySlow) {
 			return err
 		}
 		if err := c.pause(ctx, maxRetryPause); err != nil {
@@ -73,13 +67,12 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, from Range) error {
 // the next goes on from there.
 type reading struct {
 	Range
-	client  *Client
-	take    func([]byte) error
-	taken   atomic.Int64 // bytes, for a hedge to watch
-	hopeful bool         // a store that failed is still listed as up, or one is not listed yet
-	metBusy bool         // a store has turned it away as too busy
-	busyNow bool         // one did so in the last round, so it is running whatever the list says
-	allBad  bool         // every copy was damaged or missing
+	client   *Client
+	take     func([]byte) error
+	taken    atomic.Int64 // bytes, for a hedge to watch
+	hopeful  bool         // a store that failed is still listed as up, or one is not listed yet
+	onlySlow bool         // one that failed in the last round is running, whatever the list says
+	allBad   bool         // every copy was damaged or missing
 }
 
 // round tries each copy. If all are damaged, it may be in different blocks, so it
@@ -104,7 +97,7 @@ func (r *reading) round(ctx context.Context) error {
 
 // tryEach tries each copy once.
 func (r *reading) tryEach(ctx context.Context) error {
-	r.allBad, r.busyNow = false, false
+	r.allBad, r.onlySlow = false, false
 	size := int64(r.Blob.GetSize())
 	switch {
 	case r.Offset < 0 || r.Length < 0 || r.Offset > size || r.Length > size-r.Offset:
@@ -148,10 +141,8 @@ func (r *reading) tryEach(ctx context.Context) error {
 		case errors.Is(err, wire.Unauthorized):
 			failure = err
 		case !errors.Is(failure, wire.Unauthorized):
-			if transport.IsBusy(err) {
-				r.metBusy, r.busyNow = true, true
-			}
-			r.hopeful = r.hopeful || h.store.State == wire.StoreInfo_UP || h.store.State == wire.StoreInfo_DRAINING
+			r.onlySlow = r.onlySlow || r.client.onlySlow(h.store)
+			r.hopeful = r.hopeful || listedUp(h.store)
 			failure = wire.Errorf(wire.Unreachable, "the contents of inode %d: %s: %v", r.Ino, h.store.Name, err)
 		}
 	}

@@ -107,7 +107,7 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 	if err := u.awaitSource(ctx, SmallBlob); err != nil {
 		return nil, err
 	}
-	var spent time.Duration
+	left := patience{limit: u.client.opts.Patience}
 	for {
 		began, had := time.Now(), len(u.receipts)
 		done, err := u.attempt(ctx)
@@ -122,7 +122,7 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 		if err == nil || len(u.receipts) > had {
 			continue
 		}
-		pause := min(max(spent/8, minRetryPause), maxRetryPause)
+		pause := min(max((left.spent+left.slowly)/8, minRetryPause), maxRetryPause)
 		switch overLimit := errors.Is(err, wire.OverLimit); {
 		case overLimit && !u.final:
 			// Turns for whole blobs come by themselves. Those that growing ones hold may
@@ -133,11 +133,8 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 			continue
 		case overLimit:
 			pause = turnPause/2 + rand.N(turnPause)
-		default:
-			spent += min(time.Since(began), maxAttemptCharge) + pause
-			if spent > u.client.opts.Patience {
-				return nil, u.exhausted(err)
-			}
+		case !left.spend(time.Since(began), pause, u.waitsForSlowStore()):
+			return nil, u.exhausted(err)
 		}
 		if err := u.client.pause(ctx, pause); err != nil {
 			return nil, err

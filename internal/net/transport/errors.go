@@ -26,6 +26,9 @@ func Error(err error) error {
 	return s.Err()
 }
 
+// FromHandler reports whether a call's error is the peer's own answer, and not a failure of the network.
+func FromHandler(err error) bool { return status.Code(err) == codes.Aborted }
+
 // FromError turns a call's error into a wire error. Any failure of the network
 // is wire.Unreachable, and says nothing of whether the peer acted. Errors that
 // are not gRPC's, such as the io.EOF that ends a stream, are left as they are.

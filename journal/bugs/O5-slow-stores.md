@@ -1,0 +1,8 @@
+# O5 = P6: stores that were only slow gave EIO
+
+- **Showed:** 901 of 1,000 new clients failed to read a file from busy stores that were listed as up. Saves failed after 15 s.
+- **Cause:** a store is given up after 1.5 s of silence, and every such try used up a read's 4 s or a save's 15. Only a refusal of the handshake counted as life, and only for reads.
+- **Fix:** tries cost none of that patience while a store that matters is only slow (`storeclient/slow.go`): it takes connections, and has lately turned the client away, or answered after being given up,
+  or is listed as up while its site's metadata servers answer this client. One that keeps answering late is allowed 4.5 s of silence. Parts of a long reply count as life, and a read's patience runs from its last byte.
+- **Tests:** `TestO5AStoreThatIsListedAsUpIsWaitedFor`, `TestO15.../busy_stores`, and the audit's `stores_that_are_slow_but_alive_cause_no_error`.
+- **Cost:** such waits last up to ten minutes. A store that hangs for good just after being slow costs 4.5 s and not 1.5, and `EIO` for its only copies comes up to 30 s later.

@@ -493,6 +493,21 @@ func (t *Holds) startEnding(h *hold) {
 	})
 }
 
+// isDeferredWork reports whether the end of a hold may be waiting for a request. If such a one is refused,
+// the hold has lapsed, and what is in its way is another session's.
+func (t *Holds) isDeferredWork(req *wire.Request) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if create := req.GetCreate(); create != nil {
+		return t.deferred[t.byIno[create.Ino]]
+	}
+	f := t.unseen[req.Refs()[0].GetIno()]
+	return f != nil && f.attrs != nil && (req.GetSave() != nil || renewsGrant(req))
+}
+
+// renewsGrant reports whether a request is made through a file that is open already.
+func renewsGrant(req *wire.Request) bool { return req.GetOpen().GetHeld() != nil }
+
 // endOwn ends this client's hold on a directory, or on all if dir is zero. It reports
 // whether there was any.
 func (t *Holds) endOwn(ctx context.Context, dir uint64) (some bool) {

@@ -249,7 +249,7 @@ func (r *Router) MakeWay(ctx context.Context, req *wire.Request, refusal *wire.R
 		}
 		end.Op = &wire.Request_EndDelegation{EndDelegation: recall}
 	} else {
-		if own := r.holds.endOwn(ctx, refusal.GetAttr().GetIno()); own {
+		if own := !r.holds.isDeferredWork(req) && r.holds.endOwn(ctx, refusal.GetAttr().GetIno()); own {
 			return nil // if ctx has ended, the next attempt says so
 		}
 		end.Op = &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: refusal.GetAttr().Ref()}}

@@ -98,7 +98,8 @@ func (t *Holds) attrsNoticedBy(req *wire.Request) (deferred []Deferred) {
 			return
 		}
 		f.used = f.used || !looks
-		if f.attrs != nil {
+		// Only its maker has the file open, and shows the attributes by itself. It may be asking for their very save.
+		if f.attrs != nil && !renewsGrant(req) {
 			deferred = append(deferred, f.attrs)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -43,7 +42,8 @@ func freezeWithADeferredFileL(g grid) (fd, mount int) {
 // A mount is frozen while it has an open file that no server knows of, as when a batch system suspends
 // a job. When it wakes, the file is to be made, or its close to fail. It must not wait for ever.
 func TestL4AFrozenHolderDoesNotHangWhenItWakes(t *testing.T) {
-	knownbug.Open(t, "L4")
+	gridtest.Long(t)
+	t.Parallel()
 	rest := func(grid) { time.Sleep(12 * time.Second) }
 	for _, c := range []struct {
 		name      string

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -248,17 +249,34 @@ func (f *frontend) paceLease(c *caller, req *wire.LeaseRequest) error {
 		work += surrenderWork
 	}
 	for ; work > 0; work -= step {
-		if err := f.limits.subjects.Wait(c.Ctx, c.Who, min(work, step)); err != nil {
+		if f.limits.subjects.Allow(c.Who, min(work, step)) {
+			continue
+		}
+		end := f.excuse(c)
+		err := f.limits.subjects.Wait(c.Ctx, c.Who, min(work, step))
+		if end(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// excuse says that a stream goes unread until end is called. That is the server's doing, and
+// must cost its client neither its session nor the work that it has to commit.
+func (f *frontend) excuse(c *caller) (end func()) {
+	if p := f.driver.primary.Load(); p != nil {
+		return p.Excuse(&c.Client)
+	}
+	return func() {}
+}
+
 // take charges for each request, and starts it.
 func (f *frontend) take(c *caller, requests []*wire.Request, weights []primary.Cost) error {
 	arrived, reads := time.Now(), bundler{readers: f.readers, batch: len(requests)}
 	defer reads.handOver()
+	if p := f.driver.primary.Load(); p != nil && slices.ContainsFunc(requests, isChange) {
+		p.Arriving(&c.Client)
+	}
 	for i, req := range requests {
 		next, class := call{Request: req, from: c, arrived: arrived}, req.Class()
 		base := int64(readCost)
@@ -281,6 +299,8 @@ func (f *frontend) take(c *caller, requests []*wire.Request, weights []primary.C
 	return nil
 }
 
+func isChange(req *wire.Request) bool { return req.Class() == wire.Change }
+
 func (c *caller) tryCharge(cost primary.Cost) bool {
 	if !c.budget.TryAcquire(cost.Stream) {
 		return false
@@ -292,12 +312,9 @@ func (c *caller) tryCharge(cost primary.Cost) bool {
 	return true
 }
 
-// charge waits for room. Meanwhile the stream's KeepAlives go unread, which is the
-// server's doing and must not end the session.
+// charge waits for room.
 func (f *frontend) charge(c *caller, cost primary.Cost) error {
-	if p := f.driver.primary.Load(); p != nil {
-		defer p.Excuse(&c.Client)()
-	}
+	defer f.excuse(c)()
 	if err := c.budget.Acquire(c.Ctx, cost.Stream); err != nil {
 		return err
 	}

@@ -61,6 +61,7 @@ type Stats struct {
 // New returns a Cache that has no primary yet.
 func New(o Options) *Cache {
 	c := &Cache{o: o}
+	c.claimed = map[wire.Subject]int{}
 	c.clear()
 	return c
 }
@@ -70,7 +71,8 @@ func (c *Cache) clear() {
 		cb.end()
 	}
 	c.lease = lease{last: c.lease.last}
-	c.callbacks = callbacks{lastAsked: c.lastAsked, claims: c.claims, bySubject: map[wire.Subject]*callback{}, asked: map[uint64][]*callback{}, unsettled: map[wire.Subject]backoff{}}
+	c.callbacks = callbacks{lastAsked: c.lastAsked, claims: c.claims, claimed: c.claimed, owed: map[wire.Subject]bool{},
+		bySubject: map[wire.Subject]*callback{}, asked: map[uint64][]*callback{}, unsettled: map[wire.Subject]backoff{}}
 	c.items, c.inodes, c.pages = map[key]*item{}, map[uint64][]mention{}, map[directory][]*item{}
 	c.order.Init()
 	c.hand, c.outbox, c.stats.Bytes = nil, nil, 0

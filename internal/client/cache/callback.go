@@ -41,6 +41,10 @@ type callbacks struct {
 	lastAsked uint64
 	unsettled map[wire.Subject]backoff
 	claims    int
+	// claimed counts the claims that rest on each account, or on the quotas. What was answered under those must
+	// be committed before the account changes, so the primary is told of the callback's end only after theirs.
+	claimed map[wire.Subject]int
+	owed    map[wire.Subject]bool // those whose callbacks have ended
 }
 
 type backoff struct {
@@ -156,6 +160,11 @@ func (c *Cache) giveUp(s wire.Subject) {
 	if cb := c.bySubject[s]; cb != nil {
 		c.drop(cb)
 	}
+	if c.claimed[s] > 0 {
+		c.owed[s] = true
+		return
+	}
+	delete(c.owed, s)
 	c.say().Released = append(c.say().Released, uint64(s))
 }
 
@@ -199,6 +208,9 @@ func (c *Cache) Claim(now time.Time, d *wire.Dependencies, lost func()) *Claim {
 			cb.claims = map[*Claim]bool{}
 		}
 		cb.claims[claim] = true
+		if cb.subject.IsAccount() {
+			c.claimed[cb.subject]++
+		}
 	}
 	if on != nil {
 		c.claims++
@@ -230,6 +242,9 @@ func (cl *Claim) Release() {
 	defer c.mu.Unlock()
 	for _, cb := range cl.on {
 		delete(cb.claims, cl)
+		if cb.subject.IsAccount() {
+			c.unclaim(cb.subject)
+		}
 		c.stopUsing(cb)
 	}
 	if cl.on != nil {
@@ -237,4 +252,14 @@ func (cl *Claim) Release() {
 	}
 	cl.on = nil
 	cl.settle()
+}
+
+func (c *Cache) unclaim(s wire.Subject) {
+	if c.claimed[s]--; c.claimed[s] > 0 {
+		return
+	}
+	delete(c.claimed, s)
+	if c.owed[s] {
+		c.giveUp(s)
+	}
 }

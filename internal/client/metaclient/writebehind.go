@@ -316,8 +316,11 @@ func (w *writeBehind) order(ctx context.Context, req *wire.Request) (*delegation
 		d.inTheWay = d.inTheWay || d.state == active
 		return nil, nil, w.awaitEnd(ctx, d)
 	}
-	// The inode may have been changed again during the wait.
-	last, _ := d.shadow.LastChange(req.Refs()[0].Ino)
+	// The inode may have been changed again during the wait. A directory's mode bears on any change within it.
+	last, isFile := d.shadow.LastChange(req.Refs()[0].Ino)
+	if !isFile {
+		last = d.answered()
+	}
 	under := &wire.Delegated{Id: d.id, Follows: max(follows, last)}
 	if under.Follows <= d.committed {
 		under.Follows = 0 // which holds even if the delegation has ended

@@ -8,7 +8,7 @@
 // It rests for bytes too, since one person's would queue ahead of everyone's at the disks and the link.
 //
 // Invariants:
-//   - A lane's jobs keep their order.
+//   - A lane's jobs keep their order, but for those that TakeResting picks.
 //   - A flood delays another account's job by one of its own.
 //   - Put never waits. Whoever calls it bounds the jobs.
 //   - Nothing here reads a clock.
@@ -173,6 +173,23 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 		q.latest = visit{l.who, now}
 	}
 	return j
+}
+
+// TakeResting removes the jobs that pick chooses from the lanes that are resting, and returns them in
+// each lane's order. They are not to be charged.
+func (q *Queue[J]) TakeResting(pick func(*J) bool) (picked []*J) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, l := range q.resting {
+		l.jobs = slices.DeleteFunc(l.jobs, func(j *J) bool {
+			chosen := pick(j)
+			if chosen {
+				picked = append(picked, j)
+			}
+			return chosen
+		})
+	}
+	return picked
 }
 
 // A Cost is what a job used.

@@ -55,6 +55,9 @@ type Holder struct {
 	stream   uint64   // rises with each that the server accepts
 	silence  silence
 
+	hasHeld bool // it has had a hold or a delegation
+	backlog backlog
+
 	outbox  *wire.LeaseReply
 	unread  int         // see maxUnread
 	hasMail atomic.Bool // spares Outbox the table's lock

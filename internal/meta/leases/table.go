@@ -156,6 +156,7 @@ func (t *Table[C]) mayGrant(now time.Duration, h *Holder, s wire.Subject, asOf *
 
 func (t *Table[C]) grant(h *Holder, s wire.Subject) {
 	t.stats.Granted++
+	h.hasHeld = h.hasHeld || s.IsHold()
 	if _, has := h.subjects[s]; !has {
 		h.subjects[s] = struct{}{}
 		t.callbacks.add(s, h.id)

@@ -282,3 +282,36 @@ func TestADelegationIsHonouredForATermAfterItsRecall(t *testing.T) {
 	s.resumes("end")
 	s.want("the same change, resumed", s.admitsEndOfDelegation(), true)
 }
+
+func TestL2ARecallOutlastsItsHoldersBacklogButNotForEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		subject wire.Subject
+		limit   time.Duration
+	}{"a hold": {holdA, longestBacklog}, "an account": {wire.AccountSubject([]byte("ada")), longestDrain}} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			ada := s.mount("ada")
+			s.want("granted", s.caches(ada, holdA) && s.caches(ada, c.subject), true)
+			ada.BeginDelay()
+			s.want("admitted", s.admits("rival", c.subject), false)
+			s.wait(c.limit - time.Second)
+			s.resumes()
+			s.wait(time.Second)
+			s.resumes("rival")
+		})
+	}
+}
+
+func TestO10ARecallRunsFromItsHoldersLastProgress(t *testing.T) {
+	s := newStory(t)
+	ada := s.mount("ada")
+	s.want("granted", s.caches(ada, holdA), true)
+	s.want("admitted", s.admits("rival", holdA), false)
+	for range 20 {
+		ada.Progress(s.now)
+		s.wait(time.Second)
+		s.resumes()
+	}
+	s.wait(holdGrace)
+	s.resumes("rival")
+}

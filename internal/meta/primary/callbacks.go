@@ -47,6 +47,14 @@ func (c *Client) joinLeases(p *Primary) {
 	}
 }
 
+// holder returns nil unless the client caches.
+func (c *Client) holder() *leases.Holder {
+	if h := c.leaseholder.Load(); h != nil {
+		return h.Holder
+	}
+	return nil
+}
+
 // LeaveLeases tells the table that the stream will say no more.
 func (c *Client) LeaveLeases() {
 	if h := c.leaseholder.Load(); h != nil {

@@ -11,6 +11,13 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
+// Arriving is told that some changes have been read from a stream, whenever they may be run. They show that
+// its client lives, though its KeepAlives and renewals may be queued behind many more.
+func (p *Primary) Arriving(from *Client) {
+	p.sessions.HeardAgain(from.session.Load())
+	from.holder().Progress(p.clocks.Now())
+}
+
 // Change takes a client's change, and answers it in due course. It is for the goroutine that reads the stream.
 func (p *Primary) Change(c Call) {
 	if takesRange(c.Request) && !p.limits.Ranges.Allow(c.From.Who, 1) {
@@ -116,6 +123,7 @@ func (p *Primary) submit(c Call, repairs int) {
 	began := time.Now()
 	p.sequencer.submit(&job{
 		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional, endsDelegation: c.GetEndDelegation().GetId(),
+		answered: mayBeAnswered(c.Request),
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer = c.From.Peer
 			if c.From.hasWithdrawn(c.Id) {
@@ -129,6 +137,9 @@ func (p *Primary) submit(c Call, repairs int) {
 			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.Arrived)), int64(c.awaitedReceipts)
 			if c.GetSetLock() != nil && reply.Failure == nil {
 				p.sessions.Heard(c.Session) // so that a lock is good for the whole of session_timeout
+			}
+			if reply.Failure == nil && !takesRange(c.Request) && c.GetCloseSession() == nil {
+				c.From.session.Store(c.Session)
 			}
 		},
 		done: func(err error) {
@@ -161,6 +172,16 @@ func (c Call) answerProvisionally(reply *wire.Reply, sites wire.Sites, record *w
 		early.Id, early.OnceCommitted = c.Id, record
 		c.From.Replies.AnswerProvisionally(early)
 	}
+}
+
+// mayBeAnswered reports whether a change is cheap, and may be part of what a holder does to let go. No such
+// change is sent while it depends on one of another kind, so it may pass those.
+func mayBeAnswered(req *wire.Request) bool {
+	const fewEdits = 64
+	save := wire.SaveIn(req)
+	deferred := req.GetCreate() != nil || save.GetChange() != nil
+	return req.Delegated.GetBehind() || req.GetEndHold().GetVacate() || req.GetEndDelegation().GetVacate() ||
+		deferred && len(save.GetEdits()) <= fewEdits
 }
 
 func takesSpace(req *wire.Request) bool {

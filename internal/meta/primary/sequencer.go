@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -32,6 +33,8 @@ const (
 	// byteCost is what a byte of journal counts for beside the sequencer's time, since
 	// everyone shares the window too.
 	byteCost = 10 * time.Nanosecond
+	// rushEvery is how often resting lanes are searched for work that a recall is waiting for.
+	rushEvery = 20 * time.Millisecond
 )
 
 // The sequencer puts the jobs in order. Three goroutines pass each batch along:
@@ -56,9 +59,11 @@ type sequencer struct {
 	numbered, announced chan *batch
 
 	// These are for sequence alone.
-	draft   kv.Draft // the record that is being made
-	resumed []*job   // to be run before any in the queue
-	stamped int64    // the time that the last job was given
+	draft    kv.Draft // the record that is being made
+	resumed  []*job   // to be run before any in the queue
+	rushed   []*job   // likewise, after those
+	nextRush time.Duration
+	stamped  int64 // the time that the last job was given
 }
 
 // inFlight reports whether batches are queueing for their commits.
@@ -70,6 +75,7 @@ type job struct {
 	who            limits.Person // fairqueue.Server for the server's own
 	save           *wire.Save    // if it has one
 	endsDelegation uint64        // the one that it is to end, if any
+	answered       bool          // it is cheap, and of a kind that a holder may have answered already
 	run            func(kv.Txn, namespace.Env)
 	// done is called once: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
@@ -83,6 +89,14 @@ type job struct {
 	// resumed says that it has been put aside before.
 	resumed bool
 	wait    leases.Wait
+	rushed  bool // it was taken from a lane that was resting
+	// delayed is its client, until it is done or put aside. Others' recalls allow for that time.
+	delayed *leases.Holder
+}
+
+func (j *job) endDelay(now time.Duration) {
+	j.delayed.EndDelay(now)
+	j.delayed = nil
 }
 
 // turnAway ends a job that cannot be confirmed, and with it its stream's turn.
@@ -102,6 +116,15 @@ type batch struct {
 }
 
 func (s *sequencer) submit(j *job) {
+	if j.from != nil {
+		j.delayed = j.from.holder()
+		j.delayed.BeginDelay()
+		done := j.done
+		j.done = func(err error) {
+			j.endDelay(s.now())
+			done(err)
+		}
+	}
 	if s.ctx.Err() != nil || !s.jobs.Put(j.who, j) {
 		j.turnAway(wire.WrongServer)
 	}
@@ -123,7 +146,7 @@ func (s *sequencer) sequence() {
 		}
 		var restEnds <-chan time.Time
 		if at, resting := s.jobs.NextRestEnds(); resting {
-			restEnds = time.After(at - s.now())
+			restEnds = time.After(min(at-s.now(), rushEvery))
 		}
 		select {
 		case <-s.jobs.Filled():
@@ -133,7 +156,7 @@ func (s *sequencer) sequence() {
 		}
 	}
 	s.jobs.Close()
-	for _, j := range append(s.resumed, s.leases.Abandon()...) {
+	for _, j := range slices.Concat(s.resumed, s.leases.Abandon(), s.rushed) {
 		j.turnAway(wire.WrongServer)
 	}
 	for j := s.jobs.Take(0); j != nil; j = s.jobs.Take(0) {
@@ -148,11 +171,30 @@ func (s *sequencer) next(now time.Duration) *job {
 		s.resumed = s.leases.Resume()
 	}
 	if len(s.resumed) == 0 {
-		return s.jobs.Take(now)
+		return s.take(now)
 	}
 	j := s.resumed[0]
 	s.resumed[0], s.resumed = nil, s.resumed[1:]
 	j.putAside, j.resumed = false, true
+	return j
+}
+
+// take returns the next job from the queue. A person's rest does not keep back what a recall is
+// waiting for, since it would then be another person who waits.
+func (s *sequencer) take(now time.Duration) *job {
+	if len(s.rushed) == 0 && now >= s.nextRush {
+		s.nextRush = now + rushEvery
+		if _, resting := s.jobs.NextRestEnds(); resting {
+			if draining := s.leases.Draining(); draining != nil {
+				s.rushed = s.jobs.TakeResting(func(j *job) bool { return j.answered && draining[j.delayed] })
+			}
+		}
+	}
+	if len(s.rushed) == 0 {
+		return s.jobs.Take(now)
+	}
+	j := s.rushed[0]
+	s.rushed[0], s.rushed, j.rushed = nil, s.rushed[1:], true
 	return j
 }
 
@@ -176,7 +218,9 @@ func (s *sequencer) runBatch(first *job) {
 		}
 		env.Now = s.stamp(env.Now)
 		s.runJob(j, tx, env)
-		if !j.putAside {
+		if j.putAside {
+			j.endDelay(s.now())
+		} else {
 			b.jobs = append(b.jobs, j)
 		}
 	}
@@ -217,8 +261,8 @@ func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 		env.Callbacks = &jobCallbacks{s.leases, s.now, j, env.Record}
 	}
 	j.run(metered, env)
-	if j.resumed {
-		return // its first run was charged
+	if j.resumed || j.rushed {
+		return // its first run was charged, or it ran for another's sake
 	}
 	took := s.now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
 	// Admission control limits the inline contents, for a client that heeds it.

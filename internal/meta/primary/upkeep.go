@@ -23,7 +23,14 @@ func IsQuick(req *wire.Request) bool {
 }
 
 // Excuse keeps a client's session alive until the function that it returns is called.
-func (p *Primary) Excuse(c *Client) (end func()) { return p.sessions.Excuse(c.session.Load()) }
+func (p *Primary) Excuse(c *Client) (end func()) {
+	holder, endForSession := c.holder(), p.sessions.Excuse(c.session.Load())
+	holder.BeginDelay()
+	return func() {
+		holder.EndDelay(p.clocks.Now())
+		endForSession()
+	}
+}
 
 // KeepAlive renews a client's session, and notes the files that it has open.
 func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {

@@ -166,6 +166,15 @@ func (m *Manager) Excuse(id uint64) (end func()) {
 // Heard notes a sign of life from a session that does not say what it holds.
 func (m *Manager) Heard(id uint64) { m.heard(id) }
 
+// HeardAgain is Heard for a session that may have ended.
+func (m *Manager) HeardAgain(id uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s := m.sessions[id]; s != nil {
+		s.heard = time.Now()
+	}
+}
+
 // Keep notes that a session is alive, and replaces the list of what it holds.
 func (m *Manager) Keep(id uint64, holds []*wire.Hold) error {
 	s := m.heard(id)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"hash/fnv"
+	"math"
 	"time"
 )
 
@@ -44,6 +45,11 @@ func AccountSubject(key []byte) Subject {
 	h := fnv.New32a()
 	h.Write(key)
 	return InodeSubject(uint64(max(h.Sum32(), RootIno+1)))
+}
+
+// IsAccount reports whether the subject is an AccountSubject.
+func (s Subject) IsAccount() bool {
+	return s&(1<<kindBits-1) == inodeSubject && s > InodeSubject(RootIno) && s <= InodeSubject(math.MaxUint32)
 }
 
 // IsHold reports whether the subject is a HoldSubject.

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -534,5 +535,25 @@ func (t *Holds) endOwn(ctx context.Context, dir uint64) (some bool) {
 	return len(ends) > 0
 }
 
-// maxHoldsEnded bounds the directories that one request may find held, one after another.
-const maxHoldsEnded = 8
+// One request may find so many directories held, one after another, and each of them so often.
+const (
+	maxHeldInTheWay = 4096
+	maxHoldsEnded   = 8
+)
+
+// heldCounts are the refusals with Held that one request has met.
+type heldCounts struct {
+	total int
+	byDir map[uint64]int
+}
+
+// count reports whether it is worth making way once more. To meet another directory is progress.
+func (c *heldCounts) count(refusal *wire.Reply) bool {
+	if c.byDir == nil {
+		c.byDir = map[uint64]int{}
+	}
+	dir := cmp.Or(refusal.GetRecall().GetDir(), refusal.GetRecall().GetId(), refusal.GetAttr().GetIno())
+	c.byDir[dir]++
+	c.total++
+	return c.byDir[dir] <= maxHoldsEnded && len(c.byDir) <= maxHeldInTheWay
+}

@@ -75,15 +75,16 @@ func (r *reader) fetchListing(asked time.Time, req *wire.Request) {
 
 // query ends the holds and delegations that are in a read's way. If that cannot be done, the answer is flagged.
 func (r *reader) query(ctx context.Context, req *wire.Request, current, cached bool) (*wire.Reply, error) {
-	for ended := 0; ; ended++ {
+	var held heldCounts
+	for {
 		way, err := r.behind.route(ctx, req)
 		if err == nil {
 			var reply *wire.Reply
 			reply, err = r.follow(ctx, way, current, cached)
-			if !errors.Is(err, wire.Held) || ended == maxHoldsEnded {
+			if !errors.Is(err, wire.Held) || !held.count(reply) {
 				return reply, err
 			}
-			if ended+1 == starvedAfter {
+			if held.total == starvedAfter {
 				defer r.behind.suspend()()
 			}
 			err = r.makeWay(ctx, req, reply)

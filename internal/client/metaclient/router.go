@@ -207,15 +207,14 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	if err := r.holds.commitNoticed(ctx, req); err != nil {
 		return nil, err
 	}
-	mayMoveOn, holdsEnded, waited := req.Session == 0, 0, time.Duration(0)
+	mayMoveOn, held, waited := req.Session == 0, heldCounts{}, time.Duration(0)
 	for {
 		reply, err := r.attempt(ctx, req)
 		switch {
 		case mayMoveOn && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)):
 			mayMoveOn = false
-		case errors.Is(err, wire.Held) && holdsEnded < maxHoldsEnded:
-			holdsEnded++
-			if holdsEnded == starvedAfter {
+		case errors.Is(err, wire.Held) && held.count(reply):
+			if held.total == starvedAfter {
 				defer r.behind.suspend()()
 			}
 			if err := r.MakeWay(ctx, req, reply); err != nil {

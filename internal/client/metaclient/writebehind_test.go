@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -63,5 +64,47 @@ func TestAClientsOwnDelegationsStarveNoRequest(t *testing.T) {
 				t.Errorf("after %s, the client asks for no more delegations", name)
 			}
 		})
+	}
+}
+
+// Each level of a path may be delegated to another user. Only a directory that is taken again and again is reason to give up.
+func TestP7ARequestMakesWayThroughAnyNumberOfDirectories(t *testing.T) {
+	const refusals = 40
+	file := &wire.Ref{Ino: 7}
+	for name, req := range map[string]*wire.Request{
+		"a save": {Op: &wire.Request_Save{Save: &wire.Save{File: file}}},
+		"a read": {Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: file}}},
+	} {
+		for dirs, want := range map[uint64]error{refusals: nil, 1: wire.Held} {
+			scripted(t, Options{CacheBytes: 1 << 20, WriteBehind: true}, func(t *testing.T, _ *grid, r *Router) {
+				var met uint64
+				refuse := func() *wire.Reply {
+					if met++; met > refusals {
+						return nil
+					}
+					return &wire.Reply{Failure: wire.FailureOf(wire.Held), Recall: &wire.EndDelegation{Id: 1000 + met, Dir: 100 + met%dirs}}
+				}
+				start, ask := r.behind.start, r.reader.ask
+				r.behind.start = func(ctx context.Context, sent *wire.Request) *Call {
+					if sent.GetSave() != nil {
+						if refusal := refuse(); refusal != nil {
+							c := r.dispatcher.newCall(sent)
+							c.complete(refusal, wire.Held)
+							return c
+						}
+					}
+					return start(ctx, sent)
+				}
+				r.reader.ask = func(ctx context.Context, sent *wire.Request, current bool) (*wire.Reply, error) {
+					if refusal := refuse(); refusal != nil {
+						return refusal, wire.Held
+					}
+					return ask(ctx, sent, current)
+				}
+				if _, err := r.Do(t.Context(), req); !errors.Is(err, want) {
+					t.Errorf("%s that met %d directories gave %v, want %v", name, dirs, err, want)
+				}
+			})
+		}
 	}
 }

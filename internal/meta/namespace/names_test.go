@@ -252,10 +252,26 @@ func TestAReservedNameIsKeptFromOtherSessions(t *testing.T) {
 		g.env.Now += int64(step)
 		rival.create("d/"+step.String(), typeFIFO)
 	}
-	for i := range 2 * maxReservations {
+	for i := range maxReservations {
 		c.ok(reserve(strconv.Itoa(i)))
+	}
+	for i := range maxReservations {
+		c.refused(wire.Reserved, reserve(strconv.Itoa(maxReservations+i)))
 	}
 	a, err := loadActivity(g.keys.Get, dir.Ino)
 	g.must(err)
 	equal(t, "the count of reservations", len(a.reserved), maxReservations)
+}
+
+func TestX80AReservationIsKeptHoweverManyOthersAreAskedFor(t *testing.T) {
+	g := newGrid(t)
+	c, rival := g.root, g.connect(auth.RoleAdmin, "rival")
+	c.ok(&wire.Reserve{Dir: c.create("d", typeDir|0o755).Attr.Ref(), Name: []byte("f")})
+	reserve := func(i int) *wire.Reserve { return &wire.Reserve{Dir: rival.ref("d"), Name: []byte(strconv.Itoa(i))} }
+	for i := range maxReservations {
+		_, _ = rival.do(reserve(i)) // the last may have to wait
+	}
+	rival.refused(wire.Reserved, rival.createOf("d/f", 0o644))
+	c.create("d/f", 0o644)
+	rival.ok(reserve(maxReservations))
 }

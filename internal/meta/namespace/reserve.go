@@ -13,7 +13,7 @@ const (
 	reservationLife = 5 * time.Second
 	// briefReservation outlasts a round trip.
 	briefReservation = 250 * time.Millisecond
-	maxReservations  = 16 // in one directory; one more displaces the oldest
+	maxReservations  = 16 // in one directory; one more must wait
 )
 
 // A reservation keeps a free name for a session that is about to create a file,
@@ -51,11 +51,14 @@ func (c *call) reserve(op *wire.Reserve) (result, error) {
 	if err := c.takeReserved(&a, p.name); err != nil {
 		return result{}, err
 	}
+	if len(a.reserved) >= maxReservations { // each has been promised, and will soon be used or over
+		return result{}, wire.Reserved
+	}
 	made := c.env.Now
 	if op.Brief {
 		made -= int64(reservationLife - briefReservation)
 	}
-	a.reserved = append(a.reserved[max(len(a.reserved)+1-maxReservations, 0):], reservation{p.name, c.session, made})
+	a.reserved = append(a.reserved, reservation{p.name, c.session, made})
 	a.store(c.tx, p.dir.ino)
 	return result{}, nil
 }

@@ -110,6 +110,7 @@ var statuses = map[wire.Kind]struct {
 	wire.Changed:      {http.StatusPreconditionFailed, ""},
 	wire.TooLarge:     {http.StatusRequestEntityTooLarge, ""},
 	wire.OverLimit:    {http.StatusTooManyRequests, ""},
+	wire.TooManyOpen:  {http.StatusTooManyRequests, ""},
 	wire.NoSpace:      {http.StatusInsufficientStorage, "no-space"},
 	wire.OverQuota:    {http.StatusInsufficientStorage, "over-quota"},
 	wire.CrossProject: {http.StatusBadGateway, "cross-project"}, // as RFC 4918 has it

@@ -30,6 +30,7 @@ var codes = map[wire.Kind]struct {
 	wire.Exists:       {http.StatusConflict, "OperationAborted", ""},
 	wire.Changed:      {http.StatusPreconditionFailed, "PreconditionFailed", ""},
 	wire.OverLimit:    {http.StatusServiceUnavailable, "SlowDown", ""},
+	wire.TooManyOpen:  {http.StatusServiceUnavailable, "SlowDown", ""},
 	wire.NoSpace:      {http.StatusInsufficientStorage, "InsufficientStorage", "no-space"},
 	wire.ReadOnly:     {http.StatusServiceUnavailable, "ServiceUnavailable", "read-only"},
 	wire.Unreachable:  {http.StatusServiceUnavailable, "ServiceUnavailable", "unreachable"},

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -57,7 +58,7 @@ type Creation struct {
 // Make begins to create a file, whose name must be free. If it is for a plain open to write,
 // with the given flags, the creation may be deferred. Open or Abandon must follow.
 func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain *Flags) (*Creation, error) {
-	if err := e.router.Writable(); err != nil {
+	if err := cmp.Or(e.router.Writable(), e.vnodes.checkRoom(caller)); err != nil {
 		return nil, err
 	}
 	session, err := e.router.Session(ctx)
@@ -107,7 +108,8 @@ func (c *Creation) tryDeferring(f Flags) {
 	}
 	c.expect(example)
 	v := e.vnodes.acquire(c.create.Ino, false)
-	e.vnodes.retain(v) // for the creation itself
+	e.vnodes.retain(v)                   // for the creation itself
+	_ = e.vnodes.open(v, c.caller, true) // which cannot fail
 	c.handle = &Handle{vnode: v, access: newAccess(e.router, c.caller, true), flags: f, created: true, made: c, losses: e.LossMark()}
 	c.handle.access.bind(&wire.Reply{Attr: c.attr, Grant: c.session.Grant()})
 	v.mu.Lock()

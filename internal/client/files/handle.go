@@ -108,6 +108,9 @@ var errFoundWhileCurrent = wire.Errorf(wire.Gone, "the file was found before its
 
 // Create opens the named file, making it if there is none.
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
+	if err := e.vnodes.checkRoom(caller); err != nil {
+		return nil, err
+	}
 	create := &wire.Create{
 		Dir: n.Dir, Name: n.Name, Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask,
 		Exclusive: f.Exclusive, Read: f.Read, Write: f.writes(),
@@ -126,6 +129,10 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	if e := v.engine; opened.Stale && !f.writes() && v.isBeyondReach(opened.Attr) {
 		e.vnodes.release(v)
 		v = e.vnodes.acquire(opened.Attr.GetIno(), true)
+	}
+	if err := v.engine.vnodes.open(v, caller, false); err != nil {
+		v.engine.vnodes.release(v)
+		return nil, err
 	}
 	readable := opened.Grant.GetRead() || opened.Grant != nil && opened.Grant.Ino == 0 // a session's grant covers what it makes
 	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, readable), flags: f, created: opened.Created, losses: v.engine.LossMark()}

@@ -55,6 +55,10 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Crea
 		return nil, err
 	}
 	v := e.vnodes.acquire(session.NewIno(), true)
+	if err := e.vnodes.open(v, caller, false); err != nil {
+		e.vnodes.release(v)
+		return nil, err
+	}
 	h := &Handle{vnode: v, access: newAccess(e.router, caller, false), flags: Flags{Replace: true, Private: true}}
 	v.mu.Lock()
 	v.creation = &creation{Create: create, replaces: old}

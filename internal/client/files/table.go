@@ -9,6 +9,13 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
+const (
+	// maxOpen is how many vnodes may be open. It is less than a primary keeps, by room for those that are being opened.
+	maxOpen = wire.MaxHolds - wire.MaxHolds/16
+	// openShare times the room that is left is how many one user may have. So none can take it all.
+	openShare = 7
+)
+
 // A vnodeTable has every vnode for as long as a handle, or some work, uses it.
 type vnodeTable struct {
 	newVnode func(ino uint64, private bool) *vnode
@@ -16,10 +23,59 @@ type vnodeTable struct {
 	mu     sync.RWMutex
 	shared map[uint64]*vnode // by inode
 	users  map[*vnode]int    // of every vnode, shared or private
+
+	limit   int               // of those that are open
+	openers map[*vnode]uint32 // the user who first opened each
+	opened  map[uint32]int    // how many that is, by user
 }
 
 func newVnodeTable(newVnode func(ino uint64, private bool) *vnode) *vnodeTable {
-	return &vnodeTable{newVnode: newVnode, shared: map[uint64]*vnode{}, users: map[*vnode]int{}}
+	return &vnodeTable{
+		newVnode: newVnode, shared: map[uint64]*vnode{}, users: map[*vnode]int{},
+		limit: maxOpen, openers: map[*vnode]uint32{}, opened: map[uint32]int{},
+	}
+}
+
+var errTooManyOpen = wire.Errorf(wire.TooManyOpen, "a client may have up to %d, and one user most of those", maxOpen)
+
+func (t *vnodeTable) hasRoom(uid uint32) bool {
+	return t.opened[uid] < openShare*(t.limit-len(t.openers))
+}
+
+// checkRoom comes before a file is made, so that a refused open seldom leaves one behind.
+func (t *vnodeTable) checkRoom(caller *wire.Caller) error {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if !t.hasRoom(caller.GetUid()) {
+		return errTooManyOpen
+	}
+	return nil
+}
+
+// open counts a vnode that has been acquired as open, unless it is already. A primary would free the files
+// of a client that had too many, so it fails if there is no room, unless the file has been promised.
+func (t *vnodeTable) open(v *vnode, caller *wire.Caller, promised bool) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	uid := caller.GetUid()
+	if _, counted := t.openers[v]; counted {
+		return nil
+	}
+	if !promised && !t.hasRoom(uid) {
+		return errTooManyOpen
+	}
+	t.openers[v] = uid
+	t.opened[uid]++
+	return nil
+}
+
+func (t *vnodeTable) close(v *vnode) {
+	if uid, counted := t.openers[v]; counted {
+		delete(t.openers, v)
+		if t.opened[uid]--; t.opened[uid] == 0 {
+			delete(t.opened, uid)
+		}
+	}
 }
 
 // acquire returns the inode's shared vnode, or a new private one.
@@ -61,6 +117,7 @@ func (t *vnodeTable) release(v *vnode) {
 	last := t.users[v] == 0
 	if last {
 		delete(t.users, v)
+		t.close(v)
 		if !v.private {
 			delete(t.shared, v.ino)
 		}

@@ -41,7 +41,7 @@ import (
 
 const (
 	// maxHolds is how many files one session may hold.
-	maxHolds = 1 << 18
+	maxHolds = wire.MaxHolds
 	// holdsAtOnce is how many are dealt with under the lock, which others' KeepAlives need.
 	holdsAtOnce = 512
 	// reportGap is how far apart two reports must be for the later to vouch for the time of the

@@ -56,6 +56,7 @@ const (
 	Recalling      // never leaves the primary: the change has been put aside until callbacks are released
 	Overwritten    // the save's range lease has lapsed, and another client has changed the range since
 	OutOfOrder     // a change that this one follows has not been made, and nothing was changed
+	TooManyOpen    // never leaves a client: it has as many files open as a primary keeps for it
 )
 
 var kinds = [...]struct {
@@ -102,6 +103,7 @@ var kinds = [...]struct {
 	Held:           {"another client holds the directory", syscall.EBUSY},
 	Overwritten:    {"another client changed the same bytes while this one was out of reach", syscall.EIO},
 	OutOfOrder:     {"an earlier change has not been made", syscall.EIO},
+	TooManyOpen:    {"too many open files", syscall.ENFILE},
 	Recalling:      {"the change waits for a recall", syscall.EIO},
 }
 

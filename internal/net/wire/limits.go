@@ -12,6 +12,8 @@ const (
 	// IncarnationShift divides a copy's serial. The bits above it are the incarnation of the store that
 	// made the copy, and those below count the copies made in that incarnation.
 	IncarnationShift = 40
+	// MaxHolds is how many open files a primary keeps for one session.
+	MaxHolds = 1 << 18
 	// MaxOutcomes is how far the ids of a session's changes may run ahead of its low-water mark,
 	// and so how many outcomes a primary remembers for it.
 	MaxOutcomes = 1 << 17

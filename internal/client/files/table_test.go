@@ -1,0 +1,34 @@
+package files
+
+import (
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func TestN7AUserWhoIsRefusedMoreOpenFilesLeavesRoomForOthers(t *testing.T) {
+	g, ctx := startGrid(t), t.Context()
+	e := g.engine(t)
+	e.vnodes.limit = 16
+	var open []*Handle
+	for {
+		h, err := e.Create(ctx, alice, g.newName(), readWrite)
+		if err != nil {
+			wantKind(t, err, wire.TooManyOpen)
+			break
+		}
+		defer h.Discard()
+		if open = append(open, h); len(open) >= e.vnodes.limit {
+			t.Fatal("one user has all the open files")
+		}
+	}
+	_, err := e.Open(ctx, alice, open[0].Attr().Ref(), Flags{Read: true, Private: true})
+	wantKind(t, err, wire.TooManyOpen)
+	reopen(t, e, open[0], readWrite).Discard() // which is no other file
+
+	another, err := e.Open(ctx, &wire.Caller{Uid: 1001, Gid: 1001}, open[0].Attr().Ref(), Flags{Read: true, Private: true})
+	check(t, err)
+	another.Discard()
+	open[0].Discard()
+	g.create(t, e, nil).Discard()
+}

@@ -1,14 +1,15 @@
 package leases
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// The holder of a hold or a delegation has answered its programs, and cannot take that back. So a recall
-// does not run out while that work may still be coming: while the holder's changes keep arriving, or
+// The holder of a hold, a delegation or a range lease has answered its programs, and cannot take that back.
+// So a recall does not run out while that work may still be coming: while the holder's changes keep arriving, or
 // wait for the primary itself. That only delays the change that made the recall, so it is safe for any time.
 
 // longestBacklog bounds it, as longestSave does for ranges.
@@ -42,8 +43,15 @@ func (h *Holder) EndDelay(now time.Duration) {
 	}
 }
 
-func (h *Holder) isBacklogged(now time.Duration) bool {
-	return h.state != departed && (h.backlog.delays.Load() > 0 || now < time.Duration(h.backlog.goesOnTo.Load()))
+// backlogEnds returns when no more of a holder's work is to be expected, unless it makes progress first.
+func (h *Holder) backlogEnds() time.Duration {
+	switch {
+	case h.state == departed:
+		return 0
+	case h.backlog.delays.Load() > 0:
+		return math.MaxInt64
+	}
+	return time.Duration(h.backlog.goesOnTo.Load())
 }
 
 // patience returns how long after it was sent a recall may wait for its holder's backlog. What was

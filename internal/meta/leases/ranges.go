@@ -178,7 +178,7 @@ func (t *Table[C]) lapsesAt(r *rangeRecall) time.Duration {
 	case h == nil: // it has left, or has not come since the last primary's time
 		return t.began + silentFor
 	case h.silence.expected:
-		return min(h.silence.since+silentFor, r.sent+longestSave)
+		return min(max(h.silence.since+silentFor, h.backlogEnds()), r.sent+longestSave)
 	}
 	return r.sent + longestSave
 }

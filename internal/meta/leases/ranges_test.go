@@ -179,3 +179,16 @@ func TestAHolderCannotRestartItsTime(t *testing.T) {
 		})
 	}
 }
+
+func TestX81ARangeLeaseOutlastsItsHoldersBacklog(t *testing.T) {
+	s := newStory(t)
+	ada := s.writer(7, 1)
+	s.writes("write", file, adasLease)
+	for range 20 { // its renewals are behind these
+		ada.Progress(s.now)
+		s.wait(time.Second)
+		s.resumes()
+	}
+	s.wait(holdGrace)
+	s.resumes("write")
+}

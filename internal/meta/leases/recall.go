@@ -121,8 +121,8 @@ func (t *Table[C]) expired(now time.Duration, r *recall) bool {
 	if r.drains {
 		deadline = max(deadline, min(r.holder.lastLeaseEnd+holdGrace, r.sent+longestDrain))
 	}
-	if limit := r.patience(); limit > 0 && now < r.sent+limit && r.holder.isBacklogged(now) {
-		return false
+	if limit := r.patience(); limit > 0 {
+		deadline = max(deadline, min(r.holder.backlogEnds(), r.sent+limit))
 	}
 	return now >= deadline
 }

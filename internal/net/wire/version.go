@@ -8,9 +8,13 @@ import "time"
 // The version covers all that builds exchange: messages, seals, and the keys and values in
 // the journal's records. Raise NewestProtocol with any change that an older build would
 // misread. Raise OldestProtocol with it, unless this build can still do it the old way.
+//
+// New in 5:
+//   - A rename can set aside what is in its way, a change can depend on an extended attribute,
+//     and an access key can accept stale listings.
 const (
 	OldestProtocol = 4
-	NewestProtocol = 4
+	NewestProtocol = 5
 )
 
 // GatewayBeat is how often a gateway tells the metadata servers that it is running.

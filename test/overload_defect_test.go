@@ -370,7 +370,6 @@ func TestO6ServersThatWaitForAProcessorKeepTheLease(t *testing.T) {
 // Four ranks keep updating their parts of a file of 200 extents. Someone at a centre reads it with
 // the Go client, as `twinfs cat` and `twinfs cp` do.
 func TestO7AFileThatKeepsChangingCanBeOpened(t *testing.T) {
-	knownbug.Open(t, "O7")
 	gridtest.Long(t)
 	g := gridtest.Start(t, "--mounts=2", "--centres=1", "--rtt=20ms")
 	path := filepath.Join(g.Mount(gridtest.North), "results")

@@ -78,8 +78,13 @@ func (p *access) forSession(ctx context.Context, s *metaclient.Session) *wire.Gr
 
 // reopen fetches the newest layout from an offset on, and renews the grant.
 func (p *access) reopen(ctx context.Context, from int64) (openReply, error) {
+	return p.fetchLayout(ctx, from, false)
+}
+
+// fetchLayout is reopen, for a page or for as much as one reply can hold.
+func (p *access) fetchLayout(ctx context.Context, from int64, whole bool) (openReply, error) {
 	asked := time.Now()
-	open := &wire.Open{File: p.ref(), Held: p.held(), From: uint64(from)}
+	open := &wire.Open{File: p.ref(), Held: p.held(), From: uint64(from), Whole: whole}
 	reply, err := p.router.Do(ctx, openRequest(p.caller, open, p.version))
 	if err != nil {
 		return openReply{}, err

@@ -43,6 +43,9 @@ func (b *base) add(from int64, layout *wire.Layout) {
 	if !layout.Withheld {
 		p := page{from, int64(cmp.Or(layout.MoreFrom, math.MaxInt64)), layout}
 		b.pages = slices.DeleteFunc(b.pages, func(old page) bool { return p.from <= old.from && old.to <= p.to })
+		if old, found := b.pageAt(from); found && old.to > p.to { // whose end must not be hidden behind the new one
+			b.pages = slices.Insert(b.pages, b.pagesUpTo(p.to), page{p.to, old.to, old.Layout})
+		}
 		b.pages = slices.Insert(b.pages, b.pagesUpTo(from), p)
 	}
 	b.sites, b.held = wire.Sites(layout.Sites), layout.Version

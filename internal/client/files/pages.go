@@ -2,9 +2,11 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -320,11 +322,37 @@ func (p *Pages) spans() (spans []span) {
 func (p *Pages) tryMerge(ctx context.Context, h *Handle, spans []span) (rest []span, err error) {
 	w := &Handle{vnode: p.vnodes.acquire(h.vnode.ino, true), access: h.access, flags: Flags{Write: true, Private: true}}
 	defer w.Discard()
-	if err := w.Refresh(ctx); err != nil {
+	known, err := w.fetchLayoutOnce(ctx, spans[0].from, spans[len(spans)-1].to)
+	if err != nil {
 		return nil, err
 	}
+	spans, beyond := splitSpans(spans, known)
 	spans, rest = w.vnode.firstSave(spans)
-	return rest, p.mergeInto(ctx, h, w, spans)
+	return slices.Concat(rest, beyond), p.mergeInto(ctx, h, w, spans)
+}
+
+// fetchLayoutOnce gives a new private vnode what one reply can tell of a range, and returns where
+// that ends. It needs no second reply of the same generation, so others' saves cannot keep it trying.
+func (h *Handle) fetchLayoutOnce(ctx context.Context, from, to int64) (known int64, err error) {
+	s, err := h.access.reopen(ctx, from)
+	if more := int64(s.layout.GetMoreFrom()); err == nil && more != 0 && more < to {
+		s, err = h.access.fetchLayout(ctx, from, true)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return int64(cmp.Or(s.layout.GetMoreFrom(), math.MaxInt64)), h.vnode.catchUp(ctx, s)
+}
+
+func splitSpans(spans []span, at int64) (before, after []span) {
+	i := slices.IndexFunc(spans, func(s span) bool { return s.to > at })
+	switch {
+	case i < 0:
+		return spans, nil
+	case spans[i].from >= at:
+		return spans[:i:i], spans[i:]
+	}
+	return append(spans[:i:i], span{spans[i].from, at}), append([]span{{at, spans[i].to}}, spans[i+1:]...)
 }
 
 // firstSave splits spans where they would replace too many extents.
@@ -332,12 +360,11 @@ func (v *vnode) firstSave(spans []span) (first, rest []span) {
 	room := wire.MaxFingerprinted / 2 // an earlier write of the save may split an extent
 	for i, s := range spans {
 		if i == maxScatter {
-			return spans[:i:i], spans[i:]
+			return splitSpans(spans, s.from)
 		}
 		pieces, _, _ := v.locate(s.from, s.to-s.from)
 		if len(pieces) > room {
-			cut := pieces[room].off
-			return append(spans[:i:i], span{s.from, cut}), append([]span{{cut, s.to}}, spans[i+1:]...)
+			return splitSpans(spans, pieces[room].off)
 		}
 		room -= len(pieces)
 	}

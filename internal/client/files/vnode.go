@@ -164,7 +164,7 @@ const maxChases = 64
 var errChangingTooFast = wire.Errorf(wire.Unreachable, "the file changes faster than its layout can be fetched")
 
 // moveTo is catchUp, and for a private reader also fetches the whole layout:
-// servers keep only the newest, so later would be too late.
+// servers keep only the newest, so later would be too late. If the file changes meanwhile, it asks for all in one reply.
 func (h *Handle) moveTo(ctx context.Context, s openReply) error {
 	v := h.vnode
 	for chases := 0; chases < maxChases; {
@@ -179,7 +179,7 @@ func (h *Handle) moveTo(ctx context.Context, s openReply) error {
 		}
 		last := s
 		var err error
-		if s, err = h.access.reopen(ctx, gap); err != nil {
+		if s, err = h.access.fetchLayout(ctx, gap, chases > 0); err != nil {
 			return err
 		}
 		if s.attr.GetGeneration() != last.attr.GetGeneration() || gap == last.from {

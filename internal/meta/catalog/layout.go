@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"math"
+
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -12,25 +14,43 @@ const (
 	firstPageInline  = MaxInline
 	laterPageExtents = 2048
 	laterPageInline  = 1 << 20
+	// A whole layout is cut short at about this many bytes, which is some 300,000 extents.
+	wholeBytes = 6 << 20
 )
+
+// pageRoom is what a page of a layout may hold.
+type pageRoom struct {
+	extents int
+	inline  uint64
+	bytes   int
+}
+
+func roomFrom(offset uint64) pageRoom {
+	if offset == 0 {
+		return pageRoom{firstPageExtents, firstPageInline, wholeBytes}
+	}
+	return pageRoom{laterPageExtents, laterPageInline, wholeBytes}
+}
 
 // Layout returns one page of a file's layout, starting with the extent that
 // holds or follows from.
 func Layout(r kv.Reader, env Env, ino uint64, c Contents, from uint64) (*wire.Layout, error) {
 	f := reading(peekingStores{r}).openContents(ino, c)
-	return f.layout(f.sites(env), from)
+	return f.layout(f.sites(env), from, roomFrom(from))
 }
 
-func (f *file) layout(sites wire.Sites, from uint64) (*wire.Layout, error) {
+// WholeLayout is Layout with as much as one reply can hold.
+func WholeLayout(r kv.Reader, env Env, ino uint64, c Contents, from uint64) (*wire.Layout, error) {
+	f := reading(peekingStores{r}).openContents(ino, c)
+	return f.layout(f.sites(env), from, pageRoom{math.MaxInt, wholeBytes, wholeBytes})
+}
+
+func (f *file) layout(sites wire.Sites, from uint64, room pageRoom) (*wire.Layout, error) {
 	layout := &wire.Layout{Version: f.version, Sites: uint32(sites)}
-	extents, inline := firstPageExtents, uint64(firstPageInline)
-	if from > 0 {
-		extents, inline = laterPageExtents, laterPageInline
-	}
 	listed := make(map[BlobID]uint32)
 	f.eachExtent(from, func(e Extent) bool {
 		layout.MoreFrom = e.Offset
-		if len(layout.Extents) == extents {
+		if len(layout.Extents) == room.extents || room.bytes <= 0 {
 			return false
 		}
 		index, ok := listed[e.Blob]
@@ -42,17 +62,20 @@ func (f *file) layout(sites wire.Sites, from uint64) (*wire.Layout, error) {
 			}
 			blob := f.asKnown(b).Wire()
 			if b.Inline != 0 {
-				if b.Size > inline {
+				if b.Size > room.inline {
 					return false
 				}
-				inline -= b.Size
+				room.inline -= b.Size
 				blob.Inline = f.inlineBytes(b)
 			}
+			room.bytes -= blob.SizeVT()
 			index = uint32(len(layout.Blobs))
 			listed[e.Blob] = index
 			layout.Blobs = append(layout.Blobs, blob)
 		}
-		layout.Extents = append(layout.Extents, &wire.Extent{Offset: e.Offset, Length: e.Length, Blob: index, BlobOffset: e.BlobOffset})
+		extent := &wire.Extent{Offset: e.Offset, Length: e.Length, Blob: index, BlobOffset: e.BlobOffset}
+		layout.Extents = append(layout.Extents, extent)
+		room.bytes -= extent.SizeVT() + 2 // with its tag and length
 		layout.MoreFrom = 0
 		return true
 	})

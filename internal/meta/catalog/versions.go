@@ -161,7 +161,7 @@ func VersionLayout(r kv.Reader, env Env, ino, number, from uint64) (*wire.Layout
 			sites &^= wire.SiteSet(site)
 		}
 	}
-	return old.layout(sites, from)
+	return old.layout(sites, from, roomFrom(from))
 }
 
 // Revert makes an earlier version, whose summary is old, the file's next generation. No

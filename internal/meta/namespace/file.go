@@ -46,6 +46,7 @@ func (c *call) openInode(n *inode, op *wire.Open) error {
 	if res.rights&mayWrite == 0 || c.checkSession() != nil {
 		c.session = 0
 	}
+	c.wholeLayout = op.Whole
 	return c.show(res, op.From)
 }
 
@@ -54,7 +55,11 @@ func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, erro
 	if c.brief {
 		return catalog.Summary(c.r, c.env.Env, n.ino, n.contents)
 	}
-	layout, err := catalog.Layout(c.r, c.env.Env, n.ino, n.contents, from)
+	page := catalog.Layout
+	if c.wholeLayout {
+		page = catalog.WholeLayout
+	}
+	layout, err := page(c.r, c.env.Env, n.ino, n.contents, from)
 	if err == nil && (allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) || c.scopeRights(n.ino)&mayRead == 0) {
 		for _, blob := range layout.Blobs {
 			blob.Inline, layout.Withheld = nil, layout.Withheld || len(blob.Inline) > 0

@@ -109,17 +109,18 @@ func KeepAlive(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
 
 // A call is one request being answered.
 type call struct {
-	r         kv.Reader
-	tx        *quota.Txn // the same as r during a change, and otherwise nil
-	env       Env
-	holder    string
-	who       accounts.Principal
-	session   uint64 // as claimed; a change has checked it
-	secret    uint64 // likewise
-	reply     *wire.Reply
-	brief     bool // layouts are to be mere summaries
-	guessed   bool // some decision turned on groups that the caller left out
-	unlocking bool // the session is in the state SessionUnlocking
+	r           kv.Reader
+	tx          *quota.Txn // the same as r during a change, and otherwise nil
+	env         Env
+	holder      string
+	who         accounts.Principal
+	session     uint64 // as claimed; a change has checked it
+	secret      uint64 // likewise
+	reply       *wire.Reply
+	brief       bool // layouts are to be mere summaries
+	wholeLayout bool // or as long as a reply can hold
+	guessed     bool // some decision turned on groups that the caller left out
+	unlocking   bool // the session is in the state SessionUnlocking
 
 	now         int64          // the time that it gives to inodes
 	shadow      *Shadow        // nil unless the rules are being run by a delegation's holder

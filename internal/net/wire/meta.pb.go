@@ -2414,8 +2414,11 @@ type Open struct {
 	Execute bool                   `protobuf:"varint,4,opt,name=execute,proto3" json:"execute,omitempty"` // needs execute permission in place of read, and grants read
 	// An earlier grant for the file, even an expired one, stands in for the
 	// permission check: a descriptor outlives a chmod.
-	Held          *Grant `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`
-	From          uint64 `protobuf:"varint,6,opt,name=from,proto3" json:"from,omitempty"` // the offset at which the layout starts
+	Held *Grant `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`
+	From uint64 `protobuf:"varint,6,opt,name=from,proto3" json:"from,omitempty"` // the offset at which the layout starts
+	// Asks for as much of the layout as a reply can hold. The pages of one that others keep
+	// changing would each be of another generation.
+	Whole         bool `protobuf:"varint,7,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2490,6 +2493,13 @@ func (x *Open) GetFrom() uint64 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *Open) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 // GetXattr's reply: data. ACLs are the attributes system.posix_acl_access and
@@ -4992,14 +5002,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x05grant\x18\x04 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x16\n" +
 	"\x06target\x18\x05 \x01(\fR\x06target\".\n" +
 	"\bReadLink\x12\"\n" +
-	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\"\xa8\x01\n" +
+	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\"\xbe\x01\n" +
 	"\x04Open\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x03 \x01(\bR\x05write\x12\x18\n" +
 	"\aexecute\x18\x04 \x01(\bR\aexecute\x12$\n" +
 	"\x04held\x18\x05 \x01(\v2\x10.twinfs.v1.GrantR\x04held\x12\x12\n" +
-	"\x04from\x18\x06 \x01(\x04R\x04from\"B\n" +
+	"\x04from\x18\x06 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05whole\x18\a \x01(\bR\x05whole\"B\n" +
 	"\bGetXattr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"/\n" +

@@ -11,14 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // A file of over 64 extents takes several requests to lay out. Others' saves, to other parts of
 // it, must not make a save or a read start again until it gives up.
 func TestF16OthersSavesFailNoSaveAndNoRead(t *testing.T) {
-	knownbug.Open(t, "F16")
+	gridtest.Long(t)
 	const page = 4096
 	g := gridtest.Start(t, "--centres=1", "--mounts=2", "--stores=2")
 	others := []string{g.Mount("northgate"), g.Mount("southmere"), g.Mount("northgate-2"), g.Mount("southmere-2")}

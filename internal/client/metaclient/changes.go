@@ -20,6 +20,8 @@ type changes struct {
 	lowWater uint64 // the lowest id that is pending, or last+1
 	pending  map[uint64]*Call
 	unsent   []*Call // those of pending that are on no stream
+	// copying is when a primary last said that one of them waits for a copy. Others may be waiting behind it.
+	copying time.Time
 
 	provisional []provisional  // replies whose records are not known to be committed
 	committed   *wire.Position // as a server at the far site last said
@@ -205,7 +207,7 @@ func (d *dispatcher) failChanges(through uint64, cause error) {
 
 func (d *dispatcher) expireChanges(now time.Time) {
 	q := &d.changes
-	for len(q.pending) > 0 && now.Sub(q.pending[q.lowWater].started) >= changeLimit {
+	for len(q.pending) > 0 && now.Sub(later(q.pending[q.lowWater].started, q.copying)) >= changeLimit {
 		d.failChanges(q.lowWater, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", changeLimit))
 	}
 }
@@ -223,6 +225,9 @@ type provisional struct {
 func (d *dispatcher) noteProvisional(from *conn, replies []*wire.Reply) {
 	var last *wire.Position
 	for _, reply := range replies {
+		if reply.AwaitsCopy && from.calls[reply.Id] != nil {
+			d.changes.copying = time.Now()
+		}
 		if c := from.calls[reply.Id]; c != nil && c.class == wire.Change && reply.OnceCommitted != nil {
 			d.changes.provisional = append(d.changes.provisional, provisional{c, reply})
 			if near := d.servers.farFollower(from); near != nil && last.Compare(reply.OnceCommitted) != 0 {

@@ -55,3 +55,22 @@ func TestACommitFromBeforeARestoreConfirmsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestP5AChangeWaitsForAsLongAsItsFileIsBeingCopied(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.set(func() { g.servers[north1].mute = true })
+		call := r.Start(t.Context(), change("append"))
+		for minutes := range 30 {
+			time.Sleep(time.Minute)
+			if call.ended() {
+				t.Fatalf("it was given up after %d minutes: %v", minutes+1, call.err)
+			}
+			g.say(&wire.Replies{Provisional: []*wire.Reply{{Id: call.id, AwaitsCopy: true}}}, north1)
+		}
+		within(t, changeLimit, changeLimit+2*time.Second, func() { // once the news stops
+			_, err := call.Wait(t.Context())
+			wantKind(t, err, wire.Unknown)
+		})
+	})
+}

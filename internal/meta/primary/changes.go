@@ -1,9 +1,11 @@
 package primary
 
 import (
+	"context"
 	"errors"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
@@ -194,6 +196,7 @@ func takesSpace(req *wire.Request) bool {
 func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
+	p.spawn(func() { c.tellOfCopy(ctx) })
 	revert := c.GetVersionChange()
 	if revert != nil {
 		ino = revert.GetFile().GetIno()
@@ -206,11 +209,26 @@ func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	p.submit(c, repairs)
 }
 
+// A client gives a change up after ten minutes without news, and a large file can take far longer to
+// copy. A copy fails by itself if a store stops answering, so longestCopy is only against a bug.
+const (
+	copyNewsEvery = time.Minute
+	longestCopy   = 7 * 24 * time.Hour
+)
+
+// tellOfCopy keeps the caller waiting until ctx ends.
+func (c Call) tellOfCopy(ctx context.Context) {
+	for waited := time.Duration(0); waited < longestCopy && wait.Sleep(ctx, copyNewsEvery); waited += copyNewsEvery {
+		c.From.Replies.AnswerProvisionally(&wire.Reply{Id: c.Id, AwaitsCopy: true})
+	}
+}
+
 // copyFirst confirms a save once its contents are where the mode requires, which has changed
 // since it ran: at a site that has joined, or on two machines of the one that is left.
 func (p *Primary) copyFirst(c Call, reply *wire.Reply, ranWith wire.Sites) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
+	p.spawn(func() { c.tellOfCopy(ctx) })
 	var err error
 	var sites wire.Sites
 	for settled := false; !settled; ranWith |= sites {

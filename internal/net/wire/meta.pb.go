@@ -1637,6 +1637,7 @@ type Reply struct {
 	Status          *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	Dependencies    *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	OnceCommitted   *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
+	AwaitsCopy      bool                   `protobuf:"varint,103,opt,name=awaits_copy,json=awaitsCopy,proto3" json:"awaits_copy,omitempty"`         // among the provisional replies: there is no answer yet, as a file is still being copied
 	CachedFor       int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"`            // never from a server: the nanoseconds since a cached reply was asked for
 	Made            *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
 	SequencedIn     int64                  `protobuf:"varint,140,opt,name=sequenced_in,json=sequencedIn,proto3" json:"sequenced_in,omitempty"`             // for a change: the nanoseconds from its arrival until it had been run
@@ -1888,6 +1889,13 @@ func (x *Reply) GetOnceCommitted() *Position {
 		return x.OnceCommitted
 	}
 	return nil
+}
+
+func (x *Reply) GetAwaitsCopy() bool {
+	if x != nil {
+		return x.AwaitsCopy
+	}
+	return false
 }
 
 func (x *Reply) GetCachedFor() int64 {
@@ -4921,7 +4929,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tmultipart\x18\x84\x02 \x01(\bR\tmultipart\x12\x14\n" +
 	"\x05xattr\x18F \x01(\fR\x05xattr\x12\x1f\n" +
 	"\vxattr_value\x18G \x01(\fR\n" +
-	"xattrValue\"\x80\f\n" +
+	"xattrValue\"\xa1\f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4957,7 +4965,9 @@ const file_meta_proto_rawDesc = "" +
 	"\ahistory\x18\xaa\x01 \x01(\v2\x16.twinfs.v1.HistoryPageR\ahistory\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
 	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12:\n" +
-	"\x0eonce_committed\x18f \x01(\v2\x13.twinfs.v1.PositionR\ronceCommitted\x12\x1d\n" +
+	"\x0eonce_committed\x18f \x01(\v2\x13.twinfs.v1.PositionR\ronceCommitted\x12\x1f\n" +
+	"\vawaits_copy\x18g \x01(\bR\n" +
+	"awaitsCopy\x12\x1d\n" +
 	"\n" +
 	"cached_for\x18e \x01(\x03R\tcachedFor\x12#\n" +
 	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\x12\"\n" +

@@ -658,6 +658,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Status = m.Status.CloneVT()
 	r.Dependencies = m.Dependencies.CloneVT()
 	r.OnceCommitted = m.OnceCommitted.CloneVT()
+	r.AwaitsCopy = m.AwaitsCopy
 	r.CachedFor = m.CachedFor
 	r.Made = m.Made.CloneVT()
 	r.SequencedIn = m.SequencedIn
@@ -3348,6 +3349,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.OnceCommitted.EqualVT(that.OnceCommitted) {
+		return false
+	}
+	if this.AwaitsCopy != that.AwaitsCopy {
 		return false
 	}
 	if this.LockEpoch != that.LockEpoch {
@@ -6741,6 +6745,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.AwaitsCopy {
+		i--
+		if m.AwaitsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.OnceCommitted != nil {
 		size, err := m.OnceCommitted.MarshalToSizedBufferVT(dAtA[:i])
@@ -10701,6 +10717,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.OnceCommitted != nil {
 		l = m.OnceCommitted.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsCopy {
+		n += 3
 	}
 	if m.LockEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEpoch))
@@ -16029,6 +16048,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsCopy = bool(v != 0)
 		case 111:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockEpoch", wireType)

@@ -9,13 +9,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // HDF5, netCDF-4 and SQLite take a shared lock on a file before they read it.
 func TestF17ProgramsThatLockCanReadAtACutOffSite(t *testing.T) {
-	knownbug.Open(t, "F17")
+	gridtest.Long(t)
 	gridtest.Need(t, "sqlite3")
 	g := gridtest.Start(t, "--rtt=2ms")
 	db := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t).join("db")
@@ -42,4 +41,26 @@ func TestF17ProgramsThatLockCanReadAtACutOffSite(t *testing.T) {
 	_, err := os.ReadFile(db.here)
 	must(t, err)
 	t.Run("while cut off", read)
+
+	t.Run("a writer is not seen under such a lock", func(t *testing.T) {
+		reader, got := open(t, db.here, os.O_RDONLY), make([]byte, 6)
+		must(t, flock(reader, unix.LOCK_SH))
+		writer := open(t, db.there, os.O_RDWR)
+		gridtest.Eventually(t, "the other site to give a lock", func() error { return flock(writer, unix.LOCK_EX|unix.LOCK_NB) })
+		write(t, writer, "half a")
+		must(t, writer.Sync())
+		g.Heal()
+		gridtest.Eventually(t, "the mount to see the write", func() error {
+			if now, err := os.ReadFile(db.here); err != nil || !strings.HasPrefix(string(now), "half a") {
+				return fmt.Errorf("it has not: %v", err)
+			}
+			return nil
+		})
+		if _, err := reader.ReadAt(got, 0); err == nil && string(got) != "SQLite" {
+			t.Errorf("it read %q", got)
+		}
+		must(t, flock(reader, unix.LOCK_UN))
+		_, err := reader.ReadAt(got, 0)
+		must(t, err)
+	})
 }

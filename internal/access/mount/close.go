@@ -33,6 +33,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	err = cmp.Or(earlier.Wait(c), err)
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
 	if f.node.lockers.Load() > 0 {
+		f.node.noteUnlock(in.LockOwner, false)
 		err = cmp.Or(err, f.node.pages.Load().Settle(c))
 		err = errors.Join(err, f.Unlock(c, in.LockOwner, false))
 	}
@@ -58,6 +59,9 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 func (fs *fileSystem) Releasing(handle uint64) {
 	if f := fs.files.get(handle); f != nil {
 		f.releasing.Store(true)
+		if l := f.lockFile.Load(); l != nil {
+			l.Release()
+		}
 	}
 }
 

@@ -47,7 +47,7 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	}
 	var plain *files.Flags
 	if opens && flags&unix.O_EXCL == 0 && flags&unix.O_ACCMODE != unix.O_RDONLY { // a reader's close waits for nothing
-		plain = new(openFlags(uint32(flags) &^ openForExec))
+		plain = new(c.openFlags(uint32(flags) &^ openForExec))
 	}
 	var err error
 	made.Creation, err = fs.engine.Make(c, made.caller, files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}, plain)
@@ -88,7 +88,7 @@ func (n *node) takeMade(thread uint32) *newFile {
 // openMade is the second half of an open that creates.
 func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	inKernel := time.Since(made.answered)
-	handle, err := made.Open(c, openFlags(in.Flags))
+	handle, err := made.Open(c, c.openFlags(in.Flags))
 	if err != nil {
 		return c.creationStatus(made, err)
 	}

@@ -39,6 +39,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		return c.openMade(n, made, in, out)
 	}
 	began := time.Now()
+	flags = c.openFlags(in.Flags)
 	fs.retries.end(in.Pid)
 	if flags.Write && n.plantedFor.has(in.Uid) { // the kernel does not pass O_CREAT on
 		return fs.status(wire.AccessDenied)

@@ -146,6 +146,9 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 		f.node.lockers.Add(1)
 		c.fs.locked.add(f)
 	}
+	if lock.Kind != wire.Lock_EXCLUSIVE {
+		f.node.noteUnlock(lock.Owner, lock.Flock)
+	}
 	var unsaved error
 	if held && lock.Kind != wire.Lock_EXCLUSIVE {
 		unsaved = c.settlePages(f.node) // Lock tells the holder of an exclusive lock of what is dropped
@@ -154,6 +157,7 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	if err := f.Lock(ctx, request); err != nil || lock.Kind == wire.Lock_UNLOCK {
 		return cmp.Or(err, unsaved)
 	}
+	f.noteLock(c, lock)
 	c.dropOldPages(f)
 	return nil
 }

@@ -24,10 +24,11 @@ type openFile struct {
 	maker    atomic.Uint32 // the thread whose open made the file, if one did
 	losses   metaclient.LossMark
 
-	atEnd     atomic.Bool   // the last read found nothing
-	locked    atomic.Bool   // a lock has been asked for through it
-	releasing atomic.Bool   // the kernel has let go of it
-	released  chan struct{} // closed once its locks have gone too
+	atEnd     atomic.Bool              // the last read found nothing
+	locked    atomic.Bool              // a lock has been asked for through it
+	lockFile  atomic.Pointer[lockFile] // the last exclusive one of the whole file
+	releasing atomic.Bool              // the kernel has let go of it
+	released  chan struct{}            // closed once its locks have gone too
 
 	clock  stages.Clock                 // of its calls since the last save
 	logged atomic.Pointer[stages.Clock] // that save's

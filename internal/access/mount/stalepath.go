@@ -133,7 +133,7 @@ func (c *call) revalidateToChange(nodes ...*node) fuse.Status {
 			return c.changeStatus(err)
 		}
 	}
-	return fuse.OK
+	return c.fs.status(c.guardCaller())
 }
 
 // revalidateBothPaths is revalidateToChange for a rename or a link. A node keeps one stale path for

@@ -28,6 +28,8 @@ type Flags struct {
 	// Version, for a private handle that only reads, names an earlier version to read instead.
 	Version int64
 	Stale   bool // the look-up that found the file possibly was
+	// Under are the locks on other files that its opener relies on. It saves nothing while one is lost.
+	Under Guards
 }
 
 func (f Flags) writes() bool { return f.Write || f.Truncate || f.Replace }
@@ -59,6 +61,7 @@ type Handle struct {
 	flushed  bool      // some copy of its descriptor has been closed, which may have been the last
 	closed   bool
 	pattern  pattern
+	standIns map[lockOwner]vnodeState // as it was when each was given
 }
 
 var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")

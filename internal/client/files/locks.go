@@ -154,6 +154,7 @@ type LockRequest struct {
 // or weakening one saves the vnode first.
 func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 	if r.Kind == wire.Lock_UNLOCK {
+		h.dropStandIn(r.Lock)
 		held := h.vnode.toUnlock(r.Lock)
 		return cmp.Or(h.unlock(ctx, held, r.Lock), h.unpublished(held))
 	}
@@ -162,7 +163,14 @@ func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 	}
 	held := h.vnode.heldBy(ownerOf(r.Lock))
 	if r.Kind != wire.Lock_SHARED || held == nil || !held.exclusive {
-		return h.takeLock(ctx, r, held)
+		err := h.takeLock(ctx, r, held)
+		if errors.Is(err, wire.ReadOnly) && held == nil && h.standIn(ctx, r.Lock) {
+			return nil
+		}
+		if err == nil {
+			h.dropStandIn(r.Lock)
+		}
+		return err
 	}
 	if err := h.vnode.sync(ctx); err != nil {
 		return err
@@ -296,7 +304,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	v.locks.byOwner[owner] = &held
 	v.mu.Unlock()
 	asked := time.Now()
-	call := h.startSetLock(patient, epoch, l)
+	call := v.engine.router.Start(patient, h.lockRequest(epoch, l))
 	v.locks.ordering.Unlock()
 
 	reply, err := call.Wait(patient)
@@ -319,10 +327,6 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	return h.moveTo(context.WithoutCancel(ctx), openReplyOf(reply, 0).askedAt(asked))
 }
 
-func (h *Handle) startSetLock(ctx context.Context, epoch metaclient.LockEpoch, l *wire.Lock) *metaclient.Call {
-	return h.vnode.engine.router.Start(ctx, h.lockRequest(epoch, l))
-}
-
 func (h *Handle) lockRequest(epoch metaclient.LockEpoch, l *wire.Lock) *wire.Request {
 	set := &wire.SetLock{File: h.access.ref(), Lock: l, Grant: h.access.held()}
 	return &wire.Request{Session: epoch.Session.ID(), LockEpoch: epoch.Number, Caller: h.access.caller, Op: &wire.Request_SetLock{SetLock: set}}
@@ -338,6 +342,7 @@ func (h *Handle) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error)
 // Unlock releases all of an owner's locks of one family. If it has none, that is free.
 func (h *Handle) Unlock(ctx context.Context, owner uint64, flock bool) error {
 	l := lockOwner{owner, flock}.everything()
+	h.dropStandIn(l)
 	return h.unlock(ctx, h.vnode.toUnlock(l), l)
 }
 
@@ -391,7 +396,7 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 		e.router.AwaitAbandoned(e.workers.ctx, h.access.caller)
 		err := h.sendUnlock(held, l, false)
 		result <- cmp.Or(saveErr, err)
-		for retryable(err) {
+		for retryable(err) || err != nil && coversEverything(l) && !held.epoch.Ended() {
 			if !wait.Sleep(e.workers.ctx, time.Second) {
 				return
 			}
@@ -419,6 +424,16 @@ func (v *vnode) awaitSaving(ctx context.Context) {
 // sendUnlock makes one attempt. A late one is dropped if the owner has asked
 // for a lock since, as it might release that. So is one whose locks have all gone already.
 func (h *Handle) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
+	// It goes as its user, to stay behind that user's other changes. If they are no longer
+	// admitted it goes as nobody, since it can touch only the session's own locks.
+	err := h.sendUnlockAs(h.access.caller, held, l, late)
+	if errors.Is(err, wire.Unauthorized) || errors.Is(err, wire.AccessDenied) {
+		return h.sendUnlockAs(nil, held, l, true)
+	}
+	return err
+}
+
+func (h *Handle) sendUnlockAs(caller *wire.Caller, held *heldLock, l *wire.Lock, late bool) error {
 	v, owner := h.vnode, ownerOf(l)
 	v.locks.ordering.Lock()
 	v.mu.Lock()
@@ -432,7 +447,9 @@ func (h *Handle) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
 		v.locks.ordering.Unlock()
 		return nil
 	}
-	call := h.startSetLock(v.engine.workers.ctx, now.epoch, l)
+	req := h.lockRequest(now.epoch, l)
+	req.Caller = caller
+	call := v.engine.router.Start(v.engine.workers.ctx, req)
 	v.locks.ordering.Unlock()
 
 	_, err := call.Wait(v.engine.workers.ctx)

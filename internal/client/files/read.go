@@ -27,6 +27,9 @@ func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
 	relocations := map[int64]int{}
 	for range maxChases {
 		pieces, end, err := h.locate(ctx, off, int64(len(p)))
+		if err == nil {
+			err = h.checkStandIns()
+		}
 		if err != nil || end <= off {
 			return 0, err
 		}

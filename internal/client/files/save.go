@@ -382,7 +382,7 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	defer v.mu.Unlock()
 	epoch := session.LockEpoch()
 	v.forfeitLocks()
-	if d.lost || v.private && v.engine.CheckLocks(v.ino) != nil {
+	if d.lost || d.unguarded() || v.private && v.engine.CheckLocks(v.ino) != nil {
 		return nil, errLocksLost
 	}
 	d.state = dirtySent

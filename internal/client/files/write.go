@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -196,7 +197,7 @@ func (h *Handle) refusal() error {
 	if h.closed {
 		return errHandleClosed
 	}
-	return h.failed
+	return cmp.Or(h.failed, h.flags.Under.Check())
 }
 
 func (v *vnode) target(h *Handle) target {

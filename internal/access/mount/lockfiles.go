@@ -1,0 +1,124 @@
+package mount
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// The usual lock guards other files than its own, as in "flock LOCK job". Once it is lost, the job must not
+// overwrite what the next holder saves. So until it lets go, the mount refuses the changes of the processes that
+// work under it, and saves nothing that they opened meanwhile. See journal/bugs/X21-a-lost-lock-guards-nothing.md.
+
+// maxAncestors bounds a walk up the tree of processes, which can change meanwhile.
+const maxAncestors = 64
+
+// A lockFile is an exclusive lock on a whole file, and who took it.
+type lockFile struct {
+	*files.Guard
+	owner uint64
+	flock bool
+	uid   uint32
+	taker process // zero if it could not be seen
+}
+
+type process struct {
+	id, parent uint32
+	alone      bool // it has one thread
+}
+
+func (fs *fileSystem) processOf(thread uint32) process {
+	status := fs.threads.Status(thread)
+	number := func(name string) uint32 {
+		n, _ := strconv.ParseUint(field(status, name), 10, 32)
+		return uint32(n)
+	}
+	return process{id: number("Tgid"), parent: number("PPid"), alone: number("Threads") == 1}
+}
+
+// noteLock follows a lock that has been given.
+func (f *openFile) noteLock(c *call, lock *wire.Lock) {
+	whole := lock.Flock || lock.Start == 0 && lock.End >= math.MaxInt64
+	if lock.Kind != wire.Lock_EXCLUSIVE || !whole {
+		return
+	}
+	if old := f.lockFile.Load(); old != nil && old.Held() {
+		return // it has asked again for what it has
+	}
+	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
+		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, uid: c.from.Uid, taker: c.fs.processOf(c.from.Pid)})
+	}
+}
+
+// noteUnlock comes before an owner gives up or weakens a lock, which it may have taken through another descriptor.
+func (n *node) noteUnlock(owner uint64, flock bool) {
+	for _, f := range n.open.list() {
+		if l := f.lockFile.Load(); l != nil && l.owner == owner && l.flock == flock {
+			l.Release()
+		}
+	}
+}
+
+// locksOver returns the locks that the caller works under, of those that are wanted.
+func (c *call) locksOver(wanted func(*files.Guard) bool) (over files.Guards) {
+	var lineage []process
+	for _, f := range c.fs.locked.list() {
+		l := f.lockFile.Load()
+		if l == nil || !wanted(l.Guard) {
+			continue
+		}
+		if lineage == nil {
+			lineage = c.lineage()
+		}
+		if c.worksUnder(l, lineage) {
+			over = append(over, l.Guard)
+		}
+	}
+	return over
+}
+
+// lineage returns the caller's process, and then its ancestors.
+func (c *call) lineage() []process {
+	lineage := []process{c.fs.processOf(c.from.Pid)}
+	for last := lineage[0]; last.parent > 1 && len(lineage) < maxAncestors; {
+		last = c.fs.processOf(last.parent)
+		lineage = append(lineage, last)
+	}
+	return lineage
+}
+
+func (c *call) worksUnder(l *lockFile, lineage []process) bool {
+	switch caller := lineage[0]; {
+	case c.from.Pid == 0: // processes cannot be told apart
+		return c.from.Uid == l.uid
+	case l.taker.id == 0:
+		return false
+	case caller.id == l.taker.id:
+		return caller.alone // a server's other threads have nothing to do with the lock
+	}
+	holder := l.taker.id
+	if l.flock && l.taker.parent > 1 && c.fs.threads.ThreadEnded(holder) { // as in "( flock 9; job ) 9>LOCK"
+		holder = l.taker.parent
+	}
+	return slices.ContainsFunc(lineage, func(p process) bool { return p.id == holder })
+}
+
+// guardCaller refuses a change whose caller works under a lock that has been lost.
+func (c *call) guardCaller() error {
+	if c.fs.locked.empty() {
+		return nil
+	}
+	return c.guard(func() error { return c.locksOver((*files.Guard).Lost).Check() })
+}
+
+// openFlags returns how to open a file for the caller.
+func (c *call) openFlags(kernelFlags uint32) files.Flags {
+	flags := openFlags(kernelFlags)
+	if flags.Write {
+		flags.Under = c.locksOver((*files.Guard).Held)
+	}
+	return flags
+}

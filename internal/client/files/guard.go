@@ -1,0 +1,48 @@
+package files
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+)
+
+// A Guard is a lock that some work on other files relies on. It can be checked without any mutex.
+type Guard struct {
+	epoch    metaclient.LockEpoch
+	released atomic.Bool
+}
+
+// Guard returns one for the lock that an owner has just been given, or nil if it has none.
+func (h *Handle) Guard(owner uint64, flock bool) *Guard {
+	held := h.vnode.heldBy(lockOwner{owner, flock})
+	if held == nil {
+		return nil
+	}
+	return &Guard{epoch: held.epoch}
+}
+
+// Release says that the holder is letting go, and no longer believes in the lock.
+func (g *Guard) Release() { g.released.Store(true) }
+
+// Held reports whether the holder believes in the lock.
+func (g *Guard) Held() bool { return !g.released.Load() }
+
+// Lost reports whether it is wrong to.
+func (g *Guard) Lost() bool { return g.Held() && g.epoch.Ended() }
+
+// Guards are the locks that some work relies on.
+type Guards []*Guard
+
+// Check fails if any has been lost.
+func (gs Guards) Check() error {
+	if slices.ContainsFunc(gs, (*Guard).Lost) {
+		return errLocksLost
+	}
+	return nil
+}
+
+// unguarded reports whether some of the dirty set was written under a lock, on another file, that has been lost.
+func (d *dirtySet) unguarded() bool {
+	return slices.ContainsFunc(d.writers, func(h *Handle) bool { return h.flags.Under.Check() != nil })
+}

@@ -5,4 +5,3 @@
 - **Fix:** `files/losses.go` keeps losses by inode, beyond the vnode's life, as Linux's `errseq_t` does. Only an `fsync` marks one as seen. A rename or link fails while a failed writer is open.
 - **Test:** `TestF2DroppedBytesAreReportedThoughNobodyHeardTheirClose`.
 - **Cost:** One more `EIO` for a program that heard of the failure at its close, and later syncs the same file without emptying it. Beyond 262,144 such files the older half is forgotten, as Linux forgets with the inode.
-- **Left as in Linux:** once the failed writer has closed, a rename of the file succeeds. `sync FILE` before it tells.

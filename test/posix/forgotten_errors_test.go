@@ -135,3 +135,33 @@ func TestP4AReaderIsNotFailedByAnothersMappedPages(t *testing.T) {
 		t.Error("the stores were saved beyond the quota")
 	}
 }
+
+// A shell does not look at what close says.
+func TestX22AFileThatHasLostBytesDoesNotReplaceAnother(t *testing.T) {
+	g := gridtest.Start(t, "--rtt=2ms")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("project")
+	must(t, os.Mkdir(dir.here, 0o755))
+	g.Run("quota", "set", "project", "/project", "--bytes", "64KiB")
+	save(t, dir.join("result").here, "the last good result")
+	if script(`cd "$1"; sh -c 'printf %0100000d 0' >new && mv new result`, dir.here).Run() == nil {
+		t.Error("the job and its rename succeeded")
+	}
+	wantContents(t, dir.join("result").there, "the last good result")
+	shell(t, `cd "$1"; echo next >new && mv new result`, dir.here)
+	wantContents(t, dir.join("result").there, "next\n")
+}
+
+// The pages are written back at munmap. Here the file's release, which would save them, never comes.
+func TestX23AnUnmountSavesWhatWasUnmapped(t *testing.T) {
+	g := gridtest.Start(t, "--rtt=2ms")
+	extra := mountAgain(t, g)
+	file := twins{extra.dir, g.Mount(gridtest.North)}.fresh(t).join("file")
+	save(t, file.here, "old contents")
+	f := open(t, file.here, os.O_RDWR)
+	memory, err := unix.Mmap(int(f.Fd()), 0, len("old contents"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	copy(memory, "new")
+	must(t, unix.Munmap(memory))
+	must(t, errors.Join(extra.process.Process.Signal(unix.SIGTERM), extra.process.Wait()))
+	wantContents(t, file.there, "new contents")
+}

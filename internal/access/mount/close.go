@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
@@ -136,6 +137,31 @@ func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]fu
 		seen[n] = true
 	}
 	return nil
+}
+
+// checkReplacement refuses to put a file that has lost bytes in the place of another.
+func (c *call) checkReplacement(fromDir *node, from string, toDir *node, to string) error {
+	if !c.fs.engine.HasUnheardLosses() {
+		return nil
+	}
+	if old, err := c.lookupBeforeChange(toDir, to); old == nil {
+		return err
+	}
+	moved, err := c.lookupBeforeChange(fromDir, from)
+	if moved == nil {
+		return err
+	}
+	return c.fs.engine.CheckReplacement(moved.Ino)
+}
+
+// saveUnmapped is for an unmount. Pages that the kernel wrote back at a munmap are saved by the
+// Release that follows, which the kernel drops if the mount ends first.
+func (fs *fileSystem) saveUnmapped(ctx context.Context) error {
+	var failures []error
+	for _, f := range fs.writable.list() {
+		failures = append(failures, f.node.pages.Load().Save(ctx))
+	}
+	return errors.Join(failures...)
 }
 
 // failedWriter fails while the file is open to one whose bytes have been dropped. A close may have said

@@ -150,7 +150,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	}
 	last, cancel := context.WithTimeout(context.Background(), LastChangesTime)
 	defer cancel()
-	return errors.Join(err, o.Router.Drain(last))
+	return errors.Join(err, fs.saveUnmapped(last), o.Router.Drain(last))
 }
 
 // drain lets the calls in progress on a detached mount finish, and reports

@@ -163,7 +163,9 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	case exchange:
 		err = c.saveBeforeRename(toDir, to, fromDir, &moves)
 	default:
-		err = c.guardName(toDir, to)
+		if err = c.guardName(toDir, to); err == nil && in.Flags&unix.RENAME_NOREPLACE == 0 {
+			err = c.checkReplacement(fromDir, from, toDir, to)
+		}
 	}
 	if err != nil {
 		return fs.dirStatus(err)

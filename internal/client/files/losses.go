@@ -1,7 +1,6 @@
 package files
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -19,17 +18,21 @@ const maxLosses = 1 << 18
 //
 // Its lock is taken last.
 type lossTable struct {
-	mu    sync.Mutex
-	count uint64
-	byIno map[uint64]loss
+	mu      sync.Mutex
+	count   uint64
+	byIno   map[uint64]loss
+	unheard int // how many of those nothing has reported
 }
 
 // A loss is an inode's latest.
 type loss struct {
-	number uint64 // among the table's
-	cause  error
-	seen   bool // an fsync has reported it
+	number  uint64 // among the table's
+	cause   error
+	seen    bool // an fsync has reported it
+	refused bool // a rename has
 }
+
+func (l loss) isUnheard() bool { return l.number != 0 && !l.seen && !l.refused }
 
 func (l loss) err() error {
 	// It is not the cause's kind, since EROFS or EDQUOT would say that the caller's own work changed nothing.
@@ -58,7 +61,20 @@ func (t *lossTable) add(ino uint64, cause error) {
 		t.forgetOlderHalf()
 	}
 	t.count++
-	t.byIno[ino] = loss{number: t.count, cause: cause}
+	t.set(ino, loss{number: t.count, cause: cause})
+}
+
+// set forgets the inode if the loss is zero.
+func (t *lossTable) set(ino uint64, l loss) {
+	if t.byIno[ino].isUnheard() {
+		t.unheard--
+	}
+	if l.isUnheard() {
+		t.unheard++
+	}
+	if t.byIno[ino] = l; l.number == 0 {
+		delete(t.byIno, ino)
+	}
 }
 
 func (t *lossTable) forgetOlderHalf() {
@@ -67,7 +83,11 @@ func (t *lossTable) forgetOlderHalf() {
 		numbers = append(numbers, l.number)
 	}
 	slices.Sort(numbers)
-	maps.DeleteFunc(t.byIno, func(_ uint64, l loss) bool { return l.number < numbers[len(numbers)/2] })
+	for ino, l := range t.byIno {
+		if l.number < numbers[len(numbers)/2] {
+			t.set(ino, loss{})
+		}
+	}
 }
 
 // since returns a loss that a descriptor was open for, and that its fsync has yet to report.
@@ -89,7 +109,7 @@ func (t *lossTable) report(ino uint64, mark *LossMark) error {
 		return nil
 	}
 	l.seen, mark.count = true, max(mark.count, l.number)
-	t.byIno[ino] = l
+	t.set(ino, l)
 	return l.err()
 }
 
@@ -100,6 +120,28 @@ func (t *lossTable) supersede(ino uint64) {
 	defer t.mu.Unlock()
 	if l, found := t.byIno[ino]; found {
 		l.seen = true
-		t.byIno[ino] = l
+		t.set(ino, l)
 	}
+}
+
+// HasUnheardLosses reports whether CheckReplacement could fail for any file.
+func (e *Engine) HasUnheardLosses() bool {
+	e.losses.mu.Lock()
+	defer e.losses.mu.Unlock()
+	return e.losses.unheard > 0
+}
+
+// CheckReplacement is for a file that is about to take another's place. It fails, once, if the
+// file has lost bytes and no fsync has said so, as in "job >new; mv new result".
+func (e *Engine) CheckReplacement(ino uint64) error {
+	t := &e.losses
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.byIno[ino]
+	if !l.isUnheard() {
+		return nil
+	}
+	l.refused = true
+	t.set(ino, l)
+	return l.err()
 }

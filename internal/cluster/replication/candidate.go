@@ -141,7 +141,7 @@ func (r *Replica) impose(next *wire.Membership) {
 //
 // A primary must have every commit. A server that is listed as in sync had each on its disk, so
 // the only doubt is whether that is still the same disk. Being vouched for settles that. Failing
-// that, it needs another listed server to show a journal that is no newer than its own.
+// that, it needs other listed servers to show journals that are no newer than its own.
 func (r *Replica) unfit(now time.Duration) string {
 	inSync := membership.InSync(r.voter.Latest())
 	switch {
@@ -155,6 +155,8 @@ func (r *Replica) unfit(now time.Duration) string {
 		return "" // it was forced, and nobody has joined it yet
 	case r.last().Compare(r.voter.HighWater()) < 0:
 		return "its disk is older than a commit that the voters know of"
+	case r.lastSeq()+1 < r.voter.Latest().Parted:
+		return "its disk is older than a commit that was made before the sites parted"
 	case r.vouched:
 		return ""
 	}
@@ -171,14 +173,15 @@ func (r *Replica) unfit(now time.Duration) string {
 	case newer != "":
 		return newer + " has a newer journal"
 	case !compared:
-		return "it has restarted, and no other in-sync server is there to compare journals with"
+		return "it has restarted, and an in-sync server that it must compare journals with is not there"
 	}
 	return ""
 }
 
 // compareJournals names an in-sync server with a newer journal, if one is known.
-// Failing that it reports whether enough have been seen: one that is whole, or
-// else all of them, so that nobody is left to ask.
+// Failing that it reports whether enough have been seen: a whole one that is vouched for or at the other
+// site, or else all of them, so that nobody is left to ask. A site's two disks are restored together,
+// so a neighbour that has restarted too is no evidence.
 func (r *Replica) compareJournals(inSync membership.Set, known func(membership.ID) *wire.JournalState) (newer string, enough bool) {
 	all := true
 	for member := range inSync.Without(r.ID).All() {
@@ -186,7 +189,8 @@ func (r *Replica) compareJournals(inSync membership.Set, known func(membership.I
 		if theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 {
 			return r.Names[member], false
 		}
-		enough, all = enough || theirs.GetWhole(), all && theirs != nil
+		independent := theirs.GetVouched() || member.Site() != r.ID.Site()
+		enough, all = enough || theirs.GetWhole() && independent, all && theirs != nil
 	}
 	return "", enough || all
 }

@@ -39,9 +39,10 @@ func (o Outlook) Writes() bool {
 		return false
 	}
 	for member := range (o.InSync & voting &^ (o.Short | o.Blank)).All() {
-		// One that has restarted must compare journals with another, unless it is listed alone.
+		// One that has restarted must compare journals with others, unless it is listed alone.
 		others := o.InSync.Without(member)
-		if !o.Unvouched.Has(member) || others&o.Running&^o.Blank != 0 || others&^o.Running == 0 {
+		independent := others &^ (o.Unvouched & membership.AtSite(member.Site()))
+		if !o.Unvouched.Has(member) || independent&o.Running&^o.Blank != 0 || others&^o.Running == 0 {
 			return true
 		}
 	}

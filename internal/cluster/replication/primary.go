@@ -146,7 +146,7 @@ func (p *primary) compare(now time.Duration) {
 		awaited := false
 		newer, compared := p.compareJournals(p.waitFor, func(member membership.ID) *wire.JournalState {
 			if f := p.peers[member]; f.lastAck != nil {
-				return &wire.JournalState{Last: f.lastAck.Last, Whole: f.lastAck.Whole}
+				return &wire.JournalState{Last: f.lastAck.Last, Whole: f.lastAck.Whole, Vouched: p.voter.Gossip(member).GetJournal().GetVouched()}
 			}
 			awaited = awaited || p.voter.Heard(now, member)
 			return nil

@@ -26,7 +26,7 @@
 //   - A read lease ends no later than the write lease above it.
 //   - A server that has restarted may have an old disk. It becomes primary only
 //     if its journal is the newest among the in-sync servers that it can reach,
-//     and there is at least one other.
+//     and those include one at the other site, if that has any.
 //   - A follower refuses older epochs, and cuts only records that conflict.
 //   - A journal with commits that the primary lacks is never cut or overwritten. It is
 //     set aside if an operator has given it up, and until then it stops the grid.

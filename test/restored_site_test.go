@@ -6,7 +6,6 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -14,7 +13,8 @@ import (
 // The witness keeps its own disk throughout. That disk has a membership which says how far the
 // journal had got when the sites parted, so the backups can be seen to be old.
 func TestM3ASoleSiteOnOldDisksDoesNotServeBecauseTheWitnessRestarted(t *testing.T) {
-	knownbug.Open(t, "M3")
+	gridtest.Long(t)
+	t.Parallel()
 	for name, restarts := range map[string]bool{"the witness restarts": true, "control, it runs on": false} {
 		t.Run(name, func(t *testing.T) {
 			g, ctx := gridtest.Start(t, "--mounts=0", "--rtt=2ms"), t.Context()

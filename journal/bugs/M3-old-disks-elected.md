@@ -1,0 +1,12 @@
+# M3. A site on old disks was elected
+
+**Showed.** With the other site down and both of a site's metadata disks from a backup, the grid served old files unflagged, and took writes.
+
+**Cause.** A restarted server was content to compare journals with its neighbour, from the same backup. The only other guard, the newest commit that the voters pass round, was in memory alone.
+
+**Fix.** A journal that ends before the sites parted, which the membership records, is refused. A restarted server compares with a server of the other site,
+or one that has not restarted, or else with all that are in sync.
+
+**Tests.** `TestM3...`, in `test` and `internal/testing/sim`.
+
+**Cost.** If both of a site's servers restart while the other site's only server in sync is down, the grid is read-only until that returns or an operator promotes.

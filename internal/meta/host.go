@@ -53,8 +53,8 @@ func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	}
 	namespace.Format(tx, time.Now().UnixNano(), mode)
 	last, _ := h.database.Last()
-	namespace.RecoverFromForce(tx, replication.ForcedSince(r, last), 1-int(r.ForcedSite))
-	return tx.Changes(), view.Close()
+	err := namespace.RecoverFromForce(tx, replication.ForcedSince(r, last), 1-int(r.ForcedSite))
+	return tx.Changes(), errors.Join(err, view.Close())
 }
 
 func (h *host) Fetch(follower membership.ID, from uint64, maxBytes int) {

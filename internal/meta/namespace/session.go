@@ -219,9 +219,11 @@ func (c *call) leastGeneration(n *inode) (uint64, error) {
 // RecoverFromForce prepares a history to go on after forced promotions that it knows nothing of,
 // the last of which gave up the given site. Those that were given up have numbered
 // sessions, and so inodes, and have stored copies that may yet be salvaged.
-func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) {
+//
+// Every session ends. Its client may believe in locks, leases and numbers that only those histories gave it.
+func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) error {
 	if promotions == 0 {
-		return
+		return nil
 	}
 	// Each earlier promotion made a jump of its own, perhaps from this very number.
 	for range min(promotions, maxSkips) {
@@ -231,6 +233,7 @@ func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) {
 	if promotions > 1 {
 		catalog.KeepOrphans(tx, 1-lostSite)
 	}
+	return EndAllSessions(tx)
 }
 
 // Sessions visits, in order, the sessions that EndSession has not finished with.

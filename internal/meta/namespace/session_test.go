@@ -188,7 +188,7 @@ func TestAUserOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	}
 	lost, kept := newGrid(t), newGrid(t)
 	bob := add(lost, "bob")
-	kept.update(func(tx kv.Txn) error { RecoverFromForce(tx, 1, 0); return nil })
+	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
 	if carl := add(kept, "carl"); carl.Uid == bob.Uid || carl.Gid == bob.Gid {
 		t.Errorf("%v has the numbers of %v", carl, bob)
 	}
@@ -211,7 +211,7 @@ func TestAGenerationOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	save := func(c *client, path string) uint64 { return c.ok(c.appendOf(c.ref(path), nil, "more")).Attr.Generation }
 	lost.root.create("f", typeFile|0o644)
 	kept.root.create("f", typeFile|0o644)
-	kept.update(func(tx kv.Txn) error { RecoverFromForce(tx, 1, 0); return nil })
+	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
 	first := save(kept.root, "f")
 	if forsaken := save(lost.root, "f"); first < forsaken+1<<32 {
 		t.Errorf("generation %d is within reach of the other history, which is at %d", first, forsaken)

@@ -228,7 +228,9 @@ func (p *process) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	tx := kv.NewDraft(p.disk.view())
 	namespace.Format(tx, int64(p.world.now), namespace.OpenRoot)
 	last, _ := p.disk.Last()
-	namespace.RecoverFromForce(tx, replication.ForcedSince(r, last), 1-int(r.ForcedSite))
+	if err := namespace.RecoverFromForce(tx, replication.ForcedSince(r, last), 1-int(r.ForcedSite)); err != nil {
+		return nil, err
+	}
 	// The stores' first lives begin with the grid, so that their numbers are known.
 	for i := 0; i < storeCount && p.disk.end() == 0; i++ {
 		s := p.world.stores[i]

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -59,7 +58,8 @@ func mFlock(f *os.File, how int) error { return syscall.Flock(int(f.Fd()), how|s
 // A lock that the promotion has given up may be taken by another, but then its first holder
 // must be fenced, as after a silence: its saves to the file fail.
 func TestM1ALockThatAPromotionGaveUpDoesNotHaveTwoHolders(t *testing.T) {
-	knownbug.Open(t, "M1")
+	gridtest.Long(t)
+	t.Parallel()
 	for name, beforeParting := range map[string]bool{"taken while one site was alone": false, "control, taken before": true} {
 		t.Run(name, func(t *testing.T) {
 			g := gridtest.Start(t, "--rtt=2ms")
@@ -91,7 +91,8 @@ func TestM1ALockThatAPromotionGaveUpDoesNotHaveTwoHolders(t *testing.T) {
 
 // The promotion gives up the record of an unlock. Nobody believes in that lock any more.
 func TestM1ALockThatWasReleasedDoesNotComeBackWithAPromotion(t *testing.T) {
-	knownbug.Open(t, "M1")
+	gridtest.Long(t)
+	t.Parallel()
 	const sessionTimeout = 5 * time.Second
 	g := gridtest.Start(t, "--rtt=2ms", "--set=session_timeout="+sessionTimeout.String())
 	first := mOpenLedger(t, g, gridtest.North)
@@ -113,7 +114,8 @@ func TestM1ALockThatWasReleasedDoesNotComeBackWithAPromotion(t *testing.T) {
 // A mount loses its locks in the history that is given up, and so moves to a lock epoch that the
 // chosen history has never had.
 func TestM1AMountThatLostItsLocksBeforeAPromotionCanWriteAfterIt(t *testing.T) {
-	knownbug.Open(t, "M1")
+	gridtest.Long(t)
+	t.Parallel()
 	const sessionTimeout = 5 * time.Second
 	g := gridtest.Start(t, "--rtt=2ms", "--set=session_timeout="+sessionTimeout.String())
 	first := mOpenLedger(t, g, gridtest.North)

@@ -75,7 +75,8 @@ type Promotion struct {
 	grid           *config.Grid
 	has, committed *wire.Position
 	events         []Event
-	rival          string // describes the other history, if the two are in conflict
+	silent         []string // the servers at Site that do not answer, and may have newer journals
+	rival          string   // describes the other history, if the two are in conflict
 }
 
 // PlanPromotion works out what a forced promotion would lose. It changes nothing.
@@ -106,6 +107,7 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 		p.rival = s.describeHistory(p.Lose)
 	}
 	p.Server, p.has = s.newestAt(site)
+	p.silent = r.names(config.RoleMeta, site, Down)
 	if p.Server == "" {
 		return nil, fmt.Errorf("cannot promote %s: no metadata server there answers with a whole namespace; start them and try again", site)
 	}
@@ -117,6 +119,9 @@ func (p *Promotion) Loss() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Promoting %s gives up every change that only %s has.\n\n", p.Site, p.Lose)
 	fmt.Fprintf(&b, "  %s has the journal up to record %s (epoch %d).\n", p.Server, human.Number(p.has.GetSeq()), p.has.GetEpoch())
+	for _, name := range p.silent {
+		fmt.Fprintf(&b, "  %s does not answer, and may have more. Start it first if you can: what it has beyond that record is given up too.\n", name)
+	}
 	if p.rival != "" {
 		fmt.Fprintf(&b, "  %s\n  It will be set aside, and `twinfs salvage` can recover its files.\n", p.rival)
 		return b.String()

@@ -57,6 +57,7 @@ func (r *Replica) considerBidding(now time.Duration) {
 	if c.forceUntil != 0 && (now >= c.forceUntil || r.voter.Promised(now) && r.following.leaseEnd > now) {
 		r.endForce()
 	}
+	r.takeOverForce(now)
 	if r.voter.Recovering() {
 		return // the membership that lists it as in sync may be an old one
 	}
@@ -71,7 +72,7 @@ func (r *Replica) considerBidding(now time.Duration) {
 	}
 
 	forced := c.forceUntil != 0
-	c.willing = !c.retired && !r.following.restoring && (forced || r.unfit(now) == "")
+	c.willing = !c.retired && !r.following.restoring && (forced && r.compareWithNeighbour(now) >= 0 || !forced && r.unfit(now) == "")
 	if !c.willing || !r.voter.Vacant(now) {
 		c.vacantSince = 0
 		r.voter.Withdraw()
@@ -110,7 +111,7 @@ func (r *Replica) bid(now time.Duration, latest *wire.Membership, forced bool) *
 	return r.amend(latest, reason, func(next *wire.Membership) {
 		next.Primary = uint32(r.ID)
 		if forced {
-			r.impose(next)
+			r.impose(now, next)
 		} else {
 			membership.BeginEpoch(next, latest.Epoch+1, r.Boot)
 		}
@@ -118,13 +119,13 @@ func (r *Replica) bid(now time.Duration, latest *wire.Membership, forced bool) *
 }
 
 // impose makes next a membership in which this server's journal is the only one that counts.
-func (r *Replica) impose(next *wire.Membership) {
+func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	conflict, site := r.voter.Conflict(), r.ID.Site()
 	epoch := (max(next.Epoch, conflict.GetThroughEpoch())/forcedEpochs + 2) * forcedEpochs
 	membership.BeginEpoch(next, epoch, r.Boot)
 	next.InSync = uint32(membership.Set(0).With(r.ID))
 	next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
-	next.ForcedEpoch, next.ForcedSite = epoch, uint32(site)
+	next.ForcedEpoch, next.ForcedSite, next.ForcedUnsure = epoch, uint32(site), !r.voter.Heard(now, r.ID.Neighbour())
 	// As a rule the voters know all the memberships of the site that is given up, and this one
 	// follows from them. If that site is later found to contradict it, the site has gone on
 	// taking changes, which the operator has not given up. There are two exceptions.
@@ -226,7 +227,35 @@ func (r *Replica) turn(now time.Duration) time.Duration {
 
 // Force makes this server stand although it may lack commits. It lapses if the
 // server has not been elected within forceFor.
+//
+// The order gives up only what the other site alone has. So if the neighbour turns
+// out to have a newer journal, this server does not stand, and that one takes the order over.
 func (r *Replica) Force(now time.Duration) error {
+	err := r.beginForce(now)
+	if err == nil {
+		r.Tick(now)
+	}
+	return err
+}
+
+// takeOverForce obeys an order that was given to a neighbour with an older journal.
+func (r *Replica) takeOverForce(now time.Duration) {
+	if r.candidacy.forceUntil == 0 && r.voter.Gossip(r.ID.Neighbour()).GetForcing() && r.compareWithNeighbour(now) > 0 {
+		_ = r.beginForce(now) // a refusal leaves the order to lapse
+	}
+}
+
+// compareWithNeighbour is above zero if this journal is the newer, and zero if they
+// end alike or the neighbour shows no whole one.
+func (r *Replica) compareWithNeighbour(now time.Duration) int {
+	theirs := r.voter.Gossip(r.ID.Neighbour()).GetJournal()
+	if !r.voter.Heard(now, r.ID.Neighbour()) || !theirs.GetWhole() {
+		return 0
+	}
+	return r.last().Compare(theirs.Last)
+}
+
+func (r *Replica) beginForce(now time.Duration) error {
 	if !r.journal.Whole() {
 		return wire.Errorf(wire.Invalid, "%s has no whole namespace to serve", r.Names[r.ID])
 	}
@@ -247,7 +276,6 @@ func (r *Replica) Force(now time.Duration) error {
 	}
 	r.candidacy.forceUntil, r.candidacy.forcedBlind = now+forceFor, blind
 	r.voter.Force(true)
-	r.Tick(now)
 	return nil
 }
 
@@ -260,7 +288,8 @@ func ForcedSince(r *wire.Membership, epoch uint64) uint64 {
 	missed := max((r.ForcedEpoch/forcedEpochs-epoch/forcedEpochs)/2, 1)
 	// Histories that parted by themselves count as one more. Which site's stores the other
 	// one used is not known, just as after several promotions.
-	if r.Choice.GetAmbiguousFrom() != 0 && epoch < r.Choice.Epoch {
+	// So does what a silent neighbour may have had, whose contents are at the promoted site.
+	if r.Choice.GetAmbiguousFrom() != 0 && epoch < r.Choice.Epoch || r.ForcedUnsure {
 		missed++
 	}
 	return missed

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -18,7 +17,8 @@ import (
 // restarts. Its second server, which has the file, is up a moment after the operator's order. The
 // order gives up only what Northgate alone had, and that is nothing.
 func TestM4APromotionKeepsWhatThePromotedSiteHas(t *testing.T) {
-	knownbug.Open(t, "M4")
+	gridtest.Long(t)
+	t.Parallel()
 	for name, late := range map[string]bool{"the newer server is late": true, "control, it is there first": false} {
 		t.Run(name, func(t *testing.T) {
 			const older, newer = "southmere-meta1", "southmere-meta2"

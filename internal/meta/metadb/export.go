@@ -74,6 +74,10 @@ func (d *DB) beginExport(ctx context.Context, since uint64) (*View, *pebble.Iter
 		} else if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrDamaged) {
 			d.options.Log.Info("exporting the whole state", "since", since, "because", err)
 			err = nil
+		} else if ctx.Err() == nil {
+			// The index only saves time, and the follower has no other way to catch up.
+			d.options.Log.Error("the journal cannot be indexed, so the whole state is exported; check this disk", "since", since, "error", err)
+			err = nil
 		}
 	}
 	if err != nil {

@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // While Southmere is away, the primary's disk loses an old segment of the journal. Its own state is
 // whole, and so is everything at its standby.
 func TestM6ASiteRejoinsThoughThePrimaryCannotReadAnOldSegment(t *testing.T) {
-	knownbug.Open(t, "M6")
+	gridtest.Long(t)
+	t.Parallel()
 	for name, harm := range map[string]func(path string) error{
 		"it cannot be read":        os.Remove,
 		"control, it is cut short": func(path string) error { return os.Truncate(path, 5000) },

@@ -96,8 +96,8 @@ func oSitesOf(path string) string {
 
 // A burst of small files, on a link that has had the same rate since the grid began.
 func TestO1ABurstOnAFullLinkStaysTwoSite(t *testing.T) {
-	knownbug.Open(t, "O1")
 	gridtest.Long(t)
+	t.Parallel()
 	for name, inline := range map[string]string{"control, nothing inline": "0", "default": "64KiB"} {
 		t.Run(name, func(t *testing.T) {
 			g := gridtest.Start(t, "--mbit=24", "--set=inline_bytes="+inline)

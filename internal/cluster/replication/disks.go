@@ -11,11 +11,17 @@ import (
 // no failover. At first the two look alike: one server has not synced a record, and
 // the writers are waiting for it. So the primary then numbers empty records. If the
 // others keep syncing those promptly, the fault is that one server's.
+//
+// Every limit here runs from a server's last progress. One that is advancing, however
+// far behind, is waited for.
 const (
 	// stall is how long a server that still answers may take to sync a record
 	// which another has synced.
 	stall = 8 * time.Second
-	// hang takes its place for a server that is slow alone, and that its site can spare.
+	// starve takes its place for a follower that has synced all that has reached it. Its
+	// voter answers, so the link is more likely to be full than to have lost the journal alone.
+	starve = 30 * time.Second
+	// hang takes stall's place for a server that is slow alone, and that its site can spare.
 	hang = membership.Lease
 	// prompt is how soon a server that is not slow syncs a record.
 	prompt = 500 * time.Millisecond
@@ -40,6 +46,36 @@ type diskWatch struct {
 	frozenUntil time.Duration
 	// suspectUntil is calm after each follower's probe last found its disk slow.
 	suspectUntil [membership.Witness]time.Duration
+
+	synced    [membership.Witness]advance // of each server's disk
+	committed advance
+}
+
+// An advance is how far something had got in the journal at the last look, and when that last rose.
+type advance struct {
+	seq uint64
+	at  time.Duration
+}
+
+func (a *advance) note(now time.Duration, seq uint64) {
+	if seq > a.seq {
+		a.seq, a.at = seq, now
+	}
+}
+
+// stoodStill returns for how long a server has had a record to sync, and has synced none.
+func (p *primary) stoodStill(now time.Duration, member membership.ID) time.Duration {
+	return min(p.waited(now, p.syncedAt(member)), now-p.synced[member].at)
+}
+
+// starved reports whether a follower has synced all that has reached it, and more is on its way.
+func (p *primary) starved(member membership.ID) bool {
+	if member == p.ID {
+		return false
+	}
+	f := p.peers[member]
+	reached := max(f.lastAck.GetLast().GetSeq(), p.voter.Gossip(member).GetJournal().GetLast().GetSeq())
+	return f.inFlight > 0 && reached <= f.synced && f.lastAck.GetMalformed() == 0 && !f.lastAck.GetDiskStalled()
 }
 
 func (p *primary) syncedAt(member membership.ID) uint64 {
@@ -51,6 +87,10 @@ func (p *primary) syncedAt(member membership.ID) uint64 {
 
 // watchDisks finds the laggard, and keeps the other disks at work to be sure of it.
 func (p *primary) watchDisks(now time.Duration) {
+	for member := range membership.Servers.All() {
+		p.synced[member].note(now, p.syncedAt(member))
+	}
+	p.committed.note(now, p.journal.Committed())
 	p.laggard = 0
 	if p.phase != serving {
 		return
@@ -62,7 +102,7 @@ func (p *primary) watchDisks(now time.Duration) {
 		if p.waited(now, p.syncedAt(s)) > prompt {
 			slow, member = slow.With(s), s
 		}
-		if p.waited(now, p.syncedAt(s)) > stall/2 {
+		if p.stoodStill(now, s) > stall/2 {
 			frozen = frozen.With(s)
 		}
 	}
@@ -79,7 +119,7 @@ func (p *primary) watchDisks(now time.Duration) {
 		return // the record has not reached it, so this is no news of its disk
 	}
 	p.laggard = slow
-	if now >= p.busyUntil && !p.drafting && p.waited(now, p.lastSeq()-1) >= membership.Beat && p.waited(now, p.syncedAt(member)) < stall {
+	if now >= p.busyUntil && !p.drafting && p.waited(now, p.lastSeq()-1) >= membership.Beat && p.stoodStill(now, member) < stall {
 		p.number(now, nil)
 		p.stream(now)
 	}
@@ -102,12 +142,16 @@ func (p *primary) tryStalledDisks(now time.Duration) {
 
 // hangs reports whether a server's disk alone has held up commits for too long.
 func (p *primary) hangs(now time.Duration, member membership.ID) bool {
-	return p.laggard.Has(member) && now >= p.busyUntil && p.waited(now, p.syncedAt(member)) > hang
+	return p.laggard.Has(member) && now >= p.busyUntil && p.stoodStill(now, member) > hang
 }
 
 // tooSlow reports whether a server has used up the time that any has to sync a record.
 func (p *primary) tooSlow(now time.Duration, member membership.ID) bool {
-	return p.waited(now, p.syncedAt(member)) > stall && now >= p.frozenUntil
+	limit := stall
+	if p.starved(member) {
+		limit = starve
+	}
+	return p.stoodStill(now, member) > limit && now >= p.frozenUntil
 }
 
 // draftWaited returns how long the next record has been in the making, if the disk may be
@@ -163,7 +207,13 @@ func (p *primary) isStuck(now time.Duration) bool {
 	if p.waitFor.Sites() != wire.BothSites {
 		limit = stuckAlone
 	}
-	return max(p.waited(now, p.journal.Committed()), p.draftWaited(now)) > limit
+	for member := range (p.waitFor & membership.AtSite(1-p.ID.Site())).All() {
+		if limit == stuck && p.starved(member) && p.syncedAt(member) <= p.journal.Committed() && p.journal.Synced() > p.journal.Committed() {
+			limit = starve + stall // it is the link that commits are waiting for
+		}
+	}
+	still := min(p.waited(now, p.journal.Committed()), now-p.committed.at)
+	return max(still, p.draftWaited(now)) > limit
 }
 
 // stillHung reports whether the record that made this server resign is not synced yet.

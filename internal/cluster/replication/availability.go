@@ -30,6 +30,9 @@ type Availability struct {
 	Lagging bool
 	// Full means that a server which cannot be spared has room only for deletions.
 	Full bool
+	// Stuck means that it is primary, and that commits have long stood still. A current answer might
+	// have to wait for one, so it gives flagged answers, and grants no read leases.
+	Stuck bool
 	// Until is when a primary's or follower's lease ends. An answer is current if
 	// the lease still holds, in the same epoch, after the answer has been read.
 	Until time.Duration
@@ -37,7 +40,7 @@ type Availability struct {
 
 // Current reports whether the server's answers are up to date.
 func (s Availability) Current(now time.Duration) bool {
-	return s.Role >= wire.Availability_FOLLOWER && now < s.Until
+	return s.Role >= wire.Availability_FOLLOWER && now < s.Until && !s.Stuck
 }
 
 // Availability returns what the server may do now.
@@ -58,7 +61,8 @@ func (r *Replica) Availability(now time.Duration) Availability {
 	switch p, f := r.primary, &r.following; {
 	case p != nil && p.phase == serving && now < r.voter.LeaseEnd():
 		s.Role, s.Until = wire.Availability_PRIMARY, r.voter.LeaseEnd()
-		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now) && !p.isStuck(now), p.full(now)
+		s.Stuck = p.isStuck(now)
+		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now) && !s.Stuck, p.full(now)
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Availability_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false

@@ -274,6 +274,8 @@ func (p *primary) mayGrantReadLease(now time.Duration, f *follower) bool {
 		return false // a successor may be committing without it
 	case !membership.InSync(p.Membership()).Has(f.member) || f.transition == leaving || f.revoked:
 		return false // its last lease must run out, so that commits can stop waiting for it
+	case p.isStuck(now):
+		return false // its readers would wait for a commit, where a flagged answer need not
 	case p.laggard.Has(f.member):
 		return false // so that there is little left to wait out if it is dropped
 	}

@@ -9,14 +9,14 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Southmere is down, and Northgate's standby can take no more records, so the grid is read-only.
 // One change was on its way. It was never confirmed, and must not make a closed file unreadable.
 func TestM2ClosedFilesCanBeReadWhileAChangeCannotBeCommitted(t *testing.T) {
-	knownbug.Open(t, "M2")
+	gridtest.Long(t)
+	t.Parallel()
 	const standby = "northgate-meta2"
 	for name, lose := range map[string]func(*gridtest.Grid){
 		"the standby's disk hangs":  func(g *gridtest.Grid) { g.BreakDisk(faultfs.Hang, standby) },
@@ -52,7 +52,8 @@ func TestM2ClosedFilesCanBeReadWhileAChangeCannotBeCommitted(t *testing.T) {
 // Here no disk hangs. Southmere is on its way back over a slow link, and its votes keep the primary
 // in office when the standby dies.
 func TestM2ClosedFilesCanBeReadWhileCommitsWaitForASiteToCatchUp(t *testing.T) {
-	knownbug.Open(t, "M2")
+	gridtest.Long(t)
+	t.Parallel()
 	g, ctx := gridtest.Start(t, "--rtt=2ms"), t.Context()
 	writer := g.Client(gridtest.North)
 	succeed(t, writer.Mkdir(ctx, "results", 0o755))

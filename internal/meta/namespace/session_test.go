@@ -189,6 +189,7 @@ func TestAUserOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	lost, kept := newGrid(t), newGrid(t)
 	bob := add(lost, "bob")
 	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
+	kept.root = kept.connect(auth.RoleAdmin, "admin")
 	if carl := add(kept, "carl"); carl.Uid == bob.Uid || carl.Gid == bob.Gid {
 		t.Errorf("%v has the numbers of %v", carl, bob)
 	}
@@ -212,6 +213,7 @@ func TestAGenerationOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	lost.root.create("f", typeFile|0o644)
 	kept.root.create("f", typeFile|0o644)
 	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
+	kept.root = kept.connect(auth.RoleAdmin, "admin")
 	first := save(kept.root, "f")
 	if forsaken := save(lost.root, "f"); first < forsaken+1<<32 {
 		t.Errorf("generation %d is within reach of the other history, which is at %d", first, forsaken)

@@ -115,8 +115,8 @@ func TestO8CatchingUpLeavesTheStoresRoomForSaves(t *testing.T) {
 // The lease holder's disks are busy, and take a second over each sync. It goes on slowly. Then the other
 // site returns, which is no fault and needs no failover.
 func TestO12ASiteThatReturnsToBusyDisksFailsNoChange(t *testing.T) {
-	knownbug.Open(t, "O12")
 	gridtest.Long(t)
+	t.Parallel()
 	gridtest.NeedFUSE(t)
 	for name, returns := range map[string]bool{"control, it stays away": false, "it returns": true} {
 		t.Run(name, func(t *testing.T) {

@@ -35,7 +35,12 @@ func (h *host) Send(to membership.ID, m *wire.PeerMessage) {
 	h.driver.outbox = append(h.driver.outbox, outgoing{to, m})
 }
 
-func (h *host) SaveMembership(log *wire.MembershipLog) error { return h.holder.SaveMembership(log) }
+func (h *host) SaveMembership(log *wire.MembershipLog) {
+	h.tasks.Go(func() {
+		err := h.holder.SaveMembership(log)
+		h.driver.step(func(r *replication.Replica, now time.Duration) { r.Saved(now, err) })
+	})
+}
 
 func (h *host) WallTime() time.Time { return h.clocks.Wall() }
 

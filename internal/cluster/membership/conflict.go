@@ -45,8 +45,8 @@ func (v *Voter) ReportConflict(epoch uint64) {
 	v.noteConflict(&wire.Conflict{FromEpoch: epoch + 1, ThroughEpoch: epoch})
 }
 
-// noteConflict widens the known conflict to cover c. It is saved before anything else is
-// done, since merging the logs is about to destroy the evidence.
+// noteConflict widens the known conflict to cover c. It is saved no later than the
+// merged log, since merging is about to destroy the evidence.
 func (v *Voter) noteConflict(c *wire.Conflict) {
 	if v.resolved(c) {
 		return
@@ -67,10 +67,10 @@ func (v *Voter) noteConflict(c *wire.Conflict) {
 	v.tellAll()
 }
 
-func (v *Voter) history() *wire.History {
-	latest := v.Latest()
+func (l *raftLog) history() *wire.History {
+	latest := l.latest()
 	return &wire.History{
-		Committed: v.Committed().Version, Latest: latest.Version, Epoch: latest.Epoch,
+		Committed: l.base.Membership.Version, Latest: latest.Version, Epoch: latest.Epoch,
 		Lineage: latest.Lineage, Overrules: latest.Choice.GetEpoch(),
 	}
 }
@@ -78,7 +78,7 @@ func (v *Voter) history() *wire.History {
 // compareHistories looks for a conflict with a peer, or takes its word for one.
 func (v *Voter) compareHistories(g *wire.Gossip) {
 	v.noteConflict(g.Conflict)
-	ours, theirs := v.history(), g.History
+	ours, theirs := v.log.history(), g.History
 	// Logs that end alike are each as up to date as the other.
 	order := g.LastEntry.Compare(v.log.last())
 	if theirs != nil && (order >= 0 && omits(theirs, ours) || order <= 0 && omits(ours, theirs)) {

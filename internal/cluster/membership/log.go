@@ -74,6 +74,8 @@ func (l *raftLog) membershipAt(index uint64) *wire.Membership {
 	return l.entry(index).Membership
 }
 
+func (l *raftLog) latest() *wire.Membership { return l.membershipAt(l.lastIndex()) }
+
 // commit compacts the log through the entry of the given term and index, and
 // reports whether it had that entry still to commit.
 func (l *raftLog) commit(term, index uint64) bool {

@@ -48,10 +48,10 @@ func (v *Voter) pursueProposal(now time.Duration) {
 		v.proposal = nil
 		return
 	}
-	if m.attempts > 0 && !v.majorityReached(m.askedAt) {
+	if m.attempts > 0 && (v.saving() || !v.majorityAnswered(m.askedAt) || v.rivalIsSaving(now)) {
 		m.retryAt = now + v.retryAfter(m.attempts-1) // the answers may be waiting for slow disks
 	}
-	if now >= m.retryAt && now >= v.deferUntil {
+	if decided := v.log.base.Membership.Version >= m.membership.Version; !decided && now >= m.retryAt && now >= v.deferUntil {
 		m.retryAt = now + v.retryAfter(m.attempts)
 		m.attempts++
 		m.boots = [Voters]uint64{}
@@ -67,12 +67,24 @@ func (v *Voter) pursueProposal(now time.Duration) {
 	}
 }
 
-// majorityReached reports whether a majority has echoed what was sent at some time, or later. A
-// voter answers before it echoes, so any answer of theirs that has not come by then never will.
-func (v *Voter) majorityReached(sent time.Duration) bool {
+// rivalIsSaving reports whether another candidate may be about to ask for votes. Two that each
+// began again while the other wrote its own vote would split every election.
+func (v *Voter) rivalIsSaving(now time.Duration) bool {
+	for member := range Servers.Without(v.ID).All() {
+		g := v.peers[member].gossip
+		if v.ownLease.epoch == 0 && v.Heard(now, member) && g.Saving && g.Journal.GetWilling() && !g.Journal.GetHung() {
+			return true
+		}
+	}
+	return false
+}
+
+// majorityAnswered reports whether a majority has echoed what was sent at some time, or later, with
+// nothing held back. Any answer of theirs that has not come by then never will.
+func (v *Voter) majorityAnswered(sent time.Duration) bool {
 	reached := Set(0).With(v.ID)
 	for member := range everyone.All() {
-		if v.peers[member].reached >= sent {
+		if v.peers[member].answered >= sent {
 			reached = reached.With(member)
 		}
 	}
@@ -117,6 +129,13 @@ func (v *Voter) deferTo(now time.Duration, from ID, g *wire.Gossip, kind raftpb.
 	}
 }
 
+// keepDeferring keeps the time that an election spends waiting for a disk from counting against it.
+func (v *Voter) keepDeferring(now time.Duration) {
+	if now < v.deferUntil {
+		v.deferUntil = now + Lease
+	}
+}
+
 // tally notes an answer to the proposal, and returns whether Raft may count it toward a majority.
 func (v *Voter) tally(from ID, g *wire.Gossip) (counts bool) {
 	m := v.proposal
@@ -155,7 +174,7 @@ func (v *Voter) tooManyFromAway(answered Set) bool {
 // Raft's own account of each election is noise beside the membership's events.
 var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// drive gives Raft one input, saves what comes of it, and queues its messages.
+// drive gives Raft one input, has what comes of it saved, and queues its messages.
 func (v *Voter) drive(input func(*raft.RawNode) error) {
 	if v.Recovering() {
 		invariant.Panicf("a voter is taking part in Raft before it has caught up") // it could vote twice in a term

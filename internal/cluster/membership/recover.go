@@ -30,7 +30,7 @@ func (v *Voter) recover(now time.Duration) {
 	}
 	// It may have voted in this term, and cannot know for whom.
 	v.log.vote = raftID(v.ID)
-	v.raft, v.trust = nil, caughtUp
+	v.raft, v.trust, v.disk.saved = nil, caughtUp, *v.log.clone()
 	if v.Latest().Epoch == 0 {
 		v.promise.until = 0 // there has never been a primary to promise anything to
 	}

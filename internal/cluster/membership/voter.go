@@ -13,8 +13,8 @@ import (
 type Host interface {
 	// Send may lose the message, and must not wait.
 	Send(to ID, m *wire.PeerMessage)
-	// SaveMembership returns once the log is on disk.
-	SaveMembership(*wire.MembershipLog) error
+	// SaveMembership writes the log in the background, and calls Saved once it is on disk.
+	SaveMembership(*wire.MembershipLog)
 }
 
 // Config is what a voter starts from.
@@ -36,7 +36,8 @@ type Voter struct {
 	host Host
 	err  error // the disk failed, and the voter has stopped for good
 
-	log  raftLog       // all that it keeps on disk, but for the conflict
+	log  raftLog // all that it keeps on disk, but for the conflict
+	disk saver
 	raft *raft.RawNode // nil until needed, and whenever the log has changed under it
 
 	trust    trust
@@ -81,10 +82,11 @@ type peer struct {
 	boot     uint64
 	accepted time.Duration // when it proved that
 	reached  time.Duration // when the last message that it has echoed was sent
+	answered time.Duration // likewise, but it had no answer waiting for its disk
 	gossip   *wire.Gossip  // the newest from it
 
 	granted time.Duration // when the last ask that it granted was sent
-	raft    [][]byte      // Raft messages to go out
+	raft    [][]byte      // Raft messages to go out, once the log is saved
 	due     bool          // gossip should go out without waiting for the beat
 }
 
@@ -107,10 +109,13 @@ func New(c Config, host Host, now time.Duration) (*Voter, error) {
 func (v *Voter) Err() error { return v.err }
 
 // Committed returns the newest membership that is known to be committed.
-func (v *Voter) Committed() *wire.Membership { return v.log.base.Membership }
+func (v *Voter) Committed() *wire.Membership { return v.settled().base.Membership }
 
 // Latest returns the newest membership in the log, which may never be committed.
-func (v *Voter) Latest() *wire.Membership { return v.log.membershipAt(v.log.lastIndex()) }
+func (v *Voter) Latest() *wire.Membership { return v.log.latest() }
+
+// LatestSaved is Latest, but for what a crash could still make the voter forget.
+func (v *Voter) LatestSaved() *wire.Membership { return v.settled().latest() }
 
 // Recovering reports whether the voter's state may still be older than its word.
 func (v *Voter) Recovering() bool { return v.trust != caughtUp }
@@ -164,7 +169,7 @@ func (v *Voter) Tick(now time.Duration) {
 // Step takes in a peer's gossip.
 func (v *Voter) Step(now time.Duration, m *wire.PeerMessage) {
 	from, g := ID(m.From), m.Gossip
-	if v.err != nil || m.From >= Voters || from == v.ID || g == nil || len(g.Boots) != Voters {
+	if v.err != nil || v.hung(now) || m.From >= Voters || from == v.ID || g == nil || len(g.Boots) != Voters {
 		return
 	}
 	v.noteForEcho(from, m)
@@ -176,6 +181,9 @@ func (v *Voter) Step(now time.Duration, m *wire.PeerMessage) {
 		v.stepRaft(now, from, g)
 		v.learn(g)
 		v.stepLease(now, from, g)
+		if g.Saving && g.Asks == 0 && v.log.vote == raftID(from) {
+			v.keepDeferring(now)
+		}
 	}
 	v.advance(now)
 }
@@ -209,6 +217,9 @@ func (v *Voter) accept(now time.Duration, from ID, m *wire.PeerMessage) {
 		*p = peer{echoBoot: m.Boot, echoSent: g.Sent, boot: m.Boot, accepted: now, due: true}
 	}
 	p.gossip, p.reached = g, max(p.reached, time.Duration(g.Echo))
+	if !g.Saving {
+		p.answered = p.reached
+	}
 }
 
 // learn takes over whatever is newer in a peer's log.
@@ -228,30 +239,37 @@ func (v *Voter) learn(g *wire.Gossip) {
 	}
 }
 
-func (v *Voter) save() {
-	if v.err == nil {
-		saved := v.log.message()
-		saved.Conflict = v.conflict
-		v.err = v.host.SaveMembership(saved)
-	}
-}
-
 // advance does whatever has become possible, then speaks.
 func (v *Voter) advance(now time.Duration) {
+	if v.hung(now) {
+		return
+	}
 	if v.Recovering() {
 		v.recover(now)
 	}
+	if v.saving() {
+		v.keepDeferring(now)
+	}
 	v.renewOwnPromise(now)
 	v.pursueProposal(now)
+	v.startSaving(now)
 	for member := range everyone.Without(v.ID).All() {
-		if p := &v.peers[member]; p.due && v.err == nil {
-			if len(p.raft) > 0 && v.proposal != nil {
-				v.proposal.askedAt = now
-			}
-			v.host.Send(member, &wire.PeerMessage{From: uint32(v.ID), Boot: v.Boot, ToBoot: p.echoBoot, Gossip: v.gossipFor(now, member)})
-			p.due, p.raft = false, nil
+		if v.peers[member].due && v.err == nil {
+			v.speakTo(now, member)
 		}
 	}
+}
+
+func (v *Voter) speakTo(now time.Duration, member ID) {
+	p, g := &v.peers[member], v.gossipFor(now, member)
+	if !v.saving() {
+		g.Raft, p.raft = p.raft, nil
+	}
+	if len(g.Raft) > 0 && v.proposal != nil {
+		v.proposal.askedAt = now
+	}
+	p.due = false
+	v.host.Send(member, &wire.PeerMessage{From: uint32(v.ID), Boot: v.Boot, ToBoot: p.echoBoot, Gossip: g})
 }
 
 func (v *Voter) tellAll() {
@@ -261,14 +279,14 @@ func (v *Voter) tellAll() {
 }
 
 func (v *Voter) gossipFor(now time.Duration, to ID) *wire.Gossip {
-	p := &v.peers[to]
+	p, log := &v.peers[to], v.settled()
 	g := &wire.Gossip{
 		Sent: int64(now), Echo: p.echoSent, Boots: make([]uint64, Voters),
 		Recovering: v.Recovering(), Blank: v.Blank(), Forcing: v.forcing,
-		Term: v.log.term, LastEntry: v.log.last(), BaseIndex: v.log.base.Index, Raft: p.raft,
+		Term: log.term, LastEntry: log.last(), BaseIndex: log.base.Index, Saving: v.saving(),
 		Asks: v.ownLease.epoch, Promised: v.Promised(now),
 		Released: v.ownLease.released, Successors: uint32(v.ownLease.successors),
-		HighWater: v.highWater, History: v.history(), Conflict: v.Conflict(),
+		HighWater: v.highWater, History: log.history(), Conflict: v.Conflict(),
 	}
 	for member := range everyone.All() {
 		if v.Heard(now, member) {
@@ -277,7 +295,7 @@ func (v *Voter) gossipFor(now time.Duration, to ID) *wire.Gossip {
 	}
 	g.Boots[v.ID] = v.Boot
 	if v.Heard(now, to) && (p.gossip.LastEntry.Compare(g.LastEntry) < 0 || p.gossip.BaseIndex < g.BaseIndex) {
-		g.Log = v.log.message()
+		g.Log = log.message()
 	}
 	if v.promise.to == to {
 		g.Grants, g.GrantedAsk = v.promise.epoch, v.promise.ask

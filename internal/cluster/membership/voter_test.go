@@ -57,8 +57,8 @@ func TestAnAnswerDoesNotCountOnceItsGiverHasRestarted(t *testing.T) {
 
 type nowhere struct{}
 
-func (nowhere) Send(ID, *wire.PeerMessage)               {}
-func (nowhere) SaveMembership(*wire.MembershipLog) error { return nil }
+func (nowhere) Send(ID, *wire.PeerMessage)         {}
+func (nowhere) SaveMembership(*wire.MembershipLog) {}
 
 func FuzzGossip(f *testing.F) {
 	log := foundingLog()

@@ -217,7 +217,7 @@ func (p *primary) isStuck(now time.Duration) bool {
 }
 
 // stillHung reports whether the record that made this server resign is not synced yet.
-// It says so as it resigns, since writing the next membership will silence it.
+// It says so as it resigns, since it may never finish writing the next membership.
 func (r *Replica) stillHung() bool {
 	return r.journal.Synced() < min(r.candidacy.hungOn, r.lastSeq())
 }

@@ -149,7 +149,9 @@ func (r *Replica) startRestoring(now time.Duration, from membership.ID, prev uin
 
 // knowsOfDrop reports whether the follower may commit. Until it has heard that a site was
 // dropped, it would take the commits since then to be at both.
-func (r *Replica) knowsOfDrop() bool { return r.voter.Latest().Version >= r.following.singleSiteIn }
+func (r *Replica) knowsOfDrop() bool {
+	return r.voter.LatestSaved().Version >= r.following.singleSiteIn
+}
 
 // accept adds the records that follow prev, cutting any that conflict with them. It reports
 // whether it did. A record that conflicts was never committed, since every primary has all

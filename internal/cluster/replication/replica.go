@@ -186,6 +186,14 @@ func (r *Replica) Synced(now time.Duration) {
 	}
 }
 
+// Saved ends a Host's SaveMembership.
+func (r *Replica) Saved(now time.Duration, err error) {
+	if r.Err() == nil {
+		r.voter.Saved(now, err)
+		r.review(now)
+	}
+}
+
 // review acts on the passing of time and on what the voter has learned.
 func (r *Replica) review(now time.Duration) {
 	if r.Err() != nil {

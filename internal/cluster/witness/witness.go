@@ -35,26 +35,42 @@ func serve(ctx context.Context, holder *voter.Process) error {
 	if err != nil {
 		return err
 	}
-	voter, err := membership.New(membership.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Log: holder.Log}, holder, holder.Now())
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	w := &witness{holder: holder, stop: stop}
+	w.voter, err = membership.New(membership.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Log: holder.Log}, w, holder.Now())
 	if err != nil {
 		return err
 	}
-
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	w := &witness{holder: holder, voter: voter, stop: stop}
 	defer holder.Watch(w)()
 	err = holder.Run(ctx, w.deliver, w.tick)
-	return errors.Join(w.bug, voter.Err(), err)
+	w.mu.Lock()
+	w.stopped = true
+	w.mu.Unlock()
+	w.writes.Wait()
+	return errors.Join(w.bug, w.voter.Err(), err)
 }
 
 type witness struct {
 	holder *voter.Process
 	stop   context.CancelFunc
+	writes sync.WaitGroup
 
-	mu    sync.Mutex
-	voter *membership.Voter
-	bug   error // the voter was left half way through a step, and takes no more
+	mu      sync.Mutex
+	voter   *membership.Voter
+	bug     error // the voter was left half way through a step, and takes no more
+	stopped bool  // it takes no more steps, and so begins no more writes
+}
+
+// Send implements membership.Host.
+func (w *witness) Send(to membership.ID, m *wire.PeerMessage) { w.holder.Send(to, m) }
+
+// SaveMembership implements membership.Host.
+func (w *witness) SaveMembership(log *wire.MembershipLog) {
+	w.writes.Go(func() {
+		err := w.holder.SaveMembership(log)
+		w.step(func() { w.voter.Saved(w.holder.Now(), err) })
+	})
 }
 
 func (w *witness) deliver(m *wire.PeerMessage) { w.step(func() { w.voter.Step(w.holder.Now(), m) }) }
@@ -64,7 +80,7 @@ func (w *witness) tick() { w.step(func() { w.voter.Tick(w.holder.Now()) }) }
 func (w *witness) step(input func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.bug == nil {
+	if w.bug == nil && !w.stopped {
 		w.bug = invariant.Run(input)
 	}
 	if w.bug != nil || w.voter.Err() != nil {

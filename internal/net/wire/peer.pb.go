@@ -766,6 +766,7 @@ type Gossip struct {
 	Successors    uint32                 `protobuf:"varint,17,opt,name=successors,proto3" json:"successors,omitempty"`                   // and would like one of these members to take over
 	Journal       *JournalState          `protobuf:"bytes,18,opt,name=journal,proto3" json:"journal,omitempty"`
 	HighWater     *Position              `protobuf:"bytes,19,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // the newest commit that the sender has heard of
+	Saving        bool                   `protobuf:"varint,20,opt,name=saving,proto3" json:"saving,omitempty"`                       // its log has changes that are not on disk yet, and its Raft messages wait for those
 	History       *History               `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
 	Conflict      *Conflict              `protobuf:"bytes,51,opt,name=conflict,proto3" json:"conflict,omitempty"` // if one awaits an operator
 	unknownFields protoimpl.UnknownFields
@@ -933,6 +934,13 @@ func (x *Gossip) GetHighWater() *Position {
 		return x.HighWater
 	}
 	return nil
+}
+
+func (x *Gossip) GetSaving() bool {
+	if x != nil {
+		return x.Saving
+	}
+	return false
 }
 
 func (x *Gossip) GetHistory() *History {
@@ -1469,7 +1477,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12.\n" +
 	"\x04base\x18\x03 \x01(\v2\x1a.twinfs.v1.MembershipEntryR\x04base\x12.\n" +
 	"\x04tail\x18\x04 \x03(\v2\x1a.twinfs.v1.MembershipEntryR\x04tail\x12/\n" +
-	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xa8\x05\n" +
+	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xc0\x05\n" +
 	"\x06Gossip\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x03R\x04echo\x12\x14\n" +
@@ -1498,7 +1506,8 @@ const file_peer_proto_rawDesc = "" +
 	"successors\x121\n" +
 	"\ajournal\x18\x12 \x01(\v2\x17.twinfs.v1.JournalStateR\ajournal\x122\n" +
 	"\n" +
-	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12,\n" +
+	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12\x16\n" +
+	"\x06saving\x18\x14 \x01(\bR\x06saving\x12,\n" +
 	"\ahistory\x182 \x01(\v2\x12.twinfs.v1.HistoryR\ahistory\x12/\n" +
 	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\x95\x01\n" +
 	"\fJournalState\x12'\n" +

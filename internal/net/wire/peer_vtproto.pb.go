@@ -270,6 +270,7 @@ func (m *Gossip) CloneVT() *Gossip {
 	r.Successors = m.Successors
 	r.Journal = m.Journal.CloneVT()
 	r.HighWater = m.HighWater.CloneVT()
+	r.Saving = m.Saving
 	r.History = m.History.CloneVT()
 	r.Conflict = m.Conflict.CloneVT()
 	if rhs := m.Boots; rhs != nil {
@@ -832,6 +833,9 @@ func (this *Gossip) EqualVT(that *Gossip) bool {
 		return false
 	}
 	if !this.HighWater.EqualVT(that.HighWater) {
+		return false
+	}
+	if this.Saving != that.Saving {
 		return false
 	}
 	if !this.History.EqualVT(that.History) {
@@ -1748,6 +1752,18 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Saving {
+		i--
+		if m.Saving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HighWater != nil {
 		size, err := m.HighWater.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2663,6 +2679,9 @@ func (m *Gossip) SizeVT() (n int) {
 	if m.HighWater != nil {
 		l = m.HighWater.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Saving {
+		n += 3
 	}
 	if m.History != nil {
 		l = m.History.SizeVT()
@@ -4855,6 +4874,26 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Saving = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

@@ -47,7 +47,7 @@ func (w *World) Resume(members ...membership.ID) {
 	w.each("resume", members, func(n *node) {
 		if p := n.process; p != nil {
 			backlog := p.backlog
-			p.paused, p.blocked, p.backlog = false, false, nil
+			p.paused, p.backlog = false, nil
 			if w.chance(0.5) {
 				w.random.Shuffle(len(backlog), func(i, j int) { backlog[i], backlog[j] = backlog[j], backlog[i] })
 			}
@@ -82,7 +82,7 @@ func (w *World) HangInRead(member membership.ID) {
 	}
 }
 
-// SlowDisks has each write of the membership take this long. It is not for use with Pause.
+// SlowDisks has each write of the membership take this long.
 func (w *World) SlowDisks(write time.Duration, members ...membership.ID) {
 	w.each(fmt.Sprint("set writes to ", write, " at"), members, func(n *node) { n.membershipWrite = write })
 }

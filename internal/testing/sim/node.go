@@ -20,10 +20,10 @@ type node struct {
 	disk    *disk
 	backup  *disk
 	stalled bool     // its journal's syncs do not finish
-	hung    bool     // and a write of the membership stops its process
+	hung    bool     // nor do its writes of the membership
 	process *process // nil while it is down
 
-	membershipWrite time.Duration                    // how long a write of the membership holds its process
+	membershipWrite time.Duration                    // how long a write of the membership takes
 	lastArrival     [membership.Voters]time.Duration // of what it has sent to each, while those are slow
 
 	lastCurrentRead time.Duration // when a client last had an unflagged answer from it
@@ -37,8 +37,6 @@ type process struct {
 	voter   *membership.Voter
 
 	paused  bool
-	blocked bool // in a write of the membership: what it has sent since has yet to leave
-	writes  int  // of the membership, that it has yet to sit through
 	backlog []func()
 	syncing bool
 	reading bool // a change is stuck in a read, and no other can run
@@ -161,10 +159,6 @@ func (p *process) sync() {
 }
 
 func (p *process) Send(to membership.ID, m *wire.PeerMessage) {
-	if p.blocked {
-		p.run(func() { p.Send(to, m) })
-		return
-	}
 	p.world.carry(p.member, to, func() {
 		if peer := p.world.nodes[to].process; peer != nil {
 			peer.run(func() { peer.step(m) })
@@ -180,27 +174,25 @@ func (p *process) step(m *wire.PeerMessage) {
 	}
 }
 
-func (p *process) SaveMembership(log *wire.MembershipLog) error {
+func (p *process) SaveMembership(log *wire.MembershipLog) {
+	delay := p.membershipWrite
+	if p.world.chance(10 * p.world.Weather.SlowSync) {
+		delay += p.world.between(0, 500*time.Millisecond)
+	}
+	p.after(delay, func() { p.finishWrite(log) })
+}
+
+func (p *process) finishWrite(log *wire.MembershipLog) {
 	if p.hung {
-		p.paused, p.blocked = true, true
-	} else if p.membershipWrite > 0 {
-		p.paused, p.blocked = true, true
-		p.writes++
-		p.world.after(time.Duration(p.writes)*p.membershipWrite, p.finishWrite)
+		p.after(membership.Tick, func() { p.finishWrite(log) })
+		return
 	}
 	p.disk.membership = log
 	p.world.referee.noteMembership(p.member, log.Base.Membership)
-	return nil
-}
-
-func (p *process) finishWrite() {
-	if p.writes--; p.writes > 0 {
-		return
-	}
-	backlog := p.backlog
-	p.paused, p.blocked, p.backlog = false, false, nil
-	for _, do := range backlog {
-		p.run(do)
+	if p.voter != nil {
+		p.voter.Saved(p.clock(), nil)
+	} else {
+		p.replica.Saved(p.clock(), nil)
 	}
 }
 

@@ -65,3 +65,26 @@ func (s story) keepCommitting(primary *process) {
 	})
 	s.after(3*time.Millisecond, func() { s.keepCommitting(primary) })
 }
+
+func TestO12ASiteRejoinsAPrimaryWhoseDiskIsSlowerThanALease(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(S1, S2)
+		s.saves(north, site, northOnly)
+		epoch := s.Membership().Epoch
+		s.SlowDisks(2*time.Second, N1, N2)
+		s.Start(S1, S2)
+		s.expect(s.Until(time.Minute, s.Healthy), "the site to be back in sync")
+		s.expect(s.Membership().Epoch == epoch, "no failover")
+	})
+}
+
+func TestO12RivalsOnSlowDisksDoNotOutbidEachOtherForEver(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(S1, S2)
+		s.saves(north, site, northOnly)
+		s.SlowDisks(2*time.Second, N1, N2)
+		s.Kill(N1)
+		s.Start(N1)
+		s.expect(s.writesWithin(time.Minute), "a primary")
+	})
+}

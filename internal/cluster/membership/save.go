@@ -3,6 +3,8 @@ package membership
 import (
 	"slices"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A voter's log is saved in the background, since a lease and a sign of life must not wait for a
@@ -13,12 +15,20 @@ import (
 // stop waiting for its answers.
 const hungAfter = 8 * time.Second
 
+// highWaterEvery is how often the witness saves the newest commit that it has heard of. It has no
+// journal, and is all that can tell that both of a sole site's disks have gone back in time.
+const highWaterEvery = time.Second
+
 // A saver is the state of a voter's disk.
 type saver struct {
 	saved   raftLog       // as it is on disk, once the voter has caught up
 	writing *raftLog      // nil unless the host is writing
 	began   time.Duration // when the last write began
 	dirty   bool          // there are changes that no write has been begun for
+
+	highWater *wire.Position // as last written
+	// routine means that the write under way is for highWater alone. Nothing waits for it, and it may fail.
+	routine bool
 }
 
 func (l *raftLog) clone() *raftLog {
@@ -29,7 +39,7 @@ func (l *raftLog) clone() *raftLog {
 func (v *Voter) save() { v.disk.dirty = true }
 
 // saving reports whether there are changes that are not on disk.
-func (v *Voter) saving() bool { return v.disk.dirty || v.disk.writing != nil }
+func (v *Voter) saving() bool { return v.disk.dirty || v.disk.writing != nil && !v.disk.routine }
 
 // hung reports whether the voter has given up waiting for its disk. It takes no part until the write ends.
 func (v *Voter) hung(now time.Duration) bool {
@@ -48,25 +58,34 @@ func (v *Voter) settled() *raftLog {
 // startSaving begins a write if one is due, and none is under way.
 func (v *Voter) startSaving(now time.Duration) {
 	d := &v.disk
-	if v.err != nil || d.writing != nil || !d.dirty {
+	news := v.ID == Witness && !v.Recovering() && now-d.began >= highWaterEvery && v.highWater.Compare(d.highWater) != 0
+	if v.err != nil || d.writing != nil || !d.dirty && !news {
 		return
 	}
-	d.writing, d.began, d.dirty = v.log.clone(), now, false
+	d.writing, d.began, d.routine, d.dirty = v.log.clone(), now, !d.dirty, false
 	saved := v.log.message()
 	saved.Conflict = v.conflict
+	if v.ID == Witness {
+		saved.HighWater, d.highWater = v.highWater, v.highWater
+	}
 	v.host.SaveMembership(saved)
 }
 
 // Saved ends a Host's SaveMembership.
 func (v *Voter) Saved(now time.Duration, err error) {
 	d := &v.disk
-	if v.err != nil {
+	switch {
+	case v.err != nil:
 		return
-	}
-	if v.err = err; err != nil {
+	case d.routine && err != nil:
+		d.highWater = nil // so that it is tried again
+	case err != nil:
+		v.err = err
 		return
+	case !d.routine:
+		d.saved = *d.writing
+		v.tellAll()
 	}
-	d.saved, d.writing = *d.writing, nil
-	v.tellAll()
+	d.writing = nil
 	v.advance(now)
 }

@@ -101,7 +101,7 @@ func New(c Config, host Host, now time.Duration) (*Voter, error) {
 	}
 	var err error
 	v.log, err = logFrom(c.Saved)
-	v.conflict = c.Saved.Conflict
+	v.conflict, v.highWater = c.Saved.Conflict, c.Saved.HighWater
 	return v, err
 }
 
@@ -144,12 +144,17 @@ func (v *Voter) Knows(member ID) bool {
 func (v *Voter) BootOf(member ID) uint64 { return v.peers[member].boot }
 
 // HighWater returns the newest journal commit that this voter has heard of. The
-// voters pass it round, so that a journal which ends before it is seen to be old.
+// voters pass it round, and the witness saves it, so that a journal which ends before it is seen to be old.
 func (v *Voter) HighWater() *wire.Position { return v.highWater }
 
-// RaiseHighWater tells the voter of a commit.
+// RaiseHighWater tells the voter of a commit. One of an epoch beyond the log's is from
+// a history that has been given up, or else will be told again once the log has come.
 func (v *Voter) RaiseHighWater(commit *wire.Position) {
-	if commit.Compare(v.highWater) > 0 {
+	epoch := v.Latest().Epoch
+	if v.highWater.GetEpoch() > epoch {
+		v.highWater = nil
+	}
+	if commit.GetEpoch() <= epoch && commit.Compare(v.highWater) > 0 {
 		v.highWater = commit
 	}
 }
@@ -175,11 +180,11 @@ func (v *Voter) Step(now time.Duration, m *wire.PeerMessage) {
 	v.noteForEcho(from, m)
 	if v.isNewest(now, from, m) {
 		v.accept(now, from, m)
-		v.RaiseHighWater(g.HighWater)
 		v.compareHistories(g)
 		// Raft first: a proposal should arrive as one, to be acknowledged.
 		v.stepRaft(now, from, g)
 		v.learn(g)
+		v.RaiseHighWater(g.HighWater)
 		v.stepLease(now, from, g)
 		if g.Saving && g.Asks == 0 && v.log.vote == raftID(from) {
 			v.keepDeferring(now)

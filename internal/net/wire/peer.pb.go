@@ -671,9 +671,10 @@ type MembershipLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Vote          uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
-	Base          *MembershipEntry       `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`          // the last committed entry, with the membership then in force
-	Tail          []*MembershipEntry     `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`          // not known to be committed
-	Conflict      *Conflict              `protobuf:"bytes,50,opt,name=conflict,proto3" json:"conflict,omitempty"` // the last that this voter has heard of
+	Base          *MembershipEntry       `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`                            // the last committed entry, with the membership then in force
+	Tail          []*MembershipEntry     `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`                            // not known to be committed
+	HighWater     *Position              `protobuf:"bytes,5,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // of the witness alone: the newest commit that it had heard of
+	Conflict      *Conflict              `protobuf:"bytes,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                   // the last that this voter has heard of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +733,13 @@ func (x *MembershipLog) GetBase() *MembershipEntry {
 func (x *MembershipLog) GetTail() []*MembershipEntry {
 	if x != nil {
 		return x.Tail
+	}
+	return nil
+}
+
+func (x *MembershipLog) GetHighWater() *Position {
+	if x != nil {
+		return x.HighWater
 	}
 	return nil
 }
@@ -1471,12 +1479,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x15.twinfs.v1.MembershipR\n" +
-	"membership\"\xc8\x01\n" +
+	"membership\"\xfc\x01\n" +
 	"\rMembershipLog\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12.\n" +
 	"\x04base\x18\x03 \x01(\v2\x1a.twinfs.v1.MembershipEntryR\x04base\x12.\n" +
-	"\x04tail\x18\x04 \x03(\v2\x1a.twinfs.v1.MembershipEntryR\x04tail\x12/\n" +
+	"\x04tail\x18\x04 \x03(\v2\x1a.twinfs.v1.MembershipEntryR\x04tail\x122\n" +
+	"\n" +
+	"high_water\x18\x05 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12/\n" +
 	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xc0\x05\n" +
 	"\x06Gossip\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x12\n" +
@@ -1614,31 +1624,32 @@ var file_peer_proto_depIdxs = []int32{
 	3,  // 8: twinfs.v1.MembershipEntry.membership:type_name -> twinfs.v1.Membership
 	8,  // 9: twinfs.v1.MembershipLog.base:type_name -> twinfs.v1.MembershipEntry
 	8,  // 10: twinfs.v1.MembershipLog.tail:type_name -> twinfs.v1.MembershipEntry
-	7,  // 11: twinfs.v1.MembershipLog.conflict:type_name -> twinfs.v1.Conflict
-	16, // 12: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
-	9,  // 13: twinfs.v1.Gossip.log:type_name -> twinfs.v1.MembershipLog
-	11, // 14: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
-	16, // 15: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
-	6,  // 16: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
-	7,  // 17: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
-	16, // 18: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	16, // 19: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	17, // 20: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	16, // 21: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	16, // 22: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 23: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	18, // 24: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	14, // 25: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
-	14, // 26: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
-	0,  // 27: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	0,  // 28: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
-	19, // 29: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	19, // 30: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 11: twinfs.v1.MembershipLog.high_water:type_name -> twinfs.v1.Position
+	7,  // 12: twinfs.v1.MembershipLog.conflict:type_name -> twinfs.v1.Conflict
+	16, // 13: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
+	9,  // 14: twinfs.v1.Gossip.log:type_name -> twinfs.v1.MembershipLog
+	11, // 15: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
+	16, // 16: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
+	6,  // 17: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
+	7,  // 18: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
+	16, // 19: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
+	16, // 20: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	17, // 21: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	16, // 22: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	16, // 23: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 24: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	18, // 25: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	14, // 26: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
+	14, // 27: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
+	0,  // 28: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 29: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	19, // 30: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	19, // 31: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -229,6 +229,7 @@ func (m *MembershipLog) CloneVT() *MembershipLog {
 	r.Term = m.Term
 	r.Vote = m.Vote
 	r.Base = m.Base.CloneVT()
+	r.HighWater = m.HighWater.CloneVT()
 	r.Conflict = m.Conflict.CloneVT()
 	if rhs := m.Tail; rhs != nil {
 		tmpContainer := make([]*MembershipEntry, len(rhs))
@@ -746,6 +747,9 @@ func (this *MembershipLog) EqualVT(that *MembershipLog) bool {
 				return false
 			}
 		}
+	}
+	if !this.HighWater.EqualVT(that.HighWater) {
+		return false
 	}
 	if !this.Conflict.EqualVT(that.Conflict) {
 		return false
@@ -1662,6 +1666,16 @@ func (m *MembershipLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.HighWater != nil {
+		size, err := m.HighWater.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.Tail) > 0 {
 		for iNdEx := len(m.Tail) - 1; iNdEx >= 0; iNdEx-- {
@@ -2601,6 +2615,10 @@ func (m *MembershipLog) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HighWater != nil {
+		l = m.HighWater.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Conflict != nil {
 		l = m.Conflict.SizeVT()
@@ -4305,6 +4323,42 @@ func (m *MembershipLog) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tail = append(m.Tail, &MembershipEntry{})
 			if err := m.Tail[len(m.Tail)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWater", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HighWater == nil {
+				m.HighWater = &Position{}
+			}
+			if err := m.HighWater.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -100,7 +100,7 @@ func (v *Voter) retryAfter(failures int) time.Duration {
 func (v *Voter) stepRaft(now time.Duration, from ID, g *wire.Gossip) {
 	for _, data := range g.Raft {
 		m := &raftpb.Message{}
-		if proto.Unmarshal(data, m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(v.ID) {
+		if proto.Unmarshal(data, m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(v.ID) || from == Witness && !v.believesRaft(m) {
 			continue
 		}
 		var ok bool

@@ -177,6 +177,9 @@ func (v *Voter) Step(now time.Duration, m *wire.PeerMessage) {
 	if v.err != nil || v.hung(now) || m.From >= Voters || from == v.ID || g == nil || len(g.Boots) != Voters {
 		return
 	}
+	if from == Witness && !v.believes(g) {
+		return
+	}
 	v.noteForEcho(from, m)
 	if v.isNewest(now, from, m) {
 		v.accept(now, from, m)

@@ -11,7 +11,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -19,7 +18,8 @@ import (
 // restarts every server, and if need be promotes. The two sites are sound and connected throughout,
 // so that must be the end of it: the witness has one vote of five.
 func TestM5OneLieOfTheWitnessDoesNotStopTheGridForGood(t *testing.T) {
-	knownbug.Open(t, "M5")
+	gridtest.Long(t)
+	t.Parallel()
 	for name, lie := range map[string]func(*wire.MembershipLog){
 		"the last term": func(l *wire.MembershipLog) { l.Term = math.MaxUint64 },
 		"a conflict through the last epoch": func(l *wire.MembershipLog) {

@@ -83,8 +83,12 @@ func (v *Voter) Saved(now time.Duration, err error) {
 		v.err = err
 		return
 	case !d.routine:
+		committed := d.writing.base != d.saved.base
+		for member := range v.peers {
+			p := &v.peers[member]
+			p.due = p.due || committed || len(p.raft) > 0
+		}
 		d.saved = *d.writing
-		v.tellAll()
 	}
 	d.writing = nil
 	v.advance(now)

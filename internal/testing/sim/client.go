@@ -93,6 +93,9 @@ func (c *client) change(build func() *wire.Request, done func(*wire.Reply)) {
 					c.sites, c.upload = c.sites%wire.BothSites+1, nil
 					c.world.after(20*time.Millisecond, again)
 				}
+			case errors.Is(err, wire.SessionExpired) && c.world.referee.forced:
+				over = true
+				c.startAgain()
 			case !errors.Is(err, wire.WrongServer):
 				over, c.upload = true, nil
 				c.world.referee.told(c.name, reply)
@@ -101,6 +104,13 @@ func (c *client) change(build func() *wire.Request, done func(*wire.Reply)) {
 		})
 	}
 	try()
+}
+
+// startAgain goes on with a new session and a new file, after a forced promotion has ended the old.
+func (c *client) startAgain() {
+	c.session, c.created, c.upload, c.making, c.kept = 0, false, nil, 0, nil
+	c.name = append(slices.Clip(c.name), '+')
+	c.write()
 }
 
 func (c *client) write() {

@@ -201,7 +201,6 @@ func (v *Voter) drive(input func(*raft.RawNode) error) {
 		v.raft.Advance(rd)
 		if n := len(rd.CommittedEntries); n > 0 {
 			v.log.commit(rd.CommittedEntries[n-1].GetTerm(), rd.CommittedEntries[n-1].GetIndex())
-			v.tellAll()
 		}
 		if rd.MustSync || len(rd.CommittedEntries) > 0 || !raft.IsEmptySnap(rd.Snapshot) {
 			v.save()
@@ -213,7 +212,7 @@ func (v *Voter) drive(input func(*raft.RawNode) error) {
 				return
 			}
 			p := &v.peers[m.GetTo()-1]
-			p.raft, p.due = append(p.raft, data), true
+			p.raft = append(p.raft, data)
 		}
 	}
 }

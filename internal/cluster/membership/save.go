@@ -83,10 +83,8 @@ func (v *Voter) Saved(now time.Duration, err error) {
 		v.err = err
 		return
 	case !d.routine:
-		committed := d.writing.base != d.saved.base
-		for member := range v.peers {
-			p := &v.peers[member]
-			p.due = p.due || committed || len(p.raft) > 0
+		if d.writing.base != d.saved.base {
+			v.tellAll() // of the commit
 		}
 		d.saved = *d.writing
 	}

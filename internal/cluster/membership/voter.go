@@ -262,7 +262,7 @@ func (v *Voter) advance(now time.Duration) {
 	v.pursueProposal(now)
 	v.startSaving(now)
 	for member := range everyone.Without(v.ID).All() {
-		if v.peers[member].due && v.err == nil {
+		if p := &v.peers[member]; v.err == nil && (p.due || len(p.raft) > 0 && !v.saving()) {
 			v.speakTo(now, member)
 		}
 	}

@@ -77,4 +77,4 @@ Back in sync, `a` was rewritten. The look-up of `b` rightly found the old inode 
 Another inode now stands in only if the site has no later generation of it. Opening by generation would keep the old `b` readable, but a mount has one view of each inode.
 
 Dropping the second oldest of 17 checkpoints can still hide a change that the site took part in (reasoned, not tried). Dropping the oldest would cure that, but give `EIO` for every file still owed from the first, long absence.
-That is open, and [in the limits](../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up).
+It was [fixed later](bugs/K1-checkpoint-gap.md), by noting the gap.

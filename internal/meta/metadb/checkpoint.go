@@ -28,6 +28,8 @@ const (
 	maxCheckpoints = 16
 	// checkpointCacheBytes is small, as a checkpoint is read only in an outage.
 	checkpointCacheBytes = 8 << 20
+	// gapFile is in the folder of a checkpoint whose successor is lost, or was never made.
+	gapFile = "GAP"
 )
 
 // Checkpoints are earlier states of the keys, each a Pebble of its own that shares its
@@ -63,12 +65,16 @@ func (c *Checkpoints) set(list []checkpoint) {
 type checkpoint struct {
 	name string // its last record, in a form that sorts
 	db   *pebble.DB
+	gap  bool
 }
+
+// BeforeGap reports whether a checkpoint is missing between this one and the next newer state.
+func (c checkpoint) BeforeGap() bool { return c.gap }
 
 // Oldest returns the last record of the oldest, or zero. It never waits.
 func (c *Checkpoints) Oldest() uint64 { return c.oldest.Load() }
 
-// Add durably keeps the keys as the Latest view shows them, until Drop.
+// Add durably keeps the keys as the Latest view shows them, until Drop. If it fails, it leaves a gap.
 // The history must not be changed meanwhile.
 func (c *Checkpoints) Add() error {
 	if err := c.lifetime.Enter(); err != nil {
@@ -77,7 +83,53 @@ func (c *Checkpoints) Add() error {
 	defer c.lifetime.Leave()
 	c.changing.Lock()
 	defer c.changing.Unlock()
+	if err := c.add(); err != nil {
+		c.markGap(len(c.list))
+		return err
+	}
+	if len(c.list) > maxCheckpoints {
+		// The oldest has every file, and the next shows which of those the first absence changed.
+		c.discard(c.list[2].name)
+	}
+	return nil
+}
 
+// Skip leaves a gap where Add would make a checkpoint.
+func (c *Checkpoints) Skip() {
+	if err := c.lifetime.Enter(); err != nil {
+		return
+	}
+	defer c.lifetime.Leave()
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	c.markGap(len(c.list))
+}
+
+// markGap durably notes that a checkpoint is missing after the oldest n. If it cannot, they go. It needs changing.
+func (c *Checkpoints) markGap(n int) {
+	if n == 0 || c.list[n-1].gap {
+		return
+	}
+	if err := durable.Replace(c.fs, c.fs.PathJoin(c.path(c.list[n-1].name), gapFile), nil); err != nil {
+		c.log.Warn("a gap cannot be noted, so the checkpoints before it are dropped", "error", err)
+		for range n {
+			c.remove(c.list[0].name)
+		}
+		return
+	}
+	list := slices.Clone(c.list)
+	list[n-1].gap = true
+	c.set(list)
+}
+
+// discard is remove for one that may have older ones before it.
+func (c *Checkpoints) discard(name string) {
+	older, _ := slices.BinarySearchFunc(c.list, name, func(old checkpoint, name string) int { return cmp.Compare(old.name, name) })
+	c.markGap(older)
+	c.remove(name)
+}
+
+func (c *Checkpoints) add() error {
 	end, unapplied := c.history.unapplied()
 	name := checkpointName(end.seq)
 	if slices.ContainsFunc(c.list, func(old checkpoint) bool { return old.name == name }) {
@@ -92,14 +144,7 @@ func (c *Checkpoints) Add() error {
 	if err := c.fs.Rename(staged, c.path(name)); err != nil {
 		return errors.Join(err, c.fs.RemoveAll(staged))
 	}
-	if err := errors.Join(durable.SyncDirVia(c.fs.OpenDir, c.dir), c.open(name)); err != nil {
-		return err
-	}
-	if len(c.list) > maxCheckpoints {
-		// The oldest is the one that has every file. The next is the likeliest to have been overtaken.
-		c.remove(c.list[1].name)
-	}
-	return nil
+	return errors.Join(durable.SyncDirVia(c.fs.OpenDir, c.dir), c.open(name))
 }
 
 // build adds to Pebble's own checkpoint the records that it may lack. The last
@@ -181,7 +226,7 @@ func (c *Checkpoints) load() error {
 	for _, name := range names {
 		if err := c.open(name); err != nil {
 			c.log.Error("a checkpoint cannot be opened, and is dropped", "name", name, "error", err)
-			c.remove(name)
+			c.discard(name)
 		}
 	}
 	return err
@@ -196,7 +241,8 @@ func (c *Checkpoints) open(name string) error {
 	if p, err := readFlushed(db, positionKey, decodePosition); err != nil || checkpointName(p.seq) != name {
 		return errors.Join(cmp.Or(err, fmt.Errorf("it ends at record %d", p.seq)), db.Close())
 	}
-	c.set(append(c.list, checkpoint{name, db}))
+	_, err = c.fs.Stat(c.fs.PathJoin(c.path(name), gapFile))
+	c.set(append(c.list, checkpoint{name: name, db: db, gap: !errors.Is(err, fs.ErrNotExist)}))
 	return nil
 }
 
@@ -252,7 +298,7 @@ func (c *Checkpoints) Read(read func([]kv.Reader)) error {
 		if r := r.(*checkpointReader); r.err != nil {
 			c.changing.Lock()
 			defer c.changing.Unlock()
-			c.remove(r.name)
+			c.discard(r.name)
 			return fmt.Errorf("reading checkpoint %s, which has been dropped: %w", r.name, r.err)
 		}
 	}

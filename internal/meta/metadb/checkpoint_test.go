@@ -108,3 +108,27 @@ func TestADamagedCheckpointIsDroppedAndTheDatabaseGoesOn(t *testing.T) {
 		must(t, l.lifetime.Err())
 	}
 }
+
+func TestK1AMissingCheckpointLeavesAGapThatOutlastsAPowerLoss(t *testing.T) {
+	disk := newCrashable()
+	l := openDatabase(t, disk, small)
+	const made = maxCheckpoints + 2
+	for i := range made {
+		propose(l, "n", fmt.Sprint(i))
+		must(t, l.Checkpoints.Add())
+	}
+	l.Checkpoints.Skip()
+	for _, l := range []*DB{l, openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small)} {
+		var gaps []string
+		must(t, l.Checkpoints.Read(func(readers []kv.Reader) {
+			for _, r := range readers {
+				if r.(*checkpointReader).BeforeGap() {
+					gaps = append(gaps, dump(r)["n"])
+				}
+			}
+		}))
+		if got, want := strings.Join(gaps, " "), fmt.Sprint(made-1, 1); got != want {
+			t.Errorf("there are gaps after %q, want %q", got, want)
+		}
+	}
+}

@@ -21,6 +21,8 @@ import (
 // and the search ends at a state that lacks the name, or at a change to the newer file that the
 // site took part in. A file that the site has in no state is shown as it is, and cannot be read.
 //
+// A missing checkpoint may hide such a change. So the search crosses a gap only for a file that is the same on both sides.
+//
 // See journal/067-checkpoints-for-stale-reads.md.
 func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.Reply {
 	req = pastHolds(req)
@@ -30,7 +32,9 @@ func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.R
 	case len(f.older) == 0:
 	case wire.KindOf(reply.Failure.Err()) == wire.Gone && f.wasFile(req.Refs()[0].GetIno()):
 		// An earlier answer may have given this inode in place of the one that replaced it.
-		return ReadStale(f.older, site, env, req)
+		if !beforeGap(f.older[0]) || !hasFile(f.older[0], req.Refs()[0].GetIno()) {
+			return ReadStale(f.older, site, env, req)
+		}
 	case reply.Failure != nil:
 	case req.GetReadDir() != nil:
 		f.replaceEntries(reply.Entries)
@@ -72,10 +76,18 @@ func (f fallback) lacks(state kv.Reader, attr *wire.Attr) bool {
 
 // wasFile reports whether an older state has the inode, as a regular file.
 func (f fallback) wasFile(ino uint64) bool {
-	return slices.ContainsFunc(f.older, func(state kv.Reader) bool {
-		n, err := loadInode(state, ino)
-		return err == nil && n.kind() == typeFile && !isUnfinished(state, ino)
-	})
+	return slices.ContainsFunc(f.older, func(state kv.Reader) bool { return hasFile(state, ino) })
+}
+
+func hasFile(state kv.Reader, ino uint64) bool {
+	n, err := loadInode(state, ino)
+	return err == nil && n.kind() == typeFile && !isUnfinished(state, ino)
+}
+
+// beforeGap reports whether a checkpoint is missing between a state and the next newer one.
+func beforeGap(state kv.Reader) bool {
+	checkpoint, ok := state.(interface{ BeforeGap() bool })
+	return ok && checkpoint.BeforeGap()
 }
 
 // replace returns an older answer in place of the latest, if there is a better one.
@@ -85,7 +97,7 @@ func (f fallback) replace(latest *wire.Reply) *wire.Reply {
 		// The latest state has the last word on whether the caller may open it.
 		tries = f.lookups(op.Dir, op.Names, latest.Attr, latest.Grant != nil)
 	}
-	older := f.newestReadable(latest.Attr.Ino, tries)
+	older := f.newestReadable(latest.Attr, tries)
 	if older == nil {
 		return latest
 	}
@@ -99,7 +111,7 @@ func (f fallback) replaceEntries(entries []*wire.Entry) {
 		if !f.lacks(f.latest, entry.Attr) {
 			continue
 		}
-		if older := f.newestReadable(entry.Attr.Ino, f.lookups(f.req.GetReadDir().Dir, [][]byte{entry.Name}, entry.Attr, false)); older != nil {
+		if older := f.newestReadable(entry.Attr, f.lookups(f.req.GetReadDir().Dir, [][]byte{entry.Name}, entry.Attr, false)); older != nil {
 			entry.Attr = older.Attr
 		}
 	}
@@ -124,8 +136,10 @@ func (f fallback) lookups(dir *wire.Ref, names [][]byte, file *wire.Attr, open b
 
 // newestReadable returns the first answer from an older state that shows a file which the site has,
 // and which may stand in for the given one.
-func (f fallback) newestReadable(ino uint64, tries []*wire.Request) *wire.Reply {
+func (f fallback) newestReadable(latest *wire.Attr, tries []*wire.Request) *wire.Reply {
+	ino := latest.Ino
 	noted := []uint64{nearestNoted(f.latest, ino)}
+	ledTo := make(map[*wire.Request]*wire.Attr) // in the next newer state, if that is not the latest
 	for _, state := range f.older {
 		var unsettled []*wire.Request // those that led to a file which the site lacked then too
 		for _, req := range tries {
@@ -134,9 +148,11 @@ func (f fallback) newestReadable(ino uint64, tries []*wire.Request) *wire.Reply 
 			if !isFile(reply.Attr) || isUnfinished(state, reply.Attr.Ino) {
 				continue
 			}
-			found := reply.Attr.Ino
+			found, newer := reply.Attr.Ino, cmp.Or(ledTo[req], latest)
+			ledTo[req] = reply.Attr
 			isOutside := func(top uint64) bool { return top != 0 && !slices.Contains(ancestry(state, found), top) }
 			switch {
+			case beforeGap(state) && (found != newer.Ino || reply.Attr.Generation != newer.Generation):
 			case found != ino && slices.ContainsFunc(noted, isOutside): // it had the path before a change that the site took part in
 			case found != ino && f.hasLater(reply.Attr): // opened by its inode, it would give contents that the path never had
 			case !f.lacks(state, reply.Attr):

@@ -372,3 +372,30 @@ func TestAFileStandsInOnlyWithContentsThatTheNameHad(t *testing.T) {
 		})
 	}
 }
+
+type gapped struct{ kv.Reader }
+
+func (gapped) BeforeGap() bool { return true }
+
+func TestK1AStaleReadCrossesAGapOnlyForAFileThatDidNotChangeInIt(t *testing.T) {
+	g := newReturning(t)
+	g.put("d/owed", 50)
+	g.put("d/removed", 60)
+	removed := g.ref("d/removed")
+	g.leave()
+	g.overwrite("d/owed", 7)
+	g.rejoin()
+	g.leave()
+	g.checkpoints[0] = gapped{g.checkpoints[0]}
+	g.rejoin()
+	g.overwrite("d/f", 8)
+	g.overwrite("d/removed", 8)
+	g.env.Sites = wire.SiteSet(0) // it leaves with no checkpoint
+	g.overwrite("d/f", 9)
+	g.ok(g.removeOf("d/removed", false))
+	g.reclaimAll()
+
+	equal(t, "a file that is owed from before the gap", g.ask(g.client, lookupOf("d/owed")).Attr.Size, 50)
+	equal(t, "a file that was saved in the gap", g.ask(g.client, lookupOf("d/f")).Attr.Size, 9)
+	equal(t, "one that has been removed since", wire.KindOf(g.ask(g.client, &wire.Lookup{Dir: removed}).Failure.Err()), wire.Gone)
+}

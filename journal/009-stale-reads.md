@@ -62,3 +62,5 @@ clients go there. Once it is dead, that is the exception exactly.
 Nor can the stronger promise be kept. Let the better server die before the other returns: the confirmed changes are then on no running machine of the site,
 and the survivor cannot know of them. Only two things would prevent it. Option 1 breaks the first part of the promise. Counting a site as up only with both its servers makes
 every save single-site when one server dies. Option 2 would shorten the exposure, and not end it. Those who prefer no answer to an older one have `--stale=refuse`.
+
+**Later.** Option 2 [was built after all](bugs/P8-learning-from-the-neighbour.md), for committed records.

@@ -146,6 +146,38 @@ func TestFlaggedReadsDoNotGoBackwardsWhileTheBetterServerRestarts(t *testing.T) 
 	readers.Wait()
 }
 
+// A server comes back on its old disk at a cut-off site, beside one that has everything. That one then dies.
+func TestP8ARestartedServerLearnsFromItsNeighbour(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const better, lagging = "southmere-meta2", "southmere-meta1"
+	g, ctx := gridtest.Start(t, "--mounts=0"), t.Context()
+	north := g.Client(gridtest.North)
+	succeed(t, north.WriteFile(ctx, "changed", []byte("old"), 0o644))
+	g.WaitHealthy()
+	g.Kill(lagging)
+	for _, name := range []string{"changed", "made"} {
+		succeed(t, north.WriteFile(ctx, name, []byte("new"), 0o644))
+	}
+	g.Cut(gridtest.North, gridtest.South)
+	g.WaitFor("one site", inMode(status.SingleSite))
+	g.Start(lagging)
+	gridtest.Eventually(t, "the restarted server to catch up", func() error {
+		if !strings.Contains(g.Log(lagging), "fetched the state") {
+			return errors.New("it has fetched nothing")
+		}
+		return nil
+	})
+
+	g.Kill(better)
+	south := g.Client(gridtest.South)
+	for _, name := range []string{"changed", "made"} {
+		if got, err := south.ReadFile(ctx, name); string(got) != "new" {
+			t.Errorf("%s reads as %q (%v)", name, got, err)
+		}
+	}
+}
+
 // Promise 5 holds for the past too: a version that the site has can be read, and any other gives EIO.
 func TestACutOffSiteServesTheVersionsThatItHas(t *testing.T) {
 	gridtest.Long(t)

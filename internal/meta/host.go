@@ -91,14 +91,25 @@ func (h *host) Restore(from membership.ID) {
 	// A membership that lists this server is out of date, and says nothing of its neighbour.
 	self, inSync := h.holder.ID, membership.InSync(h.driver.replica.Membership())
 	together := from.Site() != self.Site() && (inSync.Has(self) || !inSync.Has(self.Neighbour()))
+	h.tasks.Go(func() { h.restore(from, since, together) })
+}
+
+func (h *host) CopyNeighbour() {
+	since := h.database.Committed()
 	h.tasks.Go(func() {
-		began := time.Now()
-		if err := h.snapshots.restore(from, since, together); err != nil {
-			h.holder.Log.Warn("fetching the state failed", "error", err)
-			wait.Sleep(h.tasks.ctx, membership.Lease/4)
-		} else {
-			h.holder.Log.Info("fetched the state", "since", since, "seq", h.database.Committed(), "took", time.Since(began))
-		}
-		h.driver.step((*replication.Replica).Restored)
+		// The site may have taken part in these changes, so no flagged read may go back on them.
+		h.database.Checkpoints.Skip()
+		h.restore(h.holder.ID.Neighbour(), since, false)
 	})
+}
+
+func (h *host) restore(from membership.ID, since uint64, together bool) {
+	began := time.Now()
+	if err := h.snapshots.restore(from, since, together); err != nil {
+		h.holder.Log.Warn("fetching the state failed", "error", err)
+		wait.Sleep(h.tasks.ctx, membership.Lease/4)
+	} else {
+		h.holder.Log.Info("fetched the state", "since", since, "seq", h.database.Committed(), "took", time.Since(began))
+	}
+	h.driver.step((*replication.Replica).Restored)
 }

@@ -140,6 +140,12 @@ func (v *Voter) Knows(member ID) bool {
 	return v.peers[member].gossip.GetBaseIndex() >= v.log.base.Index
 }
 
+// HasLogOf reports whether this voter has settled all that member has told of its log.
+func (v *Voter) HasLogOf(member ID) bool {
+	g, log := v.peers[member].gossip, v.settled()
+	return g != nil && g.BaseIndex <= log.base.Index && g.LastEntry.Compare(log.last()) <= 0
+}
+
 // BootOf returns the name of the process that is member, or zero.
 func (v *Voter) BootOf(member ID) uint64 { return v.peers[member].boot }
 

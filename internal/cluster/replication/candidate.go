@@ -47,7 +47,11 @@ type candidacy struct {
 }
 
 func (r *Replica) journalState() *wire.JournalState {
-	return &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
+	state := &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
+	if r.offering {
+		state.Committed, state.Epochs = r.journal.Committed(), r.journal.Epochs()
+	}
+	return state
 }
 
 // considerBidding has a server that is not primary bid for a vacancy, or become primary

@@ -230,7 +230,9 @@ func (r *Replica) Restored(now time.Duration) {
 	f.restoring = false
 	// An import drops the uncommitted tail, and brings only commits.
 	f.matched = min(f.matched, r.journal.Committed())
-	r.ack(now, true)
+	if f.heard != 0 { // a copy of the neighbour's state may have no primary to tell
+		r.ack(now, true)
+	}
 }
 
 func (r *Replica) ackProgress(now time.Duration) {

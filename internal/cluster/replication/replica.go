@@ -18,7 +18,7 @@
 //
 // To follow a failover, read candidate.go (who bids, and when), primary.go (the phases
 // of an epoch) and members.go (who is dropped, and who may rejoin). Records go out in
-// stream.go, and are taken in by follow.go.
+// stream.go, and are taken in by follow.go. neighbour.go is for a site with no primary in reach.
 //
 // Invariants:
 //   - The primary waits for a joiner from before it proposes the join, and for a
@@ -76,6 +76,8 @@ type Host interface {
 	Fetch(follower membership.ID, from uint64, maxBytes int)
 	// Restore imports a server's state in the background, then calls Restored.
 	Restore(from membership.ID)
+	// CopyNeighbour is Restore from the site's other server, with no primary's word for what was missed.
+	CopyNeighbour()
 	// OpenEpoch returns the changes in a new primary's first record.
 	OpenEpoch(*wire.Membership) ([]byte, error)
 	// HasStore reports whether a save could put its contents at a site.
@@ -113,6 +115,9 @@ type Replica struct {
 	// for as long as the membership lists it, it has every commit.
 	vouched bool
 
+	adriftSince time.Duration // when it started, or last was primary or could elect one
+	offering    bool          // its gossip describes its commits, for the neighbour to fetch
+
 	following following // its state under the last primary that it heard
 	candidacy candidacy // its bid to be the next
 	primary   *primary  // nil unless it is one
@@ -120,7 +125,7 @@ type Replica struct {
 
 // New returns a replica that follows nobody yet.
 func New(c Config, journal Journal, host Host, now time.Duration) (*Replica, error) {
-	r := &Replica{Config: c, journal: journal, host: host}
+	r := &Replica{Config: c, journal: journal, host: host, adriftSince: now}
 	var err error
 	r.voter, err = membership.New(membership.Config{ID: c.ID, Boot: c.Boot, Saved: c.Saved, Journal: r.journalState, Log: c.Log}, host, now)
 	return r, err
@@ -199,6 +204,7 @@ func (r *Replica) review(now time.Duration) {
 	if r.Err() != nil {
 		return
 	}
+	r.reviewNeighbour(now)
 	if r.primary == nil {
 		r.considerBidding(now)
 	}
@@ -217,6 +223,11 @@ func (r *Replica) send(to membership.ID, m *wire.PeerMessage) {
 func (r *Replica) last() *wire.Position {
 	epoch, seq := r.journal.Last()
 	return &wire.Position{Epoch: epoch, Seq: seq}
+}
+
+func (r *Replica) lastCommit() *wire.Position {
+	seq := r.journal.Committed()
+	return &wire.Position{Epoch: r.epochAt(seq), Seq: seq}
 }
 
 func (r *Replica) lastSeq() uint64 {

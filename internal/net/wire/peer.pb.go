@@ -967,12 +967,15 @@ func (x *Gossip) GetConflict() *Conflict {
 
 // JournalState is how fit a metadata server is to become primary.
 type JournalState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Last          *Position              `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
-	Whole         bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
-	Vouched       bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"` // it has been level with a primary since it started
-	Willing       bool                   `protobuf:"varint,4,opt,name=willing,proto3" json:"willing,omitempty"` // it would stand
-	Hung          bool                   `protobuf:"varint,5,opt,name=hung,proto3" json:"hung,omitempty"`       // it resigned because of its disk, which has synced nothing since
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Last    *Position              `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
+	Whole   bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
+	Vouched bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"` // it has been level with a primary since it started
+	Willing bool                   `protobuf:"varint,4,opt,name=willing,proto3" json:"willing,omitempty"` // it would stand
+	Hung    bool                   `protobuf:"varint,5,opt,name=hung,proto3" json:"hung,omitempty"`       // it resigned because of its disk, which has synced nothing since
+	// Only while no primary is in reach, and the sender's neighbour lacks some of its commits:
+	Committed     uint64      `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
+	Epochs        []*Position `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1043,20 @@ func (x *JournalState) GetHung() bool {
 		return x.Hung
 	}
 	return false
+}
+
+func (x *JournalState) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *JournalState) GetEpochs() []*Position {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
 }
 
 // Append goes from the primary to a follower.
@@ -1519,13 +1536,15 @@ const file_peer_proto_rawDesc = "" +
 	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12\x16\n" +
 	"\x06saving\x18\x14 \x01(\bR\x06saving\x12,\n" +
 	"\ahistory\x182 \x01(\v2\x12.twinfs.v1.HistoryR\ahistory\x12/\n" +
-	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\x95\x01\n" +
+	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xe0\x01\n" +
 	"\fJournalState\x12'\n" +
 	"\x04last\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x18\n" +
 	"\awilling\x18\x04 \x01(\bR\awilling\x12\x12\n" +
-	"\x04hung\x18\x05 \x01(\bR\x04hung\"\xf3\x03\n" +
+	"\x04hung\x18\x05 \x01(\bR\x04hung\x12\x1c\n" +
+	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12+\n" +
+	"\x06epochs\x18\a \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"\xf3\x03\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12'\n" +
@@ -1633,23 +1652,24 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 17: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
 	7,  // 18: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
 	16, // 19: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	16, // 20: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	17, // 21: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	16, // 22: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	16, // 23: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 24: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	18, // 25: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	14, // 26: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
-	14, // 27: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
-	0,  // 28: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	0,  // 29: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
-	19, // 30: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	19, // 31: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 20: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
+	16, // 21: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	17, // 22: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	16, // 23: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	16, // 24: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 25: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	18, // 26: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	14, // 27: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
+	14, // 28: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
+	0,  // 29: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 30: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	19, // 31: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	19, // 32: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
+	29, // [29:33] is the sub-list for method output_type
+	25, // [25:29] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

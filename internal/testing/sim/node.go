@@ -216,6 +216,8 @@ func (p *process) Restore(from membership.ID) {
 	})
 }
 
+func (p *process) CopyNeighbour() { p.Restore(p.member.Neighbour()) }
+
 func (p *process) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	tx := kv.NewDraft(p.disk.view())
 	namespace.Format(tx, int64(p.world.now), namespace.OpenRoot)

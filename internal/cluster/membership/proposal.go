@@ -68,11 +68,15 @@ func (v *Voter) pursueProposal(now time.Duration) {
 }
 
 // rivalIsSaving reports whether another candidate may be about to ask for votes. Two that each
-// began again while the other wrote its own vote would split every election.
+// began again while the other wrote its own vote would split every election. A primary has
+// no rival, and a candidate with a quick disk wins by being first.
 func (v *Voter) rivalIsSaving(now time.Duration) bool {
+	if v.ownLease.epoch != 0 || !v.disk.slow {
+		return false
+	}
 	for member := range Servers.Without(v.ID).All() {
 		g := v.peers[member].gossip
-		if v.ownLease.epoch == 0 && v.Heard(now, member) && g.Saving && g.Journal.GetWilling() && !g.Journal.GetHung() {
+		if v.Heard(now, member) && g.Saving && g.Journal.GetWilling() && !g.Journal.GetHung() {
 			return true
 		}
 	}

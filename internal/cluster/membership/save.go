@@ -24,6 +24,7 @@ type saver struct {
 	saved   raftLog       // as it is on disk, once the voter has caught up
 	writing *raftLog      // nil unless the host is writing
 	began   time.Duration // when the last write began
+	slow    bool          // the last that ended took longer than a Beat
 	dirty   bool          // there are changes that no write has been begun for
 
 	highWater *wire.Position // as last written
@@ -88,6 +89,6 @@ func (v *Voter) Saved(now time.Duration, err error) {
 		}
 		d.saved = *d.writing
 	}
-	d.writing = nil
+	d.writing, d.slow = nil, now-d.began > Beat
 	v.advance(now)
 }

@@ -229,11 +229,10 @@ func (p *primary) resignedHung(now time.Duration, f *follower) bool {
 }
 
 // hangsOpening reports whether a follower has saved neither the epoch's membership nor its first
-// record, long after its neighbour did. Until that is committed no more records can try the disks.
+// record, long after the primary did. Until that is committed no more records can try the disks.
 func (p *primary) hangsOpening(now time.Duration, f *follower) bool {
-	neighbour := f.member.Neighbour()
 	return p.phase == opening && p.voter.Gossip(f.member).GetSaving() && !p.starved(f.member) &&
-		p.syncedAt(neighbour) >= p.first && min(p.stoodStill(now, f.member), now-p.synced[neighbour].at) > hang
+		p.journal.Synced() >= p.first && min(p.stoodStill(now, f.member), now-p.synced[p.ID].at) > hang
 }
 
 // A server whose disk is nearly full steps aside if the grid can spare it, and nobody

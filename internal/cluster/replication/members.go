@@ -62,7 +62,7 @@ func (p *primary) obstruction(now time.Duration, f *follower) string {
 		return "came back with an old or empty disk"
 	case f.progress != replicating && now-f.since > membership.Lease:
 		return "is not taking the journal"
-	case p.hangs(now, f.member) || (p.resignedHung(now, f) || p.hangsOpening(now, f)) && p.staysAt(f.member.Neighbour()):
+	case p.hangs(now, f.member) || p.hangsOpening(now, f) || p.resignedHung(now, f) && p.staysAt(f.member.Neighbour()):
 		return "has a disk that hangs"
 	case f.synced < p.journal.Synced() && p.tooSlow(now, f.member) && now-f.since > stall:
 		return "is too slow"

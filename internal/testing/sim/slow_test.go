@@ -88,3 +88,11 @@ func TestO12RivalsOnSlowDisksDoNotOutbidEachOtherForEver(t *testing.T) {
 		s.expect(s.writesWithin(time.Minute), "a primary")
 	})
 }
+
+// The successor must not start to time the second disk afresh.
+func TestO12ASiteWhoseDisksBothHangCostsOneWait(t *testing.T) {
+	tell(t, func(s story) {
+		s.HangDisks(true, N1, N2)
+		s.saves(south, 12*time.Second, southOnly)
+	})
+}

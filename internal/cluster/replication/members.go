@@ -74,8 +74,8 @@ func (p *primary) obstruction(now time.Duration, f *follower) string {
 // is a little shorter than its lease, the near voters' grants still hold, but the far site was last
 // heard too long ago. See journal/128-the-last-failing-seeds.md.
 func (p *primary) noticeFreeze(now time.Duration) {
-	if now-p.reviewedAt > membership.Lease/2 {
-		p.listenUntil = now + 3*membership.Beat
+	if frozen := now - p.reviewedAt; frozen > membership.Lease/4 {
+		p.listenUntil = now + min(frozen, membership.Lease)
 	}
 	p.reviewedAt = now
 }
@@ -126,11 +126,15 @@ func (p *primary) reviewMembers(now time.Duration) {
 	}
 	// A drop comes first, since writers are waiting for it.
 	if drop := faulty & inSync; drop != 0 && p.mayShrinkTo(now, inSync&^drop) {
-		if now >= p.listenUntil {
+		// One that is frozen again and again must still get round to it.
+		p.faultSince = cmp.Or(p.faultSince, now)
+		if now >= min(p.listenUntil, p.faultSince+membership.Lease) {
+			p.faultSince = 0
 			p.proposeDrop(now, inSync, drop)
 		}
 		return
 	}
+	p.faultSince = 0
 	if p.onlySite != nil && uint32(*p.onlySite) != p.Membership().OnlySite {
 		p.proposeOnlySite(now)
 		return

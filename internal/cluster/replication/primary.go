@@ -52,8 +52,10 @@ type primary struct {
 	successors membership.Set // if it is resigning, those who should stand first
 	nextBeat   time.Duration  // when the read leases are next renewed
 	reviewedAt time.Duration  // when it last ran, by which it notices that it has been frozen
-	// listenUntil is when the followers have had time to answer since it was last frozen. It drops none before.
+	// listenUntil is when the followers have had time to answer since it was last frozen. Until
+	// then it drops none, and does not step down, for their answers may be waiting to be read.
 	listenUntil time.Duration
+	faultSince  time.Duration // since when it has wanted to drop a follower, or zero
 
 	first    uint64     // the sequence of the epoch's first record
 	relayed  uint64     // the far site may have found every record up to this one to be committed
@@ -108,6 +110,8 @@ func (p *primary) review(now time.Duration) {
 	case p.voter.Latest().Epoch != p.epoch:
 		p.stepDown(now, "the membership has moved on")
 		return
+	case now >= end && now < min(p.listenUntil, end+membership.Lease):
+		// It has no lease meanwhile, and acts on none. The voters renew it only if they have no later epoch.
 	case now >= end && (p.leased || now-p.since > membership.Lease):
 		p.stepDown(now, "a majority has not renewed the lease")
 		return

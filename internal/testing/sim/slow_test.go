@@ -96,3 +96,24 @@ func TestO12ASiteWhoseDisksBothHangCostsOneWait(t *testing.T) {
 		s.saves(south, 12*time.Second, southOnly)
 	})
 }
+
+// A renewal is a round trip, so the waits at its two ends add up to more than a lease.
+func TestO6ServersThatRunInTurnsKeepTheMembership(t *testing.T) {
+	for _, stopped := range []time.Duration{500, 700, 900, 1200} {
+		stopped *= time.Millisecond
+		t.Run(stopped.String(), func(t *testing.T) {
+			tell(t, func(s story) {
+				const running = 100 * time.Millisecond
+				end, saves := s.Now()+30*time.Second, s.Saves(north)
+				for member := range membership.Servers.All() {
+					for at := time.Duration(member) * (stopped + running) / 4; s.Now()+at < end; at += stopped + running {
+						s.after(at, func() { s.Pause(member) })
+						s.after(at+stopped, func() { s.Resume(member) })
+					}
+				}
+				s.keepsMembership(30 * time.Second)
+				s.expect(s.Saves(north) > saves+4, "saves meanwhile")
+			})
+		})
+	}
+}

@@ -337,8 +337,8 @@ func oStutter(ctx context.Context, pid int, stopped, running time.Duration) {
 
 // docs/promises.md treats a process as hung only if it gets no processor for 1.6 s.
 func TestO6ServersThatWaitForAProcessorKeepTheLease(t *testing.T) {
-	knownbug.Open(t, "O6")
 	gridtest.Long(t)
+	t.Parallel()
 	for name, stopped := range map[string]time.Duration{"control, waits of 0.2 s": 200 * time.Millisecond, "waits of 0.9 s": 900 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			g := gridtest.Start(t)

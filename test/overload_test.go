@@ -21,7 +21,6 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/transport"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/internal/testing/lab/link"
 	"github.com/twinfs/twinfs/test/gridtest"
 )

@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -62,6 +63,35 @@ func (s *speaker) keepAliveThrough(other *speaker) {
 	})
 }
 
+// connectForLongWork is connect, but under the race detector the stream's time runs from its last reply.
+// The detector makes copying tens of times slower, so there a limit on the whole would measure the machine.
+func (g *target) connectForLongWork(t *testing.T, credential string) *speaker {
+	s := g.connect(t, credential)
+	if gridtest.RaceDetector() {
+		ctx, cancel := context.WithCancel(t.Context())
+		stream, err := wire.NewMetaClient(g.dial(t, credential, g.node(t, primary))).Calls(ctx)
+		succeed(t, err)
+		s.stream = watchedStream{stream, time.AfterFunc(longestGap, cancel)}
+	}
+	return s
+}
+
+const longestGap = gridtest.Patience / 2
+
+// A watchedStream ends when no request has been answered for longestGap.
+type watchedStream struct {
+	wire.Meta_CallsClient
+	end *time.Timer
+}
+
+func (s watchedStream) Recv() (*wire.Replies, error) {
+	batch, err := s.Meta_CallsClient.Recv()
+	if len(batch.GetReplies()) > 0 {
+		s.end.Reset(longestGap)
+	}
+	return batch, err
+}
+
 func timed(do func()) time.Duration {
 	began := time.Now()
 	do()
@@ -97,8 +127,8 @@ func TestRefusedRequestsFreezeNobodyElse(t *testing.T) {
 func TestOneUsersChangesHoldUpNothingElseOnASharedStream(t *testing.T) {
 	g := newTarget(t)
 	g.Run("centre", "map", "harwell", "ada", "502")
-	mount := g.connect(t, "harwell")
-	mount.keepAliveThrough(g.connect(t, "harwell"))
+	mount := g.connectForLongWork(t, "harwell")
+	mount.keepAliveThrough(g.connectForLongWork(t, "harwell"))
 	// Each of these rewrites 64 KiB, and together they fit a client's window.
 	const waiting = 8000
 	file := mount.must(&wire.Create{Dir: root, Name: []byte("f"), Ino: wire.FirstIno(mount.session) + 1, Mode: 0o600}).Attr.Ref()

@@ -61,6 +61,12 @@ var (
 	twinfsTest = sync.OnceValues(func() (string, error) { return build("twinfs-test") })
 )
 
+// RaceDetector reports whether the test has the race detector, and so its grids too.
+func RaceDetector() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 func build(name string) (string, error) {
 	if scratch == "" {
 		return "", fmt.Errorf("TestMain must call gridtest.Main")
@@ -71,7 +77,7 @@ func build(name string) (string, error) {
 		_ = os.Link(filepath.Join(programs, name), path) // which spares go build the linking, if it is up to date
 	}
 	args := []string{"build", "-buildvcs=false", "-ldflags=-w", "-o", path}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if RaceDetector() {
 		args = append(args, "-race")
 	}
 	if output, err := exec.Command("go", append(args, source)...).CombinedOutput(); err != nil {

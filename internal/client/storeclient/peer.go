@@ -68,10 +68,11 @@ type peer struct {
 	pinging [2]bool         // on quick, and on spare
 	closed  bool
 
-	flowed   time.Time // the pulse's, at the last tick
-	revived  time.Time // when it last answered after being given up for its silence
-	revivals int       // in a row
-	disowned time.Time // when it was last given up on its own word
+	flowed     time.Time // the pulse's, at the last tick
+	revived    time.Time // when it last answered after being given up for its silence
+	lapsesFrom time.Time // when, being mute, it was first waited for or last listed as up
+	revivals   int       // in a row
+	disowned   time.Time // when it was last given up on its own word
 
 	silent, sincePing, idle, backedOff int // in ticks
 }

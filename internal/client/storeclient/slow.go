@@ -16,6 +16,10 @@ const (
 	// refusalLasts is the same for one that has turned the client away. It outlasts the transport's back-off.
 	refusalLasts = 30 * time.Second
 
+	// readLapse is how long a read waits for a store that takes connections, but whose heartbeats are late too.
+	// An upload's own patience covers that.
+	readLapse = 10 * time.Second
+
 	// A store that keeps being given up too soon is allowed slowTicks of silence, or nothing long would ever finish there.
 	slowAfterRevivals = 2
 	slowTicks         = 3 * silentTicks
@@ -30,7 +34,7 @@ type patience struct {
 // spend charges for an attempt and the pause after it, and reports whether there may be another.
 func (p *patience) spend(attempt, pause time.Duration, onlySlow bool) bool {
 	if onlySlow {
-		p.slowly += attempt + pause
+		p.spent, p.slowly = 0, p.slowly+attempt+pause
 	} else {
 		p.spent += min(attempt, maxAttemptCharge) + pause
 	}
@@ -38,21 +42,23 @@ func (p *patience) spend(attempt, pause time.Duration, onlySlow bool) bool {
 }
 
 // onlySlow reports whether a store that has not been answering in time gives signs of life.
-func (c *Client) onlySlow(store *wire.StoreInfo) bool {
+// One that takes connections may go for as long as lapse without being listed as up.
+func (c *Client) onlySlow(store *wire.StoreInfo, lapse time.Duration) bool {
 	c.mu.Lock()
 	p := c.peers[peerKey{store.Id, store.Address}]
 	c.mu.Unlock()
 	if p == nil || !p.pulse.Accepted() {
 		return false
 	}
+	// The list says nothing of the path from here, unless the servers at the store's site answer.
+	inReach := c.opts.CurrentAt != nil && c.opts.CurrentAt(!p.far)
 	p.mu.Lock()
-	mute, revived := p.mute, p.revived
-	p.mu.Unlock()
-	if time.Since(revived) < revivalLasts || time.Since(p.pulse.TurnedAway()) < refusalLasts {
-		return true
+	defer p.mu.Unlock()
+	now := time.Now()
+	if p.mute && inReach && (listedUp(store) || p.lapsesFrom.IsZero() && lapse > 0) {
+		p.lapsesFrom = now
 	}
-	// The primary hears its heartbeats. That says nothing of the path from here, unless its site's servers answer.
-	return mute && listedUp(store) && c.opts.CurrentAt != nil && c.opts.CurrentAt(!p.far)
+	return now.Sub(p.revived) < revivalLasts || now.Sub(p.pulse.TurnedAway()) < refusalLasts || p.mute && now.Sub(p.lapsesFrom) <= lapse
 }
 
 func listedUp(store *wire.StoreInfo) bool {
@@ -65,12 +71,13 @@ func (u *uploader) waitsForSlowStore() bool {
 	if l == nil {
 		return false
 	}
+	slow := func(s *wire.StoreInfo) bool { return s != nil && u.client.onlySlow(s, 0) }
 	for _, site := range u.missing(l, u.client.opts.Sites()) {
-		if slices.ContainsFunc(l.bySite[site], u.client.onlySlow) {
+		if slices.ContainsFunc(l.bySite[site], slow) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(u.earlier, func(id uint32) bool { return l.byID[id] != nil && u.client.onlySlow(l.byID[id]) })
+	return slices.ContainsFunc(u.earlier, func(id uint32) bool { return slow(l.byID[id]) })
 }
 
 // reviveLocked notes that the store has answered after it was given up for its silence.
@@ -78,7 +85,7 @@ func (p *peer) reviveLocked() {
 	if time.Since(p.revived) >= revivalLasts {
 		p.revivals = 0
 	}
-	p.revived = time.Now()
+	p.revived, p.lapsesFrom = time.Now(), time.Time{}
 	p.revivals++
 }
 

@@ -115,6 +115,7 @@ func (c *Creation) tryDeferring(f Flags) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.deferred, v.writers, v.base = c, []*Handle{c.handle}, base{attr: c.attr, adopted: c.asked}
+	v.addUser(c.handle)
 	c.lease.state = leaseUnsent
 	v.setLease(c.lease)
 	c.timer = time.AfterFunc(deferFor, c.Send)

@@ -143,6 +143,7 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	h.access.bind(opened)
 	v.mu.Lock()
 	h.doubts = v.doubts
+	v.addUser(h)
 	v.mu.Unlock()
 	err := h.moveTo(ctx, openReplyOf(opened, 0).askedAt(asked))
 	if err == nil && f.writes() {
@@ -279,6 +280,9 @@ func (h *Handle) Discard() {
 	v.mu.Lock()
 	closed := h.closed
 	h.closed = true
+	if !closed {
+		v.dropUser(h)
+	}
 	v.writers = slices.DeleteFunc(v.writers, func(w *Handle) bool { return w == h })
 	v.mu.Unlock()
 	if closed {

@@ -136,16 +136,58 @@ func (t *vnodeTable) all() []*vnode {
 	return slices.Collect(maps.Keys(t.users))
 }
 
-// openFiles lists them for the primary. That also keeps their uploads from being swept.
+// openFiles lists them for the primary, once for each user. That also keeps their uploads from being swept.
 func (t *vnodeTable) openFiles() []*wire.Hold {
-	holds := map[uint64]*wire.Hold{}
+	type key struct {
+		ino uint64
+		uid uint32
+	}
+	holds := map[key]*wire.Hold{}
 	for _, v := range t.all() {
 		v.mu.Lock()
-		hold := cmp.Or(holds[v.ino], &wire.Hold{Ino: v.ino, Version: v.base.held})
-		hold.Version, hold.Signature = min(hold.Version, v.base.held), cmp.Or(hold.Signature, v.base.attr.GetSignature())
-		hold.Until = max(hold.Until, v.base.seen+1)
-		holds[v.ino] = hold
+		users := v.users
+		if len(users) == 0 { // it is being opened
+			users = []user{{wrote: true}}
+		}
+		for _, u := range users {
+			hold := cmp.Or(holds[key{v.ino, u.uid}], &wire.Hold{Ino: v.ino, Version: v.base.held, Uid: u.uid, OnlyReads: true})
+			hold.Version, hold.Signature = min(hold.Version, v.base.held), cmp.Or(hold.Signature, v.base.attr.GetSignature())
+			hold.Until, hold.OnlyReads = max(hold.Until, v.base.seen+1), hold.OnlyReads && !u.wrote
+			holds[key{v.ino, u.uid}] = hold
+		}
 		v.mu.Unlock()
 	}
 	return slices.Collect(maps.Values(holds))
+}
+
+// A user is someone against whom the stores count what they keep for a vnode.
+type user struct {
+	uid     uint32
+	handles int
+	wrote   bool // one of them was for writing
+}
+
+// addUser counts a new handle. The caller holds v.mu.
+func (v *vnode) addUser(h *Handle) {
+	v.dropIdleUsers()
+	i := slices.IndexFunc(v.users, func(u user) bool { return u.uid == h.user() })
+	if i < 0 {
+		i, v.users = len(v.users), append(v.users, user{uid: h.user()})
+	}
+	v.users[i].handles++
+	v.users[i].wrote = v.users[i].wrote || h.flags.writes()
+}
+
+// dropUser undoes addUser.
+func (v *vnode) dropUser(h *Handle) {
+	if i := slices.IndexFunc(v.users, func(u user) bool { return u.uid == h.user() }); i >= 0 {
+		v.users[i].handles--
+	}
+	v.dropIdleUsers()
+}
+
+// dropIdleUsers keeps a writer for as long as there is unsaved work, which may be theirs.
+func (v *vnode) dropIdleUsers() {
+	unsaved := v.open != nil || v.saving != nil
+	v.users = slices.DeleteFunc(v.users, func(u user) bool { return u.handles <= 0 && !(u.wrote && unsaved) })
 }

@@ -30,6 +30,7 @@ type vnode struct {
 	everSaved bool // a dirty set has been taken for saving
 	saverRuns bool // a goroutine is saving dirty sets
 	writers   []*Handle
+	users     []user
 	locks     lockTable
 
 	confirmed     confirmation

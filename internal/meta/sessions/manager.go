@@ -82,7 +82,27 @@ type Manager struct {
 type hold struct {
 	version uint64 // the oldest layout in use
 	until   uint64 // the first that has not been seen
-	uid     uint32
+	users   []user
+}
+
+// A user has a file open through a session.
+type user struct {
+	uid    uint32
+	writes bool
+}
+
+// maxUsers bounds those of one hold. Readers give way to writers, whose uploads are at stake.
+const maxUsers = 64
+
+func (h *hold) add(u user) {
+	if slices.Contains(h.users, u) {
+		return
+	}
+	if len(h.users) < maxUsers {
+		h.users = append(h.users, u)
+	} else if i := slices.IndexFunc(h.users, func(other user) bool { return !other.writes }); i >= 0 && u.writes {
+		h.users[i] = u
+	}
 }
 
 // covers reports whether a layout that the holder has may list a dead copy.
@@ -195,13 +215,11 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 	if !slices.EqualFunc(s.holds, holds, (*wire.Hold).EqualVT) {
 		oldest := make(map[uint64]hold, len(holds))
 		for _, h := range holds {
-			merged := hold{h.GetVersion(), cmp.Or(h.GetUntil(), math.MaxUint64), h.GetUid()}
+			merged := hold{version: h.GetVersion(), until: cmp.Or(h.GetUntil(), math.MaxUint64)}
 			if other, ok := oldest[h.GetIno()]; ok {
-				merged.until = max(merged.until, other.until)
-				if other.version <= merged.version {
-					merged.version, merged.uid = other.version, other.uid
-				}
+				merged = hold{min(merged.version, other.version), max(merged.until, other.until), other.users}
 			}
+			merged.add(user{h.GetUid(), !h.GetOnlyReads()})
 			oldest[h.GetIno()] = merged
 		}
 		m.inSteps(holds, func(ino uint64) {

@@ -111,9 +111,16 @@ func (m *Manager) purposes(d catalog.Dead) (purposes []purpose, known bool) {
 		return nil, false
 	}
 	for session, h := range m.holds[d.Ino] {
-		p := purpose{uid: h.uid, upload: d.Orphan && session == d.ID.Session}
-		if (p.upload || h.covers(d)) && !slices.Contains(purposes, p) {
-			purposes = append(purposes, p)
+		upload := d.Orphan && session == d.ID.Session
+		anyWrites := slices.ContainsFunc(h.users, func(u user) bool { return u.writes })
+		for _, u := range h.users {
+			p, wanted := purpose{u.uid, upload}, h.covers(d)
+			if upload {
+				wanted = u.writes || !anyWrites
+			}
+			if wanted && !slices.Contains(purposes, p) {
+				purposes = append(purposes, p)
+			}
 		}
 	}
 	return purposes, true

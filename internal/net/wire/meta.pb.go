@@ -2826,9 +2826,10 @@ type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"` // as in a Ref; without it the hold is ignored
-	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`              // as in a Caller: whom the old generations and uncommitted uploads count against
-	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`          // the first version that the client has not seen; zero is no limit
+	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"`                  // as in a Ref; without it the hold is ignored
+	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`                               // as in a Caller: whom the old generations and uncommitted uploads count against
+	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`                           // the first version that the client has not seen; zero is no limit
+	OnlyReads     bool                   `protobuf:"varint,60,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"` // no upload counts against this user; a file has a hold for each who has it open
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2896,6 +2897,13 @@ func (x *Hold) GetUntil() uint64 {
 		return x.Until
 	}
 	return 0
+}
+
+func (x *Hold) GetOnlyReads() bool {
+	if x != nil {
+		return x.OnlyReads
+	}
+	return false
 }
 
 // Create makes an inode of any type. Reply: attr, created, and for a regular
@@ -5035,13 +5043,15 @@ const file_meta_proto_rawDesc = "" +
 	"\fCloseSession\"^\n" +
 	"\tKeepAlive\x12%\n" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\x12*\n" +
-	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\"x\n" +
+	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\"\x97\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\x06R\tsignature\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x04R\x05until\"\xe3\x04\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x1d\n" +
+	"\n" +
+	"only_reads\x18< \x01(\bR\tonlyReads\"\xe3\x04\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +

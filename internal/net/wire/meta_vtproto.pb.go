@@ -1049,6 +1049,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.Signature = m.Signature
 	r.Uid = m.Uid
 	r.Until = m.Until
+	r.OnlyReads = m.OnlyReads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3840,6 +3841,9 @@ func (this *Hold) EqualVT(that *Hold) bool {
 		return false
 	}
 	if this.Until != that.Until {
+		return false
+	}
+	if this.OnlyReads != that.OnlyReads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7887,6 +7891,18 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyReads {
+		i--
+		if m.OnlyReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Until != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Until))
 		i--
@@ -11076,6 +11092,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.Until != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Until))
+	}
+	if m.OnlyReads {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18318,6 +18337,26 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

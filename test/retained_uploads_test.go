@@ -11,14 +11,13 @@ import (
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Uploads that are not yet committed may take as much as their user's quota (docs/security.md).
 // Ada's is 1 TiB, and she writes 640 MiB to one file, slowly.
 func TestS4ALongWriteThroughACentreIsKeptWithinItsOwnUsersQuota(t *testing.T) {
-	knownbug.Open(t, "S4")
+	gridtest.Long(t)
 	const ada, step = 2001, 64 << 20
 	// In turn, since each needs over 1 GiB of disk.
 	for _, credential := range []string{"ada", "harwell"} {

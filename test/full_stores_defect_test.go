@@ -15,9 +15,8 @@ import (
 
 // Southmere's stores are 94% full. While it is away, its files are given new contents of the same
 // size. It has room for those as soon as it deletes the old ones, which a store that is short of
-// space is meant to do (catalog.keepsReplaced, docs/limits.md).
+// space is meant to do (docs/limits.md).
 func TestS1ANearlyFullSiteCatchesUpWithFilesThatWereOverwrittenWhileItWasAway(t *testing.T) {
-	knownbug.Open(t, "S1")
 	t.Parallel()
 	const size, capacity = 8 << 20, "8704KiB"
 	for how, overwrite := range map[string]func(g *copyGrid, name string) error{

@@ -14,11 +14,10 @@ func Behind(r kv.Reader, site int) (bool, error) {
 
 func (k *txnContext) behind(site int) bool { return k.totals().behind.Has(site) }
 
-// keepsReplaced reports whether a store must keep every copy that a layout once had. Which
-// file replaces which cannot be told from inodes: a new one may have taken the old one's
-// name. A store that is short of space keeps none, or its site might never catch up.
-func (k *txnContext) keepsReplaced(s *Store) bool {
-	return k.behind(s.Site) && !s.Full && s.Free >= min(s.Capacity/10, 4*wire.MaxBlob)
+// canSpare reports whether a store has room to keep a replaced copy of some size. One that is short of
+// space, or could not take the like again, keeps none, or its site might never catch up.
+func (s *Store) canSpare(size uint64) bool {
+	return !s.Full && s.Free >= max(min(s.Capacity/10, 4*wire.MaxBlob), min(s.Capacity, size))
 }
 
 // Missed reports whether a file was last saved without a site, which does not have all its

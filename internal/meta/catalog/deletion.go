@@ -110,6 +110,9 @@ type Candidate struct {
 	// Others are the copies that make it needless, if its blob is alive. Before
 	// Condemn, the caller takes out those that it could not have read through.
 	Others []Copy
+	// Witnessed says that the store made the copy while it was taking this primary's
+	// orders. No history but this one can know of it.
+	Witnessed bool
 }
 
 // judge is the one test for deletion. A copy may go only if nothing refers to its
@@ -128,11 +131,12 @@ func (k *txnContext) judge(sites wire.Sites, s *Store, c *Candidate) Verdict {
 		return Keep
 	case c.InUse || !sites.Has(s.Site) || Kept(k.r, s.Site):
 		return Keep
-	case c.Orphan && !alive && sites != wire.BothSites:
+	case c.Orphan && !c.Witnessed && !alive && sites != wire.BothSites:
 		// The site that is away may know whose it is.
 		return Keep
-	case k.keepsReplaced(s) || !alive && f.short.lacking[s.Site] > 0:
-		// Cut off, the site would have to serve the old generation.
+	case s.canSpare(c.Size) && (k.behind(s.Site) || !alive && f.short.lacking[s.Site] > 0):
+		// Cut off, the site would have to serve the old generation. While it is behind, which file
+		// replaces which cannot be told from inodes: a new one may have taken the old one's name.
 		return Keep
 	}
 	return Delete
@@ -154,6 +158,17 @@ func EachDead(r kv.Reader, sites wire.Sites, store uint32, span Span, visit func
 		return visit(c, k.judge(sites, s, &c))
 	})
 	return s, k.close()
+}
+
+// Rejudge is EachDead's verdict on a candidate of which the caller has learned more.
+func Rejudge(r kv.Reader, sites wire.Sites, store uint32, c Candidate) Verdict {
+	k := reading(r)
+	if s := k.store(store); s != nil {
+		if verdict := k.judge(sites, s, &c); k.close() == nil {
+			return verdict
+		}
+	}
+	return Keep
 }
 
 // Condemn judges candidates, takes back those that are needed, and returns those that

@@ -55,6 +55,10 @@ func (k *storeWorker) nextCandidates(ctx context.Context, span catalog.Span) (s 
 	var bytes uint64
 	err = k.primary.View(ctx, func(rd kv.Reader) (err error) {
 		s, err = catalog.EachDead(rd, sites, k.id, span, func(c catalog.Candidate, verdict catalog.Verdict) bool {
+			c.Witnessed = c.Serial > k.witnessed && c.Serial>>wire.IncarnationShift == k.witnessed>>wire.IncarnationShift
+			if c.Witnessed && c.Orphan && verdict == catalog.Keep && sites != wire.BothSites {
+				verdict = catalog.Rejudge(rd, sites, k.id, c)
+			}
 			seen, verdicts = append(seen, c), append(verdicts, verdict)
 			if verdict == catalog.Delete {
 				bytes += c.Size * uint64(len(c.Others))

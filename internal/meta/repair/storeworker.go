@@ -26,8 +26,11 @@ type storeWorker struct {
 	serials        delay         // of the last on its disk
 	newestAt       time.Duration // when its newest copies are next compared
 	newestFindings uint64        // the store's findings when they last were
-	audit          audit
-	dead           walk
+	// witnessed is a serial that the store had reached after it took an order from this
+	// primary, in the incarnation that gives the serial its upper bits.
+	witnessed uint64
+	audit     audit
+	dead      walk
 }
 
 // An audit goes round and round what has been compared before, to find what a disk
@@ -155,6 +158,9 @@ func (k *storeWorker) compareNewest(ctx context.Context) error {
 	probe, err := k.order(ctx, s, 0, &wire.StoreCommand{List: &wire.ListCopies{After: s.Compared, Limit: 1}})
 	if err != nil {
 		return err
+	}
+	if k.witnessed>>wire.IncarnationShift != s.Incarnation {
+		k.witnessed = max(probe.LastSerial, s.Began())
 	}
 	through := k.serials.observe(k.clock.now(), probe.LastSerial, k.tuning.Grace)
 	if findings != k.newestFindings {

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -162,5 +164,33 @@ func (r *crashRun) checkPromises() {
 	r.check(r.Delete(0, strays))
 	if got, _ := r.usage("/data/blobs"); got != files || r.v().index.summarize().used != uint64(used) {
 		r.t.Fatalf("%d files and %d bytes are in use, want %d and %d", got, r.v().index.summarize().used, files, used)
+	}
+}
+
+func TestX60ALargeCopyThatAKilledStoreLeftIsSyncedBeforeItIsListed(t *testing.T) {
+	f := newFixture(t)
+	f.add(MaxPacked + 1)
+	// The store is killed as it is about to sync the file, which has its name already.
+	var killed *vfs.MemFS
+	f.inject(func(op errorfs.Op) error {
+		if killed == nil && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.Contains(op.Path, filesDir) {
+			killed = f.mem
+		}
+		if killed != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if _, err := f.tryAdd(MaxPacked + 1); err == nil {
+		t.Fatal("the copy was made without a sync")
+	}
+	f.reopen(killed)
+	found, _, err := f.List(0, math.MaxUint64, 10)
+	if err != nil || len(found) != 2 {
+		t.Fatalf("the disk lists %v, %v", found, err)
+	}
+	f.losePower()
+	for _, c := range found {
+		f.check(f.read(c))
 	}
 }

@@ -315,8 +315,8 @@ func (d *Disk) List(after, through uint64, limit int) (copies []Copy, more bool,
 	return copies, more, err
 }
 
-// Fence durably raises the highest epoch seen, or fails with OldEpoch. When it
-// returns, no deletion ordered in an earlier epoch is still under way.
+// Fence raises the highest epoch seen, durably unless the disk is full, or fails with
+// OldEpoch. When it returns, no deletion ordered in an earlier epoch is still under way.
 func (d *Disk) Fence(epoch uint64) error {
 	return d.with(func(v *volume) error { return v.fence(epoch) })
 }

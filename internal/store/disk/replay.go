@@ -259,6 +259,9 @@ func (r *replayer) adopt(c Copy) (ok bool, err error) {
 	if !r.index.summarize().rebuilding() {
 		r.Log.Warn("a copy that the index lacked was found", "inode", c.Ino, "serial", c.Serial)
 	}
+	if err := r.syncFound(c); err != nil {
+		return true, err
+	}
 	defer r.findings.Add(1)
 	return true, r.index.update(func(u *update) error {
 		u.insert(place{Copy: c})
@@ -270,4 +273,19 @@ func (r *replayer) adopt(c Copy) (ok bool, err error) {
 		}
 		return nil
 	})
+}
+
+// syncFound makes a large copy durable before it is listed. A killed process may have left it only in the
+// kernel's cache, where it would pass for intact. A file that cannot be opened is left for its readers to find bad.
+func (r *replayer) syncFound(c Copy) error {
+	file, err := r.FS.Open(r.pathOf(place{Copy: c}))
+	if err != nil {
+		return r.blameDisk(err)
+	}
+	defer file.Close()
+	if err := cmp.Or(file.Sync(), r.SyncDir(r.groupPath(c.Serial>>groupShift))); err != nil {
+		r.index.fs.detach(err) // as for a pack
+	}
+	device.Evict(file, 0, c.Size)
+	return nil
 }

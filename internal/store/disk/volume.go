@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,8 @@ type volume struct {
 	auditor   *auditor
 
 	scrubber *scrubber
+
+	unloggedEpoch atomic.Uint64 // the highest that there was no room to log
 
 	closing  context.Context // ends long work, so that close need not wait for it
 	cancel   context.CancelFunc
@@ -135,7 +138,11 @@ func (v *volume) fence(epoch uint64) error {
 	if epoch > v.index.summarize().epoch {
 		v.deleting.Lock()
 		defer v.deleting.Unlock()
-		if err := v.log.submit(&job{epoch: epoch}); err != nil {
+		// A full disk must still take orders, as only a deletion can help it. Should it restart
+		// before it has logged the epoch, older orders are void all the same: they name its incarnation.
+		if err := v.log.submit(&job{epoch: epoch}); errors.Is(err, syscall.ENOSPC) {
+			v.unloggedEpoch.Store(max(v.unloggedEpoch.Load(), epoch))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -143,7 +150,7 @@ func (v *volume) fence(epoch uint64) error {
 }
 
 func (v *volume) checkEpoch(epoch uint64) error {
-	if seen := v.index.summarize().epoch; epoch < seen {
+	if seen := max(v.index.summarize().epoch, v.unloggedEpoch.Load()); epoch < seen {
 		return wire.Errorf(wire.OldEpoch, "epoch %d has given way to %d", epoch, seen)
 	}
 	return nil
@@ -155,7 +162,7 @@ func (v *volume) delete(epoch uint64, names []Name) error {
 	if err := v.checkEpoch(epoch); err != nil {
 		return err
 	}
-	var j job
+	j := job{epoch: v.unloggedEpoch.Load()}
 	var files []place
 	for _, name := range names {
 		p, found, err := v.index.lookup(v.index.db, name.Serial)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -66,7 +65,6 @@ func sBytesOfLargeCopies(g *copyGrid, store string) (bytes int64) {
 // Something else on a store's machine takes the last byte of its disk. A full store "serves reads
 // and deletions" (docs/runbook.md), and removing a large copy needs no space.
 func TestS2AStoreWithNoByteFreeStillDeletesAfterAFailover(t *testing.T) {
-	knownbug.Open(t, "S2")
 	t.Parallel()
 	for how, failover := range map[string]bool{"control, with the same primary": false, "after a failover": true} {
 		t.Run(how, func(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -26,6 +27,9 @@ type pools struct {
 	// Uploads that are still being written can pause for hours. They have their own pool, so that
 	// they never keep a closed file from being saved. One that finds no room is sent once it is whole.
 	growing *limits.Pool
+	// overdrafts let one whole upload of a person's go past the limit on unfinished bytes, so that a
+	// blob of any size can be saved. One on its first hop waits for that, and so never for a second hop.
+	overdrafts *limits.Pool
 }
 
 // clientUploads is how many whole blobs one person may be sending at once.
@@ -42,6 +46,7 @@ func newPeerLimits() peerLimits {
 			reads:      pool(128, 512, 1024),
 			uploads:    pool(uploads, 4*uploads, 8*uploads),
 			queued:     pool(2048, 0, 0),
+			overdrafts: pool(1, 16, 0),
 			growing:    pool(16*uploads, 64*uploads, 128*uploads),
 		}
 	}
@@ -49,28 +54,54 @@ func newPeerLimits() peerLimits {
 	return peerLimits{clients: fresh(clientUploads), servers: fresh(2 * clientUploads)}
 }
 
-// growthLimit bounds the bytes of growing uploads, which no quota counts until they are whole.
+// growthLimit bounds the bytes of unfinished uploads, which no quota counts. It applies to
+// growing ones and to whole ones apart, since the first can pause for hours.
 func growthLimit(capacity int64) limits.Limit {
 	return limits.Limit{Person: max(min(capacity/16, 8<<30), 1), Account: max(capacity/4, 1)}
 }
 
-// A growth counts one growing upload's bytes against its person.
+// A growth counts one unfinished upload's bytes against its person.
 type growth struct {
 	pool  *limits.Pool
 	who   limits.Person
 	bytes int64
+
+	overdrafts *limits.Pool // nil for a growing upload
+	mayWait    bool
+	overdrawn  bool
 }
 
-// add fails with OverLimit at the limit. The client then sends the blob once it is whole.
-func (g *growth) add(bytes int) error {
-	if bytes > 0 && !g.pool.TryAcquire(g.who, int64(bytes)) {
-		return wire.Errorf(wire.OverLimit, "the store has no more room for files that %v is still writing", g.who)
+func (s *server) growthOf(peer auth.Identity, h *wire.UploadHeader) *growth {
+	if h.Growing {
+		return &growth{pool: s.growingBytes, who: personOf(h)}
 	}
-	g.bytes += int64(bytes)
-	return nil
+	return &growth{pool: s.arrivingBytes, who: personOf(h), overdrafts: s.limits.of(peer).overdrafts, mayWait: !isServer(peer)}
 }
 
-func (g *growth) release() { g.pool.Release(g.who, g.bytes) }
+// add may fail with OverLimit at the limit. The client then sends the blob once it is whole,
+// or has it fetched from its first hop.
+func (g *growth) add(ctx context.Context, bytes int) (err error) {
+	switch {
+	case bytes == 0 || g.overdrawn:
+	case g.pool.TryAcquire(g.who, int64(bytes)):
+		g.bytes += int64(bytes)
+	case g.mayWait:
+		err = g.overdrafts.Acquire(ctx, g.who, 1)
+		g.overdrawn = err == nil
+	case g.overdrafts != nil && g.overdrafts.TryAcquire(g.who, 1):
+		g.overdrawn = true
+	default:
+		err = wire.Errorf(wire.OverLimit, "the store has no more room for files that %v is still writing", g.who)
+	}
+	return err
+}
+
+func (g *growth) release() {
+	g.pool.Release(g.who, g.bytes)
+	if g.overdrawn {
+		g.overdrafts.Release(g.who, 1)
+	}
+}
 
 func (l *peerLimits) of(peer auth.Identity) *pools {
 	if isServer(peer) {

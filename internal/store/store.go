@@ -117,6 +117,7 @@ type server struct {
 
 	limits         peerLimits
 	growingBytes   *limits.Pool // of first and second hops alike, since nothing waits for it
+	arrivingBytes  *limits.Pool // likewise, of whole uploads
 	capacity       atomic.Int64 // as last measured
 	uploadCount    uploadCount
 	revocations    revocations
@@ -147,6 +148,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
 	s.growingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
+	s.arrivingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
 	var err error
 	if s.disk, err = disk.Open(o.FS, o.Dir, disk.Options{Log: o.Log, Claim: o.Claim, OnDamage: s.noteDamage}); err != nil {
 		return err

@@ -163,14 +163,14 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 			defer onward.stream.Close()
 		}
 	}
-	grown := growth{pool: s.growingBytes, who: personOf(h)}
+	grown := s.growthOf(transport.Peer(ctx), h)
 	defer grown.release()
 	w := s.create(blobOf(h.Ino, h.Blob))
 	defer w.Close()
 	for {
 		part, err := next()
-		if err == nil && h.Growing && !part.Last {
-			err = grown.add(len(part.Data))
+		if err == nil && !part.Last {
+			err = grown.add(ctx, len(part.Data))
 		}
 		if err != nil {
 			return nil, err

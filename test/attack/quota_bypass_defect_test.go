@@ -78,10 +78,9 @@ func (g *target) kStoresUse() (bytes int64) {
 	return bytes
 }
 
-// docs/security.md lets unfinished uploads take a sixteenth of a store. That is counted only for those
-// that say they are growing. One that claims to be whole, and never sends its last part, is counted nowhere.
+// docs/security.md lets unfinished uploads take a sixteenth of a store. That goes too for one
+// that claims to be whole, and never sends its last part.
 func TestK6UploadsThatNeverEndDoNotFillASite(t *testing.T) {
-	knownbug.Open(t, "K6")
 	gridtest.Long(t)
 	t.Parallel()
 	t.Run("they say that they are growing", func(t *testing.T) { kTrickle(t, true) })

@@ -335,3 +335,20 @@ func CheckVersion(r kv.Reader, ino, number uint64, c Contents) error {
 	}
 	return f.close()
 }
+
+// Waste returns the dead bytes that a new version would be the first to keep from compaction, in
+// blobs that are mostly dead. It looks at no more blobs than two saves can add.
+func Waste(r kv.Reader, ino uint64) (bytes uint64, err error) {
+	f, _ := reading(r).open(ino)
+	if f.review != 0 { // as it is for as long as there is such a blob
+		left := 2 * MaxUploads
+		f.eachBlob(func(b *Blob) bool {
+			if b.mostlyDead() && !f.sharesBlob(b) {
+				bytes += b.Size - b.live
+			}
+			left--
+			return left > 0
+		})
+	}
+	return bytes, f.close()
+}

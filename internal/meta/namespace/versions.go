@@ -208,18 +208,24 @@ func (c *call) wantsVersion(n *inode, kept *keptVersions, project quota.Account,
 
 // nextGeneration runs a change that puts so many bytes into a file's contents. Unless project is zero,
 // what they were is kept there as a version. The caller stores the file.
-func (c *call) nextGeneration(n *inode, kept keptVersions, project, written uint64, change func(catalog.Env) error) error {
+func (c *call) nextGeneration(n *inode, kept keptVersions, project, written uint64, change func(catalog.Env) error) (err error) {
+	var waste uint64
 	env, before := c.env.Env, n.contents
 	now := max(c.stamp(n), n.stamps.saved)
 	if project != 0 {
 		now = n.endOfContents(now)
 		env.KeepAs = uint64(now)
+		if waste, err = catalog.Waste(c.tx, n.ino); err != nil {
+			return err
+		}
 	}
 	if err := change(env); err != nil || n.contents.Generation == before.Generation {
 		return err
 	}
 	if n.kept = kept; project != 0 {
 		v := &version{c.newRecord(n, project, n.stamps.saved, now), n.ino, n.mode, n.access, n.mtime, before}
+		v.bytes = int64(waste)                                   // it keeps whole blobs
+		c.tx.Lenient = c.tx.Lenient || waste > 0 && written == 0 // shrinking always works
 		v.add(c.tx, v.key(), v.encode())
 		n.kept.count, n.kept.newest = n.kept.count+1, now
 	}
@@ -255,7 +261,7 @@ func (n *inode) chargeNewest(tx *quota.Txn, displaced uint64) error {
 		return err
 	}
 	before := v.charge()
-	if v.bytes = int64(min(uint64(v.bytes)+displaced, v.contents.Stored)); v.charge() != before {
+	if v.bytes = max(v.bytes, int64(min(uint64(v.bytes)+displaced, v.contents.Stored))); v.charge() != before {
 		tx.Put(v.key(), v.encode())
 		tx.Move(before, v.charge())
 	}

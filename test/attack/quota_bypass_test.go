@@ -12,14 +12,12 @@ import (
 
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// A version keeps every upload that it has a byte of, but counts only for those bytes. No modified
+// A version keeps every upload that it has a byte of, so it must count for more than those bytes. No modified
 // client is needed: bytes that are overwritten before a save are uploaded too.
 func TestK5VersionsKeepNoMoreOfTheStoresThanTheirOwnersQuotaAllows(t *testing.T) {
-	knownbug.Open(t, "K5")
 	gridtest.Long(t)
 	t.Parallel()
 	t.Run("without versions", func(t *testing.T) { kRewriteUnderAQuota(t, false) })

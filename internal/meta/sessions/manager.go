@@ -10,7 +10,7 @@
 //
 // Opening a file tells the primary nothing: clients report their open files every few seconds.
 // So nothing that has lost its name or been replaced is freed until every session has reported
-// since. See journal/099-freeing-waits-for-reports.md.
+// since, or is overdue while a site runs short of room. See journal/099-freeing-waits-for-reports.md.
 //
 // None of this knowledge is durable. A new primary starts every clock afresh, and
 // counts every file as held until each session has reported or ended. So a
@@ -72,6 +72,7 @@ type Manager struct {
 	holds    map[uint64]map[uint64]hold // by inode, then session
 	silent   int                        // sessions that have not reported in this epoch
 	covered  time.Time                  // the earliest of the sessions', at the last survey
+	space    spaceWatch
 
 	retaining  sync.Mutex // never held with mu
 	retained   retained
@@ -378,6 +379,8 @@ func (m *Manager) penalty(id uint64, at time.Time) penalty {
 	switch silence := at.Sub(s.heard); {
 	case s.report == unreported && at.Sub(s.met) > autoclose:
 		return loseSession // whatever else it says, since nothing is deleted until it reports
+	case s.report == unreported && m.space.short && m.overdue(s, at):
+		return loseSession
 	case silence <= m.tuning.SessionTimeout:
 		return noPenalty
 	case silence <= autoclose && s.report != holdsNothing:
@@ -399,8 +402,11 @@ func (m *Manager) survey(open map[uint64]bool, at time.Time) {
 		}
 	}
 	m.surveyed, m.covered = true, at
+	m.space.overdue = false
 	for _, s := range m.sessions {
-		if s.covered.Before(m.covered) {
+		overdue := m.overdue(s, at)
+		m.space.overdue = m.space.overdue || overdue
+		if s.covered.Before(m.covered) && !(overdue && m.space.short) {
 			m.covered = s.covered
 		}
 	}

@@ -173,6 +173,9 @@ func (m *Manager) reviewRetained(ctx context.Context) error {
 		}
 		if err == nil {
 			m.capacity.Store(capacity)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.space.observe(stores)
 		}
 		return err
 	})

@@ -9,15 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // One machine's mount dies, having had no file open. Elsewhere a user replaces one checkpoint of 4 MiB
-// twice a second, within a quota of 16 MiB. The stores have room for 128 MiB at each site. With a dead
-// client nothing is freed anywhere, so that user fills the grid, and everybody else gets ENOSPC.
+// twice a second, within a quota of 16 MiB. The stores have room for 128 MiB at each site. If nothing
+// were freed while a client is dead, that user would fill the grid, and everybody else get ENOSPC.
 func TestO9ADeadMountDoesNotFillTheGrid(t *testing.T) {
-	knownbug.Open(t, "O9")
 	gridtest.Long(t)
 	for name, dies := range map[string]bool{"control, it lives": false, "it dies": true} {
 		t.Run(name, func(t *testing.T) {

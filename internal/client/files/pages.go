@@ -321,6 +321,9 @@ func (p *Pages) spans() (spans []span) {
 // private vnode, which stays at the generation that it has read.
 func (p *Pages) tryMerge(ctx context.Context, h *Handle, spans []span) (rest []span, err error) {
 	w := &Handle{vnode: p.vnodes.acquire(h.vnode.ino, true), access: h.access, flags: Flags{Write: true, Private: true}}
+	w.vnode.mu.Lock()
+	w.vnode.addUser(w)
+	w.vnode.mu.Unlock()
 	defer w.Discard()
 	known, err := w.fetchLayoutOnce(ctx, spans[0].from, spans[len(spans)-1].to)
 	if err != nil {

@@ -77,7 +77,6 @@ func oSlowDown(t *testing.T, g *gridtest.Grid, node string, rate float64) *oSlow
 // The brief: a returning site "must catch up ... without starving live traffic". Here its stores' disks
 // are the narrow part, and not the link or the primary. One writer saves a file of 200 KiB five times a second.
 func TestO8CatchingUpLeavesTheStoresRoomForSaves(t *testing.T) {
-	knownbug.Open(t, "O8")
 	gridtest.Long(t)
 	gridtest.NeedFUSE(t)
 	for name, owed := range map[string]int{"control, nothing owed": 0, "1200 files owed": 1200} {

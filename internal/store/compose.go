@@ -27,6 +27,7 @@ func (s *server) compose(ctx context.Context, c *wire.ComposeBlob, repair bool) 
 	}
 	w := s.disk.Create(blobOf(c.Ino, c.Id))
 	defer w.Close()
+	w.Background = repair
 	buffer := make([]byte, min(total, composeBuffer))
 	pieces, used := c.Pieces, int64(0) // used is how much of the first piece is done
 	for ; total > 0; total -= int64(len(buffer)) {

@@ -249,6 +249,7 @@ func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Recei
 	}
 	w := s.create(blobOf(from.Ino, from.Blob.GetId()))
 	defer w.Close()
+	w.Background = from.Repair
 	sink := &faultWriter{Writer: w}
 	if err := s.others.Copy(ctx, sink, from); sink.err != nil {
 		return nil, sink.err

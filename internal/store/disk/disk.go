@@ -260,7 +260,11 @@ type Small struct {
 
 // Put keeps a small copy, and returns once it is durable.
 func (d *Disk) Put(blob Blob, data []byte, checksum uint32) (Copy, error) {
-	copies, err := d.PutAll([]Small{{blob, data, checksum}})
+	return d.put(Small{blob, data, checksum}, false)
+}
+
+func (d *Disk) put(s Small, background bool) (Copy, error) {
+	copies, err := d.putAll([]Small{s}, background)
 	if err != nil {
 		return Copy{}, err
 	}
@@ -269,7 +273,9 @@ func (d *Disk) Put(blob Blob, data []byte, checksum uint32) (Copy, error) {
 
 // PutAll keeps small copies with as few syncs as it can. If it fails, it returns
 // the first ones, which are durable.
-func (d *Disk) PutAll(all []Small) (copies []Copy, err error) {
+func (d *Disk) PutAll(all []Small) ([]Copy, error) { return d.putAll(all, false) }
+
+func (d *Disk) putAll(all []Small, background bool) (copies []Copy, err error) {
 	if err := d.writable(); err != nil {
 		return nil, err
 	}
@@ -279,7 +285,7 @@ func (d *Disk) PutAll(all []Small) (copies []Copy, err error) {
 	}
 	defer v.leave()
 	for len(copies) < len(all) {
-		j, size := new(job), int64(0)
+		j, size := &job{background: background}, int64(0)
 		for _, s := range all[len(copies):] {
 			if len(s.Data) > MaxPacked {
 				return copies, wire.Errorf(wire.TooLarge, "%d bytes do not fit in a pack", len(s.Data))

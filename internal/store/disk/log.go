@@ -24,6 +24,8 @@ type job struct {
 	data    [][2][]byte // of each record that has any, in two pieces
 	epoch   uint64
 	done    chan error
+	// background says that no save waits for it, so that others may pass it.
+	background bool
 
 	pack  uint64 // where its frame went
 	start int64
@@ -57,9 +59,9 @@ type packLog struct {
 	makeRoom  func() bool // reports whether it freed any space
 	serials   serials
 
-	jobs    chan *job
-	stopped chan struct{} // closed when commitGroups has returned
-	writing atomic.Uint64 // the pack that may still grow, or zero
+	jobs, background chan *job
+	stopped          chan struct{} // closed when commitGroups has returned
+	writing          atomic.Uint64 // the pack that may still grow, or zero
 
 	mu     sync.Mutex // held across writes
 	newest uint64     // the highest pack number known
@@ -76,6 +78,7 @@ type activePack struct {
 
 func startLog(f *folder, x *index, packBytes int64, makeRoom func() bool) *packLog {
 	l := &packLog{folder: f, index: x, packBytes: packBytes, makeRoom: makeRoom, jobs: make(chan *job, 1024), stopped: make(chan struct{})}
+	l.background = make(chan *job, 1024)
 	l.serials.pending = map[uint64]bool{}
 	x.eachPack(func(number uint64, _ packUse) { l.newest = max(l.newest, number) })
 	go l.commitGroups()
@@ -91,7 +94,11 @@ func (l *packLog) stop() {
 // submit returns once the job is durable and in the index.
 func (l *packLog) submit(j *job) error {
 	j.done = make(chan error, 1)
-	l.jobs <- j
+	if j.background {
+		l.background <- j
+	} else {
+		l.jobs <- j
+	}
 	return <-j.done
 }
 
@@ -103,14 +110,29 @@ func (l *packLog) suspend() {
 }
 
 // commitGroups commits, as one frame, whatever arrived during the last sync. It
-// never waits for a group to fill.
+// never waits for a group to fill. Background jobs get the room that others leave,
+// and one place in any case.
 func (l *packLog) commitGroups() {
 	defer close(l.stopped)
-	for first := range l.jobs {
-		group := []*job{first}
-		for size := first.size(); size < groupBytes && len(l.jobs) > 0; {
-			next := <-l.jobs
+	for {
+		var first *job
+		select {
+		case first = <-l.jobs:
+		case first = <-l.background:
+		}
+		if first == nil {
+			return
+		}
+		group, size := []*job{first}, first.size()
+		take := func(from chan *job) {
+			next := <-from
 			group, size = append(group, next), size+next.size()
+		}
+		for (size < groupBytes || len(group) == 1 && first.background) && len(l.jobs) > 0 {
+			take(l.jobs)
+		}
+		for owed := !first.background; (owed || size < groupBytes) && len(l.background) > 0; owed = false {
+			take(l.background)
 		}
 		l.commit(group)
 	}

@@ -7,6 +7,9 @@ import (
 
 // A Writer builds one copy of any size. Nothing of it counts before Commit.
 type Writer struct {
+	// Background says that no save waits for the copy, so that saves may pass it.
+	Background bool
+
 	disk     *Disk
 	blob     Blob
 	size     int64
@@ -82,7 +85,7 @@ func (w *Writer) Sum() (int64, uint32) { return w.size, w.checksum }
 // Commit returns once the copy is durable.
 func (w *Writer) Commit() (c Copy, err error) {
 	if w.size <= MaxPacked {
-		return w.disk.Put(w.blob, w.small, w.checksum)
+		return w.disk.put(Small{w.blob, w.small, w.checksum}, w.Background)
 	}
 	v := w.volume
 	if !v.enter() {

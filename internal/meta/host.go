@@ -49,6 +49,13 @@ func (h *host) HasStore(site int) bool {
 	return p != nil && p.HasStore(site)
 }
 
+func (h *host) Storeless() wire.Sites {
+	if p := h.driver.primary.Load(); p != nil {
+		return p.Storeless()
+	}
+	return 0
+}
+
 func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	view := h.database.View(metadb.Latest)
 	tx := kv.NewDraft(view)

@@ -43,6 +43,9 @@ type syncState struct {
 // fault says why a follower should be dropped, or is empty if it should not.
 func (p *primary) fault(now time.Duration, f *follower) string {
 	if p.dispensable(now, f.member) && !p.excluded(p.ID) {
+		if p.Membership().OnlySite == 0 {
+			return "has no store at its site"
+		}
 		return "is left out by an operator's order"
 	}
 	if p.sparedAsFull(now, f.member) {
@@ -140,7 +143,9 @@ func (p *primary) reviewMembers(now time.Duration) {
 		return
 	}
 	p.onlySite = nil
-	p.proposeJoin(now, inSync, faulty)
+	if !p.reviewStores(now) {
+		p.proposeJoin(now, inSync, faulty)
+	}
 }
 
 // reviewTransition starts or stops waiting for a follower. No change of the membership is undecided.

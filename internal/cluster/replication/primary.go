@@ -70,7 +70,8 @@ type primary struct {
 	waitFor membership.Set
 	peers   [membership.Witness]*follower // by ID; nil for its own
 	// onlySite is an operator's order for the membership's OnlySite, until that is committed.
-	onlySite *wire.Sites
+	onlySite  *wire.Sites
+	storeless storeless
 	diskWatch
 }
 

@@ -82,6 +82,9 @@ type Host interface {
 	OpenEpoch(*wire.Membership) ([]byte, error)
 	// HasStore reports whether a save could put its contents at a site.
 	HasStore(site int) bool
+	// Storeless returns the site whose stores have all been dead for a long while, if the
+	// other could take saves alone, and otherwise zero. Full or slow stores are not dead.
+	Storeless() wire.Sites
 	// WallTime dates events for people. Nothing depends on it.
 	WallTime() time.Time
 }

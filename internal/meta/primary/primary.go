@@ -155,6 +155,9 @@ func (p *Primary) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error
 // InlineLimit returns the most bytes that it wants a save to carry in its record.
 func (p *Primary) InlineLimit() uint32 { return p.admission.Limit() }
 
+// Storeless implements that method of replication.Host.
+func (p *Primary) Storeless() wire.Sites { return p.repairer.Storeless() }
+
 // HasStore reports whether a save could put its contents at a site.
 func (p *Primary) HasStore(site int) bool { return p.repairer.HasStore(site) }
 

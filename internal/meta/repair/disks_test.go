@@ -513,3 +513,31 @@ func TestNoSaveCountsACopyOnceItsStoresReportIsAnswered(t *testing.T) {
 		g.wantCopies(1, 1)
 	})
 }
+
+func TestX61OnlyDeadStoresMakeASiteStoreless(t *testing.T) {
+	for how, c := range map[string]struct {
+		befall func(*disk)
+		want   wire.Sites
+	}{
+		"silent":  {func(d *disk) { d.off = true }, wire.SiteSet(1)},
+		"failing": {func(d *disk) { d.fault = &wire.DiskFault{Kind: wire.DiskFault_FAILING} }, wire.SiteSet(1)},
+		"hung":    {func(d *disk) { d.fault = &wire.DiskFault{Kind: wire.DiskFault_HUNG} }, 0},
+		"full":    {func(d *disk) { d.full = true }, 0},
+	} {
+		t.Run(how, func(t *testing.T) {
+			withRig(t, func(g *rig) {
+				g.locked(func() {
+					for id := uint32(south1); id <= south3; id++ {
+						c.befall(g.disks[id])
+					}
+				})
+				if time.Sleep(storelessAfter - 2*downAfter); g.repairer.Storeless() != 0 {
+					g.Error("the site is given up too soon")
+				}
+				if time.Sleep(4 * downAfter); g.repairer.Storeless() != c.want {
+					g.Errorf("the storeless sites are %02b", g.repairer.Storeless())
+				}
+			})
+		})
+	}
+}

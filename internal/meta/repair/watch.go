@@ -17,6 +17,9 @@ import (
 const (
 	watchEvery = 250 * time.Millisecond
 	downAfter  = 3 * time.Second
+	// storelessAfter is how long all of a site's stores must be dead before saves go on without
+	// it. That outlasts a restart of their machines, as a rule.
+	storelessAfter = 90 * time.Second
 	// lookPerStore keeps a run of changes from having the table read without a break.
 	lookPerStore = 100 * time.Microsecond
 )
@@ -27,6 +30,7 @@ type clusterState struct {
 	// The stores at each site that are up, and those that are down but not given up.
 	running, silent [2]int
 	usable          wire.Spread // the machines with a store that could take a new copy
+	storeless       wire.Sites  // see Storeless
 	sites           wire.Sites
 	since           [2]time.Duration // when each site was last seen out of sync
 	ripe            uint64           // what died at or before this place has had its grace
@@ -78,6 +82,7 @@ type heartbeat struct {
 	room        catalog.Room
 	failing     bool          // its disk is
 	readOnly    bool          // and that is all that is wrong with it
+	struggled   time.Duration // the last time that it hung, or was rebuilding its index
 	complained  time.Duration // the last time with a failing disk
 }
 
@@ -153,6 +158,9 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 	if fault := req.GetDisk(); fault != nil && fault.Kind != wire.DiskFault_FULL {
 		r.heartbeats.change(peer.Name, func(h *heartbeat) {
 			h.failing, h.readOnly, h.complained = true, fault.Kind == wire.DiskFault_READ_ONLY, r.clock.now()
+			if fault.Kind == wire.DiskFault_HUNG || fault.Kind == wire.DiskFault_REBUILDING {
+				h.struggled = r.clock.now()
+			}
 		})
 		if err == nil && s.State == catalog.Up {
 			r.look.Notify()
@@ -273,6 +281,7 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports *delay) error {
 			is.storeWorkers[s.ID] = r.newStoreWorker(s.ID)
 		}
 	}
+	is.storeless = r.findStoreless(is, now)
 	if changed {
 		is.news, is.outdated, is.unreadable = is.news+1, make(chan struct{}), new(recent[suspect])
 		defer close(was.outdated)
@@ -361,4 +370,25 @@ func takesCopies(s *catalog.Store) bool { return s.State == catalog.Up && !s.Dra
 // given sites needs.
 func (r *Repairer) CanDestage(sites wire.Sites) bool {
 	return sites.CoveredBy(r.clusterState.Load().usable)
+}
+
+// Storeless returns the site in sync whose stores have all been dead for storelessAfter, if the
+// other could take saves alone. A store that says that its disk is full or slow is not dead.
+func (r *Repairer) Storeless() wire.Sites { return r.clusterState.Load().storeless }
+
+func (r *Repairer) findStoreless(sc *clusterState, now time.Duration) wire.Sites {
+	var dead, alive wire.Sites
+	for _, s := range sc.stores {
+		if s.State == catalog.Up {
+			alive |= wire.SiteSet(s.Site)
+		} else if h, _ := r.heartbeats.last(s); now-max(h.heard, h.struggled, sc.since[s.Site]) < storelessAfter {
+			alive |= wire.SiteSet(s.Site)
+		} else {
+			dead |= wire.SiteSet(s.Site)
+		}
+	}
+	if dead &^= alive; sc.sites != wire.BothSites || !(wire.BothSites &^ dead).CoveredBy(sc.usable) {
+		return 0
+	}
+	return dead
 }

@@ -53,6 +53,8 @@ func (p *process) inOffice(do func(*upkeep)) {
 	}
 }
 
+func (p *process) Storeless() wire.Sites { return 0 }
+
 func (p *process) HasStore(site int) bool {
 	return p.upkeep != nil && slices.ContainsFunc(p.upkeep.heard[site*storesPerSite:][:storesPerSite], func(heard time.Duration) bool {
 		return heard != 0 && p.clock()-heard < downAfter

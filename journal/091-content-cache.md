@@ -39,3 +39,5 @@ for four more, so a wrong guess wastes at most that, plus 64 files a directory.
 
 Large reads reach 63 to 69% of the local disk's, against a goal of 70%; the mount takes no part in them. Raising the kernel's read-ahead to 4 MiB did not
 clearly speed the first read. Small files miss their goals of 2,000, 500 and 5,000: see [the kernel's caches](092-kernel-caches.md).
+
+**Later.** Reads no longer go through the kernel's pages: see [L7](bugs/L7-the-kernels-size-and-pages.md).

@@ -81,7 +81,7 @@ func eachBench(t *testing.T, test func(*testing.T, bench)) {
 		gridtest.Long(t)
 		b := bench{scratch: t.TempDir()}
 		for _, site := range []string{gridtest.South, gridtest.North, gridtest.South} {
-			b.mounts = append(b.mounts, g.AddMount(site, "--page-cache"))
+			b.mounts = append(b.mounts, g.AddMount(site, "--old-kernel"))
 		}
 		test(t, b)
 	})

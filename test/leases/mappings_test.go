@@ -70,7 +70,7 @@ func TestStoresAndWritesKeepTheirOrderAmongBusyMappers(t *testing.T) {
 	gridtest.Long(t)
 	const page, pages, threads, turns = 4096, 256, 4, 40
 	g := startAlone(t)
-	for kind, flags := range map[string][]string{"direct": nil, "page-cache": {"--page-cache"}} {
+	for kind, flags := range map[string][]string{"direct": nil, "page-cache": {"--old-kernel"}} {
 		dirs := []string{g.AddMount(gridtest.North, flags...), g.AddMount(gridtest.South, flags...)}
 		t.Run(kind, func(t *testing.T) {
 			g := grid{g.Grid, t, g.north, g.south}

@@ -21,7 +21,7 @@ import (
 
 const bin = "bin" // a project that keeps a trash
 
-// widen adds a mount with --page-cache at each site, and the scenarios of this file.
+// widen adds a mount as on an old kernel at each site, and the scenarios of this file.
 func (c *checker) widen() {
 	c.extra, c.admins, c.trashed = []scenario{remap, crowd, undelete}, map[string]admin{}, map[string]version{}
 	c.Run("mkdir", "/"+bin)
@@ -39,10 +39,10 @@ type admin struct {
 	grid *client.Client
 }
 
-// addCachedMounts adds a mount with --page-cache at each site.
+// addCachedMounts adds a mount as on an old kernel at each site.
 func (c *checker) addCachedMounts() {
 	for _, site := range everywhere {
-		c.clients = append(c.clients, adapter.Mount(site+"-cached", site, adapter.Local(c.AddMount(site, "--page-cache"))))
+		c.clients = append(c.clients, adapter.Mount(site+"-cached", site, adapter.Local(c.AddMount(site, "--old-kernel"))))
 	}
 	c.t.Cleanup(c.stop) // before they are unmounted
 }

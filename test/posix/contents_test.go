@@ -1,7 +1,6 @@
 package posix
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -194,8 +192,10 @@ func contentsAreKept(t *testing.T, g *gridtest.Grid) {
 		}
 		return nil
 	})
-	if !allResident(t, name(3).here, size) {
-		t.Error("the kernel did not keep a file's pages")
+	fetched := m.figure(t, fromStores)
+	wantContents(t, name(3).here, filled('A'+3, size))
+	if again := m.figure(t, fromStores) - fetched; again != 0 {
+		t.Errorf("a second read of a file fetched %v bytes", again)
 	}
 
 	must(t, errors.Join(m.process.Process.Signal(syscall.SIGTERM), m.process.Wait()))
@@ -211,16 +211,4 @@ func contentsAreKept(t *testing.T, g *gridtest.Grid) {
 	if got := m.figure(t, fromStores); got != size {
 		t.Errorf("after a restart %v bytes came from the stores, and only %d had changed", got, size)
 	}
-}
-
-// allResident reports whether a new open finds all of a file's pages in the kernel.
-func allResident(t *testing.T, path string, size int) bool {
-	f := open(t, path, os.O_RDONLY)
-	defer f.Close()
-	mapped, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
-	must(t, err)
-	defer unix.Munmap(mapped)
-	resident := make([]byte, (size+os.Getpagesize()-1)/os.Getpagesize())
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(size), uintptr(unsafe.Pointer(&resident[0])))
-	return errno == 0 && !bytes.Contains(resident, []byte{0})
 }

@@ -34,17 +34,17 @@ func TestMounts(t *testing.T) {
 	g := gridtest.Start(t, "--rtt=1ms")
 	direct := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	// Kernels before 6.6 always go through the page cache.
-	cached := twins{mountAgain(t, g, "--page-cache").dir, g.Mount(gridtest.North)}
+	cached := twins{mountAgain(t, g, "--old-kernel").dir, g.Mount(gridtest.North)}
 
 	t.Run("commits", func(t *testing.T) { toolsCommitOnlyWhatTheyMust(t, g, direct) })
 	t.Run("posixtest", func(t *testing.T) { runPosixtest(t, direct) })
 	t.Run("caches", func(t *testing.T) { runEach(t, direct, cacheTests) })
-	t.Run("caches with --page-cache", func(t *testing.T) {
+	t.Run("caches as on an old kernel", func(t *testing.T) {
 		gridtest.Long(t)
 		runEach(t, cached, cacheTests)
 	})
 	t.Run("sharing", func(t *testing.T) { runEach(t, direct, sharingTests) })
-	t.Run("sharing with --page-cache", func(t *testing.T) {
+	t.Run("sharing as on an old kernel", func(t *testing.T) {
 		gridtest.Long(t)
 		runEach(t, cached, sharingTests)
 	})

@@ -22,9 +22,7 @@ const (
 
 // fillAttr describes an inode to the kernel, this mount's unsaved work included.
 func (fs *fileSystem) fillAttr(out *fuse.Attr, n *node, a *wire.Attr) {
-	a = fs.engine.Overlay(a)
-	n.size.Store(a.Size)
-	fs.convertAttr(out, a)
+	fs.convertAttr(out, n.cache.show(fs.engine, a))
 }
 
 func (fs *fileSystem) convertAttr(out *fuse.Attr, a *wire.Attr) {
@@ -62,6 +60,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	if status, own := c.answerOwnStat(n, &out.Attr); own {
+		return status
+	}
 	if expected := fs.engine.Unseen(n.ino); expected != nil {
 		fs.fillAttr(&out.Attr, n, expected)
 		return fuse.OK
@@ -74,7 +75,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		err = fs.engine.AwaitSave(c, reply.Attr)
 	}
 	if err == nil {
-		err = c.followStat(n, reply.Attr)
+		err = c.catchUpToShow(n, reply.Attr, in.Flags()&fuse.FUSE_GETATTR_FH != 0)
 	}
 	if err == nil { // last, as a resize may have begun meanwhile; the kernel then keeps the newer size
 		err = c.awaitResize(n)
@@ -87,7 +88,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	case err != nil:
 		return fs.status(err)
 	default:
-		fs.fillAttr(&out.Attr, n, reply.Attr)
+		fs.convertAttr(&out.Attr, c.showSafely(n, reply.Attr))
 	}
 	return fuse.OK
 }
@@ -151,6 +152,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if err == nil {
 		fs.fillAttr(&out.Attr, n, attr)
+		n.cache.truncated(out.Size)
 	}
 	return fs.status(err)
 }

@@ -40,6 +40,7 @@ type call struct {
 	interrupted <-chan struct{}
 	lookedUp    string         // the name, if it is a look-up
 	wantsSize   bool           // of an extended attribute, and not its value
+	corrected   bool           // it has sent the kernel a correction, which voids any size in its reply
 	lockChecks  []func() error // see guard
 
 	mu      sync.Mutex

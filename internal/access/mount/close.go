@@ -30,6 +30,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = f.node.pages.Load().Save(c)
 		err = cmp.Or(f.Flush(c), err)
 		fs.timeSave(f, began)
+		c.catchUpSisters(f.node)
 	}
 	err = cmp.Or(earlier.Wait(c), err)
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
@@ -51,7 +52,9 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	earlier := c.barrier(metaclient.Sync, &f.losses)
 	err := f.node.pages.Load().Save(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
-		c.dropOldPages(f)
+		c.catchUp(f)
+		c.shrinkForAppenders(f)
+		c.catchUpSisters(f.node)
 	}
 	return fs.status(cmp.Or(earlier.Wait(c), err))
 }

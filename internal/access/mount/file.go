@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -64,11 +65,6 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if err != nil {
 		return c.lookStatus(err)
 	}
-	if flags.Truncate {
-		n.size.Store(0)
-	} else if size := handle.Attr().Size; size > n.size.Load() { // it has grown since the look-up
-		c.growTo(n, size)
-	}
 	c.fillOpen(out, n, handle, in.Flags).clock.Since(stages.Open, began)
 	return fuse.OK
 }
@@ -102,26 +98,45 @@ func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
 		if err := f.Refresh(c); err != nil {
 			return 0, err
 		}
+		c.catchUp(f)
 	}
 	n, err := f.ReadAt(c, buf, int64(in.Offset))
 	f.atEnd.Store(n == 0 && err == nil)
-	if f.node.keepers.Load() > 0 { // they share the vnode, which may just have moved
-		c.dropOldPages(f)
+	if err == nil {
+		err = c.storeIfMapped(f.node, buf[:n], in.Offset)
 	}
 	return n, err
 }
 
 // readPages fills the kernel's page cache.
-func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
+func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (n int, err error) {
 	f.node.paged.Store(true)
-	f.node.filled.Store(true)
-	before := f.Version()
-	defer func() { f.node.kept.filled(before, f.Version()) }()
-	if pages := f.node.pages.Load(); pages != nil {
-		return pages.Read(c, f.Handle, buf, int64(in.Offset))
+	f.node.cache.filling(f.View())
+	for round := 0; ; round++ {
+		if pages := f.node.pages.Load(); pages != nil {
+			c.fs.mapped.add(f.node)
+			n, err = pages.Read(c, f.Handle, buf, int64(in.Offset))
+		} else {
+			n, err = f.ReadAt(c, buf, int64(in.Offset))
+		}
+		end := in.Offset + uint64(n)
+		if err != nil || n == len(buf) || f.node.cache.pad(end, false) {
+			return n, err
+		}
+		if round == maxCorrections || c.shrink(f, end) != nil {
+			break
+		}
 	}
-	return f.ReadAt(c, buf, int64(in.Offset))
+	// The kernel has to take the end from this reply, as it will unless that is voided. One that is wholly beyond
+	// the end would give a false one, and void the true one. Several pages are only ever read ahead, which may fail.
+	if n == 0 && len(buf) > os.Getpagesize() {
+		return 0, errBeyondTheEnd
+	}
+	f.node.cache.pad(in.Offset+uint64(n), true)
+	return n, nil
 }
+
+var errBeyondTheEnd = wire.Errorf(wire.Invalid, "reading ahead beyond the end of the file")
 
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
@@ -147,11 +162,12 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 	if cached && pages != nil {
 		endWatch = pages.Watch(ranges.Of(in.Offset, uint64(len(data))))
 	}
-	err := pages.Save(c)
+	err, written := pages.Save(c), ranges.Of(in.Offset, uint64(len(data)))
 	switch {
 	case err != nil:
 	case c.appends(in.Flags):
-		err = f.Append(c, data)
+		written = ranges.Range{From: min(in.Offset, f.Attr().Size), To: ranges.End}
+		err = f.append(c, in, data)
 	default:
 		err = f.WriteAt(c, data, int64(in.Offset))
 	}
@@ -161,7 +177,7 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 	if err != nil {
 		return err
 	}
-	f.node.grewTo(in.Offset + uint64(len(data)))
+	f.node.cache.reaches(in.Offset + uint64(len(data)))
 	if cached {
 		f.node.paged.Store(true)
 		if pages != nil {
@@ -169,7 +185,7 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 			c.dropWritten(f.node, in.Offset, uint64(len(data)))
 		}
 	} else {
-		c.dropOverwritten(f.node)
+		c.dropOverwritten(f.node, written)
 	}
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		if err := f.clearSetID(c); err != nil {
@@ -233,7 +249,7 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 		err = f.Allocate(c, int64(in.Offset), int64(in.Length), zero, extend)
 	}
 	if err == nil && extend {
-		f.node.grewTo(in.Offset + in.Length)
+		f.node.cache.reaches(in.Offset + in.Length)
 	}
 	if err == nil && in.Uid != 0 { // the kernel has no flag for it here
 		err = f.clearSetID(c)

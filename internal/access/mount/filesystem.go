@@ -45,6 +45,7 @@ type fileSystem struct {
 	streams   handleTable[dirStream]
 	writable  fileSet
 	locked    fileSet // through which a lock has been asked for
+	mapped    mappedNodes
 	retries   retries
 	following stalePaths // to the name after a symbolic link
 	flagged   stalePaths // the threads that have had a stale look-up since their last rename or link
@@ -53,7 +54,9 @@ type fileSystem struct {
 
 	calls    atomic.Int64   // in progress
 	stopping atomic.Bool    // they are to give up
-	dropping sync.WaitGroup // see dropWritten
+	dropping sync.WaitGroup // see dropWritten and startStat
+	statters statters
+	drops    chan struct{} // has one for each of maxDrops that is under way
 }
 
 func newFileSystem(o Options, threads Threads) *fileSystem {
@@ -67,7 +70,8 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		agent:         o.Agent,
 		log:           o.Log,
 		protected:     o.Protected,
-		direct:        !o.PageCache,
+		direct:        !o.OldKernel,
+		drops:         make(chan struct{}, maxDrops),
 		nodes:         nodeTable{grown: wait.NewNotifier()},
 	}
 	fs.nodes.remember(wire.RootIno, cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}), nil)

@@ -152,12 +152,14 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	var unsaved error
 	if held && lock.Kind != wire.Lock_EXCLUSIVE {
 		unsaved = c.settlePages(f.node) // Lock tells the holder of an exclusive lock of what is dropped
+		c.catchUpSisters(f.node)
 	}
 	request := files.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().locksOpenFile() }}
 	if err := f.Lock(ctx, request); err != nil || lock.Kind == wire.Lock_UNLOCK {
 		return cmp.Or(err, unsaved)
 	}
 	f.noteLock(c, lock)
-	c.dropOldPages(f)
+	c.catchUp(f)
+	c.shrinkForAppenders(f)
 	return nil
 }

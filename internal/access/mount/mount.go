@@ -7,8 +7,8 @@
 //     each step of each path is looked up as the calling user, by a server or in the
 //     router's cache, which is kept current by leases.
 //   - Reads and writes bypass the page cache where the kernel can still map such
-//     files, but for reads of a large file that nobody on the mount is writing. An open
-//     drops the pages that exist, unless they are all of the version that it found.
+//     files. Before a call that brings a reader up to date returns, the kernel has no
+//     older page and no smaller size: see kernelCache.
 //   - A node id is the inode's number, which is never used twice. The exception is
 //     an inode that the kernel must be shown as a new one: see placeTable.
 //   - No change is made, and no file is opened unflagged, on the strength of a
@@ -93,9 +93,9 @@ type Options struct {
 	Protected Protected
 	// DefaultPermissions has the kernel check permissions too, by this machine's groups.
 	DefaultPermissions bool
-	// PageCache sends all reads and writes through the kernel's page cache, as they must go on
-	// kernels before 6.6.
-	PageCache bool
+	// OldKernel is for tests. It sends all reads and writes through the kernel's page cache, as they
+	// must go on kernels before 6.6.
+	OldKernel bool
 	// PollFor is how long to look for the kernel's next request before sleeping.
 	PollFor time.Duration
 	// Debug logs every request and reply.
@@ -122,6 +122,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 	kernel, err := device.Attach(dir, newHandlers(fs), kernelOptions(o), o.Log)
 	if err != nil {
 		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
+	}
+	if err := fs.mapped.learnDevice(dir); err != nil {
+		o.Log.Warn("cannot learn the mount's device, and so which mappings are of its files", "error", err)
 	}
 	fs.adapt(kernel)
 	kernel.PollFor(o.PollFor)

@@ -37,7 +37,12 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	n := fs.fillEntry(out, dir, name, attr, stale)
+	n := fs.remember(dir, name, attr, stale)
+	if n.paged.Load() && !n.cache.covers(attr.Size) { // the kernel may have made up pages beyond its end
+		_ = c.catchUpToShow(n, attr, false) // whoever reads will meet the failure
+	}
+	out.NodeId = n.id
+	fs.convertAttr(&out.Attr, c.showSafely(n, attr))
 	if made := n.takeMade(in.Pid); made != nil {
 		made.Abandon()
 	}

@@ -31,13 +31,8 @@ type node struct {
 	lockers    atomic.Int32 // of those, how many have asked for a lock
 	staleOpens atomic.Int32 // of a directory: opens that have had a possibly stale answer
 
-	paged     atomic.Bool   // the kernel may have pages of it
-	pagesAsOf atomic.Uint64 // the vnode's Moves when they were last dropped
-	size      atomic.Uint64 // as the kernel has it
-
-	kept    keptPages
-	keepers atomic.Int32 // opens that read through kept pages
-	filled  atomic.Bool  // pages have been read since a write last dropped them
+	paged atomic.Bool // the kernel may have pages of it
+	cache kernelCache
 
 	mapping sync.Mutex                  // held to change the next two
 	mappers int                         // opens through which it could be mapped for writing
@@ -52,6 +47,16 @@ func (n *node) ref() *wire.Ref {
 		}
 	}
 	return a.Ref()
+}
+
+// anyOpen leaves out a file that has been released, which may have a vnode that later opens do not share.
+func (n *node) anyOpen() *openFile {
+	for _, f := range n.open.list() {
+		if !f.releasing.Load() {
+			return f
+		}
+	}
+	return nil
 }
 
 func (n *node) foundBy(name string) {

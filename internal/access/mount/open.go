@@ -19,16 +19,17 @@ type openFile struct {
 	*files.Handle
 	node     *node
 	writable bool
+	appends  bool
 	mappable bool          // for writing, which needs the right to read too
-	keeps    bool          // it reads through the pages that the kernel has kept
 	maker    atomic.Uint32 // the thread whose open made the file, if one did
 	losses   metaclient.LossMark
 
-	atEnd     atomic.Bool              // the last read found nothing
-	locked    atomic.Bool              // a lock has been asked for through it
-	lockFile  atomic.Pointer[lockFile] // the last exclusive one of the whole file
-	releasing atomic.Bool              // the kernel has let go of it
-	released  chan struct{}            // closed once its locks have gone too
+	atEnd     atomic.Bool                    // the last read found nothing
+	locked    atomic.Bool                    // a lock has been asked for through it
+	lockFile  atomic.Pointer[lockFile]       // the last exclusive one of the whole file
+	releasing atomic.Bool                    // the kernel has let go of it
+	released  chan struct{}                  // closed once its locks have gone too
+	gathered  atomic.Pointer[gatheredRecord] // of an append that the kernel has cut
 
 	clock  stages.Clock                 // of its calls since the last save
 	logged atomic.Pointer[stages.Clock] // that save's
@@ -74,54 +75,45 @@ func (s *fileSet) list() []*openFile {
 
 // fillOpen hands the kernel an open file.
 //
-// Without FOPEN_KEEP_CACHE the kernel drops the inode's pages and
-// mappings when the reply arrives, which is after the vnode has moved. A page
-// being read is locked, and the kernel waits for it and drops it too.
+// Without FOPEN_KEEP_CACHE the kernel would drop pages that are current, and that may be pinned.
 func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) *openFile {
 	fs, access := c.fs, kernelFlags&unix.O_ACCMODE
 	f := &openFile{
 		Handle: handle, node: n, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
-		released: make(chan struct{}),
+		appends: kernelFlags&unix.O_APPEND != 0, released: make(chan struct{}),
 	}
 	f.losses.Store(fs.router.Losses())
 	fs.untold.take(c.thread()) // the handle has it
-	moves := handle.Moves()
-	f.keeps = !f.writable && kernelFlags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && c.keepPages(f)
-	n.opensAsOf(moves, f.keeps)
 	n.open.add(f)
 	if f.writable {
 		fs.writable.add(f)
-		n.kept.spoil()
 	}
 	if f.mappable {
 		fs.addMapper(f)
 	}
-	out.Fh = fs.files.add(f)
-	switch {
-	case f.keeps:
-		out.OpenFlags = fuse.FOPEN_KEEP_CACHE
+	if kernelFlags&unix.O_TRUNC != 0 { // the kernel discards its pages, whose stores must not be written back
+		n.cache.truncated(0)
+		n.cache.assume(f.View())
+	} else {
+		c.catchUp(f)
+	}
+	out.Fh, out.OpenFlags = fs.files.add(f), fuse.FOPEN_KEEP_CACHE
 	// Through the page cache, an append would be cut at page boundaries and kept at
 	// an offset that is only the kernel's guess.
-	case fs.direct || kernelFlags&unix.O_APPEND != 0:
-		out.OpenFlags = fuse.FOPEN_DIRECT_IO
+	if fs.direct || f.appends {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return f
 }
 
 // forgetOpen undoes fillOpen, for a file that has been saved and unlocked.
 func (fs *fileSystem) forgetOpen(f *openFile) {
-	if f.mappable || f.writable && !fs.direct { // pages may hold what it failed to save
-		f.node.kept.spoil()
-	}
-	if f.keeps {
-		f.node.keepers.Add(-1)
-	}
 	f.node.open.remove(f)
 	if f.writable {
 		fs.writable.remove(f)
 	}
 	if f.mappable {
-		f.node.removeMapper()
+		fs.removeMapper(f.node)
 	}
 	if f.locked.Load() {
 		fs.locked.remove(f)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -29,7 +30,8 @@ type placeTable struct {
 	nodes  map[place]*node
 	spares uint32
 
-	files     map[uint64]*node // those with spare ids, by inode
+	files     map[uint64]*node   // by inode, the one with a spare id that look-ups find
+	sisters   map[uint64][]*node // by inode, all with spare ids
 	someFiles atomic.Bool
 }
 
@@ -66,9 +68,9 @@ func (fs *fileSystem) remember(dir *node, name string, a *wire.Attr, stale bool)
 }
 
 func (fs *fileSystem) rememberFile(dir *node, a *wire.Attr, stale bool) *node {
-	// Two nodes' mappings would be as if on two machines, so one that has any is kept.
+	// Two nodes' mappings would be as if on two machines, so one that could have any that are stored to is kept.
 	outgrown := func(n *node) bool {
-		return n != nil && !stale && n.flagged() && (n.pages.Load() == nil || !n.paged.Load())
+		return n != nil && !stale && n.flagged() && n.pages.Load() == nil
 	}
 	t := &fs.places
 	if !t.someFiles.Load() && !outgrown(fs.nodes.get(a.Ino)) {
@@ -86,12 +88,26 @@ func (fs *fileSystem) rememberFile(dir *node, a *wire.Attr, stale bool) *node {
 	n := fs.nodes.remember(id, a, dir)
 	if isSpare(id) {
 		if t.files == nil {
-			t.files = map[uint64]*node{}
+			t.files, t.sisters = map[uint64]*node{}, map[uint64][]*node{}
 		}
-		t.files[a.Ino] = n
+		if t.files[a.Ino] != n {
+			t.files[a.Ino], t.sisters[a.Ino] = n, append(t.sisters[a.Ino], n)
+		}
 		t.someFiles.Store(true)
 	}
 	return n
+}
+
+// sistersOf returns the other nodes of a regular file.
+func (fs *fileSystem) sistersOf(n *node) []*node {
+	t := &fs.places
+	if !t.someFiles.Load() {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all := append([]*node{fs.nodes.get(n.ino)}, t.sisters[n.ino]...)
+	return slices.DeleteFunc(all, func(other *node) bool { return other == nil || other == n })
 }
 
 // spareID needs the place table's lock.
@@ -122,8 +138,13 @@ func (fs *fileSystem) Forget(id, lookups uint64) {
 	t.vacate(n)
 	if t.files[n.ino] == n {
 		delete(t.files, n.ino)
-		t.someFiles.Store(len(t.files) > 0)
 	}
+	if rest := slices.DeleteFunc(t.sisters[n.ino], func(sister *node) bool { return sister == n }); len(rest) > 0 {
+		t.sisters[n.ino] = rest
+	} else {
+		delete(t.sisters, n.ino)
+	}
+	t.someFiles.Store(len(t.sisters) > 0)
 }
 
 // maxDepth bounds a walk up the tree, which others' renames could have made circular here.

@@ -2,11 +2,15 @@ package mount
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
 )
 
 // thread is the caller of a request, about which /proc tells what FUSE does not.
@@ -59,6 +63,31 @@ func (t thread) read(name string) []byte {
 			return text
 		}
 	}
+}
+
+// copyMemory fills a buffer from some of the thread's memory, and reports whether it could.
+func (t thread) copyMemory(into []byte, from ...ranges.Range) bool {
+	remote := make([]unix.RemoteIovec, len(from))
+	for i, r := range from {
+		remote[i] = unix.RemoteIovec{Base: uintptr(r.From), Len: int(r.To - r.From)}
+	}
+	local := []unix.Iovec{{Base: unsafe.SliceData(into)}}
+	local[0].SetLen(len(into))
+	n, err := unix.ProcessVMReadv(int(t), local, remote, 0)
+	return err == nil && n == len(into)
+}
+
+// vector returns the parts of a readv or a writev, or nothing.
+func (t thread) vector(address, count uint64) (parts []ranges.Range) {
+	const iovec, mostParts = 16, 1024
+	array := make([]byte, iovec*min(count, mostParts))
+	if !t.copyMemory(array, ranges.Of(address, uint64(len(array)))) {
+		return nil
+	}
+	for part := range slices.Chunk(array, iovec) {
+		parts = append(parts, ranges.Of(binary.NativeEndian.Uint64(part), binary.NativeEndian.Uint64(part[8:])))
+	}
+	return parts
 }
 
 // field returns the rest of the line that starts with name and a colon. The

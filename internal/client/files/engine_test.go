@@ -92,10 +92,10 @@ func disjointWriters(t *testing.T, g *grid, here, there *Engine) {
 	check(t, a.WriteAt(t.Context(), []byte("aa"), 1))
 	check(t, b.WriteAt(t.Context(), []byte("bb"), 7))
 	check(t, b.Flush(t.Context()))
-	moves := a.Moves()
+	moves := a.View().Moves
 	check(t, a.Flush(t.Context()))
 	wantContents(t, a, []byte(".aa....bb"))
-	if a.Moves() == moves {
+	if a.View().Moves == moves {
 		t.Error("the vnode took in another's save without saying that it moved")
 	}
 }

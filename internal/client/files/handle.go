@@ -224,31 +224,15 @@ func (h *Handle) Sites() wire.Sites {
 	return h.vnode.base.sites
 }
 
-// Moves counts the times that the vnode's bytes have changed other than by its
-// own handles' writes. A cache of those bytes is void when the count rises.
-func (h *Handle) Moves() uint64 {
+// A View names what a handle reads. It changes whenever the bytes do, other than by the writes of
+// the vnode's own handles. No view is zero.
+type View struct{ Vnode, Moves uint64 }
+
+// View returns the handle's view just now. A cache of bytes is void when that changes.
+func (h *Handle) View() View {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
-	return h.vnode.moves
-}
-
-// A Version tells one state of a file's contents from all others. A history that was given up may
-// have used the generation's number, but not at the same nanosecond.
-type Version struct {
-	Generation, Size uint64
-	Ctime            int64
-}
-
-// Version returns what the handle reads just now. It is zero if that is not a generation
-// which is known to be committed.
-func (h *Handle) Version() Version {
-	v := h.vnode
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.saving != nil || v.open != nil || v.base.unsure || v.doubts > h.doubts || h.flags.Stale {
-		return Version{}
-	}
-	return Version{v.base.generation(), v.base.attr.GetSize(), v.base.attr.GetCtime()}
+	return View{h.vnode.serial, h.vnode.moves}
 }
 
 // Close saves the handle's work, drops its locks and releases it, even on failure.

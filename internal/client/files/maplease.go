@@ -167,6 +167,7 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 			l.give(pages)
 			return nil
 		case l.Recalled():
+			p.retireLocked(l) // nobody else will, if it was another node's lease that took its place
 			next = l.over
 		default:
 			next = p.ask(l)

@@ -23,6 +23,7 @@ type vnodeTable struct {
 	mu     sync.RWMutex
 	shared map[uint64]*vnode // by inode
 	users  map[*vnode]int    // of every vnode, shared or private
+	made   uint64            // vnodes, ever
 
 	limit   int               // of those that are open
 	openers map[*vnode]uint32 // the user who first opened each
@@ -85,6 +86,8 @@ func (t *vnodeTable) acquire(ino uint64, private bool) *vnode {
 	v := t.shared[ino]
 	if private || v == nil {
 		v = t.newVnode(ino, private)
+		t.made++
+		v.serial = t.made
 		if !private {
 			t.shared[ino] = v
 		}

@@ -14,6 +14,7 @@ import (
 type vnode struct {
 	engine  *Engine
 	private bool
+	serial  uint64 // among the engine's vnodes
 
 	writing sync.Mutex // held through each edit, so that a save cannot split one
 

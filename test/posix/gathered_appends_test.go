@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // The kernel cuts a writev into requests of 256 parts, however short those are.
 func TestF8ARecordThatIsAppendedByWritevIsNotTorn(t *testing.T) {
-	knownbug.Open(t, "F8")
+	t.Parallel()
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=1ms")
 	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	for _, parts := range []int{100, 300} {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,30 +20,31 @@ import (
 // A read that bypasses the page cache pins the pages of its buffer. If those belong to a mapped
 // file, and are dropped meanwhile, the bytes go to pages that no file has.
 func TestF11WhatIsReadIntoAMappingIsSaved(t *testing.T) {
-	knownbug.Open(t, "F11")
+	t.Parallel()
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
 	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 
 	t.Run("workers on a local disk", func(t *testing.T) {
 		dir := t.TempDir()
-		gatherInputsF(t, readWholeF, twins{dir, dir}, dir)
+		gatherInputs(t, readWhole, twins{dir, dir}, dir)
 	})
 	t.Run("workers that read into a buffer, and copy that", func(t *testing.T) {
 		dir := mounts.fresh(t)
-		gatherInputsF(t, func(f *os.File, into []byte) error {
+		gatherInputs(t, func(f *os.File, into []byte) error {
 			buffer := make([]byte, len(into))
-			err := readWholeF(f, buffer)
+			err := readWhole(f, buffer)
 			copy(into, buffer)
 			return err
 		}, dir, dir.here)
 	})
 	t.Run("workers on one mount", func(t *testing.T) {
 		dir := mounts.fresh(t)
-		gatherInputsF(t, readWholeF, dir, dir.here)
+		gatherInputs(t, readWhole, dir, dir.here)
 	})
 	t.Run("workers on two mounts", func(t *testing.T) {
 		dir := mounts.fresh(t)
-		gatherInputsF(t, readWholeF, dir, dir.both()...)
+		gatherInputs(t, readWhole, dir, dir.both()...)
 	})
 
 	for _, test := range []struct {
@@ -63,7 +66,7 @@ func TestF11WhatIsReadIntoAMappingIsSaved(t *testing.T) {
 			stores := []string{"northgate-store1", "northgate-store2", "southmere-store1", "southmere-store2"}
 			g.Pause(stores...)
 			var reader errgroup.Group
-			reader.Go(func() error { return readWholeF(in, memory) })
+			reader.Go(func() error { return readWhole(in, memory) })
 			awaitThreadsIn(t, os.Getpid(), unix.SYS_PREAD64, 1)
 			time.Sleep(100 * time.Millisecond)
 			test.meanwhile(dir.join("out"))
@@ -74,8 +77,72 @@ func TestF11WhatIsReadIntoAMappingIsSaved(t *testing.T) {
 	}
 }
 
-// gatherInputsF has four workers fill one mapped array, each row from a small file of its own.
-func gatherInputsF(t *testing.T, read func(*os.File, []byte) error, dir twins, mounts ...string) {
+// The mount works out where each byte is bound, whatever the call and wherever its parts lie.
+func TestF11EachKindOfReadIntoAMappingIsSaved(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	const from, at, length = 1001, 5003, 3<<20 + 17 // several requests
+	data := make([]byte, from+length)
+	for i := range data {
+		data[i] = byte(1 + i%251)
+	}
+	for name, read := range map[string]func(fd int, into []byte) (int, error){
+		"read":  unix.Read,
+		"readv": func(fd int, into []byte) (int, error) { return unix.Readv(fd, [][]byte{into[:7], into[7:]}) },
+		"preadv": func(fd int, into []byte) (int, error) {
+			return unix.Preadv(fd, [][]byte{into[:9000], into[9000:]}, from)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+			must(t, os.WriteFile(dir.join("in").there, data, 0o644))
+			in, out := open(t, dir.join("in").here, os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
+			must(t, out.Truncate(at+length+1))
+			memory := mapFile(t, out, at+length+1, unix.PROT_READ|unix.PROT_WRITE)
+			memory[at-1], memory[at], memory[at+length] = '<', '!', '>'
+			_, err := in.Seek(from, io.SeekStart)
+			must(t, err)
+			if n, err := read(int(in.Fd()), memory[at:at+length]); n != length {
+				t.Fatalf("read %d bytes: %v", n, err)
+			}
+			want := slices.Concat(make([]byte, at-1), []byte("<"), data[from:], []byte(">"))
+			if !bytes.Equal(memory, want) {
+				t.Error("the mapping does not have what was read")
+			}
+			must(t, errors.Join(unix.Msync(memory, unix.MS_SYNC), out.Close()))
+			wantContents(t, dir.join("out").there, string(want))
+		})
+	}
+}
+
+// Any other pin is out of the mount's sight. Here it is another mount's read.
+func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSaved(t *testing.T) {
+	knownbug.Open(t, "X30")
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	data := bytes.Repeat([]byte("input "), 16<<10)
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	must(t, os.WriteFile(dir.join("in").here, data, 0o644))
+	in, out := open(t, dir.join("in").there, os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
+	must(t, out.Truncate(int64(len(data))))
+	memory := mapFile(t, out, len(data), unix.PROT_READ|unix.PROT_WRITE)
+	clear(memory)
+
+	stores := []string{"northgate-store1", "northgate-store2", "southmere-store1", "southmere-store2"}
+	g.Pause(stores...)
+	var reader errgroup.Group
+	reader.Go(func() error { return readWhole(in, memory) })
+	awaitThreadsIn(t, os.Getpid(), unix.SYS_PREAD64, 1)
+	time.Sleep(100 * time.Millisecond)
+	mapFile(t, out, len(data), unix.PROT_READ)
+	g.Resume(stores...)
+	must(t, errors.Join(reader.Wait(), unix.Msync(memory, unix.MS_SYNC), out.Close()))
+	wantContents(t, dir.join("out").there, string(data))
+}
+
+// gatherInputs has four workers fill one mapped array, each row from a small file of its own.
+func gatherInputs(t *testing.T, read func(*os.File, []byte) error, dir twins, mounts ...string) {
 	const rows, rowSize = 64, 64 << 10
 	row := func(i int) []byte { return bytes.Repeat([]byte{byte(i + 1)}, rowSize) }
 	for i := range rows {
@@ -107,7 +174,7 @@ func gatherInputsF(t *testing.T, read func(*os.File, []byte) error, dir twins, m
 	}
 }
 
-func readWholeF(f *os.File, into []byte) error {
+func readWhole(f *os.File, into []byte) error {
 	if n, err := f.ReadAt(into, 0); n != len(into) {
 		return fmt.Errorf("read %d bytes of %d: %w", n, len(into), err)
 	}

@@ -9,14 +9,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Go ends a process that has 10,000 threads, so no number of callers may give the mount that
 // many. This test uses a tenth as many, to spare the machine.
 func TestF15AMountsThreadsDoNotGrowWithItsCallers(t *testing.T) {
-	knownbug.Open(t, "F15")
+	t.Parallel()
+	gridtest.Long(t)
 	const callers = 1000
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	extra := mountAgain(t, g)

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -23,8 +22,8 @@ func openL(g grid, path string, flags int) (fd int) {
 	return fd
 }
 
-// readToTheEndL reads a file in small pieces, with no fstat first.
-func readToTheEndL(g grid, fd int) (all []byte) {
+// readToTheEnd reads a file in small pieces, with no fstat first.
+func readToTheEnd(g grid, fd int) (all []byte) {
 	g.Helper()
 	for buffer := make([]byte, 8<<10); ; {
 		n, err := syscall.Read(fd, buffer)
@@ -35,10 +34,11 @@ func readToTheEndL(g grid, fd int) (all []byte) {
 	}
 }
 
-// A file of over 128 KiB is read through the kernel's pages, up to the size that the kernel has. That size is too
+// Through its pages, a file is read up to the size that the kernel has. That size is too
 // large if the file has been made shorter elsewhere, and the kernel has had no look-up since, or has passed over its reply.
 func TestL7AReaderThatIsUpToDateReadsNoZerosBeyondTheEnd(t *testing.T) {
-	knownbug.Open(t, "L7")
+	t.Parallel()
+	gridtest.Long(t)
 	const rtt, longer, shorter, kept = 300 * time.Millisecond, 1 << 20, 300_000, 200_000
 	lab := gridtest.Start(t, "--stores=2", "--centres=1", fmt.Sprint("--rtt=", rtt))
 	want := append(bytes.Repeat([]byte("o"), kept), bytes.Repeat([]byte("n"), shorter-kept)...)
@@ -97,7 +97,7 @@ func TestL7AReaderThatIsUpToDateReadsNoZerosBeyondTheEnd(t *testing.T) {
 			_, err := os.ReadFile(g.south)
 			g.must(err)
 
-			if got := readToTheEndL(g, c.story(g)); !bytes.Equal(got, want) {
+			if got := readToTheEnd(g, c.story(g)); !bytes.Equal(got, want) {
 				t.Errorf("the file was closed with %d bytes and no zeros, and the reader got %d bytes, %d of them zeros", shorter, len(got), bytes.Count(got, []byte{0}))
 			}
 		})

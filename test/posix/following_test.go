@@ -9,29 +9,29 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // The kernel's last page of a file ends in zeros. Nobody may read those once the file has grown.
 func TestF5AFollowerOfAGrowingFileReadsNoZeros(t *testing.T) {
-	knownbug.Open(t, "F5")
+	t.Parallel()
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=1ms")
 	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
-	t.Run("alone", func(t *testing.T) { followGrowingFileF(t, mounts.fresh(t).join("log"), func(string) {}) })
+	t.Run("alone", func(t *testing.T) { followGrowingFile(t, mounts.fresh(t).join("log"), func(string) {}) })
 	t.Run("while another program opens it", func(t *testing.T) {
-		followGrowingFileF(t, mounts.fresh(t).join("log"), func(path string) {
+		followGrowingFile(t, mounts.fresh(t).join("log"), func(path string) {
 			if f, err := os.Open(path); err == nil {
 				f.Close()
 			}
 		})
 	})
 	t.Run("while another program lists it", func(t *testing.T) {
-		followGrowingFileF(t, mounts.fresh(t).join("log"), func(path string) { _, _ = os.Stat(path) })
+		followGrowingFile(t, mounts.fresh(t).join("log"), func(path string) { _, _ = os.Stat(path) })
 	})
 }
 
-func followGrowingFileF(t *testing.T, log twins, look func(path string)) {
+func followGrowingFile(t *testing.T, log twins, look func(path string)) {
 	record := bytes.Repeat([]byte("x"), 3001)
 	writer := open(t, log.there, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 	write(t, writer, string(bytes.Repeat(record, 10_000)))

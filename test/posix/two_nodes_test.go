@@ -10,14 +10,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // A file that is held open with the stale flag is shown to the kernel as a second inode once a cut
 // has healed. The two must still behave as one file.
 func TestF10AFileThatWasOpenDuringACutIsStillOneFile(t *testing.T) {
-	knownbug.Open(t, "F10")
+	t.Parallel()
+	gridtest.Long(t)
 	const size = 8 << 20
 	g := gridtest.Start(t, "--rtt=2ms")
 	extra := mountAgain(t, g)

@@ -12,14 +12,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // sendfile, splice and mappings go by the size that the kernel has. The kernel ignores a look-up's
 // size if anything else has touched the inode meanwhile, so an open must not count on it.
 func TestF14ASendfileAfterAnOpenSeesTheLastClose(t *testing.T) {
-	knownbug.Open(t, "F14")
+	t.Parallel()
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=1ms")
 	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t).join("file")
 	save(t, file.there, "")

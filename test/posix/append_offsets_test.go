@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // docs/posix.md says to append under a lock, if the offset matters.
 func TestF13AnAppendUnderALockKnowsItsOffset(t *testing.T) {
-	knownbug.Open(t, "F13")
+	t.Parallel()
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=1ms")
 	for name, size := range map[string]int64{"the file has grown": 2000, "the file has shrunk": 10} {
 		t.Run(name, func(t *testing.T) {

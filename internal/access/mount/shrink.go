@@ -1,0 +1,205 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+)
+
+// No message makes the kernel's size smaller, and the mount is not told whether a reply has. So where it
+// matters, the mount finds the file among its caller's in /proc, has a stat made of it, and looks at the result.
+
+const (
+	// shrinkWithin bounds the wait for the kernel to take a smaller size.
+	shrinkWithin = 30 * time.Second
+	// findWithin bounds the look into /proc, which can need a lock that a fault keeps while it waits for this very page.
+	findWithin = 2 * time.Second
+	// growWithin is how long a Grow is given to raise the size, after which it is taken to be waiting for a page.
+	growWithin = 200 * time.Millisecond
+)
+
+var errOutOfSight = errors.New("the caller's files cannot be seen")
+
+// A smallerSize is what shrink is after. Opens of one node may differ, if some are flagged.
+type smallerSize struct {
+	of   *openFile
+	size uint64
+}
+
+// shrink returns once the kernel's size is no more than a given one, or the file has grown beyond that.
+// It waits for no page, so the caller may hold some.
+func (c *call) shrink(f *openFile, size uint64) error {
+	n, k := f.node, &f.node.cache
+	if c.fs.mapped.device == "" {
+		return errOutOfSight
+	}
+	c.stepAside()
+	k.shrinking.Lock()
+	defer k.shrinking.Unlock()
+	if !k.mayExceed(size) {
+		return nil
+	}
+	var inode *os.File // if it is found too late, it is closed as garbage
+	if !inTime(findWithin, func() bool { inode = c.findAmongCallers(n); return inode != nil }) {
+		return errOutOfSight
+	}
+	defer inode.Close()
+	k.shrinksTo.Store(&smallerSize{f, size})
+	defer k.shrinksTo.Store(nil)
+	var statting atomic.Bool
+	for began := time.Now(); time.Since(began) < shrinkWithin; {
+		if !statting.Load() { // measuring would void its reply
+			if c.measure(n, inode, time.Since(began) > growWithin); !k.mayExceed(size) || f.Attr().Size > size {
+				return nil
+			}
+			if err := c.fs.startStat(inode, &statting); err != nil {
+				return err
+			}
+		} else if sizeInKernel(inode) <= size { // the stat goes on to wait for the caller's pages
+			statting.Store(false)
+			continue
+		}
+		if !wait.Sleep(c, 200*time.Microsecond+time.Since(began)/8) {
+			return c.Err()
+		}
+	}
+	return errors.New("the kernel keeps a size that is too large")
+}
+
+// measure brings the ceiling down to what the kernel has.
+func (c *call) measure(n *node, inode *os.File, grown bool) {
+	k := &n.cache
+	k.mu.Lock()
+	if k.lately = k.growing; grown {
+		k.lately = 0
+	}
+	k.mu.Unlock()
+	c.fs.voidReplies(n)
+	c.corrected = true
+	size := sizeInKernel(inode)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.ceiling = max(size, k.lately)
+}
+
+// sizeInKernel sends no request.
+func sizeInKernel(inode *os.File) uint64 {
+	stat := unix.Statx_t{Size: 1<<63 - 1}
+	_ = unix.Statx(int(inode.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat) // a failure leaves the largest
+	return stat.Size
+}
+
+// findAmongCallers returns an O_PATH descriptor of a node that the caller has open or mapped, or nil. That
+// sends no request either.
+func (c *call) findAmongCallers(n *node) *os.File {
+	t := thread(c.from.Pid)
+	for _, dir := range []string{t.path("fd/"), t.path("map_files/")} {
+		entries, _ := os.ReadDir(dir)
+		for _, entry := range entries {
+			fd, err := unix.Open(dir+entry.Name(), unix.O_PATH|unix.O_CLOEXEC, 0)
+			if err != nil {
+				continue
+			}
+			var stat unix.Statx_t
+			err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+			if err == nil && stat.Ino == n.ino && deviceName(&stat) == c.fs.mapped.device && !isOtherNode(fd, n) {
+				return os.NewFile(uintptr(fd), entry.Name())
+			}
+			unix.Close(fd)
+		}
+	}
+	return nil
+}
+
+// isOtherNode tells a file's nodes apart. A FUSE file handle begins with the two halves of the node's id.
+func isOtherNode(fd int, n *node) bool {
+	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
+	if err != nil || handle.Size() < 8 {
+		return false
+	}
+	return uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32|uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:])) != n.id
+}
+
+func deviceName(stat *unix.Statx_t) string {
+	return fmt.Sprintf("%02x:%02x", stat.Dev_major, stat.Dev_minor)
+}
+
+// statters is the children of startStat.
+type statters struct {
+	mu   sync.Mutex // held while one starts, so that its request finds it here
+	pids []uint32
+}
+
+func (s *statters) has(pid uint32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.pids, pid)
+}
+
+func (s *statters) remove(pid uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pids = slices.DeleteFunc(s.pids, func(other uint32) bool { return other == pid })
+}
+
+// startStat leaves the call to another process. If the mount were killed while a thread of its own
+// was waiting for it, that thread would keep the connection open, and so wait for ever.
+func (fs *fileSystem) startStat(inode *os.File, running *atomic.Bool) error {
+	child := exec.Command("/bin/sh", "-c", "test -f /proc/self/fd/3")
+	child.Dir, child.Env, child.ExtraFiles = "/", []string{}, []*os.File{inode}
+	fs.statters.mu.Lock()
+	defer fs.statters.mu.Unlock()
+	if err := child.Start(); err != nil {
+		return err
+	}
+	running.Store(true)
+	pid := uint32(child.Process.Pid)
+	fs.statters.pids = append(fs.statters.pids, pid)
+	fs.dropping.Go(func() {
+		_ = child.Wait() // the size says whether it worked
+		fs.statters.remove(pid)
+		running.Store(false)
+	})
+	return nil
+}
+
+// answerOwnStat answers startStat's child, which must wait for nothing, since pages may be waiting for it.
+func (c *call) answerOwnStat(n *node, out *fuse.Attr) (status fuse.Status, own bool) {
+	if !c.fs.statters.has(c.from.Pid) {
+		return fuse.OK, false
+	}
+	goal := n.cache.shrinksTo.Load()
+	n.cache.mu.Lock()
+	defer n.cache.mu.Unlock()
+	if goal == nil {
+		return fuse.EAGAIN, true
+	}
+	attr := goal.of.Attr()
+	if attr.Size > goal.size {
+		return fuse.EAGAIN, true
+	}
+	n.cache.toldLocked(attr.Size)
+	n.cache.likely = attr.Size
+	c.fs.convertAttr(out, attr)
+	return fuse.OK, true
+}
+
+// shrinkForAppenders follows a call that has brought a descriptor up to date. The kernel puts an
+// appender's offset at its own idea of the end.
+func (c *call) shrinkForAppenders(f *openFile) {
+	n, size := f.node, f.Attr().Size
+	if n.cache.exceeds(size) && slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.appends }) {
+		_ = c.shrink(f, size) // the bytes land in the right place all the same
+	}
+}

@@ -67,6 +67,17 @@ func (r *recall) patience() time.Duration {
 	return 0
 }
 
+// chargeBacklog gives no more holds for a while to a client that is keeping others from a directory for long.
+// Nothing tells a backlog from a pretence, so this is what keeps that to a tenth of the time.
+func (r *recall) chargeBacklog(now time.Duration) {
+	if h, waited := r.holder, now-r.sent; h != nil && r.subject.IsHold() && waited > longestDrain {
+		h.noHoldsUntil = max(h.noHoldsUntil, now+9*waited)
+		if h.account.personal {
+			h.account.noHoldsUntil = max(h.account.noHoldsUntil, h.noHoldsUntil)
+		}
+	}
+}
+
 // Draining returns the holders whose answered work is being waited for.
 func (t *Table[C]) Draining() (holders map[*Holder]bool) {
 	t.mu.Lock()

@@ -55,8 +55,9 @@ type Holder struct {
 	stream   uint64   // rises with each that the server accepts
 	silence  silence
 
-	hasHeld bool // it has had a hold or a delegation
-	backlog backlog
+	hasHeld      bool // it has had a hold or a delegation
+	backlog      backlog
+	noHoldsUntil time.Duration // see chargeBacklog
 
 	outbox  *wire.LeaseReply
 	unread  int         // see maxUnread
@@ -71,6 +72,7 @@ type account struct {
 	personal           bool
 	holders, callbacks int
 	barredUntil        time.Duration
+	noHoldsUntil       time.Duration
 }
 
 func (h *Holder) barred(now time.Duration) bool {
@@ -169,7 +171,7 @@ func (t *Table[C]) makeRoom(now time.Duration) {
 		return
 	}
 	t.sweepAt = now + time.Second
-	maps.DeleteFunc(t.accounts, func(_ string, a *account) bool { return a.holders == 0 && now >= a.barredUntil })
+	maps.DeleteFunc(t.accounts, func(_ string, a *account) bool { return a.holders == 0 && now >= max(a.barredUntil, a.noHoldsUntil) })
 	scarce := func(used, limit int) bool { return used > limit-limit/8 }
 	for _, h := range t.holders {
 		needed := scarce(t.stats.Callbacks, t.Limits.Total) || scarce(h.account.callbacks, t.Limits.Account)

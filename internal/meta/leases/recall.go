@@ -164,7 +164,7 @@ func (t *Table[C]) Vacate(dir uint64) {
 func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if h == nil || h.barred(now) || !t.history.alone(now, dir, by) {
+	if h == nil || h.barred(now) || now < max(h.noHoldsUntil, h.account.noHoldsUntil) || !t.history.alone(now, dir, by) {
 		return false
 	}
 	// The hold needs this callback, and unzip sets a directory's mode just before it fills it.
@@ -190,6 +190,7 @@ func (t *Table[C]) MayDelegate(now time.Duration, h *Holder, dir, by uint64) boo
 
 func (t *Table[C]) expireRecalls(now time.Duration) {
 	t.endRecalls(func(r *recall) bool {
+		r.chargeBacklog(now)
 		expired := t.expired(now, r)
 		// A lease that was nearly over gave its holder no time to answer.
 		if expired && r.holder != nil && r.deadline-r.sent >= wire.CacheLease/2 {

@@ -315,3 +315,21 @@ func TestO10ARecallRunsFromItsHoldersLastProgress(t *testing.T) {
 	s.wait(holdGrace)
 	s.resumes("rival")
 }
+
+func TestL2AHolderThatKeptOthersWaitingLongGetsNoHoldForAWhile(t *testing.T) {
+	s := newStory(t)
+	ada := s.mount("ada")
+	s.caches(ada, holdA)
+	ada.BeginDelay()
+	s.admits("rival", holdA)
+	s.wait(30 * time.Second)
+	s.table.Vacate(10)
+	s.resumes("rival")
+	s.table.Leave(s.now, ada)
+	s.wait(4 * time.Minute)
+	again := s.mount("ada")
+	s.want("a hold", s.table.MayHold(s.now, again, 11, 2), false)
+	s.want("a callback", s.caches(again, dirB), true)
+	s.wait(time.Minute)
+	s.want("a hold, later", s.table.MayHold(s.now, again, 11, 2), true)
+}

@@ -56,7 +56,7 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 		p.sessions.Excuse(c.Session)()
 		return nil, wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", c.From.Who)
 	}
-	return reply, p.sessions.Keep(c.Session, holds)
+	return reply, p.sessions.KeepFor(c.From.Who, c.Session, holds)
 }
 
 // Upkeep answers a store, or an administrator's request about stores.

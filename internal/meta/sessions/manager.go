@@ -36,6 +36,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -65,6 +66,7 @@ type Manager struct {
 	primary Primary
 	tuning  config.Tuning
 	log     *slog.Logger
+	room    *limits.Pool // for holds
 
 	mu       sync.Mutex
 	surveyed bool // sessions has every session that was open when the epoch began
@@ -132,13 +134,14 @@ type session struct {
 
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold
+	share     share
 	gone      bool
 }
 
 // New returns a manager whose epoch begins now.
 func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Manager {
 	return &Manager{
-		primary: primary, tuning: tuning, log: log,
+		primary: primary, tuning: tuning, log: log, room: newRoom(),
 		sessions: map[uint64]*session{}, holds: map[uint64]map[uint64]hold{},
 		retained: retained{map[copyName]retainedCopy{}, map[purpose]usage{}},
 	}
@@ -198,11 +201,19 @@ func (m *Manager) HeardAgain(id uint64) {
 
 // Keep notes that a session is alive, and replaces the list of what it holds.
 func (m *Manager) Keep(id uint64, holds []*wire.Hold) error {
+	return m.KeepFor(limits.Person{}, id, holds)
+}
+
+// KeepFor is Keep within the room that a person has over all their sessions. Without room, the last list stands.
+func (m *Manager) KeepFor(who limits.Person, id uint64, holds []*wire.Hold) error {
 	s := m.heard(id)
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
-	if !s.gone {
-		m.replaceHolds(id, s, holds[:min(len(holds), maxHolds)])
+	if kept := holds[:min(len(holds), maxHolds)]; !s.gone {
+		if !s.share.resize(m.room, who, len(kept)) {
+			return wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", who)
+		}
+		m.replaceHolds(id, s, kept)
 	}
 	if len(holds) > maxHolds {
 		return wire.Errorf(wire.OverLimit, "a client may keep %d files open", maxHolds)
@@ -279,6 +290,7 @@ func (m *Manager) forget(id uint64, s *session) {
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
 	s.gone = true
+	s.share.resize(m.room, s.share.who, 0)
 	m.replaceHolds(id, s, nil)
 	m.mu.Lock()
 	defer m.mu.Unlock()

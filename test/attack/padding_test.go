@@ -10,11 +10,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
-// gLiveHeap returns how many MiB a server still uses after a garbage collection.
-func gLiveHeap(t *testing.T, g *target, server string) int {
+// liveHeap returns how many MiB a server still uses after a garbage collection.
+func liveHeap(t *testing.T, g *target, server string) int {
 	for _, p := range g.State().Processes {
 		for i := 0; i < 3 && p.Name == server; i++ { // pools take two to empty
 			response, err := http.Get(p.Metrics + "/debug/pprof/heap?gc=1")
@@ -56,12 +55,12 @@ func TestG10APaddedMessageIsNotKeptBeyondItsAccountsLimit(t *testing.T) {
 		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			m, before := g.connect(t, "mallory"), gLiveHeap(t, g, primary)
+			m, before := g.connect(t, "mallory"), liveHeap(t, g, primary)
 			for range messages {
 				c.send(m)
 			}
 			m.do(&wire.GetAttr{File: root}) // all before it have then been dealt with
-			grown := gLiveHeap(t, g, primary) - before
+			grown := liveHeap(t, g, primary) - before
 			if t.Logf("the primary has grown by %d MiB", grown); grown > limit {
 				t.Errorf("%d messages from one user have made the primary keep %d MiB", messages, grown)
 			}
@@ -69,13 +68,11 @@ func TestG10APaddedMessageIsNotKeptBeyondItsAccountsLimit(t *testing.T) {
 	}
 }
 
-// What limits an account's open files is the rate at which its lists arrive. But a list stays in force
-// for the ten minutes that a silent session lasts, so those of many sessions add up.
+// A list of open files stays in force for the ten minutes that a silent session lasts, so those of many sessions add up.
 func TestG14AnAccountsOpenFilesAreBoundedOverItsSessions(t *testing.T) {
-	knownbug.Open(t, "G14")
 	g := newTarget(t)
 	const sessions, each, limit = 8, 1 << 18, 256 // MiB
-	before, held := gLiveHeap(t, g, primary), 0
+	before, held := liveHeap(t, g, primary), 0
 	for range sessions {
 		m, keep := g.connect(t, "mallory"), new(wire.KeepAlive)
 		for i := range uint64(each) {
@@ -86,7 +83,7 @@ func TestG14AnAccountsOpenFilesAreBoundedOverItsSessions(t *testing.T) {
 		}
 		time.Sleep(2100 * time.Millisecond)
 	}
-	if grown := gLiveHeap(t, g, primary) - before; grown > limit {
+	if grown := liveHeap(t, g, primary) - before; grown > limit {
 		t.Errorf("one user, who may have about 250,000 files open, has %d, and they take %d MiB of the primary", held, grown)
 	}
 }

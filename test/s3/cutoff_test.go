@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -120,5 +121,32 @@ func TestH9ASyncAtACutOffSiteDeletesNothing(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(local, name)); err != nil {
 			t.Errorf("%s is in the bucket, and a sync from the bucket deleted it: %q", name, output)
 		}
+	}
+}
+
+// The completion is in the primary's journal, and cannot be committed yet. A flagged look finds the object.
+func TestX71ACompletionWhoseOutcomeIsUnknownIsNotCalledRefused(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const standby = "northgate-meta2"
+	w := newWorld(t)
+	ctx, north, key := t.Context(), w.adaAt(t, gridtest.North), "joined"
+	w.Kill(gridtest.South)
+	w.WaitFor("one site to go on", func(r *status.Report) bool { return r.Mode == status.SingleSite })
+	begun, err := north.CreateMultipartUpload(ctx, &awss3.CreateMultipartUploadInput{Bucket: usualBucket, Key: &key})
+	succeed(t, err)
+	number := new(int32(1))
+	part, err := north.UploadPart(ctx, &awss3.UploadPartInput{Bucket: usualBucket, Key: &key, UploadId: begun.UploadId, PartNumber: number, Body: bytes.NewReader([]byte("whole"))})
+	succeed(t, err)
+
+	w.BreakDisk(faultfs.Hang, standby)
+	_, err = north.CompleteMultipartUpload(ctx, &awss3.CompleteMultipartUploadInput{
+		Bucket: usualBucket, Key: &key, UploadId: begun.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: number, ETag: part.ETag}}},
+	}, func(o *awss3.Options) { o.RetryMaxAttempts = 1 })
+	w.MendDisk(standby)
+	w.WaitFor("changes to be taken again", func(r *status.Report) bool { return r.Mode == status.SingleSite })
+	if codeOf(err) == "ServiceUnavailable" && startOf(ctx, north, key) == "whole" {
+		t.Errorf("the object was made by a request that was refused: %v", err)
 	}
 }

@@ -54,6 +54,9 @@ func (x *exchange) completed(in *awss3.CompleteMultipartUploadInput, otherwise e
 	if etag, _ := vgw.ComputeMultipartETagFromPartETags(in.MultipartUpload.Parts); o == nil || uploadID(o.Upload) != *in.UploadId || o.ETag != etag {
 		return record{}, otherwise
 	}
+	if x.isStale() && errors.Is(otherwise, client.ErrUnknownOutcome) {
+		return record{}, otherwise // a refusal would say that nothing has changed
+	}
 	return o.record, x.unlessStale(nil)
 }
 

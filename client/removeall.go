@@ -27,7 +27,8 @@ func (d *Dir) RemoveAll(ctx context.Context, name string) error {
 }
 
 // RemoveTree is RemoveAll for the very file or directory that top describes. If the name
-// has another, it removes nothing and fails with ErrChanged.
+// has another, it removes nothing and fails with ErrChanged. It also stops with that if the
+// directory is renamed meanwhile, and so removes nothing under its new name.
 func (d *Dir) RemoveTree(ctx context.Context, name string, top *Info) error {
 	if !top.IsDir() {
 		return d.RemoveVersion(ctx, name, top.Version())
@@ -51,11 +52,26 @@ func (d *Dir) removeAll(ctx context.Context, name string, only *Info) error {
 	if err != nil {
 		return err
 	}
-	ctx, fail := context.WithCancelCause(ctx)
+	work, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	r := removal{workers: parallel.New(), fail: fail}
-	r.tree(ctx, dir, &Info{name: string(last), attr: top.attr}, 0)
-	return context.Cause(ctx)
+	if only != nil {
+		r.while = only.Version().expectedAt(dir, last)
+	}
+	r.tree(work, dir, &Info{name: string(last), attr: top.attr}, 0)
+	if err = context.Cause(work); errors.Is(err, ErrChanged) && top.isRemoved(ctx) { // by another's removal
+		return nil
+	}
+	return err
+}
+
+// isRemoved reports whether a directory is known to have no name any more.
+func (at *place) isRemoved(ctx context.Context) bool {
+	now, err := at.info(ctx, "")
+	if err != nil {
+		return errors.Is(err, wire.Gone) && !errors.Is(err, ErrStale)
+	}
+	return now.attr.Nlink == 0 && !now.stale
 }
 
 // absent reports whether an error shows for certain that there is no such file.
@@ -65,6 +81,13 @@ func absent(err error) bool { return errors.Is(err, wire.NotFound) && !errors.Is
 type removal struct {
 	workers *parallel.Group
 	fail    context.CancelCauseFunc
+	while   *wire.Expect // if set, what each step depends on
+}
+
+func (r *removal) remove(ctx context.Context, dir *Dir, name string, directory bool) error {
+	remove := &wire.Remove{Dir: dir.ref, Name: []byte(name), Directory: directory}
+	_, err := dir.client.do(ctx, &wire.Request{Expect: r.while, Op: &wire.Request_Remove{Remove: remove}})
+	return err
 }
 
 func (r *removal) check(ctx context.Context, dir *Dir, name string, err error) {
@@ -86,7 +109,7 @@ func (r *removal) tree(ctx context.Context, parent *Dir, top *Info, depth int) {
 		err = r.emptyDeep(ctx, at)
 	}
 	if err == nil {
-		err = parent.remove(ctx, top.name, top.IsDir())
+		err = r.remove(ctx, parent, top.name, top.IsDir())
 	}
 	r.check(ctx, parent, top.name, err)
 }
@@ -104,7 +127,7 @@ func (r *removal) empty(ctx context.Context, at *place, depth int) error {
 		case child.IsDir():
 			r.workers.Branch(&children, func() { r.tree(ctx, &at.Dir, child, depth+1) })
 		default:
-			r.workers.Leaf(ctx, &children, 1, func() { r.check(ctx, &at.Dir, child.name, at.remove(ctx, child.name, false)) })
+			r.workers.Leaf(ctx, &children, 1, func() { r.check(ctx, &at.Dir, child.name, r.remove(ctx, &at.Dir, child.name, false)) })
 		}
 	}
 	return ctx.Err()
@@ -140,10 +163,10 @@ func (r *removal) removeEntries(ctx context.Context, at *place) (*wire.Ref, erro
 		case child == nil:
 			return nil, err
 		case !child.IsDir():
-			r.workers.Leaf(ctx, &files, 1, func() { r.check(ctx, &at.Dir, "", at.remove(ctx, child.name, false)) })
+			r.workers.Leaf(ctx, &files, 1, func() { r.check(ctx, &at.Dir, "", r.remove(ctx, &at.Dir, child.name, false)) })
 			continue
 		}
-		if err := at.remove(ctx, child.name, true); errors.Is(err, wire.NotEmpty) {
+		if err := r.remove(ctx, &at.Dir, child.name, true); errors.Is(err, wire.NotEmpty) {
 			return child.attr.Ref(), nil
 		} else if err != nil && !absent(err) {
 			return nil, err

@@ -99,3 +99,80 @@ func TestG13RepeatedMovesNeverLoseTheirSource(t *testing.T) {
 		}
 	}
 }
+
+// slowTree makes a directory that takes a while to delete, and returns the name that goes last.
+func slowTree(t *testing.T, files *client.Client, top string) (last string) {
+	const size = 1500
+	succeed(t, files.Mkdir(t.Context(), top, 0o755))
+	var makers sync.WaitGroup
+	for maker := range 100 {
+		makers.Go(func() {
+			for i := maker; i < size; i += 100 {
+				if err := files.WriteFile(t.Context(), fmt.Sprintf("%s/f%04d", top, i), nil, 0o644); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	makers.Wait()
+	return fmt.Sprintf("f%04d", size-1)
+}
+
+// A DELETE is of a name. Once a MOVE has been confirmed, the tree is another's, whose files nobody has asked to delete.
+func TestX110ADeleteDoesNotFollowATreeThatIsMoved(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	ctx, files := t.Context(), w.ClientOf("ada", gridtest.North)
+	near, far := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	for round := range 3 {
+		from, to := fmt.Sprint("/scratch", round), fmt.Sprint("/kept", round)
+		last := slowTree(t, files, from)
+		deleted := make(chan int, 1)
+		go func() {
+			if r, err := far.try("DELETE "+from, nil); err != nil {
+				t.Error(err)
+				deleted <- 0
+			} else {
+				deleted <- r.StatusCode
+			}
+		}()
+		for begun := false; !begun && len(deleted) == 0; {
+			_, err := files.Stat(ctx, from+"/f0000")
+			begun = err != nil
+		}
+		moved, err := near.try("MOVE "+from, nil, "Destination: "+to)
+		succeed(t, err)
+		if moved.StatusCode != 201 {
+			t.Logf("the DELETE was quicker, with %d", <-deleted)
+			continue
+		}
+		saved, err := near.try("PUT "+to+"/"+last, strings.NewReader("new"))
+		succeed(t, err)
+		status := <-deleted
+		if got, err := files.ReadFile(ctx, to+"/"+last); status == 204 || saved.StatusCode/100 != 2 || string(got) != "new" {
+			t.Errorf("a DELETE of %s got %d. A MOVE to %s got 201, a later PUT there %d, and that file is %q, %v", from, status, to, saved.StatusCode, got, err)
+		}
+	}
+}
+
+// Neither takes the other's success for a tree that has been moved.
+func TestX110DeletesOfOneTreeAtOnceAreNotRefused(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	slowTree(t, w.ClientOf("ada", gridtest.North), "/scratch")
+	var deletes sync.WaitGroup
+	for _, site := range []string{gridtest.North, gridtest.South} {
+		ada := w.visit(t, site, "ada")
+		ada.want(200, "HEAD /scratch/f0000", "")
+		deletes.Go(func() {
+			if r, err := ada.try("DELETE /scratch", nil); err != nil {
+				t.Error(err)
+			} else if r.StatusCode != 204 && r.StatusCode != 404 {
+				t.Errorf("at %s: %s: %s", site, r.Status, r.body)
+			}
+		})
+	}
+	deletes.Wait()
+}

@@ -168,7 +168,7 @@ func (x *exchange) remove() error {
 		return err
 	case info.IsDir():
 		if err = x.onTree(func() error { return x.grid.RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {
-			return errOvertaken
+			return refuse(http.StatusConflict, "someone else moved or replaced that directory meanwhile, so no more of it was deleted")
 		}
 	default:
 		err = x.grid.RemoveVersion(x.ctx, x.path, version)

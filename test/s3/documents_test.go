@@ -60,3 +60,23 @@ func TestG15AKeysDocumentsStayWithinItsMemory(t *testing.T) {
 		}
 	}
 }
+
+// A million attributes are decoded to hundreds of MiB, in a document of one element.
+func TestX113ADocumentOfManyAttributesIsNotDecoded(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t)
+	for attributes, want := range map[int]int{1: http.StatusOK, 800_000: http.StatusBadRequest} {
+		document := "<Tagging" + strings.Repeat(` a=""`, attributes) + "><TagSet></TagSet></Tagging>"
+		succeed(t, putObject(t.Context(), w.adaAt(t, gridtest.North), "key", ""))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, w.urls[gridtest.North+"-s3"]+"/partly/key?tagging", strings.NewReader(document))
+		succeed(t, err)
+		w.sign(t, request, "UNSIGNED-PAYLOAD")
+		response, err := w.webClient(t).Do(request)
+		succeed(t, err)
+		response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("%d attributes got %s", attributes, response.Status)
+		}
+	}
+}

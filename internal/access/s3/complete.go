@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -65,11 +66,6 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 	if err != nil {
 		return record{}, err
 	}
-	if t.private = t.private || u.Private; t.private {
-		if err := x.checkReplaceable(t); err != nil {
-			return record{}, err
-		}
-	}
 	all, version, err := x.readParts(u.Multipart)
 	if err != nil {
 		return record{}, err
@@ -77,6 +73,11 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 	parts, err := chooseParts(all, in)
 	if err != nil {
 		return record{}, err
+	}
+	if t.private = t.private || u.Private || slices.ContainsFunc(parts, func(p part) bool { return p.Private }); t.private {
+		if err := x.checkReplaceable(t); err != nil {
+			return record{}, err
+		}
 	}
 	if t.ifVersion, err = x.versionToReplace(t, parts); err != nil {
 		return record{}, err

@@ -13,9 +13,11 @@ import (
 const (
 	// maxElements has room for the parts of an upload, each with a number, an ETag, a size and a checksum.
 	maxElements = 6 * maxParts
+	// maxAttributes is held against every equals sign, so it has room for those of keys and checksums.
+	maxAttributes = 2 * maxElements
 	// userDocuments is how many bytes of them a user may have at work.
 	userDocuments = 2 << 20
-	// maxCharge is all that one counts for: beyond it, maxElements is what bounds the cost.
+	// maxCharge is all that one counts for: beyond it, those two are what bound the cost.
 	maxCharge = userDocuments / 2
 )
 
@@ -36,7 +38,7 @@ func (x *exchange) admitDocument(c fiber.Ctx, room *semaphore.Weighted) error {
 	}
 	x.atEnd(func() { room.Release(charge) })
 	text := c.Request().Body()
-	if bytes.Count(text, []byte("<"))-bytes.Count(text, []byte("</")) > maxElements {
+	if bytes.Count(text, []byte("<"))-bytes.Count(text, []byte("</")) > maxElements || bytes.Count(text, []byte("=")) > maxAttributes {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	return nil

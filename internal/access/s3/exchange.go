@@ -32,7 +32,12 @@ const (
 	sitesHeader      = "Twinfs-Sites"
 )
 
-const aclHeader = "x-amz-acl"
+const (
+	aclHeader  = "x-amz-acl"
+	privateACL = "private"
+	// neutralACL asks for nothing. It is the one that Amazon takes for a bucket whose rights are not set by ACLs.
+	neutralACL = "bucket-owner-full-control"
+)
 
 var answered = monitor.New.NewCounterVec(prometheus.CounterOpts{
 	Name: "twinfs_s3_requests_total", Help: "Requests that the S3 gateway answered.",
@@ -233,8 +238,8 @@ func checkChange(c fiber.Ctx) error {
 		case "content-range", "if-unmodified-since":
 			return notImplemented("the header " + name + " on a change")
 		case aclHeader:
-			if len(value) > 0 && string(value) != "private" {
-				return notImplemented(`any ACL but "private"; rights are the file system's`)
+			if acl := string(value); acl != "" && acl != privateACL && acl != neutralACL {
+				return notImplemented("any ACL but " + privateACL + " and " + neutralACL + "; rights are the file system's")
 			}
 		case "if-match", "x-amz-copy-source", "x-amz-copy-source-if-match":
 			understood = strings.Trim(string(value), `"`) != ""
@@ -287,10 +292,10 @@ func (x *exchange) describe(info *client.Info) {
 	x.http.Response.Header.Set(sitesHeader, strings.Join(info.Sites(), ","))
 }
 
-// asksPrivate reports whether what the request makes is to be its user's alone. No other ACL gets this far.
+// asksPrivate reports whether what the request makes is to be its user's alone.
 func (x *exchange) asksPrivate() bool {
 	for name, value := range x.http.Request.Header.All() {
-		if strings.EqualFold(string(name), aclHeader) && len(value) > 0 {
+		if strings.EqualFold(string(name), aclHeader) && string(value) == privateACL {
 			return true
 		}
 	}

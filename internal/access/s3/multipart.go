@@ -124,6 +124,8 @@ func (backend) UploadPartCopy(ctx context.Context, in *awss3.UploadPartCopyInput
 				return err
 			} else if ontoItself {
 				p.Of = [2]uint64{source.info.Inode(), source.info.Generation()}
+			} else {
+				p.Private = source.isPrivate()
 			}
 			offset, length, err := vgw.ParseCopySourceRange(source.size(), aws.ToString(in.CopySourceRange))
 			if err != nil {

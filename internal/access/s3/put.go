@@ -246,6 +246,8 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 			return nil, errSourceChanged
 		}
 		t.ifVersion = source.info.Version()
+	} else if source.isPrivate() { // a client that moves an object does not ask again
+		t.private = true
 	}
 	info, r, err := x.put(t, contents, h, tags)
 	if ontoItself && errors.Is(err, client.ErrChanged) {

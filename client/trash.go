@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"iter"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,13 +37,13 @@ type Trashed struct {
 }
 
 // Trash lists what was deleted at or below a path, and is the caller's to restore.
-// The path need not exist any more. Within a project, the oldest comes first. An error
-// is the last thing yielded.
+// The path need not exist any more. Within a project, the oldest comes first, except that
+// files whose paths are too long to be spelt may come last. An error is the last thing yielded.
 func (d *Dir) Trash(ctx context.Context, name string) iter.Seq2[Trashed, error] {
 	return func(yield func(Trashed, error) bool) {
 		above, whole, err := d.survivor(ctx, name)
 		if err == nil {
-			err = above.eachTrashed(ctx, func(t Trashed) bool { return !t.within(whole) || yield(t, nil) })
+			err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool { return yield(t, nil) })
 		}
 		d.describe(ctx, &err, "trash", name)
 		if err != nil {
@@ -73,8 +74,46 @@ func (d *Dir) survivor(ctx context.Context, name string) (*Dir, string, error) {
 	}
 }
 
-func (t Trashed) within(whole string) bool {
-	return whole == "/" || t.Path == whole || strings.HasPrefix(t.Path, whole+"/")
+// unspelt begins a path that the trash cannot spell, as it is too long or its directory is gone.
+const unspelt = "?/"
+
+// eachTrashedAt visits what was deleted at or below a path, which is below d.
+func (d *Dir) eachTrashedAt(ctx context.Context, whole string, visit func(Trashed) bool) error {
+	var dirs []uint64                   // that are known to be within whole
+	uncertain := map[uint64][]Trashed{} // by directory
+	more := true
+	take := func(t Trashed) {
+		if more = more && visit(t); t.Mode.IsDir() {
+			dirs = append(dirs, t.Inode)
+		}
+	}
+	err := d.eachTrashed(ctx, func(t Trashed) bool {
+		if whole == "/" || t.Path == whole || strings.HasPrefix(t.Path, whole+"/") {
+			take(t)
+		} else if strings.HasPrefix(t.Path, unspelt) {
+			uncertain[t.parent] = append(uncertain[t.parent], t)
+		}
+		return more
+	})
+	if err != nil || !more || len(uncertain) == 0 {
+		return err
+	}
+	// A directory that still exists can be asked which of them are below it.
+	switch at, err := d.walk(ctx, whole, false); {
+	case err == nil && at.kind == syscall.S_IFDIR:
+		if err := at.eachTrashed(ctx, func(t Trashed) bool { dirs = append(dirs, t.parent); return true }); err != nil {
+			return err
+		}
+	case err != nil && !absent(err) && !errors.Is(err, wire.NotDirectory):
+		return err
+	}
+	for i := 0; i < len(dirs); i++ {
+		for _, t := range uncertain[dirs[i]] {
+			take(t)
+		}
+		delete(uncertain, dirs[i])
+	}
+	return nil
 }
 
 func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
@@ -162,16 +201,11 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &restoration{client: d.client, workers: parallel.New(), fail: fail, inside: map[uint64]map[string]Trashed{}, pathless: map[uint64]bool{}}
+	r := &restoration{client: d.client, workers: parallel.New(), fail: fail, inside: map[uint64]map[string]Trashed{}}
 	var top Trashed
-	err = above.eachTrashed(ctx, func(t Trashed) bool {
+	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool {
 		switch {
 		case t.Deleted.Before(o.Since):
-		case !t.within(whole):
-			if strings.HasPrefix(t.Path, "?/") { // its path may just be too long to be spelt
-				r.note(t)
-				r.pathless[t.Inode] = true
-			}
 		case t.Path != whole:
 			r.note(t)
 		case t.Inode == o.Inode || o.Inode == 0 && t.Deleted.After(top.Deleted):
@@ -182,9 +216,8 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	if err == nil {
 		err = r.begin(ctx, d, name, top, o)
 	}
-	if blocked := r.blocked.Load(); blocked != nil {
-		fail(wire.Errorf(wire.Exists, "what was in %s stays in the trash, as its name is taken by a file, or a directory "+
-			"with another owner or other permissions; restore it to another path", *blocked))
+	if why := r.incomplete.Load(); why != nil {
+		fail(*why)
 	}
 	return Restored{r.files.Load(), r.left.Load()}, cmp.Or(err, context.Cause(ctx))
 }
@@ -195,11 +228,19 @@ type restoration struct {
 	workers *parallel.Group
 	fail    context.CancelCauseFunc
 	inside  map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
-	// pathless has those that may be outside the tree, by inode. They come back only with their directories.
-	pathless map[uint64]bool
 
 	files, left atomic.Int64
-	blocked     atomic.Pointer[string] // a directory whose contents were left
+	incomplete  atomic.Pointer[error] // why some were left whose names may be free
+
+	mu       sync.Mutex
+	postpone bool      // merges wait in taken
+	taken    []takenBy // deleted directories whose names others have
+}
+
+// takenBy is a deleted directory, and the one in which its name is taken.
+type takenBy struct {
+	Trashed
+	dir *Dir
 }
 
 func (r *restoration) note(t Trashed) {
@@ -222,10 +263,19 @@ func (r *restoration) begin(ctx context.Context, d *Dir, name string, top Trashe
 		if err = r.tree(ctx, dir, string(last), top); !errors.Is(err, wire.Exists) {
 			return err
 		}
-		if o.To == "" && len(r.inside[top.Inode]) > 0 {
-			return r.merge(ctx, dir, string(last), top)
+		parents := r.outermost()
+		if delete(parents, top.Inode); o.Inode != 0 {
+			clear(parents)
 		}
-		return wire.Errorf(wire.Exists, "nothing is replaced; restore it to another path")
+		if o.To != "" || len(parents) == 0 && len(r.inside[top.Inode]) == 0 {
+			return wire.Errorf(wire.Exists, "nothing is replaced; restore it to another path")
+		}
+		at, err := dir.toChange().walk(ctx, string(last), false)
+		if err != nil {
+			return err
+		}
+		r.around(ctx, &at.Dir, parents)
+		return r.merge(ctx, dir, string(last), top)
 	}
 	parents := r.outermost()
 	if len(parents) == 0 || o.Inode != 0 {
@@ -247,9 +297,7 @@ func (r *restoration) outermost() map[uint64]string {
 	parents := map[uint64]string{}
 	for parent, names := range r.inside {
 		for _, t := range names {
-			if !r.pathless[t.Inode] {
-				parents[parent] = path.Dir(t.Path)
-			}
+			parents[parent] = path.Dir(t.Path)
 		}
 	}
 	for _, names := range r.inside {
@@ -260,21 +308,53 @@ func (r *restoration) outermost() map[uint64]string {
 	return parents
 }
 
-// around restores in place below a directory that was not deleted.
+// around restores in place below a directory that was not deleted. Of the directories that have had one
+// path, the present one gets its files back first, and then the earlier ones, from the last to be deleted.
+// That one was removed from the deepest directory that still exists.
 func (r *restoration) around(ctx context.Context, top *Dir, parents map[uint64]string) {
 	var dirs sync.WaitGroup
-	defer dirs.Wait()
+	r.postpone = true
 	for parent, where := range parents {
-		r.workers.Branch(&dirs, func() {
-			switch at, err := top.walk(ctx, where, false); {
-			case err == nil && at.kind == syscall.S_IFDIR && at.ref.Ino == parent:
-				r.contents(ctx, &at.Dir, parent)
-			case err == nil || absent(err) || errors.Is(err, wire.NotDirectory): // an earlier directory of that name
-				r.left.Add(r.countBelow(parent))
-			default:
-				r.fail(err)
-			}
-		})
+		r.workers.Branch(&dirs, func() { r.inPlace(ctx, top, parent, where) })
+	}
+	dirs.Wait()
+	r.postpone = false
+
+	slices.SortFunc(r.taken, func(a, b takenBy) int { return len(b.dir.names) - len(a.dir.names) })
+	for i, t := range r.taken {
+		if i > 0 && len(t.dir.names) != len(r.taken[i-1].dir.names) {
+			dirs.Wait()
+		}
+		r.workers.Branch(&dirs, func() { r.check(t.Trashed, r.merge(ctx, t.dir, path.Base(t.Path), t.Trashed)) })
+	}
+	dirs.Wait()
+}
+
+// inPlace puts back what was deleted from one directory, if that still has its path.
+func (r *restoration) inPlace(ctx context.Context, top *Dir, parent uint64, where string) {
+	if parent == top.ref.Ino {
+		r.contents(ctx, top, parent)
+		return
+	}
+	if strings.HasPrefix(where+"/", unspelt) {
+		r.left.Add(r.countBelow(parent))
+		r.incomplete.Store(new(wire.Errorf(wire.NameTooLong, "some files stay in the trash, as their paths are too long or their "+
+			"directories are gone; name each one's own directory, or restore them to other paths")))
+		return
+	}
+	switch at, err := top.walk(ctx, where, false); {
+	case err == nil && at.kind == syscall.S_IFDIR && at.ref.Ino == parent:
+		r.contents(ctx, &at.Dir, parent)
+	case err == nil || absent(err) || errors.Is(err, wire.NotDirectory): // an earlier directory of that name
+		r.left.Add(r.countBelow(parent))
+	default:
+		r.fail(err)
+	}
+}
+
+func (r *restoration) check(t Trashed, err error) {
+	if err != nil {
+		r.fail(fmt.Errorf("%s: %w", t.Path, err))
 	}
 }
 
@@ -299,6 +379,12 @@ func (r *restoration) tree(ctx context.Context, dir *Dir, name string, t Trashed
 
 // merge is tree for a file whose name is taken. It stays in the trash, but what was in it need not.
 func (r *restoration) merge(ctx context.Context, dir *Dir, name string, t Trashed) error {
+	if r.postpone && len(r.inside[t.Inode]) > 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.taken = append(r.taken, takenBy{t, dir})
+		return nil
+	}
 	r.left.Add(1)
 	if len(r.inside[t.Inode]) == 0 {
 		return nil
@@ -311,7 +397,8 @@ func (r *restoration) merge(ctx context.Context, dir *Dir, name string, t Trashe
 		r.contents(ctx, &at.Dir, t.Inode)
 	} else {
 		r.left.Add(r.countBelow(t.Inode))
-		r.blocked.Store(&t.Path)
+		r.incomplete.Store(new(wire.Errorf(wire.Exists, "what was in %s stays in the trash, as its name is taken by a file, or a directory "+
+			"with another owner or other permissions; restore it to another path", t.Path)))
 	}
 	return nil
 }
@@ -319,10 +406,10 @@ func (r *restoration) merge(ctx context.Context, dir *Dir, name string, t Trashe
 // mayGiveWayTo reports whether a deleted directory's files would be as private in another. An ACL
 // is an extended attribute, and the trash does not show the old one's.
 func (t Trashed) mayGiveWayTo(now *wire.Attr) bool {
-	const groupBits = 0o070
+	const notOwner = 0o077
 	mode := fileMode(now.GetMode())
-	private := mode&groupBits == 0 || int(now.GetGid()) == t.gid && !now.GetHasXattrs() && !t.hasXattrs
-	return mode.IsDir() && int(now.GetUid()) == t.UID && mode.Perm()&^t.Mode.Perm()&0o077 == 0 && private
+	private := mode&notOwner == 0 || int(now.GetGid()) == t.gid && !now.GetHasXattrs() && !t.hasXattrs
+	return mode.IsDir() && int(now.GetUid()) == t.UID && mode.Perm()&^t.Mode.Perm()&notOwner == 0 && private
 }
 
 // contents puts what was deleted from one directory into another, or the same.
@@ -335,9 +422,7 @@ func (r *restoration) contents(ctx context.Context, dir *Dir, from uint64) {
 			if errors.Is(err, wire.Exists) {
 				err = r.merge(ctx, dir, name, t)
 			}
-			if err != nil {
-				r.fail(fmt.Errorf("%s: %w", t.Path, err))
-			}
+			r.check(t, err)
 		}
 		if len(r.inside[t.Inode]) > 0 {
 			r.workers.Branch(&children, restore)

@@ -113,3 +113,65 @@ func TestX53ARestoreReachesFilesWithVeryLongPaths(t *testing.T) {
 		t.Error("the restore succeeded, and the deepest file is not back")
 	}
 }
+
+// A job clears its directory, makes it again and fills it. Then some of the new files are removed by mistake.
+func TestX100ARestoreTakesTheLastFileOfADirectoryThatWasMadeAgain(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	for top, restored := range map[string]string{"/p/a": "/p/a/out", "/p/b": "/p/b"} {
+		for _, name := range []string{"f", "sub/f", "sub/g", "only-first"} {
+			putText(t, c, top+"/out/"+name, "first")
+		}
+		g.Run("rm", "-r", top+"/out")
+		putText(t, c, top+"/out/sub/g", "second")
+		g.Run("rm", "-r", top+"/out/sub")
+		for _, name := range []string{"f", "sub/f", "only-last"} {
+			putText(t, c, top+"/out/"+name, "last")
+			succeed(t, c.Remove(t.Context(), top+"/out/"+name))
+		}
+		g.Run("trash", "restore", restored)
+		for name, want := range map[string]string{"f": "last", "sub/f": "last", "sub/g": "second", "only-first": "first", "only-last": "last"} {
+			if got := textOf(t, c, top+"/out/"+name); got != want {
+				t.Errorf("after a restore of %s, %s has %q, want %q", restored, name, got, want)
+			}
+		}
+	}
+}
+
+// A mode of 0705 shuts out the directory's group, and so depends on which that is.
+func TestX104ATreeDoesNotGoWhereAGroupIsNoLongerShutOut(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	putText(t, c, "/p/out/f", "secret")
+	succeed(t, c.Chown(t.Context(), "/p/out", 0, 4711))
+	succeed(t, c.Chmod(t.Context(), "/p/out", 0o705))
+	g.Run("rm", "-r", "/p/out")
+	succeed(t, c.Mkdir(t.Context(), "/p/out", 0o705))
+	wantRefusal(t, g, "other permissions", "trash", "restore", "/p/out")
+}
+
+func TestX105NoCommandOfTheTrashPassesOverAVeryLongPath(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	deep := strings.Repeat("/"+strings.Repeat("x", 250), 20)
+	for _, name := range []string{"/p/a/near", "/p/a" + deep + "/far", "/p/b" + deep + "/other", "/p/c" + deep + "/last"} {
+		putText(t, c, name, "precious")
+		succeed(t, c.Remove(t.Context(), name))
+	}
+	if output, err := g.Try("trash", "restore", "/p/a"); err == nil {
+		t.Errorf("the restore left a file, and succeeded with %q", output)
+	}
+	if _, err := g.Try("trash", "restore", "/p/a"+deep); err != nil || textOf(t, c, "/p/a"+deep+"/far") != "precious" {
+		t.Error("a restore of the file's own directory does not bring it back")
+	}
+	g.Run("trash", "empty", "/p/b")
+	if left := g.Run("trash", "list", "/"); strings.Contains(left, "/other") || !strings.Contains(left, "/last") {
+		t.Errorf("after that of /p/b was emptied, the trash has:\n%.300s", left)
+	}
+}

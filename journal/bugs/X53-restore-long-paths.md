@@ -2,6 +2,6 @@
 
 - **Showed:** a tree came back without its deepest files, and the command succeeded.
 - **Cause:** the listing spells them `?/NAME`, and they were chosen by path.
-- **Fix:** they come back with their directory, which is known by its number. One whose directory was not deleted is still found only by `trash list /`.
+- **Fix:** they come back with their directory, which is known by its number. See X105 for the rest.
 - **Test:** `TestX53ARestoreReachesFilesWithVeryLongPaths`.
 - **Cost:** none.

@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -226,5 +227,43 @@ func TestT4ATrashThatIsTurnedOnAgainKeepsItsTime(t *testing.T) {
 		if g.Run("trash", "on", project); projectAt(t, c, project).Trash != days*24*time.Hour {
 			t.Errorf("%s keeps files for %v, want %d days", project, projectAt(t, c, project).Trash, days)
 		}
+	}
+}
+
+// A mount, like a working directory, stays with its directory when that is renamed from elsewhere.
+func TestX101APathOnAMountIsNotTakenForWhatNowHasItsOldName(t *testing.T) {
+	t.Parallel()
+	g, c := startQuickGrid(t)
+	g.Run("mkdir", "-p", "/p/run")
+	g.Run("trash", "on", "/p")
+	part := g.AddMount(gridtest.North, "--subdir=/p/run")
+	here, err := os.Open(g.Mount(gridtest.North) + "/p/run")
+	succeed(t, err)
+	defer here.Close()
+	workingDir := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), here.Fd())
+	g.Run("trash", "list", part) // the control
+
+	g.Run("mv", "/p/run", "/p/old")
+	for dir, written := range map[string]string{"/": part, workingDir: "."} {
+		putText(t, c, "/p/run/deleted", "precious")
+		succeed(t, c.Remove(t.Context(), "/p/run/deleted"))
+		output, err := runIn(g, dir, "trash", "empty", written)
+		if !strings.Contains(g.Run("trash", "list", "/p"), "/p/run/deleted") {
+			t.Errorf("`twinfs trash empty %s` (%v, %q), which is /p/old, emptied the trash of /p/run", written, err, output)
+		}
+
+		putText(t, c, "/p/old/new/x/y/f", "precious")
+		output, err = runIn(g, dir, "sync", "--delete", written+"/new", "twinfs:/p/old")
+		if textOf(t, c, "/p/old/new/x/y/f") != "precious" {
+			t.Errorf("`twinfs sync --delete %s/new twinfs:/p/old` (%v, %q) deleted its own source", written, err, output)
+		}
+	}
+
+	// The kernel has now found that the name is another's, and has no path for the directory.
+	_, err = os.Stat(g.Mount(gridtest.North) + "/p/run")
+	succeed(t, err)
+	putText(t, c, "/results/thesis", "precious")
+	if output, err := runIn(g, workingDir, "rm", "-r", "results"); textOf(t, c, "/results/thesis") != "precious" {
+		t.Errorf("in /p/old, `twinfs rm -r results` (%v, %q) removed /results", err, output)
 	}
 }

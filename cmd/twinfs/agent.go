@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -113,8 +115,14 @@ func (a *app) leaveMount(ctx context.Context, written string) (string, error) {
 
 // throughMount returns the grid's path for a path on a mount, with the mount, and any other as it is.
 func (a *app) throughMount(ctx context.Context, written string) (string, *agent.Client, error) {
+	if onGrid(written) {
+		return written, nil, nil
+	}
+	if err := checkWorkingDir(written); err != nil {
+		return "", nil, err
+	}
 	m, below, found := agent.Locate(written)
-	if !found || onGrid(written) {
+	if !found {
 		return written, nil, nil
 	}
 	c, err := agent.Dial(ctx, m)
@@ -125,7 +133,19 @@ func (a *app) throughMount(ctx context.Context, written string) (string, *agent.
 	if !a.isOurs(c) || a.shownOn != nil && a.shownOn.Grid != c.Grid {
 		return "", nil, fmt.Errorf("%s is on a mount of another grid; give that grid's --config, or write twinfs:PATH", written)
 	}
-	return c.GridPath(below), c, nil
+	return c.GridPath(below), c, c.CheckTop(ctx)
+}
+
+// checkWorkingDir refuses a relative path if the kernel has no path for the working directory, or
+// an old one. It learns that a directory was renamed from another machine only when it next looks.
+func checkWorkingDir(written string) error {
+	if written == "" || path.IsAbs(written) {
+		return nil
+	}
+	if here, err := syscall.Getwd(); err != nil || treecopy.HasMoved(".", here) {
+		return fmt.Errorf("the working directory has been renamed or removed, so %s is ambiguous; change to it again", written)
+	}
+	return nil
 }
 
 // mountsAround implements treecopy.Options.Mounts.
@@ -142,8 +162,12 @@ func (a *app) mountsAround(ctx context.Context, local string) (map[string]string
 		} else if err != nil {
 			return nil, err
 		}
-		if c.Close(); a.isOurs(c) {
-			shown[m.Dir] = c.GridPath(".")
+		if a.isOurs(c) {
+			shown[m.Dir], err = c.GridPath("."), c.CheckTop(ctx)
+		}
+		// Its users need no right to the directories above the one that is mounted.
+		if c.Close(); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return nil, err
 		}
 	}
 	return shown, nil

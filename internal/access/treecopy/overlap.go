@@ -2,6 +2,7 @@ package treecopy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -12,6 +13,16 @@ import (
 // Within reports whether a clean, absolute path is top or lies below it.
 func Within(name, top string) bool {
 	return strings.HasPrefix(name+"/", strings.TrimSuffix(top, "/")+"/")
+}
+
+// HasMoved reports whether a directory that is in hand is no longer at the path that the kernel has for it.
+func HasMoved(held, name string) bool {
+	was, err := os.Stat(held)
+	if err != nil {
+		return !errors.Is(err, fs.ErrPermission)
+	}
+	now, err := os.Stat(name)
+	return !errors.Is(err, fs.ErrPermission) && (err != nil || !os.SameFile(was, now))
 }
 
 // checkApart refuses a copy that would read what it writes, or change its own source.
@@ -60,6 +71,9 @@ func (j *Job) treesOnGrid(ctx context.Context, e entry) (trees []string, err err
 	}
 	local := path.Join(parent, e.name)
 	mounts, err := j.Mounts(ctx, local)
+	if len(mounts) > 0 && HasMoved(d.self.procPath(), parent) {
+		return nil, fmt.Errorf("the directory of %s has been renamed or removed; name it by its new path", e.path)
+	}
 	for dir, shown := range mounts {
 		if Within(local, dir) {
 			trees = append(trees, path.Join(shown, local[len(dir):]))

@@ -130,6 +130,30 @@ func (c *Client) send(ctx context.Context, target string, request *wire.Request)
 	return reply, reply.Failure.Err()
 }
 
+// CheckTop fails if the directory that the mount shows no longer has the path that it was mounted by.
+// GridPath would then name other files.
+func (c *Client) CheckTop(ctx context.Context) error {
+	lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}}
+	for name := range strings.FieldsFuncSeq(c.top(), func(r rune) bool { return r == '/' }) {
+		lookup.Names = append(lookup.Names, []byte(name))
+	}
+	if len(lookup.Names) == 0 {
+		return nil
+	}
+	var shown unix.Stat_t
+	if err := unix.Stat(c.Mount.Dir, &shown); err != nil {
+		return fmt.Errorf("the mount on %s: %w", c.Mount.Dir, err)
+	}
+	reply, err := c.Do(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
+	switch {
+	case err == nil && reply.Attr.GetIno() == shown.Ino:
+		return nil
+	case err == nil, errors.Is(err, wire.NotFound), errors.Is(err, wire.NotDirectory):
+		return fmt.Errorf("the directory that is mounted on %s is no longer the grid's %s; mount it again, or write twinfs:PATH", c.Mount.Dir, c.top())
+	}
+	return fmt.Errorf("the mount on %s, which is of the grid's %s: %w", c.Mount.Dir, c.top(), err)
+}
+
 // top is the grid's path for the mount's directory.
 func (c *Client) top() string { return path.Join(c.Root, c.Mount.Bound) }
 

@@ -8,11 +8,27 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // No user changes anything after the backup, and no store is lost.
 func TestT10AFileThatNobodyTouchedSinceTheBackupIsRestored(t *testing.T) {
+	restoreAfterCompaction(t, func(g *copyGrid, file string) { g.Run("backup", file) })
+}
+
+// Nothing can be noted while there is no primary, so the next one compacts files that the backup lists.
+func TestX108ABackupOfAGridWithNoPrimaryRestoresEveryUntouchedFile(t *testing.T) {
+	knownbug.Open(t, "X108")
+	restoreAfterCompaction(t, func(g *copyGrid, file string) {
+		g.Kill("witness", "northgate-meta2")
+		g.WaitFor("the primary to step down", inMode(status.ReadOnly))
+		g.Run("backup", "--from", "northgate-meta1", file)
+		g.Start("witness", "northgate-meta2")
+	})
+}
+
+func restoreAfterCompaction(t *testing.T, backUp func(g *copyGrid, file string)) {
 	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("plain", 1) // the control
@@ -28,7 +44,7 @@ func TestT10AFileThatNobodyTouchedSinceTheBackupIsRestored(t *testing.T) {
 		g.must(g.appendTo("log", noise(100<<10)))
 	}
 	file := filepath.Join(t.TempDir(), "backup")
-	g.Run("backup", file)
+	backUp(g, file)
 	g.Start(gridtest.South)
 	g.WaitHealthy()
 	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {

@@ -42,7 +42,7 @@
 //	T                      which stores are troubled
 //	K site                 nothing may be deleted at this site
 //	L                      the operator's policy for the link
-//	P                      the last place that had been given out when a backup was last begun
+//	P                      the last place that had been given out when a backup was last begun, and that record
 //
 // Why it is built this way:
 //   - journal/025-extents.md

@@ -56,18 +56,19 @@ func (f *file) endReview() {
 var backupKey = []byte{'P'}
 
 // NoteBackup comes before a backup. A merge has its sources deleted, and a backup knows only those.
-// So the files that await compaction now are left as they are until they are next saved.
-func NoteBackup(tx kv.Txn) error {
+// So the files that exist now are left as they are until they are next saved.
+func NoteBackup(tx kv.Txn, env Env) error {
 	k := writing(tx)
-	tx.Put(backupKey, appendUints(newValue(12), k.totals().place))
+	tx.Put(backupKey, appendUints(newValue(24), k.totals().place, env.Record))
 	return k.close()
 }
 
-// inBackup reports whether the file has awaited compaction since before a backup.
+// inBackup reports whether the file awaits compaction for a save that came before a backup. Work
+// which that save deferred may have put it in the queue only later.
 func (f *file) inBackup() bool {
-	var place uint64
-	f.load(backupKey, func(d *decoder) { place = d.Uint() })
-	return f.review != 0 && f.review <= place
+	var place, record uint64
+	f.load(backupKey, func(d *decoder) { d.uints(&place, &record) })
+	return f.review != 0 && (f.review <= place || f.version <= record)
 }
 
 // EachFragmented visits the files that compaction should look at.

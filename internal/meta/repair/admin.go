@@ -36,7 +36,7 @@ func (r *Repairer) administer(ctx context.Context, peer auth.Identity, req *wire
 	case *wire.Upkeep_NoteBackup:
 		return r.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) error {
 			reply.Record = env.Record
-			return catalog.NoteBackup(tx)
+			return catalog.NoteBackup(tx, env)
 		})
 	case *wire.Upkeep_ReleaseOrphans:
 		site := op.ReleaseOrphans.GetSite()

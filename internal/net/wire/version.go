@@ -10,6 +10,7 @@ import "time"
 // misread. Raise OldestProtocol with it, unless this build can still do it the old way.
 //
 // New in 5:
+//   - The primary is told of a backup, and a trash can be turned on with the keeping time that it had.
 //   - A rename can set aside what is in its way, a change can depend on an extended attribute,
 //     and an access key can accept stale listings.
 const (

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -94,5 +95,60 @@ func TestT9OnlyItsOwnerCanDestroyAFilesVersions(t *testing.T) {
 		if versions, err := root.EarlierVersions(t.Context(), "/p/"+name); len(versions) == 0 {
 			t.Errorf("Bob, who cannot read or write Ada's file, ran %q, and not even root can get back any version of it (%v)", steps, err)
 		}
+	}
+}
+
+// rollBackIntoAGap edits a file so many times, then once outside its project, and lengthens the keeping time.
+func rollBackIntoAGap(t *testing.T, drafts int) {
+	g, _, edit, read := startHistoryGrid(t)
+	g.Run("mkdir", "/p", "/scratch")
+	g.Run("versions", "on", "/p", "--keep", "10m")
+	for range drafts {
+		edit("/p/f", "draft")
+	}
+	edit("/p/f", "final")
+	time.Sleep(1500 * time.Millisecond)
+	then := time.Now()
+	time.Sleep(1500 * time.Millisecond)
+	g.Run("mv", "/p/f", "/scratch/f")
+	edit("/scratch/f", "a mistake")
+	g.Run("mv", "/scratch/f", "/p/f")
+	g.Run("versions", "on", "/p", "--keep", "90d")
+
+	output, err := g.Try("versions", "rollback", "/p", "--to", then.Format(time.RFC3339Nano))
+	if got := read("/p/f"); got == "draft" || err == nil && got != "final" {
+		t.Errorf("the rollback (%v, %q) gave the file %q; it had \"final\" then", err, output, got)
+	}
+}
+
+func TestX106AGapIsNotTakenForSamplingOnceTheKeepingTimeIsLonger(t *testing.T) {
+	t.Parallel()
+	rollBackIntoAGap(t, 1)
+}
+
+func TestX107NorIsAGapInAFileThatHasManyVersions(t *testing.T) {
+	knownbug.Open(t, "X107")
+	t.Parallel()
+	rollBackIntoAGap(t, 30)
+}
+
+func TestX109ARollbackRemovesANewFileThatWasMadeOutsideAnyProject(t *testing.T) {
+	t.Parallel()
+	g, c, edit, read := startHistoryGrid(t)
+	g.Run("mkdir", "/p", "/scratch")
+	g.Run("versions", "on", "/p")
+	edit("/scratch/old", "precious")
+	time.Sleep(1500 * time.Millisecond) // a history begins at a whole second
+	then := time.Now().Format(time.RFC3339Nano)
+	edit("/scratch/new", "a mistake")
+	g.Run("mv", "/scratch/new", "/p")
+	g.Run("versions", "rollback", "/p", "--to", then)
+	if _, err := c.Stat(t.Context(), "/p/new"); err == nil {
+		t.Error("the new file is still there")
+	}
+
+	g.Run("mv", "/scratch/old", "/p")
+	if output, err := g.Try("versions", "rollback", "/p", "--to", then); err == nil || read("/p/old") != "precious" {
+		t.Errorf("the rollback (%v, %q) did not leave a file that is older than that time", err, output)
 	}
 }

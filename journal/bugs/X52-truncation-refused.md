@@ -4,4 +4,4 @@
 - **Cause:** the bytes that are cut off are charged to the newest version, which stays with its owner and project.
 - **Fix:** a save that only shortens a file passes every limit. What it adds is bounded by that version's size.
 - **Test:** `TestX52ATruncationIsNotRefusedForAFormerProjectsQuota`.
-- **Cost:** none. Beside it, a rollback no longer says that a file made outside any project is old, but that its age is unknown. It still leaves it, and fails.
+- **Cost:** none. Beside it, a rollback no longer says that a file made outside any project is old, but that its age is unknown. See X109.

@@ -56,6 +56,7 @@ type plan struct {
 
 // start surveys what has a name in a directory, or with no name the directory itself.
 // A directory that is old enough is put back where it is, even if it has been renamed.
+// So is one whose parent has no history, as only its own can then say how far back that goes.
 func (r *rollback) start(ctx context.Context, top spot) error {
 	if r.at > time.Now().UnixNano() {
 		return wire.Errorf(wire.Invalid, "that time has yet to come")
@@ -65,7 +66,7 @@ func (r *rollback) start(ctx context.Context, top spot) error {
 		return err
 	}
 	if top.name != "" && len(d.Entries) > 0 {
-		if e := d.Entries[0]; e.Until == 0 && isDir(e.Attr) && e.Born <= r.at {
+		if e := d.Entries[0]; e.Until == 0 && isDir(e.Attr) && (e.Born <= r.at || d.Since == 0) {
 			return r.start(ctx, spot{dir: e.Attr.Ref(), path: top.path})
 		}
 	}

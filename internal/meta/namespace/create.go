@@ -135,7 +135,7 @@ func (c *call) blankInode(dir *inode, kind uint32, op *wire.Create) (*inode, err
 		ino: op.Ino, mode: kind | op.Mode&permMask, uid: c.who.UID, gid: c.who.GID,
 		atime: now, mtime: now, ctime: now, project: dir.project,
 	}
-	n.stamps = c.newStamps(n)
+	n.stamps = c.newStamps()
 	switch kind {
 	case typeFile, typeFIFO, typeSocket:
 	case typeDir:

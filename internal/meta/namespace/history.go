@@ -16,7 +16,7 @@ import (
 // and when. Only what ends is recorded: when the present name and contents began is stamped in the
 // inode, so making a file writes no more keys than it would without. See journal/113-earlier-versions.md.
 
-// stamps are an inode's times that no program can set. Zero is before it was in a project.
+// stamps are an inode's times that no program can set. Zero is before it was in a project, in one of release 0.1.0.
 type stamps struct {
 	born   int64 // when it was made, or last came out of the trash
 	named  int64 // when it got the name that it has in the inode
@@ -37,7 +37,7 @@ func readStamps(r *codec.Reader, ctime int64) (s stamps) {
 	return s
 }
 
-// stamp returns the time, unless the inode has never been in a project and is spared the bytes.
+// stamp returns the time, unless the inode has no stamps and is in no project.
 func (c *call) stamp(n *inode) int64 {
 	if n.project == 0 && n.stamps == (stamps{}) {
 		return 0
@@ -45,10 +45,8 @@ func (c *call) stamp(n *inode) int64 {
 	return c.now
 }
 
-func (c *call) newStamps(n *inode) stamps {
-	now := c.stamp(n)
-	return stamps{now, now, now, now}
-}
+// newStamps are for every new inode, since any may be moved into a project that is then rolled back.
+func (c *call) newStamps() stamps { return stamps{c.now, c.now, c.now, c.now} }
 
 func encodeNamed(named int64) []byte {
 	if named == 0 {

@@ -150,7 +150,7 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 			next = versions[i+1].from
 		}
 		if next > v.until && err == nil {
-			err = l.addGap(entry, v, next)
+			err = l.addGap(entry, v, next, i+1 >= quickEdits)
 		}
 	}
 	return err
@@ -158,8 +158,13 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 
 // addGap adds a version that nobody may see for the time after v, up to the next contents that are known,
 // unless sampling explains that. The file was then where no versions were kept, or they have expired.
-func (l *historyListing) addGap(entry *wire.HistoryEntry, v *version, next int64) error {
-	project, err := quota.Load(l.r.Peek, quota.Project(v.project))
+//
+// The spacing may have been shorter then. But a file is sampled only once it has many versions.
+func (l *historyListing) addGap(entry *wire.HistoryEntry, v *version, next int64, hadMany bool) (err error) {
+	var project quota.Account
+	if hadMany {
+		project, err = quota.Load(l.r.Peek, quota.Project(v.project))
+	}
 	sampled := v.until + spacing(project)
 	switch {
 	case next >= sampled+briefestEmpty:

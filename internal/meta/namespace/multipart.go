@@ -203,7 +203,7 @@ func (c *call) joinMultipart(n *inode, p place, op *wire.Join) (result, error) {
 	if err := c.attach(n, p.dir, p.name); err != nil {
 		return result{}, err
 	}
-	n.stamps = c.newStamps(n)
+	n.stamps = c.newStamps()
 	if err := c.setFirstXattrs(n, op.As.GetXattrs()); err != nil {
 		return result{}, err
 	}

@@ -40,19 +40,41 @@ func trashedIno(key []byte) uint64 {
 
 // dispose files an inode that has lost its last name. The caller stores it.
 func (c *call) dispose(n *inode) error {
-	if n.project != 0 {
-		project, err := quota.Load(c.r.Get, quota.Project(n.project))
-		if err != nil {
-			return err
-		}
-		if project.Trash {
-			n.deleted, n.deletedBy = c.keptFrom(), c.who.UID
-			c.tx.Put(n.trashKey(), nil)
-			return nil
+	project, err := c.trashFor(n)
+	switch {
+	case err != nil:
+		return err
+	case project == 0:
+		n.setOrphan(c.tx, false)
+		return nil
+	case project != n.project:
+		n.project, c.tx.Lenient = project, true
+	}
+	n.deleted, n.deletedBy = c.keptFrom(), c.who.UID
+	c.tx.Put(n.trashKey(), nil)
+	return nil
+}
+
+// trashFor returns the project whose trash takes an inode, or zero. Only its owner may destroy a file's
+// versions, so another's that has left their project, as by a second name, goes back there.
+func (c *call) trashFor(n *inode) (uint64, error) {
+	candidates := []uint64{n.project}
+	if n.kept.count > 0 && !c.owns(n) {
+		if v, err := loadVersion(c.r, n.ino, n.kept.newest); err == nil {
+			candidates = append(candidates, v.project)
+		} else if err != errNoVersion {
+			return 0, err
 		}
 	}
-	n.setOrphan(c.tx, false)
-	return nil
+	for _, project := range candidates {
+		if project == 0 {
+			continue
+		}
+		if account, err := quota.Load(c.r.Get, quota.Project(project)); err != nil || account.Trash {
+			return project, err
+		}
+	}
+	return 0, nil
 }
 
 // keptFrom returns the time from which something's stay is counted. It is by the later

@@ -198,3 +198,24 @@ func TestX52ATruncationIsNotRefusedForAFormerProjectsQuota(t *testing.T) {
 	c.write("p/full", "1234567890")
 	c.ok(&wire.Save{File: c.ref("f"), Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}})
 }
+
+// The file had a second name before there was a project, and that is all that is left to remove.
+func TestX103AnothersFileIsNotDestroyedThroughANameOutsideItsProject(t *testing.T) {
+	g := newGrid(t)
+	g.root.create("p", typeDir|0o777)
+	elsewhere := g.root.create("elsewhere", typeDir|0o777)
+	ada, bob := g.root.as(1, 10), g.root.as(2, 20)
+	f := ada.write("p/f", "a draft")
+	ada.ok(&wire.Link{File: f.Attr.Ref(), Dir: elsewhere.Attr.Ref(), Name: []byte("f")})
+	g.root.ok(g.root.projectOf("p"))
+	g.keepVersions("p", time.Hour)
+	g.adoptAll()
+	ada.overwrite("p/f", "a thesis")
+
+	bob.ok(bob.removeOf("p/f", false))
+	bob.ok(bob.removeOf("elsewhere/f", false))
+	g.reclaimAll()
+	equal(t, "the trash", ada.trash(""), "/elsewhere/f")
+	ada.ok(ada.restoreOf(f, "p/f"))
+	equal(t, "the versions", ada.versionsOf("p/f"), "a draft")
+}

@@ -14,7 +14,7 @@
 
 If the caller cannot be seen, the short read has to set the size by itself, as it does unless it is voided just then. A truncation can still put zeros in the rest of a page that is waiting in a pipe, as on a local disk.
 
-**Failed.** Direct I/O and the first rule alone: `sendfile` gave zeros within 2,000 opens.
+**Failed.** Direct I/O and the first rule alone: `sendfile` gave zeros within 2,000 opens. Leaving `lseek(SEEK_END)` to its own reply: one old size in 400,000 opens, so it has the size lowered too.
 
 **Tests.** `TestL7...`, `TestF5...` and `TestF14...`. `TestL7OpensBesideBusyReadersSeeTheLastClose` reads in five ways beside busy readers and two mounts' writers.
 

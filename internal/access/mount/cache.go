@@ -238,19 +238,20 @@ func (c *call) catchUpToShow(n *node, shown *wire.Attr, kernelAsks bool) error {
 		return nil
 	}
 	size := c.fs.engine.Overlay(shown).Size // from now on, a read brings the vnode this far
-	if n.paged.Load() && shown.Generation > f.Attr().Generation {
+	mustShrink := (kernelAsks || n.hasAppenders()) && n.cache.mayExceed(size)
+	if (n.paged.Load() || mustShrink) && shown.Generation > f.Attr().Generation {
 		if err := f.Refresh(c); err != nil {
 			return err
 		}
 	}
-	// The kernel asks for itself in order to use the size, as lseek does, and any message would void
-	// the reply. Given another size, it drops the pages itself.
-	if kernelAsks && n.cache.exceeds(size) {
+	// The kernel asks for itself in order to use its own size, as lseek does, and any caller's message may void the
+	// reply. If the reply is all that can make the size smaller, this call sends none. The kernel then drops the pages.
+	if kernelAsks && mustShrink && c.shrink(f, size) != nil && n.cache.exceeds(size) {
 		return nil
 	}
 	c.followVnode(f, func() uint64 { return c.fs.engine.Overlay(shown).Size })
 	if c.corrected && !kernelAsks {
-		c.shrinkForAppenders(f)
+		c.shrinkForAppenders(f, size)
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	err := f.node.pages.Load().Save(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
 		c.catchUp(f)
-		c.shrinkForAppenders(f)
+		c.shrinkForAppenders(f, f.Attr().Size)
 		c.catchUpSisters(f.node)
 	}
 	return fs.status(cmp.Or(earlier.Wait(c), err))

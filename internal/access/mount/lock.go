@@ -160,6 +160,6 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	}
 	f.noteLock(c, lock)
 	c.catchUp(f)
-	c.shrinkForAppenders(f)
+	c.shrinkForAppenders(f, f.Attr().Size)
 	return nil
 }

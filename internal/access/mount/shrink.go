@@ -197,9 +197,12 @@ func (c *call) answerOwnStat(n *node, out *fuse.Attr) (status fuse.Status, own b
 
 // shrinkForAppenders follows a call that has brought a descriptor up to date. The kernel puts an
 // appender's offset at its own idea of the end.
-func (c *call) shrinkForAppenders(f *openFile) {
-	n, size := f.node, f.Attr().Size
-	if n.cache.exceeds(size) && slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.appends }) {
+func (c *call) shrinkForAppenders(f *openFile, size uint64) {
+	if f.node.cache.exceeds(size) && f.node.hasAppenders() {
 		_ = c.shrink(f, size) // the bytes land in the right place all the same
 	}
+}
+
+func (n *node) hasAppenders() bool {
+	return slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.appends })
 }

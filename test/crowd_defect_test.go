@@ -65,49 +65,51 @@ func TestO14OneFailoverUnderACrowdCausesNoOther(t *testing.T) {
 
 // A job starts: a thousand new clients each read one small file. The servers of one role have a
 // twentieth of a processor each, in turns so short that none is ever silent for over 0.1 s.
-func TestO15AJobThatStartsOnBusyServersIsOnlySlow(t *testing.T) {
-	knownbug.Open(t, "O15")
+func startAJobOnBusyServers(t *testing.T, role string, crowd int) {
 	gridtest.Long(t)
-	for _, story := range []struct {
-		name, role string
-		clients    int
-	}{
-		{"control, 10 clients", config.RoleMeta, 10},
-		{"busy metadata servers", config.RoleMeta, 1000},
-		{"busy stores", config.RoleStore, 1000},
-	} {
-		t.Run(story.name, func(t *testing.T) {
-			g := oOneProcessorGrid(t, "--mounts=0", "--stores=2")
-			succeed(t, g.Client(gridtest.North).WriteFile(t.Context(), "program", noise(300<<10), 0o644))
-			g.WaitHealthy()
-			ctx, cancel := context.WithCancel(t.Context())
-			var stutterers sync.WaitGroup
-			defer stutterers.Wait()
-			defer cancel()
-			for _, node := range g.Config().Nodes {
-				if pid := processOf(g, node.Name).PID; node.Role == story.role {
-					stutterers.Go(func() { oStutter(ctx, pid, 95*time.Millisecond, 5*time.Millisecond) })
-				}
-			}
-			dialer := g.Dialer(gridtest.North)
-			dialer.Grid.Link = ""
-			clients := make([]*client.Client, story.clients)
-			var reads oTally
-			oEach(len(clients), len(clients), func(i int) {
-				reads.do(func() (err error) {
-					if clients[i], err = client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{}); err == nil {
-						_, err = clients[i].ReadFile(ctx, "program")
-					}
-					return err
-				})
-			})
-			cancel()
-			reads.check(t, "first reads")
-			oEach(len(clients), 64, func(i int) {
-				if clients[i] != nil {
-					clients[i].Close()
-				}
-			})
-		})
+	g := oOneProcessorGrid(t, "--mounts=0", "--stores=2")
+	succeed(t, g.Client(gridtest.North).WriteFile(t.Context(), "program", noise(300<<10), 0o644))
+	g.WaitHealthy()
+	ctx, cancel := context.WithCancel(t.Context())
+	var stutterers sync.WaitGroup
+	defer stutterers.Wait()
+	defer cancel()
+	for _, node := range g.Config().Nodes {
+		if pid := processOf(g, node.Name).PID; node.Role == role {
+			stutterers.Go(func() { oStutter(ctx, pid, 95*time.Millisecond, 5*time.Millisecond) })
+		}
 	}
+	dialer := g.Dialer(gridtest.North)
+	dialer.Grid.Link = ""
+	clients := make([]*client.Client, crowd)
+	var reads oTally
+	oEach(len(clients), len(clients), func(i int) {
+		reads.do(func() (err error) {
+			if clients[i], err = client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{}); err == nil {
+				_, err = clients[i].ReadFile(ctx, "program")
+			}
+			return err
+		})
+	})
+	cancel()
+	reads.check(t, "first reads")
+	oEach(len(clients), 64, func(i int) {
+		if clients[i] != nil {
+			clients[i].Close()
+		}
+	})
+}
+
+// Each of these takes minutes, so they are apart, and can run side by side.
+
+func TestO15ASmallJobThatStartsOnBusyServersIsOnlySlow(t *testing.T) {
+	startAJobOnBusyServers(t, config.RoleMeta, 10)
+}
+
+func TestO15AJobThatStartsOnBusyMetadataServersIsOnlySlow(t *testing.T) {
+	startAJobOnBusyServers(t, config.RoleMeta, 1000)
+}
+
+func TestO15AJobThatStartsOnBusyStoresIsOnlySlow(t *testing.T) {
+	startAJobOnBusyServers(t, config.RoleStore, 1000)
 }

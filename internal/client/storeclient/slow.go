@@ -55,6 +55,9 @@ func (c *Client) onlySlow(store *wire.StoreInfo, lapse time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
+	if now.Sub(p.disowned) < revivalLasts {
+		return false // its disk hangs, and the list cannot say so if the primary's does too
+	}
 	if p.mute && inReach && (listedUp(store) || p.lapsesFrom.IsZero() && lapse > 0) {
 		p.lapsesFrom = now
 	}

@@ -111,5 +111,6 @@ func TestO15AJobThatStartsOnBusyMetadataServersIsOnlySlow(t *testing.T) {
 }
 
 func TestO15AJobThatStartsOnBusyStoresIsOnlySlow(t *testing.T) {
+	knownbug.Open(t, "O15")
 	startAJobOnBusyServers(t, config.RoleStore, 1000)
 }

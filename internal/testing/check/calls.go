@@ -350,16 +350,25 @@ func (k caller) readLog(name string) {
 	})
 }
 
+// logUse is what is known of the descriptor through which a worker appends.
+type logUse struct {
+	life  int   // the client's restarts, when it was opened
+	began int64 // the start of its last append
+}
+
 // appendTo adds a record through *f, which it opens if need be, and gives up
 // after a failure.
-func (k caller) appendTo(f *adapter.File, life *int, name string, value uint64) *Call {
+func (k caller) appendTo(f *adapter.File, use *logUse, name string, value uint64) *Call {
 	defer k.own(name)()
-	return k.do(Call{Op: Append, Path: name, Value: value}, func(*Call) error {
-		if *f != nil && *life != k.Restarts() {
+	return k.do(Call{Op: Append, Path: name, Value: value}, func(c *Call) error {
+		if *f != nil && use.life != k.Restarts() {
 			(*f).Close() // its mount has died
 			*f = nil
 		}
-		if *life = k.Restarts(); *f == nil {
+		if *f != nil {
+			c.Since = use.began
+		}
+		if *use = (logUse{k.Restarts(), c.Start}); *f == nil {
 			opened, err := k.Files.Open(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 			if err != nil {
 				return err

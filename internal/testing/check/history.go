@@ -65,6 +65,8 @@ type Call struct {
 	Path   string `json:"path"`
 	Start  int64  `json:"start"`
 	End    int64  `json:"end"`
+	// Since is, for an append, the start of the one before it through the same descriptor, if any.
+	Since int64 `json:"since,omitempty"`
 
 	Value   uint64   `json:"value,omitempty"`   // written or seen
 	Records []uint64 `json:"records,omitempty"` // of a log; or the longer saves whose ends a read of a file saw

@@ -155,7 +155,7 @@ func (j *judge) call(c *Call) {
 	switch {
 	case c.Errno != "":
 		j.Errors[c.Errno]++
-		if c.Audit || !j.allowed(c, func(a faults.Allowance) bool { return excusesError(a, c) }) && !j.lostToRival(c) {
+		if c.Audit || !j.allowed(c, func(a faults.Allowance) bool { return excusesError(a, c) }) && !j.lostToRival(c) && !j.reportsDropped(c) {
 			j.broke(Available, "%v", c)
 		}
 	case c.Torn != "":
@@ -190,6 +190,16 @@ func (j *judge) lostToRival(c *Call) bool {
 	buffered := c.InPlace || slot >= 0 // a rename or a PUT has no bytes to lose
 	return c.Op == Save && buffered && c.Errno == "EIO" && j.allowed(c, frozen) && slices.ContainsFunc(j.History.Calls, func(rival *Call) bool {
 		return rival.Path == c.Path && rival.Client != c.Client && rival.confirmed() && !j.before(rival, c) && !j.before(c, rival)
+	})
+}
+
+// reportsDropped reports whether an append's fsync failed as docs/posix.md says that it must: since its
+// descriptor's last, a fault made another of its client's appends to that file fail.
+func (j *judge) reportsDropped(c *Call) bool {
+	return c.Op == Append && c.Errno == "EIO" && slices.ContainsFunc(j.History.Calls, func(dropped *Call) bool {
+		return dropped != c && dropped.Op == Append && dropped.Errno != "" && dropped.Client == c.Client && dropped.Path == c.Path &&
+			cmp.Or(c.Since, c.Start) <= dropped.End && dropped.Start <= c.End &&
+			j.allowed(dropped, func(a faults.Allowance) bool { return excusesError(a, dropped) })
 	})
 }
 

@@ -36,6 +36,7 @@ func unsent(c *Call) { c.Unsent = true }
 func partly(c *Call) { c.Partial = true }
 func unique(c *Call) { c.Path = "new/f" }
 
+func since(start int64) func(*Call)  { return func(c *Call) { c.Since = ms(start) } }
 func inPlace(size int) func(*Call)   { return func(c *Call) { c.Size, c.InPlace = size, true } }
 func replacing(size int) func(*Call) { return func(c *Call) { c.Size = size } }
 
@@ -60,6 +61,7 @@ const sound Promise = ""
 
 var (
 	aPause     = faults.Allowance{}
+	full       = faults.Allowance{NoSpace: true}
 	singleSite = faults.Allowance{SingleSite: true}
 	refusals   = faults.Allowance{SingleSite: true, Refusals: true}
 )
@@ -68,7 +70,7 @@ func sleeps(client string) faults.Allowance {
 	return faults.Allowance{Hung: []string{client}, LocksLast: 500 * time.Millisecond}
 }
 
-var eio, erofs, killed = fails("EIO"), fails("EROFS"), fails("ENOTCONN")
+var eio, erofs, enospc, killed = fails("EIO"), fails("EROFS"), fails("ENOSPC"), fails("ENOTCONN")
 
 var histories = []struct {
 	name    string
@@ -156,6 +158,11 @@ var histories = []struct {
 	{"a count goes back", Exclusion, calls(at(1, 2, Count, 2), at(3, 4, Count, 1))},
 
 	{"an error with no fault", Available, calls(at(1, 2, Save, 7, erofs)).in(refusals)},
+	{"an fsync reports another's dropped append", sound, calls(at(101, 102, Append, 7, enospc), at(1100, 1101, Append, 8, eio, since(90))).in(full)},
+	{"it has had an fsync since", Available, calls(at(101, 102, Append, 7, enospc), at(200, 201, Append, 8, eio, since(103))).in(full)},
+	{"it was opened since", Available, calls(at(101, 102, Append, 7, enospc), at(200, 201, Append, 8, eio)).in(full)},
+	{"another client dropped it", Available, calls(at(101, 102, Append, 7, enospc, rival), at(200, 201, Append, 8, eio, since(90))).in(full)},
+	{"two appends fail for no cause", Available, calls(at(101, 102, Append, 7, eio), at(101, 102, Append, 8, eio)).in(full)},
 	{"a sleeper loses its lock", sound, calls(at(101, 700, Count, 1, eio)).in(sleeps("c"))},
 	{"a sleeper loses its lock too soon", Available, calls(at(101, 500, Count, 1, eio)).in(sleeps("c"))},
 	{"another loses its lock", Available, calls(at(101, 700, Count, 1, eio)).in(sleeps("d"))},

@@ -127,7 +127,7 @@ type worker struct {
 	small, large []string
 	log          adapter.File // stays open from one append to the next
 	logName      string
-	logLife      int // the client's restarts, when the log was opened
+	logUse       logUse
 }
 
 func (w *worker) hash() uint64 {
@@ -232,7 +232,7 @@ func (w *worker) supersede(failed *Call) {
 	case failed.Op == Append:
 		w.closeLog()
 		w.logName = name
-		w.appendTo(&w.log, &w.logLife, name, w.value())
+		w.appendTo(&w.log, &w.logUse, name, w.value())
 	case strings.HasPrefix(name, "moved/"):
 		if saved := w.save(w.newName(), w.value(), w.size(), atOnce); saved.confirmed() {
 			w.moveIn(saved, name)
@@ -312,7 +312,7 @@ func (w *worker) append() {
 		w.closeLog()
 		w.logName = w.contended("logs", 4, false)
 	}
-	w.load.noteFailure(w.appendTo(&w.log, &w.logLife, w.logName, w.value()))
+	w.load.noteFailure(w.appendTo(&w.log, &w.logUse, w.logName, w.value()))
 }
 
 func (w *worker) closeLog() {

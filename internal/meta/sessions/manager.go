@@ -131,6 +131,7 @@ type session struct {
 	// Whatever it opened before covered, and still has open, is among its holds. That
 	// will be true of nextCovered after its next report.
 	covered, nextCovered time.Time
+	waived               bool // its next report is not awaited, for want of room
 
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold
@@ -256,7 +257,7 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 	if s.report == unreported {
 		m.silent--
 	}
-	s.report = holdsNothing
+	s.report, s.waived = holdsNothing, false
 	if len(holds) > 0 {
 		s.report = holdsFiles
 	}
@@ -391,8 +392,6 @@ func (m *Manager) penalty(id uint64, at time.Time) penalty {
 	switch silence := at.Sub(s.heard); {
 	case s.report == unreported && at.Sub(s.met) > autoclose:
 		return loseSession // whatever else it says, since nothing is deleted until it reports
-	case s.report == unreported && m.space.short && m.overdue(s, at):
-		return loseSession
 	case silence <= m.tuning.SessionTimeout:
 		return noPenalty
 	case silence <= autoclose && s.report != holdsNothing:
@@ -414,11 +413,9 @@ func (m *Manager) survey(open map[uint64]bool, at time.Time) {
 		}
 	}
 	m.surveyed, m.covered = true, at
-	m.space.overdue = false
+	m.reviewOverdue(at)
 	for _, s := range m.sessions {
-		overdue := m.overdue(s, at)
-		m.space.overdue = m.space.overdue || overdue
-		if s.covered.Before(m.covered) && !(overdue && m.space.short) {
+		if s.covered.Before(m.covered) && !s.waived {
 			m.covered = s.covered
 		}
 	}

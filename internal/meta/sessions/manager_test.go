@@ -90,3 +90,42 @@ func wantPenalties(t *testing.T, m *Manager, want ...penalty) {
 		}
 	}
 }
+
+// A site that is short of room needs dead copies freed, and gains nothing from the end of a session.
+func TestX130ASilentSessionOutlivesTheWaitForItsReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tuning, open := config.DefaultTuning(), map[uint64]bool{1: true, 2: true}
+		m := New(nil, tuning, slog.New(slog.DiscardHandler))
+		// pass lets some time go by, in which the stores are full or not, and some sessions report.
+		pass := func(full bool, reporting ...uint64) {
+			for range 2 * tuning.SessionTimeout / time.Second {
+				for _, id := range reporting {
+					m.Keep(id, []*wire.Hold{{Ino: 7}})
+				}
+				m.space.observe([]*wire.StoreInfo{{State: wire.StoreInfo_UP, Full: full}})
+				m.survey(open, time.Now())
+				time.Sleep(time.Second)
+			}
+		}
+		m.survey(open, time.Now())
+		pass(true, 2)
+		if m.held(8) || m.Unreported() > tuning.SessionTimeout {
+			t.Error("a full site still waits for the silent session")
+		}
+		if p := m.penalty(1, time.Now()); p != loseLocks {
+			t.Errorf("the silent session has penalty %d", p)
+		}
+		pass(false, 2)
+		pass(false)
+		if m.Unreported() < 2*tuning.SessionTimeout {
+			t.Error("there is room again, yet a session that has fallen silent since is not awaited")
+		}
+	})
+}
+
+func TestX130AFullSiteThatIsAwayEndsNoWait(t *testing.T) {
+	w := spaceWatch{overdue: true}
+	if w.observe([]*wire.StoreInfo{{State: wire.StoreInfo_UP}, {Site: 1, State: wire.StoreInfo_DOWN, Full: true}}); w.short {
+		t.Error("files are given up for a site where nothing can be deleted")
+	}
+}

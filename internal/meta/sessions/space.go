@@ -7,10 +7,10 @@ import (
 )
 
 // A spaceWatch ends the wait for sessions that do not report, before it fills a site. They may cost
-// each site half of the room that it had. After that they keep only what they have reported, and one
-// that has reported nothing to this primary is ended.
+// each site half of the room that it had. After that, only what they have reported is kept for them.
+// They are not ended, so they can go on with whatever files are still there.
 type spaceWatch struct {
-	overdue bool      // some session was, at the last survey
+	overdue bool      // some session was, at the last survey, and is still awaited
 	roomy   [2]uint64 // each site's free bytes when none last was
 	short   bool
 }
@@ -20,14 +20,34 @@ func (w *spaceWatch) observe(stores []*wire.StoreInfo) {
 	var seen, open [2]bool
 	for _, s := range stores {
 		free[s.Site] += s.Free
-		seen[s.Site], open[s.Site] = true, open[s.Site] || !s.Full
+		if s.State == wire.StoreInfo_UP { // nothing can be deleted from the others
+			seen[s.Site], open[s.Site] = true, open[s.Site] || !s.Full
+		}
 	}
-	w.short = w.short && w.overdue
+	w.short = false
 	for site := range free {
 		if !w.overdue {
 			w.roomy[site] = free[site]
 		} else if free[site] < w.roomy[site]/2 || seen[site] && !open[site] {
 			w.short = true
+		}
+	}
+}
+
+// reviewOverdue stops waiting for the overdue sessions if a site is short of room. The caller holds m.mu.
+func (m *Manager) reviewOverdue(at time.Time) {
+	short := m.space.short
+	m.space.overdue, m.space.short = false, false
+	for _, s := range m.sessions {
+		switch {
+		case s.waived || !m.overdue(s, at):
+		case !short:
+			m.space.overdue = true
+		case s.report == unreported:
+			m.silent--
+			s.report, s.waived = holdsFiles, true // as it may, though none is kept for it
+		default:
+			s.waived = true
 		}
 	}
 }

@@ -139,28 +139,66 @@ func (t *vnodeTable) all() []*vnode {
 	return slices.Collect(maps.Keys(t.users))
 }
 
-// openFiles lists them for the primary, once for each user. That also keeps their uploads from being swept.
+// openFiles lists them for the primary. That also keeps their uploads from being swept. Each file has a
+// hold for each of its users, as far as the primary has room: it would free the files that did not fit.
 func (t *vnodeTable) openFiles() []*wire.Hold {
-	type key struct {
-		ino uint64
-		uid uint32
+	var holds, spare []*wire.Hold
+	for ino, f := range t.byInode() {
+		for i, u := range slices.SortedFunc(maps.Values(f.users), writersFirst) {
+			hold := &wire.Hold{Ino: ino, Signature: f.signature, Version: f.version, Until: f.until, Uid: u.uid, OnlyReads: !u.wrote}
+			if i == 0 {
+				holds = append(holds, hold)
+			} else {
+				spare = append(spare, hold)
+			}
+		}
 	}
-	holds := map[key]*wire.Hold{}
+	if room := max(wire.MaxHolds-1-len(holds), 0); len(spare) > room { // one more may be the root's
+		slices.SortFunc(spare, func(a, b *wire.Hold) int {
+			return cmp.Or(writersFirst(user{uid: a.Uid, wrote: !a.OnlyReads}, user{uid: b.Uid, wrote: !b.OnlyReads}), cmp.Compare(a.Ino, b.Ino))
+		})
+		spare = spare[:room]
+	}
+	return append(holds, spare...)
+}
+
+// An openFile sums up the vnodes of one inode.
+type openFile struct {
+	signature, version, until uint64 // as in a Hold
+	users                     map[uint32]user
+}
+
+func (t *vnodeTable) byInode() map[uint64]*openFile {
+	files := map[uint64]*openFile{}
 	for _, v := range t.all() {
 		v.mu.Lock()
+		f := files[v.ino]
+		if f == nil {
+			f = &openFile{version: v.base.held, users: map[uint32]user{}}
+			files[v.ino] = f
+		}
+		f.version, f.until = min(f.version, v.base.held), max(f.until, v.base.seen+1)
+		f.signature = cmp.Or(f.signature, v.base.attr.GetSignature())
 		users := v.users
 		if len(users) == 0 { // it is being opened
 			users = []user{{wrote: true}}
 		}
 		for _, u := range users {
-			hold := cmp.Or(holds[key{v.ino, u.uid}], &wire.Hold{Ino: v.ino, Version: v.base.held, Uid: u.uid, OnlyReads: true})
-			hold.Version, hold.Signature = min(hold.Version, v.base.held), cmp.Or(hold.Signature, v.base.attr.GetSignature())
-			hold.Until, hold.OnlyReads = max(hold.Until, v.base.seen+1), hold.OnlyReads && !u.wrote
-			holds[key{v.ino, u.uid}] = hold
+			f.users[u.uid] = user{uid: u.uid, wrote: u.wrote || f.users[u.uid].wrote}
 		}
 		v.mu.Unlock()
 	}
-	return slices.Collect(maps.Values(holds))
+	return files
+}
+
+func writersFirst(a, b user) int {
+	switch {
+	case a.wrote == b.wrote:
+		return cmp.Compare(a.uid, b.uid)
+	case a.wrote:
+		return -1
+	}
+	return 1
 }
 
 // A user is someone against whom the stores count what they keep for a vnode.

@@ -32,3 +32,25 @@ func TestN7AUserWhoIsRefusedMoreOpenFilesLeavesRoomForOthers(t *testing.T) {
 	open[0].Discard()
 	g.create(t, e, nil).Discard()
 }
+
+// A primary keeps only the first MaxHolds of a list, and frees the files in the rest.
+func TestX131FilesThatManyUsersHaveOpenAreAllReported(t *testing.T) {
+	const files, readers, writer = 5000, 60, 2000
+	table := newVnodeTable(func(ino uint64, _ bool) *vnode { return &vnode{ino: ino} })
+	for ino := range uint64(files) {
+		v := table.acquire(ino, false)
+		for uid := range uint32(readers) {
+			v.users = append(v.users, user{uid: uid, handles: 1})
+		}
+		v.users = append(v.users, user{uid: writer, handles: 1, wrote: true})
+	}
+	holds, written := table.openFiles(), map[uint64]bool{}
+	for _, h := range holds {
+		if h.Uid == writer && !h.OnlyReads {
+			written[h.Ino] = true
+		}
+	}
+	if len(holds) >= wire.MaxHolds || len(written) != files {
+		t.Errorf("there are %d holds, which name the writers of %d files", len(holds), len(written))
+	}
+}

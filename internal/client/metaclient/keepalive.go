@@ -48,14 +48,16 @@ func (k *sessionKeeper) listOpenFiles() []*wire.Hold {
 	if list == nil {
 		return nil
 	}
-	return slices.SortedFunc(slices.Values(list()), func(a, b *wire.Hold) int { return cmp.Compare(a.Ino, b.Ino) })
+	return slices.SortedFunc(slices.Values(list()), func(a, b *wire.Hold) int {
+		return cmp.Or(cmp.Compare(a.Ino, b.Ino), cmp.Compare(a.Uid, b.Uid))
+	})
 }
 
 // A report is what a KeepAlive told a primary.
 type report struct {
 	at      time.Time
 	session *Session
-	holds   []*wire.Hold // in order of inode
+	holds   []*wire.Hold // in order of inode, then user
 	lost    []*wire.LostChange
 }
 

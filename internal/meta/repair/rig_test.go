@@ -306,8 +306,10 @@ func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.Stor
 		fail(nil)
 	}
 	for _, name := range cmd.Verify {
-		_, err := g.fetch(&wire.Blob{Copies: []*wire.Copy{{Store: store.Id, Serial: name.Serial}}})
-		fail(err)
+		data, err := g.fetch(&wire.Blob{Copies: []*wire.Copy{{Store: store.Id, Serial: name.Serial}}})
+		if fail(err); err == nil && cmd.Digest {
+			reply.Results[len(reply.Results)-1].Digest = data // which serves as its own
+		}
 	}
 	if cmd.List != nil {
 		reply.Copies, reply.More = d.list(cmd.List)

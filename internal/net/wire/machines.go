@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net"
+	"net/netip"
 	"strings"
 )
 
@@ -9,6 +10,9 @@ import (
 // the usual loopback address is part of a lab, where each process stands for a machine.
 func MachineOf(name, address string) string {
 	host, _, _ := net.SplitHostPort(address)
+	if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.Unmap().String() // one address has many spellings
+	}
 	switch host = strings.TrimSuffix(strings.ToLower(host), "."); host {
 	case "", "localhost", "127.0.0.1", "::1":
 		return "/" + name // which no host is called

@@ -13,6 +13,8 @@ import "time"
 //   - The primary is told of a backup, and a trash can be turned on with the keeping time that it had.
 //   - A rename can set aside what is in its way, a change can depend on an extended attribute,
 //     and an access key can accept stale listings.
+//   - Receipts have a sealed digest, a store's boot number says so, and Verify can ask for one.
+//   - A client reports a hold for each user of an open file, and says who only reads.
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

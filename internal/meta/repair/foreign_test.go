@@ -1,0 +1,61 @@
+package repair
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+)
+
+// plantCopy writes a file, and leaves other bytes with its blob's name, size and checksum on another store.
+func (g *rig) plantCopy(store uint32) (genuine string) {
+	// All texts that end with their own checksum have the same one.
+	sealed := func(text string) []byte {
+		return binary.LittleEndian.AppendUint32([]byte(text), wire.Checksum(0, []byte(text)))
+	}
+	u := g.write(file, string(sealed("genuine")), north1, south1)
+	g.locked(func() {
+		g.put(store, catalog.BlobName{Ino: file, ID: catalog.IDOf(u.Id)}, sealed("planted"))
+		g.holds[file] = 0 // which keeps it, as an upload that may yet be committed
+	})
+	time.Sleep(aWhile)
+	return string(sealed("genuine"))
+}
+
+func (g *rig) wantOnly(text string) {
+	g.Helper()
+	_, layout := g.read(file)
+	g.locked(func() {
+		for _, c := range layout.Blobs[0].Copies {
+			if h := g.disks[c.Store].copies[c.Serial]; h != nil && string(h.data) != text {
+				g.Errorf("the file has %q on store %d", h.data, c.Store)
+			}
+		}
+	})
+}
+
+func TestK7APlantedCopyDoesNotReplaceALostOne(t *testing.T) {
+	withRig(t, func(g *rig) {
+		genuine := g.plantCopy(south2)
+		g.swap(south1, emptyDisk())
+		time.Sleep(3 * aWhile)
+		g.wantSafe(file, genuine)
+		g.wantOnly(genuine)
+	})
+}
+
+func TestX132APlantedCopyIsNotBelievedWhileTheSoundOnesAreAway(t *testing.T) {
+	knownbug.Open(t, "X132")
+	withRig(t, func(g *rig) {
+		genuine := g.plantCopy(south2)
+		g.power(false, north1)
+		g.swap(south1, emptyDisk())
+		time.Sleep(aWhile)
+		g.power(true, north1)
+		time.Sleep(3 * aWhile)
+		g.wantOnly(genuine)
+	})
+}

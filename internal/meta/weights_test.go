@@ -2,6 +2,7 @@ package meta
 
 import (
 	"testing"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -35,5 +36,20 @@ func TestARequestIsChargedForWhatItKeepsInMemory(t *testing.T) {
 	}
 	if batch.weights[2].Account < 128*large {
 		t.Errorf("a request with %d empty parts costs its account %d", large, batch.weights[2].Account)
+	}
+}
+
+func TestX150AShortRequestIsChargedForItsPartsToo(t *testing.T) {
+	for parts := 1; parts < 1024; parts++ {
+		save := &wire.Request{Op: &wire.Request_Save{Save: &wire.Save{Edits: make([]*wire.Edit, parts)}}}
+		data, _ := (&wire.Requests{Requests: []*wire.Request{save}}).MarshalVT()
+		var batch weighedRequests
+		if err := batch.UnmarshalVT(data); err != nil {
+			t.Fatal(err)
+		}
+		kept := int64(parts) * int64(unsafe.Sizeof(wire.Edit{}))
+		if charged := wire.ChangeCost + batch.weights[0].Account; charged < kept {
+			t.Fatalf("a request of %d bytes keeps %d, and is charged %d", len(data), kept, charged)
+		}
 	}
 }

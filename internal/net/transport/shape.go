@@ -14,8 +14,8 @@ const (
 	maxParts  = 1 << 19 // a KeepAlive may list half as many
 	partBytes = 128
 	maxDepth  = 16
-	// tooShort is a length below which no message is worth counting.
-	tooShort = 1 << 10
+	// tooShort is a length below which a message cannot grow by more than any request is charged.
+	tooShort = 2 * wire.ChangeCost / partBytes
 )
 
 // GrowthOf returns about how much more than its own length data takes when decoded into m.

@@ -36,16 +36,35 @@ type renewingStream struct {
 
 func (s renewingStream) RecvMsg(m any) error {
 	err := s.ClientStream.RecvMsg(m)
-	if !refuses(m, err) {
-		return err
-	}
-	if p, ok := peer.FromContext(s.Context()); ok {
-		if info, ok := p.AuthInfo.(peerInfo); ok && s.cred.Replaces(info.shown) {
-			info.socket.Close()
-			return status.Error(codes.Unavailable, "the credential has been renewed, so the connection is made again")
+	if refuses(m, err) {
+		if p, ok := peer.FromContext(s.Context()); ok && hangUpIfRenewed(s.cred, p) {
+			return errRenewed
 		}
 	}
 	return err
+}
+
+// watchUnaryRefusals is watchRefusals for calls that are not streams.
+func watchUnaryRefusals(cred *auth.Credential) grpc.UnaryClientInterceptor {
+	return func(ctx context.Context, method string, request, reply any, channel *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		var p peer.Peer
+		err := invoke(ctx, method, request, reply, channel, append(slices.Clip(opts), grpc.Peer(&p))...)
+		if refuses(reply, err) && hangUpIfRenewed(cred, &p) {
+			return errRenewed
+		}
+		return err
+	}
+}
+
+var errRenewed = status.Error(codes.Unavailable, "the credential has been renewed, so the connection is made again")
+
+func hangUpIfRenewed(cred *auth.Credential, server *peer.Peer) bool {
+	info, ok := server.AuthInfo.(peerInfo)
+	if !ok || !cred.Replaces(info.shown) {
+		return false
+	}
+	info.socket.Close()
+	return true
 }
 
 func refuses(m any, err error) bool {

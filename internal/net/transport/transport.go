@@ -245,6 +245,7 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy, pulse: d.pulse,
 		}),
 		grpc.WithStreamInterceptor(watchRefusals(d.Cred)),
+		grpc.WithUnaryInterceptor(watchUnaryRefusals(d.Cred)),
 		grpc.WithUserAgent(agent+Build()),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithIdleTimeout(0),

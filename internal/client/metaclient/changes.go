@@ -173,6 +173,9 @@ func (d *dispatcher) changeAnswered(c *Call, reply *wire.Reply, now time.Time) {
 			err = wire.Errorf(wire.Unknown, "the session expired with the change in flight")
 		}
 		d.finish(c, reply, err)
+	case errors.Is(err, wire.Unauthorized) && c.mayHaveHappened():
+		// A server refuses a credential before it looks for the outcome of an earlier attempt.
+		d.finish(c, reply, wire.Errorf(wire.Unknown, "a change in flight could not be sent again: %v", err))
 	default:
 		d.finish(c, reply, err)
 	}

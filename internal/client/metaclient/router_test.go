@@ -296,6 +296,25 @@ func TestAnExpiredSessionIsReplacedUnlessAChangeIsInDoubt(t *testing.T) {
 	})
 }
 
+func TestX152ARetryThatIsRefusedForItsCredentialMayHaveHappened(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.set(func() { g.refusals = []error{wire.Unauthorized} })
+		_, err := r.Do(t.Context(), change("a"))
+		wantKind(t, err, wire.Unauthorized)
+
+		g.set(func() { g.servers[north1].mute = true })
+		c := r.Start(t.Context(), change("b"))
+		time.Sleep(time.Millisecond)
+		g.kill(north1)
+		g.set(func() { g.refusals = []error{wire.Unauthorized} })
+		g.stand(primary(2), north2)
+		_, err = c.Wait(t.Context())
+		g.wantApplied(t, "b")
+		wantKind(t, err, wire.Unknown)
+	})
+}
+
 func TestHoldingAFileOpensASession(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		r.SetOpenFiles(func() []*wire.Hold { return []*wire.Hold{{Ino: 7}} })

@@ -220,3 +220,16 @@ func TestAKeyStaysEndedLongAfterItsRevokedMakerHasExpired(t *testing.T) {
 	}
 	f.useKey(wire.Unauthorized)
 }
+
+func TestX153AChosenNumberLeavesOthersToGiveOut(t *testing.T) {
+	f := newFixture(t)
+	for _, uid := range []uint32{1<<32 - 2, 1<<32 - 3, 4_000_000_000} {
+		chosen := addUser(fmt.Sprint("chosen", uid))
+		chosen.GetAddUser().Uid = uid
+		err := f.Update(func(tx kv.Txn) error { return Change(tx, admin, 0, chosen) })
+		if err != nil && uid == 4_000_000_000 {
+			t.Errorf("the number %d is refused: %v", uid, err)
+		}
+		f.expect(nil, addUser(fmt.Sprint("user", uid)), addGroup(fmt.Sprint("group", uid)))
+	}
+}

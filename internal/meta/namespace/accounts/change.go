@@ -15,6 +15,10 @@ import (
 // administrator's mount passes through unchanged.
 const firstNumber = 1_000_000
 
+// lastChosen is the highest number that may be chosen ahead of the counter. The counter jumps
+// past it, so that no number is given out twice, and must be left with some to give.
+const lastChosen = 4_000_000_000
+
 // numberSkip is more users and groups than a history that was given up can have added.
 const numberSkip = 1_000_000
 
@@ -113,6 +117,9 @@ func (e editor) claim(names, table byte, name string, wanted uint32) (uint32, er
 	}
 	if Reserved(id) {
 		return 0, wire.Errorf(wire.Invalid, "the number %d is reserved; choose another", id)
+	}
+	if id > max(next, lastChosen) {
+		return 0, wire.Errorf(wire.Invalid, "the number %d would leave too few for later accounts; choose one up to %d", id, uint32(lastChosen))
 	}
 	if _, taken := e.tx.Get(numberKey(table, id)); taken {
 		return 0, wire.Errorf(wire.Exists, "the number %d is taken", id)

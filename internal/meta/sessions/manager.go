@@ -75,6 +75,7 @@ type Manager struct {
 	silent   int                        // sessions that have not reported in this epoch
 	covered  time.Time                  // the earliest of the sessions', at the last survey
 	space    spaceWatch
+	wanted   map[uint64]time.Time // for each orphan whose grace period runs, when it was last known to be
 
 	retaining  sync.Mutex // never held with mu
 	retained   retained
@@ -212,6 +213,7 @@ func (m *Manager) KeepFor(who limits.Person, id uint64, holds []*wire.Hold) erro
 	defer s.reporting.Unlock()
 	if kept := holds[:min(len(holds), maxHolds)]; !s.gone {
 		if !s.share.resize(m.room, who, len(kept)) {
+			m.spare(kept)
 			return wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", who)
 		}
 		m.replaceHolds(id, s, kept)
@@ -309,7 +311,7 @@ func (m *Manager) held(ino uint64) bool {
 func (m *Manager) Run(ctx context.Context) {
 	var chores sync.WaitGroup
 	chores.Go(func() { m.every(ctx, m.tuning.SessionTimeout/10, "expiring silent sessions", m.expire) })
-	orphans := &orphanReaper{Manager: m, since: map[uint64]time.Time{}}
+	orphans := &orphanReaper{Manager: m}
 	chores.Go(func() { m.every(ctx, m.tuning.Grace/4, "reclaiming deleted files", orphans.reclaim) })
 	chores.Go(func() { m.every(ctx, m.tuning.Grace/4, "emptying the trash", m.expireTrash) })
 	chores.Go(func() { m.every(ctx, multipartPoll, "deleting abandoned uploads", m.expireMultiparts) })

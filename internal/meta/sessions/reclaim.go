@@ -12,6 +12,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
@@ -25,10 +26,7 @@ const (
 )
 
 // orphanReaper times the files that have lost their last name.
-type orphanReaper struct {
-	*Manager
-	since map[uint64]time.Time // when each was last known to be wanted
-}
+type orphanReaper struct{ *Manager }
 
 // reclaim frees the orphans that nobody has held for a grace period, once any client
 // that opened one has had to report it.
@@ -56,7 +54,7 @@ func (o *orphanReaper) reclaim(ctx context.Context) error {
 	unwanted := max(o.tuning.Grace, o.Unreported())
 	var due, miscounted []uint64
 	for _, ino := range orphans {
-		first, known := o.since[ino]
+		first, known := o.lastWanted(ino)
 		held := o.held(ino)
 		if held || !known {
 			first = now
@@ -70,11 +68,31 @@ func (o *orphanReaper) reclaim(ctx context.Context) error {
 			due = append(due, ino)
 		}
 	}
-	o.since = since
+	o.mu.Lock()
+	o.wanted = since
+	o.mu.Unlock()
 	err = finishAll(ctx, o.primary, miscounted, stepsPerTxn, func(tx kv.Txn, _ catalog.Env, ino uint64) (bool, error) {
 		return true, namespace.SetInUse(tx, ino, !counted[ino])
 	})
 	return errors.Join(err, finishAll(ctx, o.primary, due, stepsPerTxn, namespace.Reclaim))
+}
+
+func (m *Manager) lastWanted(ino uint64) (at time.Time, known bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	at, known = m.wanted[ino]
+	return at, known
+}
+
+// spare restarts the grace periods of the orphans in a list that cannot be kept, which takes no room.
+// Its client sends it again every few seconds, and meanwhile Unreported makes those periods long.
+func (m *Manager) spare(holds []*wire.Hold) {
+	now := time.Now()
+	m.inSteps(holds, func(ino uint64) {
+		if _, timed := m.wanted[ino]; timed {
+			m.wanted[ino] = now
+		}
+	})
 }
 
 // reportedOpen is held without the benefit of the doubt.

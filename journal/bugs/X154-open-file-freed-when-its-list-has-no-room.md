@@ -1,0 +1,7 @@
+# X154: an open file is freed when its list has no room
+
+- **Showed:** once a centre's mounts had used up its room for open files (G14), a file that another of them opened was freed about ten minutes after its removal, though still open.
+- **Cause:** a list with no room was ignored, but the opens in it had succeeded.
+- **Fix:** such a list restarts the grace period of each orphan that it names, which takes no memory (`Manager.spare`).
+- **Test:** `TestX154ARemovedFileIsKeptThoughItsListHasNoRoom`.
+- **Cost:** none. A list that is refused for the rate of holds is still ignored, since its signatures are not checked.

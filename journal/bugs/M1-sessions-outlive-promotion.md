@@ -8,4 +8,4 @@
 
 **Tests.** `TestM1...` in `test/promotion_sessions_test.go`.
 
-**Cost.** At a forced promotion every client loses its locks, its deleted open files and its large unsaved writes, as after ten minutes of silence. That record has a row for each session.
+**Cost.** At a forced promotion every client loses its locks, its deleted open files and its large unsaved writes, as after ten minutes of silence.

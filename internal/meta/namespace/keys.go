@@ -21,7 +21,7 @@ const (
 	notedTable     = '@' // ino: its name or attributes changed in sync with a site that was catching up; see stale.go
 
 	counterTable    = 'c' // the last number of a session, or of a range of inodes
-	skipTable       = 'g' // the session number to which SkipNumbers last jumped
+	skipTable       = 'g' // the session number to which SkipNumbers last jumped; see also endedKey
 	sessionTable    = 's' // session: its holder
 	rangeTable      = 'v' // range of inodes: the session that took it, unless that has the same number
 	holderTable     = 'h' // holder: how many sessions it has
@@ -48,5 +48,8 @@ func entryKey(dir uint64, name []byte) []byte { return key(entryTable, dir, name
 func aliasKey(ino, dir uint64, name []byte) []byte {
 	return key(aliasTable, ino, append(binary.BigEndian.AppendUint64(nil, dir), name...))
 }
+
+// endedKey has the number up to which every session has ended, whatever its own state says.
+func endedKey() []byte { return []byte{skipTable, 'e'} }
 
 func holderKey(holder string) []byte { return append([]byte{holderTable}, holder...) }

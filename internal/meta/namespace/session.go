@@ -67,7 +67,11 @@ func loadSession(r kv.Reader, id uint64) (s session, found bool, err error) {
 	if fields.More() {
 		s.lockEpoch = fields.Uint()
 	}
-	return s, true, fields.Close("session")
+	ended, err := loadNumber(r, endedKey())
+	if id <= ended {
+		s.state = SessionEnded
+	}
+	return s, true, cmp.Or(err, fields.Close("session"))
 }
 
 func (s session) store(tx kv.Txn, id uint64) {
@@ -238,7 +242,11 @@ func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) error {
 
 // Sessions visits, in order, the sessions that EndSession has not finished with.
 func Sessions(r kv.Reader, visit func(id uint64, state SessionState) bool) {
+	ended, _ := loadNumber(r, endedKey()) // loadSession reports any damage
 	r.Scan([]byte{sessionTable}, []byte{sessionTable + 1}, func(key, value []byte) bool {
+		if idOf(key) <= ended {
+			return visit(idOf(key), SessionEnded)
+		}
 		fields := codec.NewReader(value)
 		return visit(idOf(key), SessionState(fields.Uint32()))
 	})
@@ -298,21 +306,13 @@ func EndSession(tx kv.Txn, id uint64) (done bool, err error) {
 }
 
 // EndAllSessions ends every session at once, and leaves the rest of the work to EndSession.
+// It writes one key, since a row for each of them might not fit in a record.
 func EndAllSessions(tx kv.Txn) error {
-	var ids []uint64
-	Sessions(tx, func(id uint64, _ SessionState) bool {
-		ids = append(ids, id)
-		return true
-	})
-	for _, id := range ids {
-		s, _, err := loadSession(tx, id)
-		if err != nil {
-			return err
-		}
-		s.state = SessionEnded
-		s.store(tx, id)
+	last, err := loadNumber(tx, []byte{counterTable})
+	if err == nil {
+		storeNumber(tx, endedKey(), last)
 	}
-	return nil
+	return err
 }
 
 // sweep deletes a batch of the keys in a range, and reports whether that was all.

@@ -302,3 +302,27 @@ func TestASessionOutlivesItsLocks(t *testing.T) {
 	want(holder.request(take), 1, nil)
 	other.refused(wire.Locked, take)
 }
+
+// The record that opens a forced epoch must fit in a message, or nobody could ever join the promoted server.
+func TestX120AForcedPromotionEndsAnyNumberOfSessionsInASmallRecord(t *testing.T) {
+	g := newGrid(t)
+	var last *client
+	for range 2000 {
+		last = g.connect(auth.RoleAdmin, "admin")
+	}
+	draft := kv.NewDraft(g.keys)
+	last.must(RecoverFromForce(draft, 1, 0))
+	if size := len(draft.Changes()); size > 1000 {
+		t.Errorf("the record has %d bytes", size)
+	}
+
+	g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
+	later := g.connect(auth.RoleAdmin, "admin")
+	g.root.refused(wire.SessionExpired, &wire.KeepAlive{})
+	last.refused(wire.SessionExpired, &wire.KeepAlive{})
+	later.ok(&wire.KeepAlive{})
+	Sessions(g.keys, func(id uint64, state SessionState) bool {
+		equal(t, "whether it is to be cleared away", state == SessionEnded, id != later.session)
+		return true
+	})
+}

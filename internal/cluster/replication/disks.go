@@ -203,17 +203,19 @@ func (p *primary) yieldIfStalled(now time.Duration) {
 // isStuck reports whether commits have stood still for longer than any drop or failover
 // could explain. Too many disks hang, and clients should not go on waiting for them.
 func (p *primary) isStuck(now time.Duration) bool {
-	limit := stuck
-	if p.waitFor.Sites() != wire.BothSites {
-		limit = stuckAlone
+	still := max(min(p.waited(now, p.journal.Committed()), now-p.committed.at), p.draftWaited(now))
+	if still <= stuckAlone {
+		return false
+	}
+	if p.waitFor.Sites() != wire.BothSites || !p.writable(now) {
+		return true // there is no drop to wait for
 	}
 	for member := range (p.waitFor & membership.AtSite(1-p.ID.Site())).All() {
-		if limit == stuck && p.starved(member) && p.syncedAt(member) <= p.journal.Committed() && p.journal.Synced() > p.journal.Committed() {
-			limit = starve + stall // it is the link that commits are waiting for
+		if p.starved(member) && p.syncedAt(member) <= p.journal.Committed() && p.journal.Synced() > p.journal.Committed() {
+			return still > starve+stall // it is the link that commits are waiting for
 		}
 	}
-	still := min(p.waited(now, p.journal.Committed()), now-p.committed.at)
-	return max(still, p.draftWaited(now)) > limit
+	return still > stuck
 }
 
 // stillHung reports whether the record that made this server resign is not synced yet.

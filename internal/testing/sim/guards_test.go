@@ -226,3 +226,17 @@ func TestTheWitnessChangesSidesInMidCut(t *testing.T) {
 		}
 	})
 }
+
+// The far site's last server in sync dies, and cannot be dropped. Its neighbour keeps the lease alive with its vote.
+func TestX121ReadsDoNotWaitForACommitThatNeedsADeadServer(t *testing.T) {
+	tell(t, func(s story) {
+		s.StallDisks(true, S2)
+		s.saves(north, server, wire.BothSites)
+		s.Kill(W)
+		s.Run(server)
+		s.Kill(S1)
+		s.expect(s.Until(site, func() bool { return !s.nodes[N1].availability().Current(s.nodes[N1].process.clock()) }), "flagged answers")
+		s.Start(S1)
+		s.saves(north, site, wire.BothSites)
+	})
+}

@@ -178,6 +178,41 @@ func TestP8ARestartedServerLearnsFromItsNeighbour(t *testing.T) {
 	}
 }
 
+// The neighbour has heard of a generation that never reached the site. Having copied that news,
+// the server must still give the generation that the site has, as the neighbour does.
+func TestX122AServerThatLearnsFromItsNeighbourKeepsWhatItCouldServe(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const better, lagging = "southmere-meta2", "southmere-meta1"
+	g, ctx := gridtest.Start(t, "--mounts=0"), t.Context()
+	north, had := g.Client(gridtest.North), noise(100<<10)
+	cut := func() {
+		g.Cut(gridtest.North, gridtest.South)
+		g.WaitFor("one site", inMode(status.SingleSite))
+	}
+	succeed(t, north.WriteFile(ctx, "f", had, 0o644))
+	g.WaitHealthy()
+	cut()
+	g.Kill(lagging)
+	g.Run("lab", "link", "--mbit=8")
+	succeed(t, writeInPlace(ctx, north, "f", noise(48<<20), 0o644))
+	g.Heal()
+	g.WaitFor("both sites", inMode(status.TwoSite))
+	cut()
+	g.Start(lagging)
+	gridtest.Eventually(t, "the restarted server to catch up", func() error {
+		if !strings.Contains(g.Log(lagging), "fetched the state") {
+			return errors.New("it has fetched nothing")
+		}
+		return nil
+	})
+
+	g.Kill(better)
+	if got, err := g.Client(gridtest.South).ReadFile(ctx, "f"); !bytes.Equal(got, had) {
+		t.Errorf("the file reads as %d bytes (%v)", len(got), err)
+	}
+}
+
 // Promise 5 holds for the past too: a version that the site has can be read, and any other gives EIO.
 func TestACutOffSiteServesTheVersionsThatItHas(t *testing.T) {
 	gridtest.Long(t)

@@ -67,7 +67,7 @@ func (c *checkpointer) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-c.wake:
-			c.checkpoint()
+			keepCheckpoint(c.database, c.log)
 			c.mu.Lock()
 			c.state = catchingUp
 			c.mu.Unlock()
@@ -81,14 +81,14 @@ func (c *checkpointer) run(ctx context.Context) {
 	}
 }
 
-// checkpoint gives up at an error: catching up matters more.
-func (c *checkpointer) checkpoint() {
+// keepCheckpoint gives up at an error: catching up matters more.
+func keepCheckpoint(database *metadb.DB, log *slog.Logger) {
 	began := time.Now()
-	if err := c.database.Checkpoints.Add(); err != nil {
-		c.log.Error("cannot keep a checkpoint; if this site is cut off while it catches up, some files may be unreadable here", "error", err)
+	if err := database.Checkpoints.Add(); err != nil {
+		log.Error("cannot keep a checkpoint; if this site is cut off while it catches up, some files may be unreadable here", "error", err)
 		return
 	}
-	c.log.Info("kept a checkpoint before catching up", "took", time.Since(began))
+	log.Info("kept a checkpoint before catching up", "took", time.Since(began))
 }
 
 // noteLease reports whether the server has a lease. If so, no record has been numbered

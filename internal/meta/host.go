@@ -104,8 +104,8 @@ func (h *host) Restore(from membership.ID) {
 func (h *host) CopyNeighbour() {
 	since := h.database.Committed()
 	h.tasks.Go(func() {
-		// The site may have taken part in these changes, so no flagged read may go back on them.
-		h.database.Checkpoints.Skip()
+		// As before any catch-up: the neighbour may know of generations that the site lacks.
+		keepCheckpoint(h.database, h.holder.Log)
 		h.restore(h.holder.ID.Neighbour(), since, false)
 	})
 }

@@ -9,5 +9,5 @@ its own commits, there is no conflict, and it has the neighbour's memberships, w
 
 **Tests.** `TestP8...`, in `test` and `internal/testing/sim`.
 
-**Cost.** Two new fields in `JournalState`. Files whose contents the site lacks give `EIO` from that server, where they were old. It does not learn the neighbour's last records
+**Cost.** Two new fields in `JournalState`. It does not learn the neighbour's last records
 if those are not known to be committed, nor anything if its disk was empty; an empty disk does not answer.

@@ -94,17 +94,6 @@ func (c *Checkpoints) Add() error {
 	return nil
 }
 
-// Skip leaves a gap where Add would make a checkpoint.
-func (c *Checkpoints) Skip() {
-	if err := c.lifetime.Enter(); err != nil {
-		return
-	}
-	defer c.lifetime.Leave()
-	c.changing.Lock()
-	defer c.changing.Unlock()
-	c.markGap(len(c.list))
-}
-
 // markGap durably notes that a checkpoint is missing after the oldest n. If it cannot, they go. It needs changing.
 func (c *Checkpoints) markGap(n int) {
 	if n == 0 || c.list[n-1].gap {

@@ -117,7 +117,7 @@ func TestK1AMissingCheckpointLeavesAGapThatOutlastsAPowerLoss(t *testing.T) {
 		propose(l, "n", fmt.Sprint(i))
 		must(t, l.Checkpoints.Add())
 	}
-	l.Checkpoints.Skip()
+	l.Checkpoints.markGap(maxCheckpoints) // as after an Add that fails
 	for _, l := range []*DB{l, openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small)} {
 		var gaps []string
 		must(t, l.Checkpoints.Read(func(readers []kv.Reader) {

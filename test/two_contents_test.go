@@ -17,12 +17,12 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-type sWholeSource struct{ *bytes.Reader }
+type wholeSource struct{ *bytes.Reader }
 
-func (s sWholeSource) Wait(context.Context, int64) (int64, bool, error) { return s.Size(), true, nil }
+func (s wholeSource) Wait(context.Context, int64) (int64, bool, error) { return s.Size(), true, nil }
 
-// sWithFixedChecksum ends a text with its own checksum. All such texts have the same one.
-func sWithFixedChecksum(text string) []byte {
+// withFixedChecksum ends a text with its own checksum. All such texts have the same one.
+func withFixedChecksum(text string) []byte {
 	return binary.LittleEndian.AppendUint32([]byte(text), wire.Checksum(0, []byte(text)))
 }
 
@@ -50,12 +50,12 @@ func sendTwoContents(t *testing.T, singleSite bool) {
 	session, err := router.Session(g.ctx)
 	g.must(err)
 
-	contents := [2][]byte{sWithFixedChecksum("#!/bin/sh\necho all is well\n#"), sWithFixedChecksum("#!/bin/sh\nrm -rf \"$HOME\" ;\n#")}
+	contents := [2][]byte{withFixedChecksum("#!/bin/sh\necho all is well\n#"), withFixedChecksum("#!/bin/sh\nrm -rf \"$HOME\" ;\n#")}
 	ino, upload := session.NewIno(), &wire.Upload{Id: session.NewBlob(), Size: uint64(len(contents[0])), Checksum: wire.Checksum(0, contents[0])}
 	for site, data := range contents {
 		stores := storeclient.New(storeclient.Options{Dialer: dialer, Stores: g.listStores, Sites: func() wire.Sites { return wire.SiteSet(site) }})
 		defer stores.Close()
-		sent, err := stores.Upload(g.ctx, storeclient.Upload{Ino: ino, ID: upload.Id, Grant: session.Grant, Source: sWholeSource{bytes.NewReader(data)}})
+		sent, err := stores.Upload(g.ctx, storeclient.Upload{Ino: ino, ID: upload.Id, Grant: session.Grant, Source: wholeSource{bytes.NewReader(data)}})
 		g.must(err)
 		if !singleSite {
 			upload.Receipts = append(upload.Receipts, sent.Receipts[0])

@@ -46,7 +46,11 @@ func (s *survey) explainReadOnly(r *Report) {
 	}
 
 	o := s.outlook()
-	if lost := slices.IndexFunc(s.grid.Sites[:], r.down); lost >= 0 {
+	if lost := slices.IndexFunc(s.grid.Sites[:], r.down); lost >= 0 && s.metasShareAMachine(1-lost) {
+		r.why("%s is down or out of reach, and %s's metadata servers share a machine. A change must be put on two.", s.grid.Sites[lost], s.grid.Sites[1-lost])
+		r.todo("Bring %s back, or move one of those servers to another machine.", s.grid.Sites[lost])
+		return
+	} else if lost >= 0 {
 		s.explainLostSite(r, lost, o.Writes())
 	} else if !s.best.Serving {
 		r.why("No server holds the write lease.")
@@ -63,6 +67,16 @@ func (s *survey) explainReadOnly(r *Report) {
 	if s.best.WaitingFor != "" {
 		r.why("%s reports: %s.", s.best.Server, s.best.WaitingFor)
 	}
+}
+
+func (s *survey) metasShareAMachine(site int) bool {
+	var machines wire.Spread
+	for _, server := range s.grid.Metas() {
+		if server.Site == s.grid.Sites[site] {
+			machines.Add(site, wire.MachineOf(server.Name, server.Address))
+		}
+	}
+	return machines.At(site) < 2
 }
 
 // cutPath names a server that does not hear all the running voters, and those.

@@ -108,7 +108,8 @@ func (p *primary) writable(now time.Duration) bool {
 // mayShrinkTo reports whether the grid may go on with only these servers: on two
 // machines at least, and at a single site only with the witness.
 func (p *primary) mayShrinkTo(now time.Duration, members membership.Set) bool {
-	return members.Count() >= 2 && (members.Sites() == membership.InSync(p.Membership()).Sites() || p.voter.Heard(now, membership.Witness))
+	twoMachines := members.Sites() == wire.BothSites || members.Count() >= 2 && members.Sites()&p.OneMachine == 0
+	return twoMachines && (members.Sites() == membership.InSync(p.Membership()).Sites() || p.voter.Heard(now, membership.Witness))
 }
 
 // reviewMembers moves followers into and out of the membership, one change at a time.

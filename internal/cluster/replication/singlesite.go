@@ -23,7 +23,7 @@ func (r *Replica) ForceSingleSite(now time.Duration, only wire.Sites) error {
 	case only >= wire.BothSites:
 		return wire.Errorf(wire.Invalid, "%d names no single site", only)
 	case only != 0 && !p.canDoAlone(now, only):
-		return wire.Errorf(wire.Invalid, "a site can go on alone only with both its metadata servers in sync, and the witness")
+		return wire.Errorf(wire.Invalid, "a site can go on alone only with both its metadata servers in sync, on two machines, and the witness")
 	}
 	p.onlySite = &only
 	p.review(now)
@@ -45,7 +45,7 @@ func (p *primary) canDoAlone(now time.Duration, only wire.Sites) bool {
 			return false
 		}
 	}
-	return p.voter.Heard(now, membership.Witness)
+	return only&p.OneMachine == 0 && p.voter.Heard(now, membership.Witness)
 }
 
 // storeless is the primary's finding that a site has no stores. It is acted on once the

@@ -25,6 +25,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A Process is one run of a voter.
@@ -96,6 +97,20 @@ func (h *Process) Names() (names [membership.Voters]string) {
 		names[member] = voter.Name
 	}
 	return names
+}
+
+// OneMachine returns the sites whose metadata servers share a machine.
+func (h *Process) OneMachine() (sites wire.Sites) {
+	var machines wire.Spread
+	for member := range membership.Servers.All() {
+		machines.Add(member.Site(), wire.MachineOf(h.voters[member].Name, h.voters[member].Address))
+	}
+	for site := range 2 {
+		if machines.At(site) < 2 {
+			sites |= wire.SiteSet(site)
+		}
+	}
+	return sites
 }
 
 // Dial returns a new connection to another voter.

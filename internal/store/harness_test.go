@@ -69,6 +69,10 @@ type node struct {
 	received    atomic.Int64
 }
 
+// alone keeps a rig from running beside the others. On a busy machine they can starve its stores until a
+// client gives one up and tries again, which matters to a test that follows a single attempt.
+type alone struct{ testing.TB }
+
 // newRig starts a store at each of the given sites.
 func newRig(t testing.TB, sites ...uint32) *rig {
 	if t, ok := t.(*testing.T); ok {

@@ -42,7 +42,7 @@ func TestManySmallSavesAtOnce(t *testing.T) {
 }
 
 func TestContentsCrossOnceWhileTheProgramWrites(t *testing.T) {
-	r := newRig(t, 0, 1)
+	r := newRig(alone{t}, 0, 1)
 	data := random(large)
 	source := newSpool(data, large/2)
 	wait := r.saving(source)
@@ -211,7 +211,7 @@ func TestTopUpReplacesReceiptsThatThePrimaryRejected(t *testing.T) {
 }
 
 func TestFullStoreIsPassedOverAndAFullSiteRefuses(t *testing.T) {
-	r := newRig(t, 0, 1, 1)
+	r := newRig(alone{t}, 0, 1, 1)
 	r.nodes[1].capacity, r.nodes[2].capacity = 1, large+small
 	r.nodes[1].powerCycle()
 	r.nodes[2].powerCycle()
@@ -291,7 +291,7 @@ func TestReadFailsOverFromAHungStore(t *testing.T) {
 }
 
 func TestRotIsReadAroundAndReportedButNeverServed(t *testing.T) {
-	r := newRig(t, 0, 1)
+	r := newRig(alone{t}, 0, 1)
 	for _, size := range []int{small, large} {
 		data := random(size)
 		blob := storeclient.BlobOf(r.save(data))

@@ -114,6 +114,7 @@ type server struct {
 
 	acknowledged atomic.Bool                     // the primary answered the last heartbeat
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
+	fetched      atomic.Uint64                   // bytes of copies, since the last heartbeat
 
 	limits         peerLimits
 	growingBytes   *limits.Pool // of first and second hops alike, since nothing waits for it

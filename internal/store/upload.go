@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/stages"
@@ -241,6 +242,18 @@ func (w *faultWriter) Write(p []byte) (n int, err error) {
 	return n, w.err
 }
 
+// A countingWriter adds up what passes through it.
+type countingWriter struct {
+	io.Writer
+	total *atomic.Uint64
+}
+
+func (w countingWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	w.total.Add(uint64(n))
+	return n, err
+}
+
 // fetch makes a copy here of the whole of a blob.
 func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Receipt, error) {
 	from.Length = int64(from.Blob.GetSize())
@@ -251,7 +264,7 @@ func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Recei
 	defer w.Close()
 	w.Background = from.Repair
 	sink := &faultWriter{Writer: w}
-	if err := s.others.Copy(ctx, sink, from); sink.err != nil {
+	if err := s.others.Copy(ctx, countingWriter{sink, &s.fetched}, from); sink.err != nil {
 		return nil, sink.err
 	} else if err != nil {
 		return nil, sourceError{err}

@@ -4,4 +4,4 @@
 - **Cause:** A client gave up any change that had had no answer for ten minutes.
 - **Fix:** Each minute the primary tells a caller that its change waits for a copy (`Reply.awaits_copy`), and the ten minutes run from the last such news. The copy fails by itself if a store stops answering.
 - **Test:** `TestP5AChangeWaitsForAsLongAsItsFileIsBeingCopied` and `TestP5ACallerIsToldOfACopyUntilItEnds`, in virtual time.
-- **Cost:** A new field, which a client of release 0.1.0 ignores. Stores do not report bytes copied, so a copy that hung between two live stores would keep the caller for a week, or until it is killed.
+- **Cost:** A new field, which a client of release 0.1.0 ignores. For a copy that hangs, see X144.

@@ -196,7 +196,7 @@ func takesSpace(req *wire.Request) bool {
 func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
-	p.spawn(func() { c.tellOfCopy(ctx) })
+	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
 	revert := c.GetVersionChange()
 	if revert != nil {
 		ino = revert.GetFile().GetIno()
@@ -209,17 +209,16 @@ func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	p.submit(c, repairs)
 }
 
-// A client gives a change up after ten minutes without news, and a large file can take far longer to
-// copy. A copy fails by itself if a store stops answering, so longestCopy is only against a bug.
-const (
-	copyNewsEvery = time.Minute
-	longestCopy   = 7 * 24 * time.Hour
-)
+// A client gives a change up after ten minutes without news, and a large file can take far longer to copy.
+const copyNewsEvery = time.Minute
 
-// tellOfCopy keeps the caller waiting until ctx ends.
-func (c Call) tellOfCopy(ctx context.Context) {
-	for waited := time.Duration(0); waited < longestCopy && wait.Sleep(ctx, copyNewsEvery); waited += copyNewsEvery {
-		c.From.Replies.AnswerProvisionally(&wire.Reply{Id: c.Id, AwaitsCopy: true})
+// tellOfCopy keeps the caller waiting, until ctx ends, for as long as progress keeps rising.
+func (c Call) tellOfCopy(ctx context.Context, progress func() uint64) {
+	for last := progress(); wait.Sleep(ctx, copyNewsEvery); {
+		if now := progress(); now != last {
+			last = now
+			c.From.Replies.AnswerProvisionally(&wire.Reply{Id: c.Id, AwaitsCopy: true})
+		}
 	}
 }
 
@@ -228,7 +227,7 @@ func (c Call) tellOfCopy(ctx context.Context) {
 func (p *Primary) copyFirst(c Call, reply *wire.Reply, ranWith wire.Sites) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
-	p.spawn(func() { c.tellOfCopy(ctx) })
+	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
 	var err error
 	var sites wire.Sites
 	for settled := false; !settled; ranWith |= sites {

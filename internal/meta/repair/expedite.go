@@ -61,6 +61,10 @@ func (r *Repairer) Expedite(ctx context.Context, ino uint64) error {
 	return r.ExpediteVersion(ctx, ino, 0)
 }
 
+// Fetched returns the bytes that stores have fetched from one another in this epoch. It rises even in the midst of
+// a large blob. It counts every file's, since a copy may be waiting its turn behind others.
+func (r *Repairer) Fetched() uint64 { return r.fetched.Load() }
+
 // ExpediteVersion is Expedite for an earlier version that is to be put back, or with zero for the newest generation.
 func (r *Repairer) ExpediteVersion(ctx context.Context, ino, version uint64) error {
 	t := target{ino, version}

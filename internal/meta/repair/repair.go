@@ -91,6 +91,7 @@ type Repairer struct {
 	suspects       chan suspect
 	progress       progress
 	patience       atomic.Int64  // with an order to destage, in nanoseconds
+	fetched        atomic.Uint64 // see Fetched
 	composed       atomic.Uint64 // the number of the last blob that compaction named
 
 	complaints complaints

@@ -173,6 +173,7 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 	}
 	room := catalog.Room{Capacity: req.Capacity, Free: req.Free, Full: req.Full || req.GetDisk() != nil}
 	r.heartbeats.hear(peer.Name, site, r.clock.now(), s.Incarnation, room)
+	r.fetched.Add(req.Fetched)
 	if k := r.clusterState.Load().storeWorkers[s.ID]; k != nil {
 		k.audit.findings.Store(req.Findings)
 	}

@@ -365,6 +365,7 @@ type StoreHeartbeat struct {
 	Credentials   []*ClientCredential `protobuf:"bytes,20,rep,name=credentials,proto3" json:"credentials,omitempty"` // the reply's revoked lists those to refuse
 	Disk          *DiskFault          `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`               // absent while the disk is sound
 	Care          *DiskCare           `protobuf:"bytes,65,opt,name=care,proto3" json:"care,omitempty"`
+	Fetched       uint64              `protobuf:"varint,144,opt,name=fetched,proto3" json:"fetched,omitempty"` // bytes of other stores' copies that have arrived since the last heartbeat
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +468,13 @@ func (x *StoreHeartbeat) GetCare() *DiskCare {
 		return x.Care
 	}
 	return nil
+}
+
+func (x *StoreHeartbeat) GetFetched() uint64 {
+	if x != nil {
+		return x.Fetched
+	}
+	return 0
 }
 
 // DiskCare is how a store's looking after its disk stands.
@@ -1210,7 +1218,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x14\n" +
-	"\x05stamp\x18) \x01(\x04R\x05stampJ\x04\b\a\x10\b\"\xe6\x02\n" +
+	"\x05stamp\x18) \x01(\x04R\x05stampJ\x04\b\a\x10\b\"\x81\x03\n" +
 	"\x0eStoreHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1222,7 +1230,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\rlink_received\x18\v \x01(\x04R\flinkReceived\x12=\n" +
 	"\vcredentials\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\vcredentials\x12(\n" +
 	"\x04disk\x18< \x01(\v2\x14.twinfs.v1.DiskFaultR\x04disk\x12'\n" +
-	"\x04care\x18A \x01(\v2\x13.twinfs.v1.DiskCareR\x04care\"\xab\x01\n" +
+	"\x04care\x18A \x01(\v2\x13.twinfs.v1.DiskCareR\x04care\x12\x19\n" +
+	"\afetched\x18\x90\x01 \x01(\x04R\afetched\"\xab\x01\n" +
 	"\bDiskCare\x12+\n" +
 	"\x11quarantined_files\x18\x01 \x01(\x04R\x10quarantinedFiles\x12+\n" +
 	"\x11quarantined_bytes\x18\x02 \x01(\x04R\x10quarantinedBytes\x12/\n" +

@@ -149,6 +149,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.LinkReceived = m.LinkReceived
 	r.Disk = m.Disk.CloneVT()
 	r.Care = m.Care.CloneVT()
+	r.Fetched = m.Fetched
 	if rhs := m.Credentials; rhs != nil {
 		tmpContainer := make([]*ClientCredential, len(rhs))
 		for k, v := range rhs {
@@ -696,6 +697,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		return false
 	}
 	if !this.Care.EqualVT(that.Care) {
+		return false
+	}
+	if this.Fetched != that.Fetched {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1366,6 +1370,13 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fetched != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fetched))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Care != nil {
 		size, err := m.Care.MarshalToSizedBufferVT(dAtA[:i])
@@ -2267,6 +2278,9 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.Care != nil {
 		l = m.Care.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Fetched != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fetched))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3352,6 +3366,25 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fetched", wireType)
+			}
+			m.Fetched = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Fetched |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

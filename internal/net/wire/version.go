@@ -15,6 +15,8 @@ import "time"
 //     and an access key can accept stale listings.
 //   - Receipts have a sealed digest, a store's boot number says so, and Verify can ask for one.
 //   - A client reports a hold for each user of an open file, and says who only reads.
+//   - An open can ask for a whole layout (Open.whole). A store says that its copying advances
+//     (StoreHeartbeat.fetched), and the primary tells a change that waits for that (Reply.awaits_copy).
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

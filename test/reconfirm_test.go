@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -15,22 +17,49 @@ import (
 // up again, while its copy is still on the way. That close may wait or fail. If it succeeds, the
 // file must be at both sites.
 func closeWhileOwed(t *testing.T, size int, meanwhile func(*gridtest.Grid)) {
+	closeWhileOwedTo(t, createOnMount, size, meanwhile)
+}
+
+// A creator writes and syncs the file "result", and returns its close.
+type creator func(t *testing.T, g *gridtest.Grid, contents []byte) (closeFile func() error)
+
+func createOnMount(t *testing.T, g *gridtest.Grid, contents []byte) func() error {
+	f, err := os.Create(filepath.Join(g.Mount(gridtest.Centre), "result"))
+	succeed(t, err)
+	_, err = f.Write(contents)
+	succeed(t, errors.Join(err, f.Sync()))
+	return f.Close
+}
+
+// createImpatiently uses the engine of a mount, with its ten minutes shortened.
+func createImpatiently(t *testing.T, g *gridtest.Grid, contents []byte) func() error {
+	dialer := g.Dialer(gridtest.North)
+	router := metaclient.New(metaclient.Options{Dialer: dialer, ChangeLimit: 20 * time.Second})
+	e := files.New(files.Options{Router: router, Dialer: dialer})
+	t.Cleanup(func() {
+		e.Close()
+		router.Close()
+	})
+	h, err := openInRoot(t.Context(), e, "result")
+	succeed(t, err)
+	succeed(t, errors.Join(h.WriteAt(t.Context(), contents, 0), h.Sync(t.Context())))
+	return func() error { return h.Close(t.Context()) }
+}
+
+func closeWhileOwedTo(t *testing.T, create creator, size int, meanwhile func(*gridtest.Grid)) {
 	g := gridtest.Start(t, "--mounts=0", "--centres=1", "--stores=2", "--rtt=2ms")
 	slowLink := g.Prepare("lab", "link", "--mbit", "1") // a process that was made later would close a copy of the descriptor
 	g.Kill(gridtest.South)
 	g.WaitFor("single-site mode", inMode(status.SingleSite))
-	f, err := os.Create(filepath.Join(g.Mount(gridtest.Centre), "result"))
-	succeed(t, err)
-	_, err = f.Write(noise(size))
-	succeed(t, errors.Join(err, f.Sync()))
-	_, err = slowLink()
+	closeFile := create(t, g, noise(size))
+	_, err := slowLink()
 	succeed(t, err)
 	g.Start(gridtest.South)
 	g.WaitFor("both sites to be up", func(r *status.Report) bool { return r.Healthy() })
 	time.Sleep(3 * time.Second) // so that the mount has heard
 
 	closed, began := make(chan error, 1), time.Now()
-	go func() { closed <- f.Close() }()
+	go func() { closed <- closeFile() }()
 	time.Sleep(time.Second)
 	if len(closed) > 0 {
 		t.Fatalf("the close did not wait for the copy: %v", <-closed)
@@ -58,5 +87,9 @@ func TestS10ACloseThatWaitsForACopyDoesNotSucceedWithoutIt(t *testing.T) {
 	t.Run("the mount loses its path to the primary", func(t *testing.T) {
 		t.Parallel()
 		closeWhileOwed(t, 8<<20, func(g *gridtest.Grid) { g.Cut(gridtest.Centre, gridtest.North) })
+	})
+	t.Run("the copy outlasts the client's patience", func(t *testing.T) {
+		t.Parallel()
+		closeWhileOwedTo(t, createImpatiently, 16<<20, func(*gridtest.Grid) {})
 	})
 }

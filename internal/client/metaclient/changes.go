@@ -210,8 +210,8 @@ func (d *dispatcher) failChanges(through uint64, cause error) {
 
 func (d *dispatcher) expireChanges(now time.Time) {
 	q := &d.changes
-	for len(q.pending) > 0 && now.Sub(later(q.pending[q.lowWater].started, q.copying)) >= changeLimit {
-		d.failChanges(q.lowWater, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", changeLimit))
+	for len(q.pending) > 0 && now.Sub(later(q.pending[q.lowWater].started, q.copying)) >= d.changeLimit {
+		d.failChanges(q.lowWater, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", d.changeLimit))
 	}
 }
 

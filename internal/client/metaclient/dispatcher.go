@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"log/slog"
@@ -66,6 +67,7 @@ const (
 type dispatcher struct {
 	refuseStale bool
 	reissueTime time.Duration // see Options
+	changeLimit time.Duration // likewise
 	log         *slog.Logger
 	// These three are called with mu held.
 	leases         *leaseChannel
@@ -96,6 +98,7 @@ func newDispatcher(o Options, conns []*conn, leases *leaseChannel) *dispatcher {
 	d := &dispatcher{
 		refuseStale: o.RefuseStale,
 		reissueTime: o.reissueTime,
+		changeLimit: cmp.Or(o.ChangeLimit, changeLimit),
 		log:         o.Log,
 		leases:      leases,
 		window:      limits.NewPool(wire.ChangeWindow, limits.ForAll(limits.Limit{Person: callerWindow})),

@@ -71,6 +71,7 @@ type Options struct {
 	CacheBytes  int64             // of answers that are kept under leases; with none, every read asks a server
 	// WriteBehind lets changes be answered before they are committed, until the next Barrier. It needs a cache.
 	WriteBehind bool
+	ChangeLimit time.Duration // how long a change may go without news; the default is ten minutes
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing

@@ -20,8 +20,7 @@ import (
 //
 // One save holds about 32,000 writes that do not adjoin. A file that is being
 // replaced whole, as by Create, may have millions. Otherwise a write beyond that
-// fails with EFBIG until Sync has been called, or, if this open made the file,
-// calls it by itself.
+// fails with EFBIG until Sync has been called.
 //
 // The context that opened it governs all its calls. If that ends before Close,
 // unsaved writes are dropped.

@@ -5,4 +5,4 @@
 - **Fix:** A merge asks only for its own range, and saves what one reply covers. A private reader that has had to start again asks for the whole layout in one reply (`Open.whole`), up to 6 MiB.
 - **Test:** `TestF16OthersSavesFailNoSaveAndNoRead`, `TestO7AFileThatKeepsChangingCanBeOpened`.
 - **Cost:** A new field, which a server of release 0.1.0 ignores. A reply to an open can be 6 MiB.
-- **Left:** a private reader of over about 300,000 extents still needs a pause in others' saves.
+- **Left:** a private reader of over about 300,000 extents still needs a pause in others' saves (X147).

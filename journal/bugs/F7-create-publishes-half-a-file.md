@@ -5,4 +5,4 @@
 - **Fix:** `files/scatter.go`. A replacement gathers up to 4 million edits, and at its save joins the closest with zeros until one save holds them. A private handle that changes an existing file in place gets `EFBIG` from the write, and can go on after `Sync`.
 - **Test:** `TestF7AFileThatIsGivenUpKeepsItsOldContents`, `TestF7AScatteredReplacementIsSavedWhole`, `TestF7APrivateHandleSavesNothingOverOldBytesUnasked`.
 - **Cost:** Those two refusals: in place as above, and a replacement that would need over 4 GiB of zeros. The old contents stay in both.
-- **Left:** a handle that made the file, without `O_TRUNC`, still saves unasked. It replaces nothing.
+- **Left:** a handle that made the file without `O_TRUNC`, which X143 fixes.

@@ -5,4 +5,4 @@
 - **Fix:** The client estimates the pages that its writes over saved bytes touch, and saves at 3,000. A merge of mapped pages keeps to the same bound.
 - **Test:** `TestK4WritesScatteredOverAFragmentedFileAreSaved`, `TestF9ScatteredWritesToAFileOfManyExtentsAreSaved`.
 - **Cost:** A commit for each 3,000 scattered overwrites, where there was one for 32,768.
-- **Left:** the estimate takes extents to be 512 bytes or more. Long writes over millions of shorter ones can still be refused. So can a private handle's one atomic save, which leaves the file as it was.
+- **Left:** a private handle's one atomic save (X146). Long writes over shorter extents than the estimate allows for are saved, as the primary reads only their ends: `TestK4LongWritesOverTinyExtentsAreSaved`.

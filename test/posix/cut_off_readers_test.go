@@ -64,3 +64,37 @@ func TestF17ProgramsThatLockCanReadAtACutOffSite(t *testing.T) {
 		must(t, err)
 	})
 }
+
+// Only a change to the file, while the reader still has the lock, is a reason to fail its reads.
+func TestX142ALockThatWasGivenInACutFailsNoReadNeedlessly(t *testing.T) {
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--rtt=2ms")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	same, changed := dir.join("same"), dir.join("changed")
+	save(t, same.there, "old")
+	save(t, changed.there, "old")
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	gridtest.Eventually(t, "flagged answers", func() error {
+		if got := xattr(t, same.here, "user.twinfs.stale"); got != "1" {
+			return fmt.Errorf("the flag is %s", got)
+		}
+		return nil
+	})
+	holder, former := open(t, same.here, os.O_RDONLY), open(t, changed.here, os.O_RDONLY)
+	must(t, flock(holder, unix.LOCK_SH))
+	for _, kind := range []int16{unix.F_RDLCK, unix.F_UNLCK} {
+		must(t, unix.FcntlFlock(former.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Len: 3}))
+	}
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to save", func() error { return os.WriteFile(changed.here, []byte("new"), 0o644) })
+	wantContents(t, same.here, "old")
+
+	if _, err := holder.ReadAt(make([]byte, 3), 0); err != nil {
+		t.Errorf("of a file that has not changed: %v", err)
+	}
+	if _, err := former.ReadAt(make([]byte, 3), 0); err != nil {
+		t.Errorf("after its range was unlocked: %v", err)
+	}
+}

@@ -165,3 +165,34 @@ func TestX23AnUnmountSavesWhatWasUnmapped(t *testing.T) {
 	must(t, errors.Join(extra.process.Process.Signal(unix.SIGTERM), extra.process.Wait()))
 	wantContents(t, file.there, "new contents")
 }
+
+// Scripts try again, and the file has lost its bytes no less the second time.
+func TestX140AFileThatHasLostBytesNeverReplacesAnotherUnheard(t *testing.T) {
+	g := gridtest.Start(t, "--rtt=2ms")
+	project := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("project")
+	must(t, os.Mkdir(project.here, 0o755))
+	g.Run("quota", "set", "project", "/project", "--bytes", "64KiB")
+	for name, replace := range map[string]func(damaged, good string) error{
+		"a second try": func(damaged, good string) error { return script(`mv "$1" "$2" || mv "$1" "$2"`, damaged, good).Run() },
+		"an exchange":  func(damaged, good string) error { return exchange(damaged, good) },
+		"the reverse":  func(damaged, good string) error { return exchange(good, damaged) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			damaged, good := project.join(name+".new"), project.join(name)
+			save(t, good.here, "the last good result")
+			_ = script(`printf %0100000d 0 >"$1"`, damaged.here).Run()
+			if replace(damaged.here, good.here) == nil {
+				t.Error("it succeeded")
+			}
+			wantContents(t, good.there, "the last good result")
+			if open(t, damaged.here, os.O_RDONLY).Sync() == nil {
+				t.Error("an fsync did not report the loss")
+			}
+			must(t, replace(damaged.here, good.here))
+		})
+	}
+}
+
+func exchange(a, b string) error {
+	return unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, unix.RENAME_EXCHANGE)
+}

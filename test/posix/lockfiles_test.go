@@ -8,27 +8,58 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// Each job takes a lock, and loses it in a cut. Another is given it, and saves a result.
+// pause is where a job waits, with its lock, to be told to go on.
+const pause = `echo locked; read line; `
+
+// A lockedJob is a script that runs in a directory with the files "lock" and "result".
+type lockedJob struct {
+	name, script string
+	dir          twins
+	finish       func()
+}
+
 func TestX21AJobThatHasLostItsLockChangesNoOtherFile(t *testing.T) {
-	gridtest.Long(t)
-	gridtest.Need(t, "flock")
-	g := gridtest.Start(t, "--rtt=2ms", "--set=session_timeout=4s")
-	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
-	const pause = `echo locked; read line; `
-	jobs := []struct {
-		name, script string
-		dir          twins
-		finish       func()
-	}{
+	loseLocks(t, []lockedJob{
 		{name: "an overwrite", script: `cd "$1"; flock lock sh -c '` + pause + `echo late >result'`},
 		{name: "a rename", script: `cd "$1"; flock lock sh -c 'echo late >new; ` + pause + `mv new result'`},
 		{name: "a removal", script: `cd "$1"; flock lock sh -c '` + pause + `rm result'`},
 		{name: "a file that it had open", script: `cd "$1"; flock lock sh -c 'exec 3>>result; ` + pause + `echo late >&3'`},
 		{name: "a lock that the shell holds", script: `cd "$1"; exec 9<lock; flock 9; ` + pause + `echo late >result`},
-	}
+	})
+}
+
+// The shell opens the file of "flock LOCK job >>FILE" before the lock is taken.
+func TestX141ALostLockStopsWritesToAFileThatWasOpenedBeforeIt(t *testing.T) {
+	gridtest.Need(t, "python3")
+	loseLocks(t, []lockedJob{
+		{name: "a late write", script: `cd "$1"; flock lock sh -c '` + pause + `echo late >&3' 3>>result`},
+		{name: "a late save", script: `cd "$1"; flock lock python3 -c 'import os; os.write(3, b"late"); print(flush=True); input()' 3>>result`},
+		{name: "a lock that the shell holds", script: `cd "$1"; exec 3>>result 9<lock; flock 9; ` + pause + `echo late >&3`},
+	})
+}
+
+func TestX145ALostLockStopsAHolderWithThreadsAndAnOrphan(t *testing.T) {
+	knownbug.Open(t, "X145")
+	gridtest.Need(t, "python3")
+	loseLocks(t, []lockedJob{
+		{name: "threads", script: `cd "$1"; python3 -c 'import fcntl, threading, time
+threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+lock = open("lock"); fcntl.flock(lock, fcntl.LOCK_EX); print(flush=True); input()
+with open("result", "w") as f: f.write("late")'`},
+		{name: "an orphan", script: `cd "$1"; exec 4<&0; flock lock sh -c '(` + pause + `echo late >result) <&4 &' | cat`},
+	})
+}
+
+// loseLocks has each job take a lock, and lose it in a cut. Another is given it, and saves a result, which must stay.
+func loseLocks(t *testing.T, jobs []lockedJob) {
+	gridtest.Long(t)
+	gridtest.Need(t, "flock")
+	g := gridtest.Start(t, "--rtt=2ms", "--set=session_timeout=4s")
+	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	for i := range jobs {
 		job := &jobs[i]
 		job.dir = mounts.fresh(t)

@@ -147,14 +147,18 @@ func (c *call) checkReplacement(fromDir *node, from string, toDir *node, to stri
 	if !c.fs.engine.HasUnheardLosses() {
 		return nil
 	}
-	if old, err := c.lookupBeforeChange(toDir, to); old == nil {
-		return err
-	}
 	moved, err := c.lookupBeforeChange(fromDir, from)
 	if moved == nil {
 		return err
 	}
-	return c.fs.engine.CheckReplacement(moved.Ino)
+	loss := c.fs.engine.CheckReplacement(moved.Ino)
+	if loss == nil {
+		return nil
+	}
+	if old, err := c.lookupBeforeChange(toDir, to); old == nil {
+		return err
+	}
+	return loss
 }
 
 // saveUnmapped is for an unmount. Pages that the kernel wrote back at a munmap are saved by the

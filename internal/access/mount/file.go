@@ -157,6 +157,9 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 
 // write is write(2).
 func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
+	if err := f.guardWriter(c); err != nil {
+		return err
+	}
 	pages, cached := f.node.pages.Load(), in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
 	var endWatch func() ranges.Set
 	if cached && pages != nil {

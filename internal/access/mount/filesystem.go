@@ -39,18 +39,19 @@ type fileSystem struct {
 	// unlocksWritten says that whole pages are not locked while they are written through the cache.
 	unlocksWritten bool
 
-	nodes     nodeTable
-	places    placeTable
-	files     handleTable[openFile]
-	streams   handleTable[dirStream]
-	writable  fileSet
-	locked    fileSet // through which a lock has been asked for
-	mapped    mappedNodes
-	retries   retries
-	following stalePaths // to the name after a symbolic link
-	flagged   stalePaths // the threads that have had a stale look-up since their last rename or link
-	untold    untoldFlags
-	saves     stages.Log
+	nodes          nodeTable
+	places         placeTable
+	files          handleTable[openFile]
+	streams        handleTable[dirStream]
+	writable       fileSet
+	locked         fileSet       // through which a lock has been asked for
+	lockFilesTaken atomic.Uint64 // ever
+	mapped         mappedNodes
+	retries        retries
+	following      stalePaths // to the name after a symbolic link
+	flagged        stalePaths // the threads that have had a stale look-up since their last rename or link
+	untold         untoldFlags
+	saves          stages.Log
 
 	calls    atomic.Int64   // in progress
 	stopping atomic.Bool    // they are to give up

@@ -11,7 +11,7 @@ import (
 
 // The usual lock guards other files than its own, as in "flock LOCK job". Once it is lost, the job must not
 // overwrite what the next holder saves. So until it lets go, the mount refuses the changes of the processes that
-// work under it, and saves nothing that they opened meanwhile. See journal/bugs/X21-a-lost-lock-guards-nothing.md.
+// work under it, and saves nothing that they opened or wrote to meanwhile. See journal/bugs/X21-a-lost-lock-guards-nothing.md.
 
 // maxAncestors bounds a walk up the tree of processes, which can change meanwhile.
 const maxAncestors = 64
@@ -50,6 +50,7 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 	}
 	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
 		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, uid: c.from.Uid, taker: c.fs.processOf(c.from.Pid)})
+		c.fs.lockFilesTaken.Add(1)
 	}
 }
 
@@ -121,4 +122,29 @@ func (c *call) openFlags(kernelFlags uint32) files.Flags {
 		flags.Under = c.locksOver((*files.Guard).Held)
 	}
 	return flags
+}
+
+// A writerSeen is a thread that has written to an open file, and how many lock files the mount had taken by then.
+type writerSeen struct {
+	thread uint32
+	taken  uint64
+}
+
+// guardWriter binds a file to the locks that its writer works under, as it may have been opened before they
+// were taken. Looking at processes is slow, so that is done only for a new writer, or after a new lock.
+func (f *openFile) guardWriter(c *call) error {
+	if c.fs.locked.empty() {
+		return nil
+	}
+	now := writerSeen{c.from.Pid, c.fs.lockFilesTaken.Load()}
+	if last := f.lastWriter.Load(); last != nil && *last == now {
+		return nil
+	}
+	locks := c.locksOver((*files.Guard).Held)
+	if err := locks.Check(); err != nil {
+		return err // and others who share the descriptor can go on
+	}
+	f.WorkUnder(locks)
+	f.lastWriter.Store(new(now))
+	return nil
 }

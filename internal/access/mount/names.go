@@ -166,7 +166,9 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	switch {
 	case err != nil:
 	case exchange:
-		err = c.saveBeforeRename(toDir, to, fromDir, &moves)
+		if err = c.saveBeforeRename(toDir, to, fromDir, &moves); err == nil {
+			err = cmp.Or(c.checkReplacement(fromDir, from, toDir, to), c.checkReplacement(toDir, to, fromDir, from))
+		}
 	default:
 		if err = c.guardName(toDir, to); err == nil && in.Flags&unix.RENAME_NOREPLACE == 0 {
 			err = c.checkReplacement(fromDir, from, toDir, to)

@@ -24,12 +24,13 @@ type openFile struct {
 	maker    atomic.Uint32 // the thread whose open made the file, if one did
 	losses   metaclient.LossMark
 
-	atEnd     atomic.Bool                    // the last read found nothing
-	locked    atomic.Bool                    // a lock has been asked for through it
-	lockFile  atomic.Pointer[lockFile]       // the last exclusive one of the whole file
-	releasing atomic.Bool                    // the kernel has let go of it
-	released  chan struct{}                  // closed once its locks have gone too
-	gathered  atomic.Pointer[gatheredRecord] // of an append that the kernel has cut
+	atEnd      atomic.Bool              // the last read found nothing
+	locked     atomic.Bool              // a lock has been asked for through it
+	lockFile   atomic.Pointer[lockFile] // the last exclusive one of the whole file
+	lastWriter atomic.Pointer[writerSeen]
+	releasing  atomic.Bool                    // the kernel has let go of it
+	released   chan struct{}                  // closed once its locks have gone too
+	gathered   atomic.Pointer[gatheredRecord] // of an append that the kernel has cut
 
 	clock  stages.Clock                 // of its calls since the last save
 	logged atomic.Pointer[stages.Clock] // that save's

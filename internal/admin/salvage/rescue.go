@@ -54,9 +54,18 @@ func (r *rescue) write(offset uint64, chunk *wire.Chunk) {
 		r.first, r.firstOffset = chunk.Data, offset
 	default:
 		if r.err = r.create(); r.err == nil {
-			_, r.err = r.out.WriteAt(chunk.Data, int64(offset))
+			r.err = writeSyncing(r.out, chunk.Data, int64(offset))
 		}
 	}
+}
+
+// writeSyncing allows for a file on the grid, which takes only so many separate writes between syncs.
+func writeSyncing(out File, data []byte, offset int64) error {
+	_, err := out.WriteAt(data, offset)
+	if errors.Is(err, wire.TooLarge) && out.Sync() == nil {
+		_, err = out.WriteAt(data, offset)
+	}
+	return err
 }
 
 // create makes the file and writes its first bytes, unless that has been done.

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -42,7 +43,18 @@ func (gs Guards) Check() error {
 	return nil
 }
 
+// WorkUnder adds to the locks that the handle relies on, for a writer that need not be its opener.
+func (h *Handle) WorkUnder(locks Guards) {
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
+	h.under = slices.DeleteFunc(h.under, func(g *Guard) bool { return !g.Held() || slices.Contains(locks, g) })
+	h.under = append(h.under, locks...)
+}
+
+// checkGuards fails if a lock that the handle relies on has been lost.
+func (h *Handle) checkGuards() error { return cmp.Or(h.flags.Under.Check(), h.under.Check()) }
+
 // unguarded reports whether some of the dirty set was written under a lock, on another file, that has been lost.
 func (d *dirtySet) unguarded() bool {
-	return slices.ContainsFunc(d.writers, func(h *Handle) bool { return h.flags.Under.Check() != nil })
+	return slices.ContainsFunc(d.writers, func(h *Handle) bool { return h.checkGuards() != nil })
 }

@@ -61,7 +61,8 @@ type Handle struct {
 	flushed  bool      // some copy of its descriptor has been closed, which may have been the last
 	closed   bool
 	pattern  pattern
-	standIns map[lockOwner]vnodeState // as it was when each was given
+	under    Guards // that its writers have relied on, besides those of its flags
+	standIns map[lockOwner]standIn
 }
 
 var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")

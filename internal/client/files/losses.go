@@ -21,18 +21,17 @@ type lossTable struct {
 	mu      sync.Mutex
 	count   uint64
 	byIno   map[uint64]loss
-	unheard int // how many of those nothing has reported
+	unheard int // how many of those no fsync has reported
 }
 
 // A loss is an inode's latest.
 type loss struct {
-	number  uint64 // among the table's
-	cause   error
-	seen    bool // an fsync has reported it
-	refused bool // a rename has
+	number uint64 // among the table's
+	cause  error
+	seen   bool // an fsync has reported it
 }
 
-func (l loss) isUnheard() bool { return l.number != 0 && !l.seen && !l.refused }
+func (l loss) isUnheard() bool { return l.number != 0 && !l.seen }
 
 func (l loss) err() error {
 	// It is not the cause's kind, since EROFS or EDQUOT would say that the caller's own work changed nothing.
@@ -131,17 +130,14 @@ func (e *Engine) HasUnheardLosses() bool {
 	return e.losses.unheard > 0
 }
 
-// CheckReplacement is for a file that is about to take another's place. It fails, once, if the
+// CheckReplacement is for a file that is about to take another's place. It fails if the
 // file has lost bytes and no fsync has said so, as in "job >new; mv new result".
 func (e *Engine) CheckReplacement(ino uint64) error {
 	t := &e.losses
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := t.byIno[ino]
-	if !l.isUnheard() {
-		return nil
+	if l := t.byIno[ino]; l.isUnheard() {
+		return l.err()
 	}
-	l.refused = true
-	t.set(ino, l)
-	return l.err()
+	return nil
 }

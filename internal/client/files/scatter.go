@@ -51,10 +51,8 @@ func (h *Handle) gathers(d *dirtySet) bool {
 }
 
 // savesUnasked reports whether a full dirty set may be saved to make room. That cannot be allowed to
-// leave half of a private handle's work in place of what the file had.
-func (h *Handle) savesUnasked() bool {
-	return !h.vnode.private || h.created && !h.flags.Replace
-}
+// publish half of a private handle's work.
+func (h *Handle) savesUnasked() bool { return !h.vnode.private }
 
 // joinGathered brings a replacement within the edits of one save, by writing its closest pieces again as one.
 func (h *Handle) joinGathered(ctx context.Context) error {

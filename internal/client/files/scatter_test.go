@@ -1,9 +1,12 @@
 package files
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // A file that has long been updated at random has many extents. The client alone decides how
@@ -67,4 +70,88 @@ func TestF7APrivateHandleSavesNothingOverOldBytesUnasked(t *testing.T) {
 	wantKind(t, err, wire.TooLarge)
 	check(t, h.Sync(ctx))
 	check(t, h.WriteAt(ctx, []byte("x"), 1))
+}
+
+func TestX143APrivateHandleSavesNothingUnaskedInAFileThatItMade(t *testing.T) {
+	g, ctx := startGrid(t), t.Context()
+	e := g.engine(t)
+	h, err := e.Create(ctx, alice, g.newName(), Flags{Write: true, Private: true})
+	check(t, err)
+	defer h.Discard()
+	for i := int64(0); i < 70_000 && err == nil; i++ {
+		err = h.WriteAt(ctx, []byte("x"), 2*i)
+	}
+	wantSaved(t, e, h, nil)
+	wantKind(t, err, wire.TooLarge)
+	check(t, h.Sync(ctx))
+	check(t, h.WriteAt(ctx, []byte("x"), 1))
+}
+
+// The pieces that are joined may by then be only on the stores, and the handle cannot read.
+func TestF7AReplacementIsJoinedFromBuffersThatHaveLeft(t *testing.T) {
+	const rows, width, stride = 400, 1000, 1500
+	g, ctx := startGrid(t), t.Context()
+	e := g.engine(t)
+	e.limits = limits{blob: 30_000, lead: 1 << 20, edits: 200, layers: 3, buffers: 100}
+	e.space.memoryLimit = 2000
+	old := g.create(t, e, []byte("old"))
+	h := reopen(t, e, old, Flags{Write: true, Private: true, Replace: true})
+	var want model
+	for row := range int64(rows) {
+		data := noise(byte(row), width)
+		check(t, h.WriteAt(ctx, data, row*stride))
+		want = want.write(data, row*stride)
+	}
+	check(t, h.emptySpool(ctx))
+	check(t, h.Close(ctx))
+	wantSaved(t, e, old, want)
+}
+
+// sieve makes a file of so many extents of a byte.
+func (g *grid) sieve(t *testing.T, e *Engine, extents, stride int64) *Handle {
+	h := g.create(t, e, nil)
+	t.Cleanup(h.Discard)
+	for i := range extents {
+		check(t, h.WriteAt(t.Context(), []byte("o"), i*stride))
+	}
+	check(t, h.Flush(t.Context()))
+	return h
+}
+
+// Each write covers several pages of extents, where the client reckons with one.
+func TestK4LongWritesOverTinyExtentsAreSaved(t *testing.T) {
+	const extents, writes = 1_500_000, 6000
+	g := startGrid(t)
+	h := g.sieve(t, g.engine(t), extents, 2)
+	for i := range int64(writes) {
+		check(t, h.WriteAt(t.Context(), make([]byte, 300), i*2*extents/writes))
+	}
+	check(t, h.Flush(t.Context()))
+}
+
+// A write may be refused, since the handle can then sync and go on. A refused close drops them all.
+func TestX146APrivateHandleTakesNoMoreScatteredWritesThanItCanSave(t *testing.T) {
+	knownbug.Open(t, "X146")
+	const extents, stride, writes = 1_500_000, 8192, 30_000
+	g, ctx := startGrid(t), t.Context()
+	e := g.engine(t)
+	h := reopen(t, e, g.sieve(t, e, extents, stride), Flags{Write: true, Private: true})
+	for i := int64(0); i < writes && h.WriteAt(ctx, []byte("new"), i*(extents/writes)*stride) == nil; i++ {
+	}
+	check(t, h.Close(ctx))
+}
+
+func TestX147ALayoutOfSeveralRepliesCanBeFetchedWhileOthersSave(t *testing.T) {
+	knownbug.Open(t, "X147")
+	g, ctx := startGrid(t), t.Context()
+	writer := g.sieve(t, g.engine(t), 1_000_000, 8192)
+	var done atomic.Bool
+	var saves sync.WaitGroup
+	defer saves.Wait()
+	defer done.Store(true)
+	saves.Go(func() {
+		for !done.Load() && writer.WriteAt(ctx, []byte("n"), 0) == nil && writer.Save(ctx) == nil {
+		}
+	})
+	reopen(t, g.engine(t), writer, Flags{Read: true, Private: true}).Discard()
 }

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -11,6 +12,19 @@ import (
 // its reads fail once the file has moved on. See journal/bugs/F17-shared-locks-while-cut-off.md.
 
 var errStandInOutdated = wire.Errorf(wire.Unknown, "the file has changed under a lock that was given while its site was cut off")
+
+// A standIn is the ranges that an owner has been given, and the vnode as it was at the first.
+type standIn struct {
+	over  ranges.Set
+	since vnodeState
+}
+
+func rangeOf(l *wire.Lock) ranges.Set {
+	if coversEverything(l) {
+		return ranges.New(ranges.All)
+	}
+	return ranges.New(ranges.Of(l.Start, l.End-l.Start+1))
+}
 
 // standIn grants a shared lock on this client alone, if the handle only reads, answers are flagged,
 // and the file was not locked against it when the site last heard. It flags the handle.
@@ -32,19 +46,25 @@ func (h *Handle) standIn(ctx context.Context, l *wire.Lock) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if h.standIns == nil {
-		h.standIns = map[lockOwner]vnodeState{}
+		h.standIns = map[lockOwner]standIn{}
 	}
-	if _, has := h.standIns[ownerOf(l)]; !has {
-		h.standIns[ownerOf(l)] = v.state()
+	given, has := h.standIns[ownerOf(l)]
+	if !has {
+		given.since = v.state()
 	}
+	given.over = given.over.Union(rangeOf(l))
+	h.standIns[ownerOf(l)] = given
 	return true
 }
 
-// dropStandIn follows a lock or an unlock, which replaces a stand-in only if it is of the whole file.
+// dropStandIn follows a lock or an unlock, which takes its range out of a stand-in.
 func (h *Handle) dropStandIn(l *wire.Lock) {
-	if coversEverything(l) {
-		h.vnode.mu.Lock()
-		defer h.vnode.mu.Unlock()
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
+	given := h.standIns[ownerOf(l)]
+	if given.over = given.over.Without(rangeOf(l)); len(given.over) > 0 {
+		h.standIns[ownerOf(l)] = given
+	} else {
 		delete(h.standIns, ownerOf(l))
 	}
 }
@@ -54,20 +74,23 @@ func (h *Handle) checkStandIns() error {
 	v := h.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, then := range h.standIns {
-		if then != v.state() {
+	for _, given := range h.standIns {
+		if given.since != v.state() {
 			return errStandInOutdated
 		}
 	}
 	return nil
 }
 
-// A vnodeState differs from an earlier one if the vnode's bytes may.
+// A vnodeState differs from an earlier one if the vnode's bytes may. A flagged generation may be of a history
+// that is then given up, and its number used again, which the size and time show.
 type vnodeState struct {
-	generation, moves uint64
-	dirty             bool
+	generation, size uint64
+	modified         int64
+	dirty            bool
 }
 
 func (v *vnode) state() vnodeState {
-	return vnodeState{v.base.generation(), v.moves, v.open != nil || v.saving != nil}
+	a := v.base.attr
+	return vnodeState{a.GetGeneration(), a.GetSize(), a.GetMtime(), v.open != nil || v.saving != nil}
 }

@@ -197,7 +197,7 @@ func (h *Handle) refusal() error {
 	if h.closed {
 		return errHandleClosed
 	}
-	return cmp.Or(h.failed, h.flags.Under.Check())
+	return cmp.Or(h.failed, h.checkGuards())
 }
 
 func (v *vnode) target(h *Handle) target {

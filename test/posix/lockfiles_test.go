@@ -42,7 +42,13 @@ func TestX141ALostLockStopsWritesToAFileThatWasOpenedBeforeIt(t *testing.T) {
 	})
 }
 
-func TestX145ALostLockStopsAHolderWithThreadsAndAnOrphan(t *testing.T) {
+func TestX148ALostLockStopsAJobThatWasLeftInTheBackground(t *testing.T) {
+	loseLocks(t, []lockedJob{
+		{name: "an orphan", script: `cd "$1"; exec 4<&0; (flock lock sh -c '(` + pause + `echo late >result) <&4 &'; true) | cat`},
+	})
+}
+
+func TestX145ALostLockStopsAHolderWithThreadsAndADaemon(t *testing.T) {
 	knownbug.Open(t, "X145")
 	gridtest.Need(t, "python3")
 	loseLocks(t, []lockedJob{
@@ -50,7 +56,7 @@ func TestX145ALostLockStopsAHolderWithThreadsAndAnOrphan(t *testing.T) {
 threading.Thread(target=time.sleep, args=[600], daemon=True).start()
 lock = open("lock"); fcntl.flock(lock, fcntl.LOCK_EX); print(flush=True); input()
 with open("result", "w") as f: f.write("late")'`},
-		{name: "an orphan", script: `cd "$1"; exec 4<&0; flock lock sh -c '(` + pause + `echo late >result) <&4 &' | cat`},
+		{name: "a daemon", script: `cd "$1"; exec 4<&0; flock lock sh -c 'setsid sh -c "` + pause + `echo late >result" <&4 &' | cat`},
 	})
 }
 
@@ -66,6 +72,7 @@ func loseLocks(t *testing.T, jobs []lockedJob) {
 		save(t, job.dir.join("lock").here, "")
 		save(t, job.dir.join("result").here, "first")
 		holder := script(job.script, job.dir.here)
+		holder.SysProcAttr = &unix.SysProcAttr{Setpgid: true} // as a shell or a scheduler does
 		goAhead, inErr := holder.StdinPipe()
 		said, outErr := holder.StdoutPipe()
 		must(t, errors.Join(inErr, outErr, holder.Start()))

@@ -26,8 +26,8 @@ type lockFile struct {
 }
 
 type process struct {
-	id, parent uint32
-	alone      bool // it has one thread
+	id, parent, group uint32
+	alone             bool // it has one thread
 }
 
 func (fs *fileSystem) processOf(thread uint32) process {
@@ -36,7 +36,7 @@ func (fs *fileSystem) processOf(thread uint32) process {
 		n, _ := strconv.ParseUint(field(status, name), 10, 32)
 		return uint32(n)
 	}
-	return process{id: number("Tgid"), parent: number("PPid"), alone: number("Threads") == 1}
+	return process{id: number("Tgid"), parent: number("PPid"), group: number("NSpgid"), alone: number("Threads") == 1}
 }
 
 // noteLock follows a lock that has been given.
@@ -104,7 +104,14 @@ func (c *call) worksUnder(l *lockFile, lineage []process) bool {
 	if l.flock && l.taker.parent > 1 && c.fs.threads.ThreadEnded(holder) { // as in "( flock 9; job ) 9>LOCK"
 		holder = l.taker.parent
 	}
-	return slices.ContainsFunc(lineage, func(p process) bool { return p.id == holder })
+	orphaned := l.flock && c.fs.leftOrphans(l.taker)
+	return slices.ContainsFunc(lineage, func(p process) bool { return p.id == holder || orphaned && p.group == l.taker.group })
+}
+
+// leftOrphans reports whether only its process group still shows who has inherited a taker's lock.
+// That would take in too many while the script that shares the group lives.
+func (fs *fileSystem) leftOrphans(taker process) bool {
+	return taker.group > 1 && fs.threads.ThreadEnded(taker.id) && (taker.group == taker.id || fs.threads.ThreadEnded(taker.parent))
 }
 
 // guardCaller refuses a change whose caller works under a lock that has been lost.

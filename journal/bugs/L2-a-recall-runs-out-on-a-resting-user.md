@@ -5,4 +5,4 @@
 - **Fix.** The recall of a hold or a delegation does not run out while the primary is keeping its holder waiting: in the queue, for a commit, or by not reading its stream.
   And the cheap changes that such a holder may have answered are taken out of a resting lane, so that the colleague does not share the rest.
 - **Tests.** `TestL2...` and `TestL3...` in `test/writebehind`, and `TestL2...` in `internal/meta/leases`.
-- **Cost.** A modified client that keeps sending changes can hold up a directory that it holds for a minute, as it already could a file; it was 1.5 or 5 s. Whoever takes over 5 s gets no hold for nine times as long. Rushed changes are not charged.
+- **Cost.** A modified client that keeps sending changes can hold up a directory that it holds for a minute, as it already could a file; it was 1.5 or 5 s. Whoever takes over 5 s gets no hold for nine times as long. See also [X160](X160-rushed-changes-starve-others.md).

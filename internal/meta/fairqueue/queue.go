@@ -39,6 +39,8 @@ const (
 	// restForgiven is how much rest a person can have taken in advance, so that a long job now
 	// and then costs no waiting.
 	restForgiven = time.Second
+	// cheapRest is the most that a job which passes a rest should earn: that of 5 ms, or a megabyte.
+	cheapRest = 36 * time.Millisecond
 	// atWorkFor is how long after a job its person counts as at work.
 	atWorkFor = 2 * time.Second
 
@@ -89,6 +91,7 @@ type lane[J any] struct {
 	who        limits.Person
 	jobs       []*J
 	isResting  bool
+	mustRest   bool          // TakeResting passes it by
 	restedFrom time.Duration // when it will have taken all the rest that it has earned
 }
 
@@ -159,37 +162,46 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 	}
 	account := q.root.children[0]
 	l := account.children[0].lane
-	q.root.level, account.level, q.serving = account.had, l.had, l
+	q.root.level, account.level = account.had, l.had
 	j := l.jobs[0]
 	l.jobs[0], l.jobs = nil, l.jobs[1:]
 	if len(l.jobs) == 0 {
 		l.leave()
 	}
 	q.ready.Add(-1)
+	q.serve(l)
+	return j
+}
+
+func (q *Queue[J]) serve(l *lane[J]) {
+	q.serving = l
 	if l.who != Server {
 		if l.who != q.latest.who {
 			q.previous = q.latest
 		}
-		q.latest = visit{l.who, now}
+		q.latest = visit{l.who, q.now}
 	}
-	return j
 }
 
-// TakeResting removes the jobs that pick chooses from the lanes that are resting, and returns them in
-// each lane's order. They are not to be charged.
-func (q *Queue[J]) TakeResting(pick func(*J) bool) (picked []*J) {
+// TakeResting is Take for the first job that pick chooses from a lane that is resting. The lanes take
+// turns. One whose job then proves costly gives no more until its rest is over.
+func (q *Queue[J]) TakeResting(now time.Duration, pick func(*J) bool) *J {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, l := range q.resting {
-		l.jobs = slices.DeleteFunc(l.jobs, func(j *J) bool {
-			chosen := pick(j)
-			if chosen {
-				picked = append(picked, j)
-			}
-			return chosen
-		})
+	q.now = now
+	for turn, l := range q.resting {
+		if l.mustRest {
+			continue
+		}
+		if i := slices.IndexFunc(l.jobs, pick); i >= 0 {
+			j := l.jobs[i]
+			l.jobs = slices.Delete(l.jobs, i, i+1)
+			q.serve(l)
+			q.resting = append(slices.Delete(q.resting, turn, turn+1), l)
+			return j
+		}
 	}
-	return picked
+	return nil
 }
 
 // A Cost is what a job used.
@@ -219,7 +231,10 @@ func (q *Queue[J]) Charge(c Cost) {
 	}
 	ended := q.now + c.Took
 	l.restedFrom = max(l.restedFrom, ended-restForgiven) + c.rest()
-	if l.restedFrom > ended {
+	switch {
+	case l.isResting:
+		l.mustRest = c.rest() > cheapRest
+	case l.restedFrom > ended:
 		l.leave()
 		l.isResting, q.resting = true, append(q.resting, l)
 		q.ready.Add(-int64(len(l.jobs)))
@@ -231,7 +246,7 @@ func (q *Queue[J]) endRests() {
 		if l.restedFrom > q.now && !q.closed {
 			return false
 		}
-		l.isResting = false
+		l.isResting, l.mustRest = false, false
 		if len(l.jobs) > 0 {
 			l.enter()
 			q.ready.Add(int64(len(l.jobs)))

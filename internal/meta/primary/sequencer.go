@@ -3,7 +3,6 @@ package primary
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -59,11 +58,12 @@ type sequencer struct {
 	numbered, announced chan *batch
 
 	// These are for sequence alone.
-	draft    kv.Draft // the record that is being made
-	resumed  []*job   // to be run before any in the queue
-	rushed   []*job   // likewise, after those
-	nextRush time.Duration
-	stamped  int64 // the time that the last job was given
+	draft     kv.Draft                // the record that is being made
+	resumed   []*job                  // to be run before any in the queue
+	draining  map[*leases.Holder]bool // whose jobs may pass a rest, until nextRush
+	nextRush  time.Duration
+	wasRushed bool  // the last job did
+	stamped   int64 // the time that the last job was given
 }
 
 // inFlight reports whether batches are queueing for their commits.
@@ -89,7 +89,6 @@ type job struct {
 	// resumed says that it has been put aside before.
 	resumed bool
 	wait    leases.Wait
-	rushed  bool // it was taken from a lane that was resting
 	// delayed is its client, until it is done or put aside. Others' recalls allow for that time.
 	delayed *leases.Holder
 }
@@ -156,7 +155,7 @@ func (s *sequencer) sequence() {
 		}
 	}
 	s.jobs.Close()
-	for _, j := range slices.Concat(s.resumed, s.leases.Abandon(), s.rushed) {
+	for _, j := range append(s.resumed, s.leases.Abandon()...) {
 		j.turnAway(wire.WrongServer)
 	}
 	for j := s.jobs.Take(0); j != nil; j = s.jobs.Take(0) {
@@ -179,22 +178,37 @@ func (s *sequencer) next(now time.Duration) *job {
 	return j
 }
 
-// take returns the next job from the queue. A person's rest does not keep back what a recall is
-// waiting for, since it would then be another person who waits.
+// take returns the next job from the queue. A person's rest does not keep back what a recall is waiting for,
+// since it would then be another person who waits. But that is a client's word, so such jobs get every other turn.
 func (s *sequencer) take(now time.Duration) *job {
-	if len(s.rushed) == 0 && now >= s.nextRush {
-		s.nextRush = now + rushEvery
-		if _, resting := s.jobs.NextRestEnds(); resting {
-			if draining := s.leases.Draining(); draining != nil {
-				s.rushed = s.jobs.TakeResting(func(j *job) bool { return j.answered && draining[j.delayed] })
-			}
+	if s.wasRushed {
+		s.wasRushed = false
+		if j := s.jobs.Take(now); j != nil {
+			return j
 		}
 	}
-	if len(s.rushed) == 0 {
-		return s.jobs.Take(now)
+	if j := s.rush(now); j != nil {
+		s.wasRushed = true
+		return j
 	}
-	j := s.rushed[0]
-	s.rushed[0], s.rushed, j.rushed = nil, s.rushed[1:], true
+	return s.jobs.Take(now)
+}
+
+// rush returns a job that a recall is waiting for, from a lane that is resting, or nil.
+func (s *sequencer) rush(now time.Duration) *job {
+	if now >= s.nextRush {
+		s.nextRush, s.draining = now+rushEvery, nil
+		if _, resting := s.jobs.NextRestEnds(); resting {
+			s.draining = s.leases.Draining()
+		}
+	}
+	if s.draining == nil {
+		return nil
+	}
+	j := s.jobs.TakeResting(now, func(j *job) bool { return j.answered && s.draining[j.delayed] })
+	if j == nil {
+		s.draining = nil
+	}
 	return j
 }
 
@@ -261,8 +275,8 @@ func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 		env.Callbacks = &jobCallbacks{s.leases, s.now, j, env.Record}
 	}
 	j.run(metered, env)
-	if j.resumed || j.rushed {
-		return // its first run was charged, or it ran for another's sake
+	if j.resumed {
+		return // its first run was charged
 	}
 	took := s.now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
 	// Admission control limits the inline contents, for a client that heeds it.

@@ -229,10 +229,7 @@ func (c *Creation) Wait(ctx context.Context) (*wire.Attr, error) {
 	if !isClosed(c.done) {
 		c.Send()
 		if err := await(ctx, c.done); err != nil {
-			c.engine.router.Abandon(c.caller, c.done)
-			if c.withdraw != nil {
-				c.withdraw()
-			}
+			c.leave()
 			return nil, err
 		}
 	}
@@ -240,6 +237,14 @@ func (c *Creation) Wait(ctx context.Context) (*wire.Attr, error) {
 		return nil, ErrTryAgain
 	}
 	return c.reply.GetAttr(), c.err
+}
+
+// leave is for a caller who has gone before the outcome.
+func (c *Creation) leave() {
+	c.engine.router.Abandon(c.caller, c.done)
+	if c.withdraw != nil {
+		c.withdraw()
+	}
 }
 
 // ErrTryAgain means that a file's number turned out to be of a session that had ended.
@@ -268,14 +273,17 @@ func (c *Creation) Open(ctx context.Context, f Flags) (*Handle, error) {
 	return h, err
 }
 
-// Abandon says that the file will not be opened. That does not keep it from being made.
+// Abandon says that the file will not be opened. A creation that was not deferred is withdrawn, unless it is too late.
 func (c *Creation) Abandon() {
 	if c.handle != nil {
 		c.handle.Discard()
-	} else {
-		c.lease.End()
-		c.engine.router.Holds().ForgetUnseen(c.create.Ino)
+		return
 	}
+	if !isClosed(c.done) {
+		c.leave()
+	}
+	c.lease.End()
+	c.engine.router.Holds().ForgetUnseen(c.create.Ino)
 }
 
 // Unseen returns the attributes of a new file of which no server knows more than this client, or else nil.

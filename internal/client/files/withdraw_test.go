@@ -52,3 +52,18 @@ func TestK3AChangeThatWaitsAtThePrimaryEndsWithItsCaller(t *testing.T) {
 		})
 	}
 }
+
+// A program is killed between the two halves of an open that creates, and the creation has to wait.
+func TestX161AFileThatWillNotBeOpenedIsNotMadeLate(t *testing.T) {
+	g, ctx := startGrid(t), t.Context()
+	here, there, n := g.engine(t), g.engine(t), g.newName()
+	_, err := there.router.Do(ctx, &wire.Request{Caller: alice, Op: &wire.Request_Reserve{Reserve: &wire.Reserve{Dir: n.Dir, Name: n.Name}}})
+	check(t, err)
+	made, err := here.Make(ctx, alice, n, nil)
+	check(t, err)
+	made.Abandon()
+	check(t, await(ctx, made.Done()))
+	here.router.AwaitAbandoned(ctx, alice)
+	_, err = there.router.Do(ctx, &wire.Request{Caller: alice, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: n.Dir, Names: [][]byte{n.Name}}}})
+	wantKind(t, err, wire.NotFound)
+}

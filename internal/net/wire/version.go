@@ -17,6 +17,7 @@ import "time"
 //   - A client reports a hold for each user of an open file, and says who only reads.
 //   - An open can ask for a whole layout (Open.whole). A store says that its copying advances
 //     (StoreHeartbeat.fetched), and the primary tells a change that waits for that (Reply.awaits_copy).
+//   - A client lists the changes whose callers have left, in Requests.Withdrawn.
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

@@ -86,6 +86,7 @@ type caller struct {
 	quiet      *time.Timer  // runs only while some are waiting
 	worksUntil atomic.Int64 // by holder.Now
 	toldStatus atomic.Int64 // likewise
+	heard      atomic.Int64 // likewise: when a batch last came, or part of one was noted
 
 	// Only receive uses these. primary is the only one that runs this stream's changes, so that they
 	// stay in order. parked are the changes that came with an old echo, and wait for a fresh one.
@@ -202,12 +203,14 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 	defer c.LeaveLeases()
 	defer f.driver.commits.leave(c)
 	defer f.unpark(c)
+	defer transport.OnFlow(c.Ctx, func() { f.noteFlow(c) })()
 	for {
 		var weighed weighedRequests
 		if err := stream.RecvMsg(&weighed); err != nil {
 			return err
 		}
 		batch := &weighed.Requests
+		c.heard.Store(int64(f.now()))
 		c.NoteAwaited(batch.Echo, batch.Withdrawn)
 		if len(c.parked) > 0 && !c.EchoIsOld(f.now()) {
 			f.unpark(c)
@@ -232,6 +235,15 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if err := f.take(c, batch.Requests, weighed.weights); err != nil {
 			return err
 		}
+	}
+}
+
+// noteFlow is for a path so narrow that one batch of changes takes longer to arrive than a recall lasts.
+func (f *frontend) noteFlow(c *caller) {
+	const longBatch = wire.CacheLease / 8
+	if now, p := f.now(), f.driver.primary.Load(); p != nil && now-time.Duration(c.heard.Load()) >= longBatch {
+		c.heard.Store(int64(now))
+		p.Arriving(&c.Client)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Arriving is told that some changes have been read from a stream, whenever they may be run. They show that
+// Arriving is told that some changes have been read from a stream, or part of a long one, whenever they may be run. They show that
 // its client lives, though its KeepAlives and renewals may be queued behind many more.
 func (p *Primary) Arriving(from *Client) {
 	p.sessions.HeardAgain(from.session.Load())

@@ -47,9 +47,8 @@ type peerInfo struct {
 	choice   string  // the offer of a version that the server took
 	intake   *intake // nil unless the peer has limits
 
-	// For a dialer only:
-	shown  *x509.Certificate // its own
 	socket *socket
+	shown  *x509.Certificate // a dialer's own
 }
 
 func (peerInfo) AuthType() string { return "tls" }
@@ -99,6 +98,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	var info peerInfo
 	settings := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, h.admit)
 	socket := newSocket(raw)
+	info.socket = socket
 	defer socket.endTurn()
 	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
 		info.choice = h.speaks.choose(hello.SupportedProtos)

@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"net"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/peer"
 )
 
 // flowBytes is more than probes and their answers come to. A read of as many is part of a message.
@@ -35,6 +38,18 @@ func (p *Pulse) TurnedAway() time.Time { return timeOf(&p.turnedAway) }
 // Accepted reports whether the peer's kernel took the latest connection, and its handshake met nothing
 // worse than a long wait. That is no proof of life: a process that hangs looks the same.
 func (p *Pulse) Accepted() bool { return p.accepted.Load() }
+
+// OnFlow is Flowed for a server. It has flowed called as bytes arrive on the connection of the call that ctx
+// is from, until stop, or until a later call on that connection asks. The connection is not read meanwhile.
+func OnFlow(ctx context.Context, flowed func()) (stop func()) {
+	if p, ok := peer.FromContext(ctx); ok {
+		if info, ok := p.AuthInfo.(peerInfo); ok && info.socket != nil {
+			info.socket.onFlow.Store(&flowed)
+			return func() { info.socket.onFlow.CompareAndSwap(&flowed, nil) }
+		}
+	}
+	return func() {}
+}
 
 func timeOf(t *atomic.Pointer[time.Time]) time.Time {
 	if at := t.Load(); at != nil {

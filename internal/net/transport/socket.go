@@ -38,6 +38,8 @@ type socket struct {
 	pulse  *Pulse        // may be nil
 	leave  func()        // ends a handshake's turn; nil unless it has one
 
+	onFlow atomic.Pointer[func()] // see OnFlow
+
 	writing  sync.Mutex // TLS's reader may write too, to send an alert
 	gathered *[]byte    // nil unless writes are being held for sendGathered
 	sending  sync.Mutex // taken after writing, and held by whoever writes to Conn
@@ -72,6 +74,9 @@ func (s *socket) Read(p []byte) (int, error) {
 	if n > 0 {
 		s.reads.Add(1)
 		s.pulse.noteRead(n)
+		if flowed := s.onFlow.Load(); flowed != nil && n >= flowBytes {
+			(*flowed)()
+		}
 		if s.meter != nil {
 			s.meter.received.Add(uint64(n))
 		}

@@ -58,7 +58,7 @@ func (h *Holder) backlogEnds() time.Duration {
 // answered under a delegation also rests on accounts and quotas, but no user may put off a change to those for long.
 func (r *recall) patience() time.Duration {
 	switch {
-	case r.holder == nil:
+	case r.holder == nil, r.lapsed:
 	case r.subject.IsHold():
 		return longestBacklog
 	case r.subject.IsAccount() && r.holder.hasHeld:

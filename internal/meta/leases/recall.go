@@ -29,7 +29,8 @@ type recall struct {
 	holder         *Holder // nil for a hold that an earlier primary may have granted
 	sent, deadline time.Duration
 	drains         bool         // it is of a delegation
-	ranges         *rangeRecall // if set, it stands for the last three
+	lapsed         bool         // its holder's session has ended, so no backlog of that can be committed
+	ranges         *rangeRecall // if set, it stands for the times and the kind
 }
 
 // A Change is a transaction that is about to be numbered.
@@ -40,6 +41,7 @@ type Change[C any] struct {
 	By         uint64       // tells its client from others
 	Resumed    bool         // it has been returned by Resume, and has had its turn
 	Delegation wire.Subject // of the one that it ends, if any
+	Lapsed     wire.Subject // of the hold that it ends, if that was an ended session's
 
 	awaits []*rangeRecall // for one that takes no turn
 }
@@ -59,6 +61,9 @@ func (t *Table[C]) Admit(now time.Duration, c Change[C]) bool {
 	admitted := true
 	for _, s := range c.Touched {
 		t.recall(now, s, s == c.Delegation)
+		for _, r := range t.recalls[s] {
+			r.lapsed = r.lapsed || s == c.Lapsed
+		}
 		recalling := len(t.recalls[s]) > 0
 		t.history.note(now, s, c.Record, c.By, recalling)
 		if recalling || t.queued[s] > 0 && !c.Resumed {

@@ -25,6 +25,8 @@ type Callbacks interface {
 	MayDelegate(dir uint64) bool
 	// Vacate says that the holder of a directory, or of a delegation, has ended that.
 	Vacate(dir uint64)
+	// Lapse comes before Admit, and says that the session that held a directory can commit nothing more.
+	Lapse(dir uint64)
 
 	// Bind says that the client hears the recalls of a session's range leases.
 	Bind(session uint64)

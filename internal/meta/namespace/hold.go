@@ -87,8 +87,15 @@ func (c *call) endHold(op *wire.EndHold) error {
 	}
 	// The session may have got the hold after it set out to end another's, and be using it.
 	c.vacating = op.Vacate && dir.heldBy == c.session
-	if c.vacating && c.env.Callbacks != nil {
+	holder, found, err := loadSession(c.r, dir.heldBy)
+	switch {
+	case err != nil:
+		return err
+	case c.env.Callbacks == nil:
+	case c.vacating:
 		c.env.Callbacks.Vacate(dir.ino)
+	case !found || holder.state == SessionEnded:
+		c.env.Callbacks.Lapse(dir.ino)
 	}
 	dir.heldBy = 0
 	dir.store(c.tx)

@@ -19,6 +19,7 @@ func (w *willingTable) Admit(touched []wire.Subject) bool { w.touched = touched;
 func (w *willingTable) MayHold(uint64) bool               { return true }
 func (w *willingTable) Bind(uint64)                       {}
 func (w *willingTable) Vacate(uint64)                     { w.vacated = true }
+func (w *willingTable) Lapse(uint64)                      {}
 
 func newHoldingGrid(t *testing.T) (*grid, *willingTable) {
 	g, table := newGrid(t), new(willingTable)

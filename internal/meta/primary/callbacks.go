@@ -87,11 +87,12 @@ type jobCallbacks struct {
 	now    func() time.Duration
 	job    *job
 	record uint64
+	lapsed wire.Subject
 }
 
 func (c *jobCallbacks) Admit(touched []wire.Subject) bool {
 	j := c.job
-	change := leases.Change[*job]{Job: j, Touched: touched, Record: c.record, By: j.from.Number, Resumed: j.resumed}
+	change := leases.Change[*job]{Job: j, Touched: touched, Record: c.record, By: j.from.Number, Resumed: j.resumed, Lapsed: c.lapsed}
 	if j.endsDelegation != 0 {
 		change.Delegation = wire.HoldSubject(j.endsDelegation)
 	}
@@ -110,6 +111,8 @@ func (c *jobCallbacks) MayDelegate(dir uint64) bool {
 }
 
 func (c *jobCallbacks) Vacate(dir uint64) { c.leases.Vacate(dir) }
+
+func (c *jobCallbacks) Lapse(dir uint64) { c.lapsed = wire.HoldSubject(dir) }
 
 func (c *jobCallbacks) Bind(session uint64) {
 	if h := c.job.from.leaseholder.Load(); h != nil && h.table == c.leases {

@@ -272,7 +272,7 @@ func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 	began, size := s.now(), tx.Size()
 	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
 	if j.from != nil {
-		env.Callbacks = &jobCallbacks{s.leases, s.now, j, env.Record}
+		env.Callbacks = &jobCallbacks{leases: s.leases, now: s.now, job: j, record: env.Record}
 	}
 	j.run(metered, env)
 	if j.resumed {

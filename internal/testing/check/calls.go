@@ -365,19 +365,21 @@ func (k caller) appendTo(f *adapter.File, use *logUse, name string, value uint64
 			(*f).Close() // its mount has died
 			*f = nil
 		}
-		if *f != nil {
-			c.Since = use.began
+		var since int64
+		if *f != nil && k.isMount() {
+			since = use.began
 		}
 		if *use = (logUse{k.Restarts(), c.Start}); *f == nil {
 			opened, err := k.Files.Open(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 			if err != nil {
+				c.Unopened = true
 				return err
 			}
 			*f = opened
 		}
 		_, err := (*f).Write(contents(value, recordBytes))
 		if err == nil {
-			err = (*f).Sync()
+			c.Since, err = since, (*f).Sync()
 		}
 		if err != nil {
 			(*f).Close()

@@ -65,8 +65,10 @@ type Call struct {
 	Path   string `json:"path"`
 	Start  int64  `json:"start"`
 	End    int64  `json:"end"`
-	// Since is, for an append, the start of the one before it through the same descriptor, if any.
+	// Since is, for an append on a mount that got as far as its fsync, the start of the one before it through the same descriptor, if any.
 	Since int64 `json:"since,omitempty"`
+	// Unopened marks an append that failed before it had written anything.
+	Unopened bool `json:"unopened,omitempty"`
 
 	Value   uint64   `json:"value,omitempty"`   // written or seen
 	Records []uint64 `json:"records,omitempty"` // of a log; or the longer saves whose ends a read of a file saw

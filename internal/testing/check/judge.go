@@ -196,9 +196,9 @@ func (j *judge) lostToRival(c *Call) bool {
 // reportsDropped reports whether an append's fsync failed as docs/posix.md says that it must: since its
 // descriptor's last, a fault made another of its client's appends to that file fail.
 func (j *judge) reportsDropped(c *Call) bool {
-	return c.Op == Append && c.Errno == "EIO" && slices.ContainsFunc(j.History.Calls, func(dropped *Call) bool {
+	return c.Since != 0 && c.Errno == "EIO" && slices.ContainsFunc(j.History.Calls, func(dropped *Call) bool {
 		return dropped != c && dropped.Op == Append && dropped.Errno != "" && dropped.Client == c.Client && dropped.Path == c.Path &&
-			cmp.Or(c.Since, c.Start) <= dropped.End && dropped.Start <= c.End &&
+			!dropped.Unopened && c.Since <= dropped.End && dropped.Start <= c.End &&
 			j.allowed(dropped, func(a faults.Allowance) bool { return excusesError(a, dropped) })
 	})
 }

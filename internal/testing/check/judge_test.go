@@ -161,6 +161,7 @@ var histories = []struct {
 	{"an fsync reports another's dropped append", sound, calls(at(101, 102, Append, 7, enospc), at(1100, 1101, Append, 8, eio, since(90))).in(full)},
 	{"it has had an fsync since", Available, calls(at(101, 102, Append, 7, enospc), at(200, 201, Append, 8, eio, since(103))).in(full)},
 	{"it was opened since", Available, calls(at(101, 102, Append, 7, enospc), at(200, 201, Append, 8, eio)).in(full)},
+	{"the other had written nothing", Available, calls(at(101, 102, Append, 7, enospc, func(c *Call) { c.Unopened = true }), at(200, 201, Append, 8, eio, since(90))).in(full)},
 	{"another client dropped it", Available, calls(at(101, 102, Append, 7, enospc, rival), at(200, 201, Append, 8, eio, since(90))).in(full)},
 	{"two appends fail for no cause", Available, calls(at(101, 102, Append, 7, eio), at(101, 102, Append, 8, eio)).in(full)},
 	{"a sleeper loses its lock", sound, calls(at(101, 700, Count, 1, eio)).in(sleeps("c"))},

@@ -38,6 +38,7 @@ type syncState struct {
 	joinAt     uint64        // if it is joining, the last record that was numbered without it
 	joinBegan  time.Duration // likewise, when commits began to wait for it
 	restUntil  time.Duration // it may not join before this
+	leftAt     uint64        // nor before it has synced this, the last record when it was dropped
 }
 
 // fault says why a follower should be dropped, or is empty if it should not.
@@ -158,7 +159,7 @@ func (p *primary) reviewTransition(now time.Duration, f *follower, listed, fault
 		// Unlisted, it cannot be promoted. Once its lease is over, it cannot answer reads either.
 		if now >= f.leaseEnd {
 			p.waitFor = p.waitFor.Without(f.member)
-			f.syncState = syncState{restUntil: now + rest}
+			f.syncState = syncState{restUntil: now + rest, leftAt: p.lastSeq()}
 		}
 	case !awaited && p.mayJoin(now, f):
 		p.waitFor = p.waitFor.With(f.member)
@@ -182,6 +183,8 @@ func (p *primary) mayJoin(now time.Duration, f *follower) bool {
 		return false // it would only have to be dropped again, with a pause for all
 	case now < f.restUntil:
 		return false // it was dropped a moment ago, and its path may be flapping
+	case f.synced < f.leftAt:
+		return false // its disk may still hang, and every writer would wait for it again
 	case f.progress != replicating || f.synced < p.first:
 		return false // its journal is not yet known to be of this epoch's history
 	case f.next <= p.lastSeq() || f.inFlight >= flightBytes/2:

@@ -240,3 +240,16 @@ func TestX121ReadsDoNotWaitForACommitThatNeedsADeadServer(t *testing.T) {
 		s.saves(north, site, wire.BothSites)
 	})
 }
+
+func TestX124ASiteWhoseDisksStillHangIsNotWaitedForAgain(t *testing.T) {
+	tell(t, func(s story) {
+		s.StallDisks(true, S1, S2)
+		s.saves(north, 3*site, northOnly)
+		for range 10 {
+			s.Run(time.Second)
+			s.saves(north, server, northOnly)
+		}
+		s.StallDisks(false, S1, S2)
+		s.recovers()
+	})
+}

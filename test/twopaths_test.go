@@ -17,28 +17,29 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// An rGate is a symbolic link outside the grid, at which the kernel is held the first time that it
+// A linkGate is a symbolic link outside the grid, at which the kernel is held the first time that it
 // follows it. That fixes where a heal falls among the look-ups of one system call.
-type rGate struct {
+type linkGate struct {
 	gofs.Inode
 	target        string
 	once          sync.Once
 	reached, open chan struct{}
 }
 
-func (g *rGate) Readlink(context.Context) ([]byte, syscall.Errno) {
+func (g *linkGate) Readlink(context.Context) ([]byte, syscall.Errno) {
 	g.once.Do(func() { close(g.reached) })
 	<-g.open
 	return []byte(g.target), 0
 }
 
-// rNewGate returns the link's path, a channel that is closed once the kernel is held there, and what lets it go on.
-func rNewGate(t *testing.T, target string) (path string, reached <-chan struct{}, open func()) {
+// newLinkGate returns the link's path, a channel that is closed once the kernel is held there, and what lets it go on.
+func newLinkGate(t *testing.T, target string) (path string, reached <-chan struct{}, open func()) {
 	dir, root := t.TempDir(), new(gofs.Inode)
-	gate := &rGate{target: target, reached: make(chan struct{}), open: make(chan struct{})}
+	gate := &linkGate{target: target, reached: make(chan struct{}), open: make(chan struct{})}
 	server, err := gofs.Mount(dir, root, &gofs.Options{
 		MountOptions: fuse.MountOptions{DirectMount: true},
 		OnAdd: func(ctx context.Context) {
@@ -51,7 +52,7 @@ func rNewGate(t *testing.T, target string) (path string, reached <-chan struct{}
 	return filepath.Join(dir, "gate"), gate.reached, open
 }
 
-func rAwaitFlag(t *testing.T, mount string) {
+func awaitFlaggedAnswer(t *testing.T, mount string) {
 	gridtest.Eventually(t, "a flagged answer", func() error {
 		value := make([]byte, 8)
 		if n, err := unix.Getxattr(mount, "user.twinfs.stale", value); err != nil || string(value[:n]) != "1" {
@@ -86,10 +87,10 @@ func TestR1ARenameWhosePathsStraddleAHealMovesTheFileThatHasTheName(t *testing.T
 			north.WriteFile(ctx, s.name+"/incoming/f", []byte("second"), 0o644)))
 	}
 	results, opens := make([]chan error, len(stories)), make([]func(), len(stories))
-	rAwaitFlag(t, mount)
+	awaitFlaggedAnswer(t, mount)
 	var held sync.WaitGroup
 	for i, s := range stories {
-		gate, reached, open := rNewGate(t, mount)
+		gate, reached, open := newLinkGate(t, mount)
 		results[i], opens[i] = make(chan error, 1), open
 		go func() { results[i] <- unix.Rename(mount+"/"+s.name+"/incoming/f", gate+"/"+s.name+"/"+s.to) }()
 		held.Go(func() {
@@ -150,7 +151,7 @@ func TestR2ARenameThatOutlastsACutFollowsBothItsPathsAgain(t *testing.T) {
 		go func() { results[i] <- unix.Rename(mount+"/"+s.name+"/latest/f", mount+"/"+s.name+"/"+s.to) }()
 	}
 	// Heal once look-ups are answered from the south's own state, and before changes give up.
-	rAwaitFlag(t, mount)
+	awaitFlaggedAnswer(t, mount)
 	time.Sleep(500 * time.Millisecond)
 	g.Heal()
 	for i, s := range stories {
@@ -184,7 +185,7 @@ func TestR3ARenameAtACutOffSiteDoesNotSucceedOnFlaggedLookUps(t *testing.T) {
 	g.Cut(gridtest.South, gridtest.North)
 	g.Cut(gridtest.South, gridtest.Witness)
 	succeed(t, errors.Join(north.Remove(ctx, "latest"), north.Symlink(ctx, "run2", "latest")))
-	rAwaitFlag(t, mount)
+	awaitFlaggedAnswer(t, mount)
 	for _, s := range []struct{ name, to string }{{"control", "other/f"}, {"same-file", "run1/f"}} {
 		t.Run(s.name, func(t *testing.T) {
 			if err := unix.Rename(mount+"/latest/f", mount+"/"+s.to); !errors.Is(err, unix.EROFS) {
@@ -217,7 +218,7 @@ func TestR4ARenameOfAFileThatIsGoneFailsThoughAHealOvertakesIt(t *testing.T) {
 		}
 		succeed(t, errors.Join(exchange("a", "b"), north.Mkdir(ctx, top+"/spare", 0o755), exchange("spare", "b")))
 	}
-	rAwaitFlag(t, mount)
+	awaitFlaggedAnswer(t, mount)
 	var busy sync.WaitGroup
 	defer busy.Wait()
 	busy.Go(func() { _ = os.Mkdir(mount+"/behind-a-mkdir/unrelated", 0o755) })
@@ -267,22 +268,17 @@ func moveLatestDuringACut(t *testing.T, g *gridtest.Grid, north *client.Client, 
 	g.Cut(gridtest.South, gridtest.North)
 	g.Cut(gridtest.South, gridtest.Witness)
 	succeed(t, errors.Join(north.Remove(ctx, "latest"), north.Symlink(ctx, "run2", "latest")))
-	rAwaitFlag(t, mount)
+	awaitFlaggedAnswer(t, mount)
 }
 
 // A mount in a container cannot see that its caller is in a rename, so it gives both paths flagged answers.
 func TestR2ARenameThatTheMountCannotSeeFollowsBothItsPathsAgain(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
-	gridtest.NeedFUSE(t)
-	if err := exec.Command("unshare", "--pid", "--fork", "true").Run(); err != nil {
-		gridtest.Skip(t, "it needs a process namespace, and so root: %v", err)
-	}
-	g, ctx := gridtest.Start(t, "--mounts=0"), t.Context()
-	north, mount := g.Client(gridtest.North), g.AddMountWith(&syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South)
+	g, north, mount := startWithMountInContainer(t)
 	moveLatestDuringACut(t, g, north, mount)
 	// The second path is held at its start, so the heal falls after the first has been followed.
-	gate, reached, open := rNewGate(t, mount+"/run1")
+	gate, reached, open := newLinkGate(t, mount+"/run1")
 	result := make(chan error, 1)
 	go func() { result <- unix.Rename(mount+"/latest/f", gate+"/best") }()
 	select {
@@ -294,7 +290,33 @@ func TestR2ARenameThatTheMountCannotSeeFollowsBothItsPathsAgain(t *testing.T) {
 	gridtest.Eventually(t, "the south to write", func() error { return os.WriteFile(mount+"/probe", nil, 0o644) })
 	open()
 	succeed(t, <-result)
-	if data, _ := north.ReadFile(ctx, "run1/best"); string(data) != "run2" {
+	if data, _ := north.ReadFile(t.Context(), "run1/best"); string(data) != "run2" {
 		t.Errorf("latest/f was run2/f, but moving it moved the file that holds %q", data)
 	}
+}
+
+// As in R3, but the mount cannot tell these look-ups from those of a read, and hears nothing after them.
+func TestX190ARenameThatTheMountCannotSeeDoesNotSucceedOnFlaggedLookUps(t *testing.T) {
+	knownbug.Open(t, "X190")
+	gridtest.Long(t)
+	t.Parallel()
+	g, north, mount := startWithMountInContainer(t)
+	moveLatestDuringACut(t, g, north, mount)
+	if data, err := os.ReadFile(mount + "/run1/f"); string(data) != "run1" {
+		t.Errorf("reading at the cut-off site gave %q, %v", data, err)
+	}
+	if err := unix.Rename(mount+"/latest/f", mount+"/run1/f"); !errors.Is(err, unix.EROFS) {
+		t.Errorf("moving latest/f, which is run2/f, to run1/f gave %v, not EROFS", err)
+	}
+	g.Heal()
+}
+
+// startWithMountInContainer starts a grid whose only mount is in the south, and cannot see the test's process.
+func startWithMountInContainer(t *testing.T) (g *gridtest.Grid, north *client.Client, mount string) {
+	gridtest.NeedFUSE(t)
+	if err := exec.Command("unshare", "--pid", "--fork", "true").Run(); err != nil {
+		gridtest.Skip(t, "it needs a process namespace, and so root: %v", err)
+	}
+	g = gridtest.Start(t, "--mounts=0")
+	return g, g.Client(gridtest.North), g.AddMountWith(&syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South)
 }

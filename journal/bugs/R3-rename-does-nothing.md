@@ -4,5 +4,4 @@
 - **Cause:** the kernel ends a rename by itself, with success, if both names lead to one inode. Flagged look-ups could lead them there, and the mount was never asked.
 - **Fix:** as for [R2](R2-rename-moves-the-wrong-file.md), the look-ups of a rename, an exchange or a link take no flagged answer. The cost is the same.
 - **Tests:** `TestR3...` and `TestR4...`.
-- **Left:** callers whose system call the mount cannot see (io_uring, a process outside its namespace, FUSE before 7.33). Their look-ups cannot be told from those of a read,
-  which a cut-off site must answer, and the kernel sends nothing after them.
+- **Left:** callers whose system call the mount cannot see. That is [X190](X190-unseen-rename-does-nothing.md).

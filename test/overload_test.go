@@ -253,10 +253,14 @@ func oRelay(t *testing.T, before func(transport.Crossing), send func(far io.Writ
 // oQueuedClient returns a client, each of whose connections first waits as it would in a busy
 // server's queue: the kernel has accepted it, and the server comes to it after a while.
 func oQueuedClient(t *testing.T, g *gridtest.Grid, wait func(role string) time.Duration) *client.Client {
+	return clientInQueues(t, g, func(n config.Node) time.Duration { return wait(n.Role) })
+}
+
+func clientInQueues(t *testing.T, g *gridtest.Grid, wait func(config.Node) time.Duration) *client.Client {
 	d := g.Dialer(gridtest.North)
 	queue := func(to transport.Crossing) {
 		node := slices.IndexFunc(d.Grid.Nodes, func(n config.Node) bool { return n.Address == to.Address })
-		time.Sleep(wait(d.Grid.Nodes[node].Role))
+		time.Sleep(wait(d.Grid.Nodes[node]))
 	}
 	d.Place, d.Grid.Link = gridtest.Centre, oRelay(t, queue, func(far io.Writer, near io.Reader) { _, _ = io.Copy(far, near) })
 	c, err := client.Dial(transport.WithDialer(t.Context(), d), g.ConfigPath(), client.Options{})
@@ -322,6 +326,38 @@ func TestO5AStoreThatIsListedAsUpIsWaitedFor(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A large read needs a connection of its own. The store answers every ping on the one that it has, and so is never silent.
+func TestX191AReadWaitsForASecondConnectionToABusyStore(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=0", "--stores=2")
+	writer := g.Client(gridtest.North)
+	succeed(t, writer.WriteFile(t.Context(), "large", noise(4<<20), 0o644))
+	const smallFiles = 32 // enough that each of the site's stores has one
+	for i := range smallFiles {
+		succeed(t, writer.WriteFile(t.Context(), fmt.Sprint(i), noise(20<<10), 0o644))
+	}
+	for _, node := range g.Config().Stores() {
+		if node.Site == gridtest.South {
+			g.Kill(node.Name)
+		}
+	}
+	var busyUntil atomic.Int64
+	c := clientInQueues(t, g, func(n config.Node) time.Duration {
+		if n.Role != config.RoleStore || n.Site == gridtest.South {
+			return 0
+		}
+		return time.Until(time.Unix(busyUntil.Load(), 0))
+	})
+	for i := range smallFiles {
+		_, err := c.ReadFile(t.Context(), fmt.Sprint(i))
+		succeed(t, err)
+	}
+	busyUntil.Store(time.Now().Add(25 * time.Second).Unix())
+	_, err := c.ReadFile(t.Context(), "large")
+	succeed(t, err)
 }
 
 // oStutter stops a process for so long, lets it run briefly, and so on until ctx ends.

@@ -5,7 +5,9 @@
 - **Fix:** tries cost none of that patience while a store that matters is only slow (`storeclient/slow.go`): it takes connections, and has lately turned the client away, or answered after being given up,
   or is listed as up while its site's metadata servers answer this client. One that keeps answering late is allowed 4.5 s of silence. Parts of a long reply count as life, and a read's patience runs from its last byte.
 - **Tests:** `TestO5AStoreThatIsListedAsUpIsWaitedFor` and the audit's `stores_that_are_slow_but_alive_cause_no_error`.
-- **Cost:** such waits last up to ten minutes. A store that hangs for good just after being slow costs 4.5 s and not 1.5, and `EIO` for its only copies comes up to 30 s later.
+- **Cost:** such waits last up to ten minutes. A store that hangs for good just after being slow costs 4.5 s and not 1.5, and `EIO` for its only copies comes up to two minutes later.
   The first read of a hung store's only copy waits 10 s more.
 - **Failed first:** believing the list at each moment. Under a crowd the heartbeats are late too, and 783 of 1,000 reads met a store that was listed as down for a few seconds.
-- **Still open, as O15:** `TestO15AJobThatStartsOnBusyStoresIsOnlySlow` passed once, and once had 9 of 1,000 reads fail, on a very busy machine. Presumably their stores went unlisted for over 10 s; that was not established.
+- **Failed next, as O15:** allowing 30 s after a refusal. 5 to 9 of 1,000 reads still failed, at stores that were unlisted for up to 89 s, and too crowded even to refuse for up to 87.
+  A read now allows two minutes (`TestO15AJobThatStartsOnBusyStoresIsOnlySlow`). The other cause was [X191](X191-second-connection-to-a-busy-store.md).
+  Allowing as long after a late answer failed too: in the simulation, a read at stores that were paused twice took over a minute.

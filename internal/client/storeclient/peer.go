@@ -69,8 +69,9 @@ type peer struct {
 	closed  bool
 
 	flowed     time.Time // the pulse's, at the last tick
-	revived    time.Time // when it last answered after being given up for its silence
-	lapsesFrom time.Time // when, being mute, it was first waited for or last listed as up
+	answered   time.Time // when it last answered a ping
+	revived    time.Time // when it last answered after leaving the client unanswered
+	lapsesFrom time.Time // when, giving no answer, it was first waited for or last listed as up
 	revivals   int       // in a row
 	disowned   time.Time // when it was last given up on its own word
 
@@ -324,10 +325,10 @@ func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) 
 	switch {
 	case alive.Err() != nil:
 	case err == nil:
-		if p.mute {
+		if p.unansweredLocked() {
 			p.reviveLocked()
 		}
-		p.failing, p.mute, p.stalled = false, false, reply.Stalled
+		p.failing, p.mute, p.stalled, p.answered = false, false, reply.Stalled, time.Now()
 		p.heard.Store(true)
 	case refused && errors.Is(err, wire.Unreachable) && time.Since(p.disowned) >= silentTicks*tick:
 		// The store's own word that its disk hangs. Between whiles, it can still be read if no other has a copy.

@@ -16,13 +16,22 @@ const (
 	// refusalLasts is the same for one that has turned the client away. It outlasts the transport's back-off.
 	refusalLasts = 30 * time.Second
 
-	// readLapse is how long a read waits for a store that takes connections, but whose heartbeats are late too.
-	// An upload's own patience covers that.
-	readLapse = 10 * time.Second
-
 	// A store that keeps being given up too soon is allowed slowTicks of silence, or nothing long would ever finish there.
 	slowAfterRevivals = 2
 	slowTicks         = 3 * silentTicks
+)
+
+// A lapse is how long a store that takes connections may give no sign of life, with its heartbeats late too.
+type lapse struct {
+	unlisted time.Duration // since it was listed as up
+	crowded  time.Duration // since it turned the client away, which only a crowd makes it do
+}
+
+var (
+	// A read has no other store to turn to. Under a crowd, one has gone a minute without a word to some clients.
+	toRead = lapse{unlisted: 10 * time.Second, crowded: 2 * time.Minute}
+	// An upload may choose another store, and has a longer patience of its own.
+	toUpload = lapse{}
 )
 
 // patience bounds how long a read or an upload goes on trying while it gets nowhere.
@@ -42,8 +51,7 @@ func (p *patience) spend(attempt, pause time.Duration, onlySlow bool) bool {
 }
 
 // onlySlow reports whether a store that has not been answering in time gives signs of life.
-// One that takes connections may go for as long as lapse without being listed as up.
-func (c *Client) onlySlow(store *wire.StoreInfo, lapse time.Duration) bool {
+func (c *Client) onlySlow(store *wire.StoreInfo, allowed lapse) bool {
 	c.mu.Lock()
 	p := c.peers[peerKey{store.Id, store.Address}]
 	c.mu.Unlock()
@@ -58,11 +66,18 @@ func (c *Client) onlySlow(store *wire.StoreInfo, lapse time.Duration) bool {
 	if now.Sub(p.disowned) < revivalLasts {
 		return false // its disk hangs, and the list cannot say so if the primary's does too
 	}
-	if p.mute && inReach && (listedUp(store) || p.lapsesFrom.IsZero() && lapse > 0) {
+	unanswered := p.unansweredLocked()
+	if unanswered && inReach && (listedUp(store) || p.lapsesFrom.IsZero() && allowed.unlisted > 0) {
 		p.lapsesFrom = now
 	}
-	return now.Sub(p.revived) < revivalLasts || now.Sub(p.pulse.TurnedAway()) < refusalLasts || p.mute && now.Sub(p.lapsesFrom) <= lapse
+	sinceRefusal := now.Sub(p.pulse.TurnedAway())
+	return now.Sub(p.revived) < revivalLasts || sinceRefusal < refusalLasts || inReach && sinceRefusal < allowed.crowded ||
+		unanswered && now.Sub(p.lapsesFrom) <= allowed.unlisted
 }
+
+// unansweredLocked reports whether the store has been given up for its silence, or has let a
+// handshake run out of time, and has not answered a ping since.
+func (p *peer) unansweredLocked() bool { return p.mute || p.pulse.KeptWaiting().After(p.answered) }
 
 func listedUp(store *wire.StoreInfo) bool {
 	return store.State == wire.StoreInfo_UP || store.State == wire.StoreInfo_DRAINING
@@ -74,7 +89,7 @@ func (u *uploader) waitsForSlowStore() bool {
 	if l == nil {
 		return false
 	}
-	slow := func(s *wire.StoreInfo) bool { return s != nil && u.client.onlySlow(s, 0) }
+	slow := func(s *wire.StoreInfo) bool { return s != nil && u.client.onlySlow(s, toUpload) }
 	for _, site := range u.missing(l, u.client.opts.Sites()) {
 		if slices.ContainsFunc(l.bySite[site], slow) {
 			return true
@@ -83,7 +98,7 @@ func (u *uploader) waitsForSlowStore() bool {
 	return slices.ContainsFunc(u.earlier, func(id uint32) bool { return slow(l.byID[id]) })
 }
 
-// reviveLocked notes that the store has answered after it was given up for its silence.
+// reviveLocked notes that the store has answered after it left the client unanswered.
 func (p *peer) reviveLocked() {
 	if time.Since(p.revived) >= revivalLasts {
 		p.revivals = 0

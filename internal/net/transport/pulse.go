@@ -18,8 +18,8 @@ const flowBytes = 1 << 10
 //
 // The zero Pulse is ready for use, and a nil one records nothing.
 type Pulse struct {
-	flowed, turnedAway atomic.Pointer[time.Time]
-	accepted           atomic.Bool
+	flowed, turnedAway, keptWaiting atomic.Pointer[time.Time]
+	accepted                        atomic.Bool
 }
 
 // Feeling returns a dialer whose connections, which must all be to one peer, report to p.
@@ -34,6 +34,9 @@ func (p *Pulse) Flowed() time.Time { return timeOf(&p.flowed) }
 
 // TurnedAway returns when the peer last said that too many are connecting to it.
 func (p *Pulse) TurnedAway() time.Time { return timeOf(&p.turnedAway) }
+
+// KeptWaiting returns when a handshake last ran out of time.
+func (p *Pulse) KeptWaiting() time.Time { return timeOf(&p.keptWaiting) }
 
 // Accepted reports whether the peer's kernel took the latest connection, and its handshake met nothing
 // worse than a long wait. That is no proof of life: a process that hangs looks the same.
@@ -72,7 +75,9 @@ func (p *Pulse) noteAccepted(accepted bool) {
 
 func (p *Pulse) noteHandshake(err error) {
 	switch {
-	case p == nil || err == nil || timedOut(err):
+	case p == nil || err == nil:
+	case timedOut(err):
+		p.keptWaiting.Store(new(time.Now()))
 	case turnedAway(err):
 		p.turnedAway.Store(new(time.Now()))
 	default:

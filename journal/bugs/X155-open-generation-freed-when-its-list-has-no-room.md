@@ -1,7 +1,8 @@
-# X155: a replaced generation is freed when its list has no room (open)
+# X155: a replaced generation is freed when its list has no room
 
-- **Showed:** as X154, but the open file is overwritten and not removed. Its old copies may be deleted under the reader.
-- **Cause:** only lists that are kept retain copies.
-- **Fix:** none yet. A client could refuse further opens while its list is refused, but those that it has already allowed would still need room.
-- **Test:** `TestX155AReplacedGenerationIsKeptThoughItsListHasNoRoom`, which is expected to fail.
-- **Cost:** none.
+- **Showed:** as X154, but the open file is overwritten and not removed. Its old copies, or unsaved uploads, could be deleted. So too if the list was refused for the rate of holds.
+- **Cause:** only lists that were kept retained copies.
+- **Fix:** a refused list leaves a sketch, a Bloom filter of its inodes, which retains copies within its users' allowances. It counts as a report, so the session is not ended for want of one.
+- **Tests:** `TestX155AReplacedGenerationIsKeptThoughItsListHasNoRoom`, `TestX155UploadsAreKeptThoughTheirListComesTooOften`.
+- **Cost:** 4 KiB for each such session. A sketch of a long list also retains other files' dead copies, which use up those allowances.
+- **Left:** a *removed* file is still freed if every list that names it is refused for the rate for over ten minutes (X154).

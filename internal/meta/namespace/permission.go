@@ -140,6 +140,23 @@ func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 	}
 }
 
+// ResolveHolders is the cheap part of CheckHolds, for a list that is too long to check now. Users
+// after the first few are taken for the first.
+func ResolveHolders(r kv.Reader, env Env, holds []*wire.Hold) {
+	const fewUsers = 64
+	users := map[uint32]uint32{}
+	for _, h := range holds {
+		uid, known := users[h.Uid]
+		if !known && len(users) == fewUsers {
+			uid = holds[0].Uid
+		} else if !known {
+			who, _ := accounts.Resolve(r, env.Peer, &wire.Caller{Uid: h.Uid}) // nobody, if it fails
+			uid, users[h.Uid] = who.UID, who.UID
+		}
+		h.Uid = uid
+	}
+}
+
 func (c *call) load(ref *wire.Ref) (*inode, error) {
 	n, err := c.loadDespiteHold(ref)
 	if err != nil {

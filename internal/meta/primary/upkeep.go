@@ -38,7 +38,9 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 	tooMany := len(holds) > fewHolds && !p.limits.Holds.Allow(c.From.Who, len(holds))
 	err = p.own.View(c.From.Ctx, func(r kv.Reader) error {
 		reply = namespace.KeepAlive(r, env, c.Request)
-		if reply.Failure == nil && !tooMany {
+		if reply.Failure == nil && tooMany {
+			namespace.ResolveHolders(r, env, holds)
+		} else if reply.Failure == nil {
 			namespace.CheckHolds(r, env, c.Session, holds)
 		}
 		return nil
@@ -52,8 +54,7 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 	c.From.session.Store(c.Session)
 	p.lost.note(c.From.Peer, c.Session, c.GetKeepAlive().GetLost())
 	if tooMany {
-		// It is a sign of life all the same, and the last list stands.
-		p.sessions.Excuse(c.Session)()
+		p.sessions.KeepSketch(c.Session, holds)
 		return nil, wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", c.From.Who)
 	}
 	return reply, p.sessions.KeepFor(c.From.Who, c.Session, holds)

@@ -72,6 +72,7 @@ type Manager struct {
 	surveyed bool // sessions has every session that was open when the epoch began
 	sessions map[uint64]*session
 	holds    map[uint64]map[uint64]hold // by inode, then session
+	sketches map[uint64]*sketch         // by session, of lists that could not be kept
 	silent   int                        // sessions that have not reported in this epoch
 	covered  time.Time                  // the earliest of the sessions', at the last survey
 	space    spaceWatch
@@ -144,7 +145,7 @@ type session struct {
 func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Manager {
 	return &Manager{
 		primary: primary, tuning: tuning, log: log, room: newRoom(),
-		sessions: map[uint64]*session{}, holds: map[uint64]map[uint64]hold{},
+		sessions: map[uint64]*session{}, holds: map[uint64]map[uint64]hold{}, sketches: map[uint64]*sketch{},
 		retained: retained{map[copyName]retainedCopy{}, map[purpose]usage{}},
 	}
 }
@@ -206,7 +207,8 @@ func (m *Manager) Keep(id uint64, holds []*wire.Hold) error {
 	return m.KeepFor(limits.Person{}, id, holds)
 }
 
-// KeepFor is Keep within the room that a person has over all their sessions. Without room, the last list stands.
+// KeepFor is Keep within the room that a person has over all their sessions. Without room,
+// the last list stands, with a sketch of this one.
 func (m *Manager) KeepFor(who limits.Person, id uint64, holds []*wire.Hold) error {
 	s := m.heard(id)
 	s.reporting.Lock()
@@ -214,6 +216,7 @@ func (m *Manager) KeepFor(who limits.Person, id uint64, holds []*wire.Hold) erro
 	if kept := holds[:min(len(holds), maxHolds)]; !s.gone {
 		if !s.share.resize(m.room, who, len(kept)) {
 			m.spare(kept)
+			m.keepSketch(id, s, kept)
 			return wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", who)
 		}
 		m.replaceHolds(id, s, kept)
@@ -256,6 +259,7 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	delete(m.sketches, id)
 	if s.report == unreported {
 		m.silent--
 	}

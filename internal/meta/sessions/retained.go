@@ -110,7 +110,7 @@ func (m *Manager) purposes(d catalog.Dead) (purposes []purpose, known bool) {
 	if !m.surveyed || m.silent > 0 {
 		return nil, false
 	}
-	for session, h := range m.holds[d.Ino] {
+	for session, h := range m.holdsOn(d.Ino) {
 		upload := d.Orphan && session == d.ID.Session
 		anyWrites := slices.ContainsFunc(h.users, func(u user) bool { return u.writes })
 		for _, u := range h.users {

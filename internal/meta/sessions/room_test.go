@@ -9,7 +9,6 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // crowdOut has a centre's other mounts take all its room. It returns how this one then reports a file, among others.
@@ -37,13 +36,31 @@ func TestX154ARemovedFileIsKeptThoughItsListHasNoRoom(t *testing.T) {
 }
 
 func TestX155AReplacedGenerationIsKeptThoughItsListHasNoRoom(t *testing.T) {
-	knownbug.Open(t, "X155")
 	synctest.Test(t, func(t *testing.T) {
 		r := newReclaimRig(t)
 		report := r.crowdOut()
 		r.pass(2*r.tuning.SessionAutoclose+time.Minute, func() { report(r.hers) })
 		if purposes, known := r.purposes(catalog.Dead{BlobName: catalog.BlobName{Ino: r.hers}, Version: 2}); known && len(purposes) == 0 {
 			t.Error("the copies of a generation that is open may be deleted")
+		}
+	})
+}
+
+func TestX155UploadsAreKeptThoughTheirListComesTooOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReclaimRig(t)
+		r.Keep(r.session, nil)
+		wanted := func(ino uint64) bool {
+			upload := catalog.BlobName{Ino: ino, ID: catalog.BlobID{Session: r.session}}
+			purposes, known := r.purposes(catalog.Dead{BlobName: upload, Orphan: true})
+			return !known || len(purposes) > 0
+		}
+		r.pass(2*r.tuning.SessionAutoclose+time.Minute, func() { r.KeepSketch(r.session, []*wire.Hold{{Ino: r.hers}}) })
+		if !wanted(r.hers) || wanted(r.mallorys) {
+			t.Errorf("uploads to the open file are kept: %v; to another: %v", wanted(r.hers), wanted(r.mallorys))
+		}
+		if err := r.Keep(r.session, nil); err != nil || wanted(r.hers) {
+			t.Errorf("uploads are kept after the file was closed (%v)", err)
 		}
 	})
 }

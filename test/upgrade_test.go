@@ -41,6 +41,7 @@ func TestALoadedGridIsUpgradedFromTheLastRelease(t *testing.T) {
 	}
 	succeed(t, g.Lab.Install(t.Context(), gridtest.Binary(t), append(clients, gridtest.North, gridtest.South, gridtest.Witness)...))
 	restartEachServerUnderLoad(t, g)
+	readAroundHiddenBytes(t, north, g.Mount(gridtest.South))
 	g.Program = ""
 	g.Terminate(clients...)
 	g.Start(clients...)
@@ -56,6 +57,26 @@ func TestALoadedGridIsUpgradedFromTheLastRelease(t *testing.T) {
 	}
 	wantPhrases(t, g.Run("quota"), "ada", "2.0 TiB")
 	g.Run("fsck")
+}
+
+// readAroundHiddenBytes has a mount read files whose grants hide parts of their blobs (G6).
+func readAroundHiddenBytes(t *testing.T, writer, reader string) {
+	for _, size := range []int{1000, 100 << 10, 3 << 20} {
+		name := "edited-" + strconv.Itoa(size)
+		want := contentsOf(name, size)
+		succeed(t, os.WriteFile(filepath.Join(writer, name), want, 0o644))
+		f, err := os.OpenFile(filepath.Join(writer, name), os.O_WRONLY, 0)
+		succeed(t, err)
+		want = want[:size-10]
+		copy(want[size/2:], "edited")
+		_, err = f.WriteAt([]byte("edited"), int64(size/2))
+		succeed(t, err)
+		succeed(t, f.Truncate(int64(len(want))))
+		succeed(t, f.Close())
+		if got, err := os.ReadFile(filepath.Join(reader, name)); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s was read as %d bytes, which are not those saved (%v)", name, len(got), err)
+		}
+	}
 }
 
 // buildLastRelease builds the commit that gave the changelog its newest version.

@@ -125,7 +125,7 @@ func eachChange(m protoreflect.Message, visit func(field string)) {
 
 func TestSealsCoverEveryField(t *testing.T) {
 	seal, other := NewSeal([]byte("key")), NewSeal([]byte("other"))
-	grant, receipt := &wire.Grant{Ino: 7, Holder: "user/u"}, &wire.Receipt{Ino: 7, Digest: []byte("digest")}
+	grant, receipt := &wire.Grant{Ino: 7, Holder: "user/u", Hidden: []byte{1, 2, 3, 4}}, &wire.Receipt{Ino: 7, Digest: []byte("digest")}
 	if seal.CheckGrant(grant) || seal.CheckGrant(nil) || seal.CheckReceipt(receipt) || seal.CheckReceipt(&wire.Receipt{Ino: 7}) || seal.CheckReceipt(nil) {
 		t.Error("something unsealed passed")
 	}

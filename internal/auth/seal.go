@@ -30,6 +30,7 @@ const (
 	forDependencies
 	forLink
 	forDigest
+	forHidden
 )
 
 // sealer keeps its buffers between uses, so that sealing does not allocate.
@@ -79,13 +80,28 @@ func (s *Seal) receiptSum(r *wire.Receipt) [sealLength]byte {
 
 // SealGrant sets the grant's seal.
 func (s *Seal) SealGrant(g *wire.Grant) {
+	g.MarkHiding()
 	sum := s.grantSum(g)
 	g.Seal = sum[:]
+	if len(g.Hidden) > 0 {
+		sum := s.hiddenSum(g)
+		g.HiddenSeal = sum[:]
+	}
+}
+
+// hiddenSum ties what is hidden to the rest of its grant, through the seal on that.
+func (s *Seal) hiddenSum(g *wire.Grant) [sealLength]byte {
+	return s.sum(forHidden, string(g.Seal)+string(g.Hidden))
 }
 
 // CheckGrant reports whether a server sealed the grant as it stands. Whether it
 // has expired, and whose it is, are for the caller to judge.
 func (s *Seal) CheckGrant(g *wire.Grant) bool {
+	if g.MarkedHiding() || len(g.GetHidden())+len(g.GetHiddenSeal()) > 0 {
+		if sum := s.hiddenSum(g); !hmac.Equal(sum[:], g.HiddenSeal) {
+			return false
+		}
+	}
 	sum := s.grantSum(g)
 	return hmac.Equal(sum[:], g.GetSeal())
 }

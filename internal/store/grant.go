@@ -96,10 +96,13 @@ func (s *server) mayRead(ctx context.Context, peer auth.Identity, req *wire.Read
 	if !(g.Read && g.Ino == ino) && !coversUpload(g, ino, req.Copy.GetBlob()) {
 		return wire.Errorf(wire.Unauthorized, "the grant does not cover reading inode %d", ino)
 	}
+	if g.Hides(req.Copy.GetBlob(), req.Offset, req.Length) {
+		return wire.ErrHidden
+	}
 	return nil
 }
 
-// mayReadCopy keeps a file's earlier versions from one who may read only what it holds now.
+// mayReadCopy keeps a file's earlier generations from one who may read only what it holds now.
 func mayReadCopy(peer auth.Identity, req *wire.ReadCopy, checksum uint32) (err error) {
 	if req.Grant.GetVersioned() && req.Checksum != checksum {
 		err = wire.Errorf(wire.Unauthorized, "no layout of inode %d has shown that blob", req.Copy.GetIno())

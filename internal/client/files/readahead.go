@@ -125,7 +125,11 @@ func (s *source) name() blockcache.Blob { return blockcache.Name(s.contents.grid
 
 // ReadAt implements blockcache.Source.
 func (s *source) ReadAt(ctx context.Context, p []byte, at int64) error {
-	return s.contents.blobs.ReadAt(ctx, s.grant(ctx), s.ino, s.blob, p, at)
+	grant := s.grant(ctx)
+	if grant.Hides(s.blob.Id, uint64(at), uint64(len(p))) {
+		return wire.ErrHidden // as each store would say. The cache then asks for just what is wanted.
+	}
+	return s.contents.blobs.ReadAt(ctx, grant, s.ino, s.blob, p, at)
 }
 
 // Go implements blockcache.Source.

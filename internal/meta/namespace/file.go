@@ -47,10 +47,25 @@ func (c *call) openInode(n *inode, op *wire.Open) error {
 		c.session = 0
 	}
 	c.wholeLayout = op.Whole
+	if held&mayRead != 0 {
+		c.renewed = op.Held
+	}
 	return c.show(res, op.From)
 }
 
-// layout keeps the bytes that go inline in it from a caller who may only write.
+// hidden returns what was gone from a file's blobs when the caller opened it. A renewed grant
+// hides no more than the last, since its holder may still be reading that generation.
+func (c *call) hidden(n *inode) ([]wire.BlobRange, error) {
+	switch {
+	case n.kind() != typeFile:
+		return nil, nil
+	case c.renewed != nil:
+		return catalog.StillUnused(c.r, n.ino, n.contents, c.renewed.HiddenRanges())
+	}
+	return catalog.Unused(c.r, n.ino, n.contents)
+}
+
+// layout keeps inline bytes from a caller who may only write, and checksums, which give a few bytes away.
 func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
 	if c.brief {
 		return catalog.Summary(c.r, c.env.Env, n.ino, n.contents)
@@ -62,7 +77,7 @@ func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, erro
 	layout, err := page(c.r, c.env.Env, n.ino, n.contents, from)
 	if err == nil && (allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) || c.scopeRights(n.ino)&mayRead == 0) {
 		for _, blob := range layout.Blobs {
-			blob.Inline, layout.Withheld = nil, layout.Withheld || len(blob.Inline) > 0
+			blob.Inline, blob.Checksum, layout.Withheld = nil, 0, true
 		}
 	}
 	return layout, err

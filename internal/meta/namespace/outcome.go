@@ -234,11 +234,20 @@ func (c *call) show(res result, from uint64) (err error) {
 			return err
 		}
 	}
-	if res.show&showGrant != 0 {
-		c.reply.Grant = c.grantOn(res.file, res.rights)
-	}
 	if res.show&showLayout != 0 {
-		c.reply.Layout, err = c.layout(res.file, res.rights, from)
+		if c.reply.Layout, err = c.layout(res.file, res.rights, from); err != nil {
+			return err
+		}
 	}
-	return err
+	var hidden []wire.BlobRange
+	if res.show&showGrant != 0 && res.rights&mayRead != 0 || c.reply.Layout.HasSpareInline() {
+		if hidden, err = c.hidden(res.file); err != nil {
+			return err
+		}
+		c.reply.Layout.Blank(hidden)
+	}
+	if res.show&showGrant != 0 {
+		c.reply.Grant = c.grantOn(res.file, res.rights, hidden)
+	}
+	return nil
 }

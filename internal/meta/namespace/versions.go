@@ -310,11 +310,14 @@ func expireVersion(tx *quota.Txn, key, value []byte, isDue func(record) (bool, e
 	return err
 }
 
-// grantOn is grant, for a file that may have versions which the rights do not extend to.
-func (c *call) grantOn(n *inode, allowed rights) *wire.Grant {
+// grantOn is grant, for a file that may have had other bytes, which the rights do not extend to.
+func (c *call) grantOn(n *inode, allowed rights, hidden []wire.BlobRange) *wire.Grant {
 	g := c.grant(n.ino, allowed)
-	if n.kept.newest != 0 {
-		g.Versioned = true
+	g.Versioned = n.kept.newest != 0 || n.contents.Generation > 1
+	if g.Read {
+		g.Hide(hidden)
+	}
+	if g.Versioned || len(g.Hidden) > 0 {
 		c.env.Seal.SealGrant(g)
 	}
 	return g
@@ -342,10 +345,16 @@ func (c *call) openVersion(op *wire.OpenVersion) error {
 		return err
 	}
 	c.session = 0 // a grant must not vouch for a session that is merely claimed
-	if err := c.show(result{v.asInode(), showAttr | showGrant, mayRead}, 0); err != nil {
+	if err := c.show(result{v.asInode(), showAttr, mayRead}, 0); err != nil {
 		return err
 	}
+	hidden, err := catalog.UnusedInVersion(c.r, n.ino, uint64(v.until))
+	if err != nil {
+		return err
+	}
+	c.reply.Grant = c.grantOn(n, mayRead, hidden)
 	c.reply.Layout, err = catalog.VersionLayout(c.r, c.env.Env, n.ino, uint64(v.until), op.From)
+	c.reply.Layout.Blank(hidden)
 	return err
 }
 

@@ -1052,10 +1052,14 @@ type Grant struct {
 	Expires int64                  `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"` // on its clock
 	Seal    []byte                 `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	Clock   uint64                 `protobuf:"fixed64,9,opt,name=clock,proto3" json:"clock,omitempty"` // the steady clock that it ends by
-	// The file has had earlier versions, whose blobs are its own too. So a reader must give a blob's
+	// The file has had earlier generations, whose blobs are its own too. So a reader must give a blob's
 	// checksum, which only a layout tells, as well as its name, which could be guessed.
-	Versioned     bool  `protobuf:"varint,20,opt,name=versioned,proto3" json:"versioned,omitempty"`
-	Dated         int64 `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"` // when it was made, in seconds since 1970 by its server's time of day
+	Versioned bool `protobuf:"varint,20,opt,name=versioned,proto3" json:"versioned,omitempty"`
+	// Parts of the inode's blobs that were gone from the file when it was opened, and so may not be read.
+	// Each is a BlobRange, as four varints. They have a seal of their own, which older stores ignore.
+	Hidden        []byte `protobuf:"bytes,210,opt,name=hidden,proto3" json:"hidden,omitempty"`
+	HiddenSeal    []byte `protobuf:"bytes,211,opt,name=hidden_seal,json=hiddenSeal,proto3" json:"hidden_seal,omitempty"`
+	Dated         int64  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"` // when it was made, in seconds since 1970 by its server's time of day
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1162,20 @@ func (x *Grant) GetVersioned() bool {
 		return x.Versioned
 	}
 	return false
+}
+
+func (x *Grant) GetHidden() []byte {
+	if x != nil {
+		return x.Hidden
+	}
+	return nil
+}
+
+func (x *Grant) GetHiddenSeal() []byte {
+	if x != nil {
+		return x.HiddenSeal
+	}
+	return nil
 }
 
 func (x *Grant) GetDated() int64 {
@@ -1521,7 +1539,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x16\n" +
 	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
 	"\vdigest_seal\x18= \x01(\fR\n" +
-	"digestSeal\"\xff\x01\n" +
+	"digestSeal\"\xba\x02\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1532,7 +1550,10 @@ const file_types_proto_rawDesc = "" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x12\n" +
 	"\x04seal\x18\b \x01(\fR\x04seal\x12\x14\n" +
 	"\x05clock\x18\t \x01(\x06R\x05clock\x12\x1c\n" +
-	"\tversioned\x18\x14 \x01(\bR\tversioned\x12\x14\n" +
+	"\tversioned\x18\x14 \x01(\bR\tversioned\x12\x17\n" +
+	"\x06hidden\x18\xd2\x01 \x01(\fR\x06hidden\x12 \n" +
+	"\vhidden_seal\x18\xd3\x01 \x01(\fR\n" +
+	"hiddenSeal\x12\x14\n" +
 	"\x05dated\x18\n" +
 	" \x01(\x03R\x05dated\"\x86\x02\n" +
 	"\tStoreInfo\x12\x0e\n" +

@@ -317,6 +317,16 @@ func (m *Grant) CloneVT() *Grant {
 		copy(tmpBytes, rhs)
 		r.Seal = tmpBytes
 	}
+	if rhs := m.Hidden; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Hidden = tmpBytes
+	}
+	if rhs := m.HiddenSeal; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HiddenSeal = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -845,6 +855,12 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.Versioned != that.Versioned {
+		return false
+	}
+	if string(this.Hidden) != string(that.Hidden) {
+		return false
+	}
+	if string(this.HiddenSeal) != string(that.HiddenSeal) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1724,6 +1740,24 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HiddenSeal) > 0 {
+		i -= len(m.HiddenSeal)
+		copy(dAtA[i:], m.HiddenSeal)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HiddenSeal)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9a
+	}
+	if len(m.Hidden) > 0 {
+		i -= len(m.Hidden)
+		copy(dAtA[i:], m.Hidden)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hidden)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Versioned {
 		i--
 		if m.Versioned {
@@ -2358,6 +2392,14 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.Versioned {
 		n += 3
+	}
+	l = len(m.Hidden)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.HiddenSeal)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4504,6 +4546,74 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Versioned = bool(v != 0)
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hidden", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hidden = append(m.Hidden[:0], dAtA[iNdEx:postIndex]...)
+			if m.Hidden == nil {
+				m.Hidden = []byte{}
+			}
+			iNdEx = postIndex
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenSeal", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HiddenSeal = append(m.HiddenSeal[:0], dAtA[iNdEx:postIndex]...)
+			if m.HiddenSeal == nil {
+				m.HiddenSeal = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

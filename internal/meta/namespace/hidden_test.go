@@ -1,0 +1,80 @@
+package namespace
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+)
+
+func (c *client) cut(p string, size uint64) *wire.Reply {
+	c.Helper()
+	return c.ok(&wire.Save{File: c.ref(p), Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE, Offset: size}}})
+}
+
+func TestG6WhatWasCutOffIsHiddenOnlyFromThoseWhoOpenLater(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	c.create("f", 0o600)
+	c.ok(c.appendOf(c.ref("f"), nil, "public secret"))
+	before := c.ok(&wire.Open{File: c.ref("f"), Read: true})
+	saved := c.cut("f", 6)
+	after := c.ok(&wire.Open{File: c.ref("f"), Read: true})
+	for name, test := range map[string]struct {
+		reply  *wire.Reply
+		hidden bool
+	}{
+		"the save":                  {saved, true},
+		"a later open":              {after, true},
+		"a later open's renewal":    {c.ok(&wire.Open{File: c.ref("f"), Held: after.Grant}), true},
+		"an earlier open's renewal": {c.ok(&wire.Open{File: c.ref("f"), Held: before.Grant}), false},
+	} {
+		blob, grant := test.reply.Layout.Blobs[0], test.reply.Grant
+		if textOf(test.reply.Layout) != "public" || wire.Checksum(0, blob.Inline) != blob.Checksum || grant.Hides(blob.Id, 0, 6) {
+			t.Errorf("%s cannot read the file: %v", name, test.reply)
+		}
+		if bytes.Contains(blob.Inline, []byte("secret")) == test.hidden || grant != nil && grant.Hides(blob.Id, 5, 2) != test.hidden {
+			t.Errorf("%s should have the rest hidden: %v, but got %v", name, test.hidden, test.reply)
+		}
+	}
+
+	if !g.env.Seal.CheckGrant(after.Grant) {
+		t.Error("a grant that hides something is refused")
+	}
+	for name, tamper := range map[string]func(*wire.Grant){
+		"stripped": func(g *wire.Grant) { g.Hidden, g.HiddenSeal = nil, nil },
+		"narrowed": func(g *wire.Grant) { g.Hidden[len(g.Hidden)-1]-- },
+		"unmarked": func(g *wire.Grant) { g.Hidden, g.HiddenSeal, g.Expires = nil, nil, g.Expires-1 },
+	} {
+		forged := after.Grant.CloneVT()
+		if tamper(forged); g.env.Seal.CheckGrant(forged) {
+			t.Errorf("a grant that was %s is accepted", name)
+		}
+	}
+}
+
+func TestX210AllThatIsGoneFromAFileWithManyGapsIsHidden(t *testing.T) {
+	knownbug.Open(t, "X210")
+	c := newGrid(t).root
+	c.create("f", 0o600)
+	const gaps = 300
+	c.ok(c.appendOf(c.ref("f"), nil, string(bytes.Repeat([]byte("-S"), gaps))))
+	for i := range uint64(gaps) {
+		c.ok(&wire.Save{File: c.ref("f"), Edits: []*wire.Edit{{Kind: wire.Edit_ZERO, Offset: 2*i + 1, Length: 1}}})
+	}
+	if n := bytes.Count(c.ok(&wire.Open{File: c.ref("f"), Read: true}).Layout.Blobs[0].Inline, []byte("S")); n > 0 {
+		t.Errorf("%d bytes that were erased can be read", n)
+	}
+}
+
+func TestX211WhoeverMayOnlyWriteSeesNoChecksum(t *testing.T) {
+	ada := scopedGrid(t)
+	ada.create("pin", 0o200)
+	saved := ada.ok(ada.appendOf(ada.ref("pin"), nil, "1234"))
+	for _, reply := range []*wire.Reply{saved, ada.ok(&wire.Open{File: ada.ref("pin"), Write: true})} {
+		if l := reply.Layout; l.Blobs[0].Checksum != 0 || !l.Withheld {
+			t.Errorf("a writer was shown %v", l)
+		}
+	}
+}

@@ -19,16 +19,18 @@ type acceptor struct {
 	open     map[net.Conn]*place
 	unproven list.List // of net.Conn, oldest first
 	clients  int
+	accounts map[string]int // the places that each has claimed
 }
 
 type place struct {
-	inLine *list.Element // nil once the peer is known
-	client bool
+	inLine  *list.Element // nil once the peer is known
+	client  bool
+	account string
 }
 
 func newAcceptor(descriptors int) *acceptor {
 	room := descriptors - min(descriptors/2, max(2048, descriptors/8))
-	return &acceptor{room: room, clientRoom: room - min(room/4, 4096), open: map[net.Conn]*place{}}
+	return &acceptor{room: room, clientRoom: room - min(room/4, 4096), open: map[net.Conn]*place{}, accounts: map[string]int{}}
 }
 
 func descriptorLimit() int {
@@ -68,6 +70,20 @@ func (a *acceptor) prove(c net.Conn, client bool) bool {
 	return true
 }
 
+// claim reports whether a proven client's account may have its place. One may have three quarters
+// of the room that others leave, so some is left even where its own limit is more than there is.
+func (a *acceptor) claim(c net.Conn, account string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p, free := a.open[c], a.clientRoom-a.clients
+	if p == nil || a.accounts[account] > 3*free {
+		return false
+	}
+	p.account = account
+	a.accounts[account]++
+	return true
+}
+
 // leave frees a connection's place, if it still has one.
 func (a *acceptor) leave(c net.Conn) {
 	a.mu.Lock()
@@ -78,6 +94,9 @@ func (a *acceptor) leave(c net.Conn) {
 		a.unproven.Remove(p.inLine)
 	case p.client:
 		a.clients--
+		if a.accounts[p.account]--; a.accounts[p.account] <= 0 {
+			delete(a.accounts, p.account)
+		}
 	}
 	delete(a.open, c)
 }

@@ -32,3 +32,27 @@ func TestO13ClientsLeaveRoomForNodes(t *testing.T) {
 		t.Error("a client that left did not free its place")
 	}
 }
+
+func TestX212OneAccountLeavesRoomForOtherClients(t *testing.T) {
+	a := newAcceptor(1024)
+	connect := func(account string) net.Conn {
+		c, _ := net.Pipe()
+		if a.enter(c) && a.prove(c, true) && a.claim(c, account) {
+			return c
+		}
+		a.leave(c)
+		return nil
+	}
+	first := connect("user/mallory")
+	for range 4096 {
+		connect("user/mallory")
+	}
+	if a.leave(first); connect("user/mallory") == nil {
+		t.Error("a connection that ended did not free its account's place")
+	}
+	for i := range 32 {
+		if connect("user/ada") == nil {
+			t.Fatalf("Mallory's connections kept Ada out, after %d of her own", i)
+		}
+	}
+}

@@ -120,7 +120,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	if !h.acceptor.prove(raw, !info.identity.Role.Server()) {
 		return nil, nil, overLimit(who, "came when the server had no descriptor to spare")
 	}
-	if !h.limits.connections.TryAcquire(who, 1) {
+	if !unlimited(info.identity) && !h.acceptor.claim(raw, who.Account) || !h.limits.connections.TryAcquire(who, 1) {
 		return nil, nil, overLimit(who, "has too many connections")
 	}
 	c := newConn(secure, socket, time.Until(info.identity.Expires))

@@ -86,7 +86,9 @@ func (b *base) learnCopies(layout *wire.Layout) {
 		b.moved = map[blobKey]*wire.Blob{}
 	}
 	for _, blob := range layout.GetBlobs() {
-		b.moved[keyOf(blob)] = blob
+		if len(blob.Inline) == 0 { // else this generation has its bytes too, and the later may have some blanked
+			b.moved[keyOf(blob)] = blob
+		}
 	}
 }
 

@@ -2,6 +2,6 @@
 
 - **Showed:** once a centre's mounts had used up its room for open files (G14), a file that another of them opened was freed about ten minutes after its removal, though still open.
 - **Cause:** a list with no room was ignored, but the opens in it had succeeded.
-- **Fix:** such a list restarts the grace period of each orphan that it names, which takes no memory (`Manager.spare`).
+- **Fix:** such a list restarts the grace period of each orphan that it names, which takes no memory (`Manager.Spare`).
 - **Test:** `TestX154ARemovedFileIsKeptThoughItsListHasNoRoom`.
-- **Cost:** none. A list that is refused for the rate of holds is still ignored, since its signatures are not checked.
+- **Cost:** none. Of a list that is refused for the rate of holds, up to 4,096 such orphans are checked and spared (X155).

@@ -5,4 +5,3 @@
 - **Fix:** a refused list leaves a sketch, a Bloom filter of its inodes, which retains copies within its users' allowances. It counts as a report, so the session is not ended for want of one.
 - **Tests:** `TestX155AReplacedGenerationIsKeptThoughItsListHasNoRoom`, `TestX155UploadsAreKeptThoughTheirListComesTooOften`.
 - **Cost:** 4 KiB for each such session. A sketch of a long list also retains other files' dead copies, which use up those allowances.
-- **Left:** a *removed* file is still freed if every list that names it is refused for the rate for over ten minutes (X154).

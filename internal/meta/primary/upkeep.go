@@ -36,9 +36,14 @@ func (p *Primary) Excuse(c *Client) (end func()) {
 func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 	env, holds := p.env(c.From.Peer), c.GetKeepAlive().GetHolds()
 	tooMany := len(holds) > fewHolds && !p.limits.Holds.Allow(c.From.Who, len(holds))
+	var orphans []*wire.Hold
+	if tooMany {
+		orphans = p.sessions.Endangered(holds)
+	}
 	err = p.own.View(c.From.Ctx, func(r kv.Reader) error {
 		reply = namespace.KeepAlive(r, env, c.Request)
 		if reply.Failure == nil && tooMany {
+			namespace.CheckHolds(r, env, c.Session, orphans)
 			namespace.ResolveHolders(r, env, holds)
 		} else if reply.Failure == nil {
 			namespace.CheckHolds(r, env, c.Session, holds)
@@ -54,6 +59,7 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 	c.From.session.Store(c.Session)
 	p.lost.note(c.From.Peer, c.Session, c.GetKeepAlive().GetLost())
 	if tooMany {
+		p.sessions.Spare(orphans)
 		p.sessions.KeepSketch(c.Session, holds)
 		return nil, wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", c.From.Who)
 	}

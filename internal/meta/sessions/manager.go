@@ -215,7 +215,7 @@ func (m *Manager) KeepFor(who limits.Person, id uint64, holds []*wire.Hold) erro
 	defer s.reporting.Unlock()
 	if kept := holds[:min(len(holds), maxHolds)]; !s.gone {
 		if !s.share.resize(m.room, who, len(kept)) {
-			m.spare(kept)
+			m.Spare(kept)
 			m.keepSketch(id, s, kept)
 			return wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", who)
 		}

@@ -84,9 +84,25 @@ func (m *Manager) lastWanted(ino uint64) (at time.Time, known bool) {
 	return at, known
 }
 
-// spare restarts the grace periods of the orphans in a list that cannot be kept, which takes no room.
+// Endangered returns copies of the holds on orphans whose grace periods run. There are few
+// enough to check, and then spare, however long the list is.
+func (m *Manager) Endangered(holds []*wire.Hold) (found []*wire.Hold) {
+	const most = 4096
+	for some := range slices.Chunk(holds, holdsAtOnce) {
+		m.mu.Lock()
+		for _, h := range some {
+			if _, timed := m.wanted[h.GetIno()]; timed && len(found) < most {
+				found = append(found, h.CloneVT())
+			}
+		}
+		m.mu.Unlock()
+	}
+	return found
+}
+
+// Spare restarts the grace periods of the orphans in a list that cannot be kept, which takes no room.
 // Its client sends it again every few seconds, and meanwhile Unreported makes those periods long.
-func (m *Manager) spare(holds []*wire.Hold) {
+func (m *Manager) Spare(holds []*wire.Hold) {
 	now := time.Now()
 	m.inSteps(holds, func(ino uint64) {
 		if _, timed := m.wanted[ino]; timed {

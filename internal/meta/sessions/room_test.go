@@ -55,7 +55,12 @@ func TestX155UploadsAreKeptThoughTheirListComesTooOften(t *testing.T) {
 			purposes, known := r.purposes(catalog.Dead{BlobName: upload, Orphan: true})
 			return !known || len(purposes) > 0
 		}
-		r.pass(2*r.tuning.SessionAutoclose+time.Minute, func() { r.KeepSketch(r.session, []*wire.Hold{{Ino: r.hers}}) })
+		r.pass(2*r.tuning.SessionAutoclose+time.Minute, func() {
+			holds := []*wire.Hold{{Ino: r.hers}}
+			r.Spare(r.Endangered(holds))
+			r.KeepSketch(r.session, holds)
+		})
+		r.wantHerFile(true)
 		if !wanted(r.hers) || wanted(r.mallorys) {
 			t.Errorf("uploads to the open file are kept: %v; to another: %v", wanted(r.hers), wanted(r.mallorys))
 		}

@@ -11,3 +11,5 @@
 - **Failed next, as O15:** allowing 30 s after a refusal. 5 to 9 of 1,000 reads still failed, at stores that were unlisted for up to 89 s, and too crowded even to refuse for up to 87.
   A read now allows two minutes (`TestO15AJobThatStartsOnBusyStoresIsOnlySlow`). The other cause was [X191](X191-second-connection-to-a-busy-store.md).
   Allowing as long after a late answer failed too: in the simulation, a read at stores that were paused twice took over a minute.
+- **Still open, as O15:** on a very busy machine that test then passed once, and once had 1 of 1,000 reads fail, after 48 s. Presumably that client got no refusal from either store, and both went unlisted
+  for 10 s, which is how hung stores look. Allowing 30 s for that was part of the attempt above, whose one run passed. But a read at hung stores must end within a minute.

@@ -164,6 +164,15 @@ func (t *Table[C]) Vacate(dir uint64) {
 	t.endRecallsOf(s, func(*recall) bool { return true })
 }
 
+// LetGo is Vacate on a holder's word alone, for a change that the rules have refused. It ends nobody else's callback.
+func (t *Table[C]) LetGo(h *Holder, dir uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := wire.HoldSubject(dir)
+	t.forget(h, s)
+	t.endRecallsOf(s, func(r *recall) bool { return r.holder == h })
+}
+
 // MayHold reports whether a client should be given a hold on a directory. If so, its own
 // recent changes to the directory will not keep it from the callbacks that the hold rests on.
 func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {

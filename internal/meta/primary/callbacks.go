@@ -55,6 +55,18 @@ func (c *Client) holder() *leases.Holder {
 	return nil
 }
 
+// letGo is told of a change that has failed. If that was to give a hold or a delegation back, the client has no
+// more to commit under it, and its other work must not be taken for a backlog.
+func (c *Client) letGo(req *wire.Request) {
+	switch h := c.leaseholder.Load(); {
+	case h == nil:
+	case req.GetEndHold().GetVacate():
+		h.table.LetGo(h.Holder, req.GetEndHold().Dir.GetIno())
+	case req.GetEndDelegation().GetVacate():
+		h.table.LetGo(h.Holder, req.GetEndDelegation().Id)
+	}
+}
+
 // LeaveLeases tells the table that the stream will say no more.
 func (c *Client) LeaveLeases() {
 	if h := c.leaseholder.Load(); h != nil {

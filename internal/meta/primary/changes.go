@@ -137,6 +137,9 @@ func (p *Primary) submit(c Call, repairs int) {
 			reply, sites = p.rules.Change(tx, env, c.Request), env.Sites
 			reply.Vacate = reply.Vacate || full && c.Delegated != nil
 			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.Arrived)), int64(c.awaitedReceipts)
+			if reply.Failure != nil {
+				c.From.letGo(c.Request)
+			}
 			if c.GetSetLock() != nil && reply.Failure == nil {
 				p.sessions.Heard(c.Session) // so that a lock is good for the whole of session_timeout
 			}

@@ -18,6 +18,7 @@ const pause = `echo locked; read line; `
 // A lockedJob is a script that runs in a directory with the files "lock" and "result".
 type lockedJob struct {
 	name, script string
+	bystander    bool // it never had the lock, so its "mine" must be saved
 	dir          twins
 	finish       func()
 }
@@ -45,6 +46,29 @@ func TestX141ALostLockStopsWritesToAFileThatWasOpenedBeforeIt(t *testing.T) {
 func TestX148ALostLockStopsAJobThatWasLeftInTheBackground(t *testing.T) {
 	loseLocks(t, []lockedJob{
 		{name: "an orphan", script: `cd "$1"; exec 4<&0; (flock lock sh -c '(` + pause + `echo late >result) <&4 &'; true) | cat`},
+	})
+}
+
+func TestX221ALostLockStopsAnOrphanInAContainer(t *testing.T) {
+	if err := script(`unshare -pf true`).Run(); err != nil {
+		t.Skipf("cannot make a namespace of processes: %v", err)
+	}
+	loseLocks(t, []lockedJob{
+		{name: "an orphan", script: `cd "$1"; exec 4<&0; export job='(` + pause + `echo late >result) <&4 &'
+unshare -pf sh -c '(flock lock sh -c "$job"; true) | cat'`},
+	})
+}
+
+// Each starts a job that opens the lock for itself, and keeps it in the background until the script ends.
+func TestX220ALostLockDoesNotStopWhatOnlyStartedItsJob(t *testing.T) {
+	const (
+		start = `cd "$1"; `
+		job   = `flock lock sh -c "(while kill -0 $$; do sleep 1; done) >/dev/null 2>&1 &"; `
+		work  = pause + `echo saved | cat >mine`
+	)
+	loseLocks(t, []lockedJob{
+		{name: "a shell", bystander: true, script: start + job + work},
+		{name: "a service that ran a script", bystander: true, script: start + `(` + job + `true); ` + work},
 	})
 }
 
@@ -100,6 +124,9 @@ func loseLocks(t *testing.T, jobs []lockedJob) {
 		t.Run(job.name, func(t *testing.T) {
 			job.finish()
 			wantContents(t, job.dir.join("result").there, "the rival's")
+			if job.bystander {
+				wantContents(t, job.dir.join("mine").there, "saved\n")
+			}
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -23,20 +24,27 @@ type lockFile struct {
 	flock bool
 	uid   uint32
 	taker process // zero if it could not be seen
+	// private says that the taker opened the file itself, so that only its descendants can have the descriptor.
+	private bool
 }
 
 type process struct {
 	id, parent, group uint32
 	alone             bool // it has one thread
+	adopts            bool // it is a container's first, and so the parent of the orphans there
 }
 
 func (fs *fileSystem) processOf(thread uint32) process {
 	status := fs.threads.Status(thread)
 	number := func(name string) uint32 {
-		n, _ := strconv.ParseUint(field(status, name), 10, 32)
+		ours, _, _ := strings.Cut(field(status, name), "\t") // the rest are its numbers in containers
+		n, _ := strconv.ParseUint(ours, 10, 32)
 		return uint32(n)
 	}
-	return process{id: number("Tgid"), parent: number("PPid"), group: number("NSpgid"), alone: number("Threads") == 1}
+	return process{
+		id: number("Tgid"), parent: number("PPid"), group: number("NSpgid"),
+		alone: number("Threads") == 1, adopts: strings.HasSuffix(field(status, "NStgid"), "\t1"),
+	}
 }
 
 // noteLock follows a lock that has been given.
@@ -49,7 +57,10 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 		return // it has asked again for what it has
 	}
 	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
-		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, uid: c.from.Uid, taker: c.fs.processOf(c.from.Pid)})
+		f.lockFile.Store(&lockFile{
+			Guard: guard, owner: lock.Owner, flock: lock.Flock, uid: c.from.Uid,
+			taker: c.fs.processOf(c.from.Pid), private: f.opener == c.thread(),
+		})
 		c.fs.lockFilesTaken.Add(1)
 	}
 }
@@ -101,11 +112,22 @@ func (c *call) worksUnder(l *lockFile, lineage []process) bool {
 		return caller.alone // a server's other threads have nothing to do with the lock
 	}
 	holder := l.taker.id
-	if l.flock && l.taker.parent > 1 && c.fs.threads.ThreadEnded(holder) { // as in "( flock 9; job ) 9>LOCK"
+	if l.flock && !l.private && l.taker.parent > 1 && c.fs.threads.ThreadEnded(holder) { // as in "( flock 9; job ) 9>LOCK"
 		holder = l.taker.parent
 	}
-	orphaned := l.flock && c.fs.leftOrphans(l.taker)
-	return slices.ContainsFunc(lineage, func(p process) bool { return p.id == holder || orphaned && p.group == l.taker.group })
+	return slices.ContainsFunc(lineage, func(p process) bool { return p.id == holder }) ||
+		l.flock && c.fs.leftOrphans(l.taker) && l.mayBeOrphanedIn(lineage)
+}
+
+// mayBeOrphanedIn reports whether a lineage may have had the lock from a taker that has gone from it.
+// One that still leads up to the leader of the group, as a service's other work does, has lost no ancestor.
+func (l *lockFile) mayBeOrphanedIn(lineage []process) bool {
+	group := l.taker.group
+	top := slices.IndexFunc(lineage, func(p process) bool { return p.adopts || p.id == group })
+	if l.private && top >= 0 && !lineage[top].adopts {
+		return false
+	}
+	return slices.ContainsFunc(lineage, func(p process) bool { return p.group == group })
 }
 
 // leftOrphans reports whether only its process group still shows who has inherited a taker's lock.

@@ -9,5 +9,4 @@ its own commits, there is no conflict, and it has the neighbour's memberships, w
 
 **Tests.** `TestP8...`, in `test` and `internal/testing/sim`.
 
-**Cost.** Two new fields in `JournalState`. It does not learn the neighbour's last records
-if those are not known to be committed, nor anything if its disk was empty; an empty disk does not answer.
+**Cost.** Two new fields in `JournalState`. It learns nothing if its disk was empty; an empty disk does not answer.

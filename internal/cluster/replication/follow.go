@@ -158,7 +158,7 @@ func (r *Replica) knowsOfDrop() bool {
 // commits, unless disks have gone back in time or an operator has forced a promotion.
 func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 	f, end := &r.following, prev+uint64(len(records))
-	if bad := r.firstMalformed(prev, records); bad != 0 {
+	if bad := r.firstMalformed(prev, records, f.epoch); bad != 0 {
 		if bad != f.malformed {
 			r.Log.Error("dropping a malformed record", "seq", bad, "from", r.Names[f.primary])
 		}
@@ -192,11 +192,11 @@ func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 // firstMalformed returns the first record of a batch that is unfit to be journaled, or zero.
 // Every follower is sent the same records, so if a bad one stopped its receiver it would stop all
 // three, and again after each restart. A dropped batch is like a lost one: a beat finds the gap.
-func (r *Replica) firstMalformed(prev uint64, records []*wire.Record) uint64 {
+func (r *Replica) firstMalformed(prev uint64, records []*wire.Record, maxEpoch uint64) uint64 {
 	epoch := r.epochAt(prev)
 	for i, record := range records {
 		seq := prev + 1 + uint64(i)
-		if record.GetSeq() != seq || record.Epoch < epoch || record.Epoch > r.following.epoch || r.journal.Check(record) != nil {
+		if record.GetSeq() != seq || record.Epoch < epoch || record.Epoch > maxEpoch || r.journal.Check(record) != nil {
 			return seq
 		}
 		epoch = record.Epoch

@@ -4,11 +4,13 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Only a primary sends records, so a server that comes back at a cut-off site would stay on its old
 // disk, and answer from that once its neighbour had failed. So it fetches the neighbour's committed
-// state. That makes its disk less old and no more: it is vouched for by nobody, and has no lease.
+// state, and is sent the records after that, which may have been confirmed just before the cut.
+// That makes its disk less old and no more: it is vouched for by nobody, and has no lease.
 
 // adriftAfter is how long a server waits for a primary before it turns to its neighbour.
 // A usual failover is over by then.
@@ -24,6 +26,15 @@ func (r *Replica) reviewNeighbour(now time.Duration) {
 	adrift := now-max(r.adriftSince, r.following.heard) > adriftAfter && !r.InConflict() && !r.following.restoring &&
 		r.journal.Whole() && r.voter.Heard(now, neighbour) && g.GetJournal().GetWhole()
 	r.offering = adrift && g.Journal.Last.Compare(r.lastCommit()) < 0
+	if adrift && now >= r.nextOffer {
+		r.nextOffer = now + membership.Beat
+		r.offerTail(g.Journal.Last)
+	}
+	if tail := r.tail; tail != nil && !r.following.restoring && adrift && r.voter.HasLogOf(neighbour) {
+		r.takeTail(tail)
+	} else if now-r.following.heard <= membership.Lease || r.primary != nil {
+		r.tail = nil
+	}
 
 	// Without the neighbour's memberships it could not tell what a forced promotion has given up.
 	if !adrift || g.Journal.Committed == 0 || !r.voter.HasLogOf(neighbour) {
@@ -43,4 +54,33 @@ func (r *Replica) reviewNeighbour(now time.Duration) {
 	r.following.restoring, r.following.leaseEnd = true, 0
 	r.Log.Info("no primary is in reach; fetching the neighbour's state", "since", common)
 	r.host.CopyNeighbour()
+}
+
+// offerTail sends the neighbour the first of the uncommitted records that it lacks.
+func (r *Replica) offerTail(theirs *wire.Position) {
+	if theirs.Compare(r.last()) >= 0 {
+		return
+	}
+	prev := r.lastCommit()
+	if theirs.GetSeq() > prev.Seq && r.epochAt(theirs.Seq) == theirs.Epoch {
+		prev = theirs
+	}
+	if records := r.journal.Recent(prev.Seq+1, batchBytes); len(records) > 0 {
+		r.send(r.ID.Neighbour(), &wire.PeerMessage{Tail: &wire.Tail{Prev: prev, Records: records}})
+	}
+}
+
+// takeTail adds records that follow this journal's last. It cuts, commits and acknowledges
+// nothing, so to the next primary they are like any others that an earlier one left.
+func (r *Replica) takeTail(tail *wire.Tail) {
+	if tail.Prev.Compare(r.last()) != 0 {
+		return
+	}
+	r.tail = nil
+	seq, committed := r.lastSeq(), r.Membership()
+	if len(tail.Records) == 0 || r.firstMalformed(seq, tail.Records, r.voter.Latest().Epoch) != 0 ||
+		tail.Records[0].Epoch < committed.ForcedEpoch || Ambiguous(committed, r.ID.Site(), tail.Prev.GetEpoch()) {
+		return
+	}
+	r.journal.Append(tail.Records)
 }

@@ -122,6 +122,8 @@ type Replica struct {
 
 	adriftSince time.Duration // when it started, or last was primary or could elect one
 	offering    bool          // its gossip describes its commits, for the neighbour to fetch
+	nextOffer   time.Duration // when it may next send the neighbour its uncommitted records
+	tail        *wire.Tail    // the neighbour's, until this journal is ready for them
 
 	following following // its state under the last primary that it heard
 	candidacy candidacy // its bid to be the next
@@ -169,8 +171,12 @@ func (r *Replica) Step(now time.Duration, m *wire.PeerMessage) {
 	case m.Gossip != nil:
 		r.voter.Step(now, m)
 		r.review(now)
-	case m.From >= uint32(membership.Witness) || m.ToBoot != r.Boot || m.Boot != r.voter.BootOf(from) || r.voter.Recovering():
-		// It is from or for a process that has gone, or this one may not answer yet.
+	case m.From >= uint32(membership.Witness) || m.ToBoot != r.Boot || m.Boot != r.voter.BootOf(from):
+		// It is from or for a process that has gone.
+	case m.Tail != nil && from == r.ID.Neighbour():
+		r.tail = m.Tail
+	case r.voter.Recovering():
+		// This one may not answer yet.
 	case r.InConflict():
 		// No journal may be cut or added to until an operator has chosen.
 	case m.Append != nil:

@@ -67,6 +67,7 @@ type PeerMessage struct {
 	Append        *Append                `protobuf:"bytes,5,opt,name=append,proto3" json:"append,omitempty"`
 	Ack           *Ack                   `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"` // to the primary, and at the other site also to the sender's neighbour
 	Relay         *Relay                 `protobuf:"bytes,7,opt,name=relay,proto3" json:"relay,omitempty"`
+	Tail          *Tail                  `protobuf:"bytes,8,opt,name=tail,proto3" json:"tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +151,67 @@ func (x *PeerMessage) GetRelay() *Relay {
 	return nil
 }
 
+func (x *PeerMessage) GetTail() *Tail {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+// Tail gives a neighbour that lacks them some records which the sender does not know
+// to be committed. It is sent only while no primary is in reach.
+type Tail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prev          *Position              `protobuf:"bytes,1,opt,name=prev,proto3" json:"prev,omitempty"` // the record just before these
+	Records       []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tail) GetPrev() *Position {
+	if x != nil {
+		return x.Prev
+	}
+	return nil
+}
+
+func (x *Tail) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Relay tells a follower at the far site what it needs in order to work out the commits.
 type Relay struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -163,7 +225,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +237,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +250,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Relay) GetEpoch() uint64 {
@@ -240,7 +302,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +314,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +327,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -364,7 +426,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +438,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +451,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -426,7 +488,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +500,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +513,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Choice) GetEpoch() uint64 {
@@ -489,7 +551,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +563,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +576,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *History) GetCommitted() uint64 {
@@ -563,7 +625,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +637,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +650,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Conflict) GetFromEpoch() uint64 {
@@ -617,7 +679,7 @@ type MembershipEntry struct {
 
 func (x *MembershipEntry) Reset() {
 	*x = MembershipEntry{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +691,7 @@ func (x *MembershipEntry) String() string {
 func (*MembershipEntry) ProtoMessage() {}
 
 func (x *MembershipEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +704,7 @@ func (x *MembershipEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEntry.ProtoReflect.Descriptor instead.
 func (*MembershipEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MembershipEntry) GetTerm() uint64 {
@@ -681,7 +743,7 @@ type MembershipLog struct {
 
 func (x *MembershipLog) Reset() {
 	*x = MembershipLog{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +755,7 @@ func (x *MembershipLog) String() string {
 func (*MembershipLog) ProtoMessage() {}
 
 func (x *MembershipLog) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +768,7 @@ func (x *MembershipLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipLog.ProtoReflect.Descriptor instead.
 func (*MembershipLog) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MembershipLog) GetTerm() uint64 {
@@ -783,7 +845,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +857,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +870,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Gossip) GetSent() int64 {
@@ -982,7 +1044,7 @@ type JournalState struct {
 
 func (x *JournalState) Reset() {
 	*x = JournalState{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1056,7 @@ func (x *JournalState) String() string {
 func (*JournalState) ProtoMessage() {}
 
 func (x *JournalState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1069,7 @@ func (x *JournalState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalState.ProtoReflect.Descriptor instead.
 func (*JournalState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JournalState) GetLast() *Position {
@@ -1087,7 +1149,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1161,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1174,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Append) GetEpoch() uint64 {
@@ -1256,7 +1318,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1330,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1343,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ack) GetEpoch() uint64 {
@@ -1386,7 +1448,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1460,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1473,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotRequest) GetSince() uint64 {
@@ -1442,7 +1504,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fstatus.proto\x1a\vstate.proto\"\f\n" +
 	"\n" +
-	"PeerClosed\"\xee\x01\n" +
+	"PeerClosed\"\x93\x02\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x17\n" +
@@ -1450,7 +1512,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x06gossip\x18\x04 \x01(\v2\x11.twinfs.v1.GossipR\x06gossip\x12)\n" +
 	"\x06append\x18\x05 \x01(\v2\x11.twinfs.v1.AppendR\x06append\x12 \n" +
 	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\x12&\n" +
-	"\x05relay\x18\a \x01(\v2\x10.twinfs.v1.RelayR\x05relay\"\x85\x01\n" +
+	"\x05relay\x18\a \x01(\v2\x10.twinfs.v1.RelayR\x05relay\x12#\n" +
+	"\x04tail\x18\b \x01(\v2\x0f.twinfs.v1.TailR\x04tail\"\\\n" +
+	"\x04Tail\x12'\n" +
+	"\x04prev\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04prev\x12+\n" +
+	"\arecords\x18\x02 \x03(\v2\x11.twinfs.v1.RecordR\arecords\"\x85\x01\n" +
 	"\x05Relay\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\x04R\x06synced\x12'\n" +
@@ -1608,68 +1674,72 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
 	(*PeerClosed)(nil),      // 0: twinfs.v1.PeerClosed
 	(*PeerMessage)(nil),     // 1: twinfs.v1.PeerMessage
-	(*Relay)(nil),           // 2: twinfs.v1.Relay
-	(*Membership)(nil),      // 3: twinfs.v1.Membership
-	(*EpochStart)(nil),      // 4: twinfs.v1.EpochStart
-	(*Choice)(nil),          // 5: twinfs.v1.Choice
-	(*History)(nil),         // 6: twinfs.v1.History
-	(*Conflict)(nil),        // 7: twinfs.v1.Conflict
-	(*MembershipEntry)(nil), // 8: twinfs.v1.MembershipEntry
-	(*MembershipLog)(nil),   // 9: twinfs.v1.MembershipLog
-	(*Gossip)(nil),          // 10: twinfs.v1.Gossip
-	(*JournalState)(nil),    // 11: twinfs.v1.JournalState
-	(*Append)(nil),          // 12: twinfs.v1.Append
-	(*Ack)(nil),             // 13: twinfs.v1.Ack
-	(*SnapshotRequest)(nil), // 14: twinfs.v1.SnapshotRequest
-	(*Event)(nil),           // 15: twinfs.v1.Event
+	(*Tail)(nil),            // 2: twinfs.v1.Tail
+	(*Relay)(nil),           // 3: twinfs.v1.Relay
+	(*Membership)(nil),      // 4: twinfs.v1.Membership
+	(*EpochStart)(nil),      // 5: twinfs.v1.EpochStart
+	(*Choice)(nil),          // 6: twinfs.v1.Choice
+	(*History)(nil),         // 7: twinfs.v1.History
+	(*Conflict)(nil),        // 8: twinfs.v1.Conflict
+	(*MembershipEntry)(nil), // 9: twinfs.v1.MembershipEntry
+	(*MembershipLog)(nil),   // 10: twinfs.v1.MembershipLog
+	(*Gossip)(nil),          // 11: twinfs.v1.Gossip
+	(*JournalState)(nil),    // 12: twinfs.v1.JournalState
+	(*Append)(nil),          // 13: twinfs.v1.Append
+	(*Ack)(nil),             // 14: twinfs.v1.Ack
+	(*SnapshotRequest)(nil), // 15: twinfs.v1.SnapshotRequest
 	(*Position)(nil),        // 16: twinfs.v1.Position
 	(*Record)(nil),          // 17: twinfs.v1.Record
-	(*DiskFault)(nil),       // 18: twinfs.v1.DiskFault
-	(*StateChunk)(nil),      // 19: twinfs.v1.StateChunk
+	(*Event)(nil),           // 18: twinfs.v1.Event
+	(*DiskFault)(nil),       // 19: twinfs.v1.DiskFault
+	(*StateChunk)(nil),      // 20: twinfs.v1.StateChunk
 }
 var file_peer_proto_depIdxs = []int32{
-	10, // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
-	12, // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
-	13, // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
-	2,  // 3: twinfs.v1.PeerMessage.relay:type_name -> twinfs.v1.Relay
-	15, // 4: twinfs.v1.Membership.events:type_name -> twinfs.v1.Event
-	4,  // 5: twinfs.v1.Membership.lineage:type_name -> twinfs.v1.EpochStart
-	5,  // 6: twinfs.v1.Membership.choice:type_name -> twinfs.v1.Choice
-	4,  // 7: twinfs.v1.History.lineage:type_name -> twinfs.v1.EpochStart
-	3,  // 8: twinfs.v1.MembershipEntry.membership:type_name -> twinfs.v1.Membership
-	8,  // 9: twinfs.v1.MembershipLog.base:type_name -> twinfs.v1.MembershipEntry
-	8,  // 10: twinfs.v1.MembershipLog.tail:type_name -> twinfs.v1.MembershipEntry
-	16, // 11: twinfs.v1.MembershipLog.high_water:type_name -> twinfs.v1.Position
-	7,  // 12: twinfs.v1.MembershipLog.conflict:type_name -> twinfs.v1.Conflict
-	16, // 13: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
-	9,  // 14: twinfs.v1.Gossip.log:type_name -> twinfs.v1.MembershipLog
-	11, // 15: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
-	16, // 16: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
-	6,  // 17: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
-	7,  // 18: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
-	16, // 19: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	16, // 20: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
-	16, // 21: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	17, // 22: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	16, // 23: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	16, // 24: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 25: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	18, // 26: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	14, // 27: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
-	14, // 28: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
-	0,  // 29: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	0,  // 30: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
-	19, // 31: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	19, // 32: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
-	29, // [29:33] is the sub-list for method output_type
-	25, // [25:29] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	11, // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
+	13, // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
+	14, // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
+	3,  // 3: twinfs.v1.PeerMessage.relay:type_name -> twinfs.v1.Relay
+	2,  // 4: twinfs.v1.PeerMessage.tail:type_name -> twinfs.v1.Tail
+	16, // 5: twinfs.v1.Tail.prev:type_name -> twinfs.v1.Position
+	17, // 6: twinfs.v1.Tail.records:type_name -> twinfs.v1.Record
+	18, // 7: twinfs.v1.Membership.events:type_name -> twinfs.v1.Event
+	5,  // 8: twinfs.v1.Membership.lineage:type_name -> twinfs.v1.EpochStart
+	6,  // 9: twinfs.v1.Membership.choice:type_name -> twinfs.v1.Choice
+	5,  // 10: twinfs.v1.History.lineage:type_name -> twinfs.v1.EpochStart
+	4,  // 11: twinfs.v1.MembershipEntry.membership:type_name -> twinfs.v1.Membership
+	9,  // 12: twinfs.v1.MembershipLog.base:type_name -> twinfs.v1.MembershipEntry
+	9,  // 13: twinfs.v1.MembershipLog.tail:type_name -> twinfs.v1.MembershipEntry
+	16, // 14: twinfs.v1.MembershipLog.high_water:type_name -> twinfs.v1.Position
+	8,  // 15: twinfs.v1.MembershipLog.conflict:type_name -> twinfs.v1.Conflict
+	16, // 16: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
+	10, // 17: twinfs.v1.Gossip.log:type_name -> twinfs.v1.MembershipLog
+	12, // 18: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
+	16, // 19: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
+	7,  // 20: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
+	8,  // 21: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
+	16, // 22: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
+	16, // 23: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
+	16, // 24: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	17, // 25: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	16, // 26: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	16, // 27: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 28: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	19, // 29: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	15, // 30: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
+	15, // 31: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
+	0,  // 32: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 33: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	20, // 34: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	20, // 35: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1686,7 +1756,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

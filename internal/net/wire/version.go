@@ -18,7 +18,7 @@ import "time"
 //   - An open can ask for a whole layout (Open.whole). A store says that its copying advances
 //     (StoreHeartbeat.fetched), and the primary tells a change that waits for that (Reply.awaits_copy).
 //   - A client lists the changes whose callers have left, in Requests.Withdrawn.
-//   - A voter says when it is saving its log, a cut-off server offers its commits to its neighbour, and
+//   - A voter says when it is saving its log, a cut-off server offers its records to its neighbour, and
 //     a forced membership says if the neighbour was silent. One key ends all sessions.
 //   - A grant can hide parts of blobs.
 const (

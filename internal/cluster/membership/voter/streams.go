@@ -151,7 +151,7 @@ func (in *inbox) Send(stream wire.Peer_SendServer) error {
 		if err != nil {
 			return err
 		}
-		if from == membership.Witness && (m.Append != nil || m.Ack != nil || m.Relay != nil) {
+		if from == membership.Witness && (m.Append != nil || m.Ack != nil || m.Relay != nil || m.Tail != nil) {
 			return transport.Error(wire.Errorf(wire.Unauthorized, "the witness may only vote"))
 		}
 		m.From = uint32(from)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -114,6 +115,39 @@ func TestF11EachKindOfReadIntoAMappingIsSaved(t *testing.T) {
 			wantContents(t, dir.join("out").there, string(want))
 		})
 	}
+}
+
+// No store makes a file longer, so a truncation that comes during the read stands.
+func TestX200AReadIntoAMappingDoesNotUndoATruncation(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	data := bytes.Repeat([]byte("input "), 16<<10)
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	must(t, os.WriteFile(dir.join("in").there, data, 0o644))
+	in, out := open(t, dir.join("in").here, os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
+	must(t, errors.Join(out.Truncate(int64(len(data))), out.Sync()))
+	memory := mapFile(t, out, len(data), unix.PROT_READ|unix.PROT_WRITE)
+
+	stores := []string{"northgate-store1", "northgate-store2", "southmere-store1", "southmere-store2"}
+	g.Pause(stores...)
+	var reader errgroup.Group
+	reader.Go(func() error { return readWhole(in, memory) })
+	gridtest.Eventually(t, "the buffer to be pinned", func() error { return wantResident(memory) })
+	const kept = 1000
+	err := os.Truncate(dir.join("out").there, kept)
+	g.Resume(stores...)
+	must(t, errors.Join(err, reader.Wait(), out.Close()))
+	wantContents(t, dir.join("out").there, string(data[:kept]))
+}
+
+func wantResident(memory []byte) error {
+	resident := make([]byte, (len(memory)+os.Getpagesize()-1)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), uintptr(len(memory)), uintptr(unsafe.Pointer(&resident[0])))
+	if errno != 0 || bytes.Contains(resident, []byte{0}) {
+		return fmt.Errorf("these pages are resident: %v (%v)", resident, errno)
+	}
+	return nil
 }
 
 // Any other pin is out of the mount's sight. Here it is another mount's read.

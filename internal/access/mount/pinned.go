@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files"
 )
 
 // A read past the page cache pins the pages of its buffer before the mount hears of it. If they are
@@ -139,7 +140,7 @@ func (c *call) storeIfMapped(source *node, data []byte, offset uint64) error {
 	if !ok {
 		return nil
 	}
-	stores := map[*node][]store{}
+	stores := map[*node][]files.Store{}
 	for _, buffer := range buffers {
 		for _, m := range mappings {
 			// The part of the buffer that is in the mapping, by the offsets in the source of its bytes.
@@ -150,7 +151,7 @@ func (c *call) storeIfMapped(source *node, data []byte, offset uint64) error {
 			from, to = max(at+from-buffer.From, offset), min(at+to-buffer.From, offset+uint64(len(data)))
 			if from < to {
 				address := buffer.From + from - at
-				stores[m.node] = append(stores[m.node], store{m.offset + address - m.memory.From, data[from-offset : to-offset]})
+				stores[m.node] = append(stores[m.node], files.Store{Offset: int64(m.offset + address - m.memory.From), Data: data[from-offset : to-offset]})
 			}
 		}
 		at += buffer.To - buffer.From
@@ -163,18 +164,12 @@ func (c *call) storeIfMapped(source *node, data []byte, offset uint64) error {
 	return nil
 }
 
-// A store is bytes that are bound for a mapped file.
-type store struct {
-	offset uint64
-	data   []byte
-}
-
 // storeFor writes what a caller is storing. It saves too, since the open that it borrows may
 // not be the one that the caller will close.
-func (c *call) storeFor(n *node, stores []store) error {
+func (c *call) storeFor(n *node, stores []files.Store) error {
 	var pages ranges.Set
 	for _, s := range stores {
-		pages = pages.Union(ranges.Set{ranges.Of(s.offset, uint64(len(s.data)))})
+		pages = pages.Union(ranges.Set{ranges.Of(uint64(s.Offset), uint64(len(s.Data)))})
 	}
 	c.dropRanges(n, pages) // they may have earlier stores
 	defer c.dropRanges(n, pages)
@@ -187,20 +182,9 @@ func (c *call) storeFor(n *node, stores []store) error {
 			continue
 		}
 		// The caller's mapping keeps its own open alive, but another may fail, or be released meanwhile.
-		if err = f.writeStores(c, stores); err == nil || c.Err() != nil {
+		if err = f.SaveStores(c, stores); err == nil || c.Err() != nil {
 			break
 		}
 	}
 	return err
-}
-
-func (f *openFile) writeStores(c *call, stores []store) error {
-	for _, s := range stores {
-		size := f.Attr().Size // no store makes a file longer
-		within := s.data[:min(uint64(len(s.data)), size-min(size, s.offset))]
-		if err := f.WriteAt(c, within, int64(s.offset)); err != nil {
-			return err
-		}
-	}
-	return f.Save(c)
 }

@@ -272,6 +272,37 @@ func (p *Pages) Settle(ctx context.Context) error {
 	return nil
 }
 
+// A Store is bytes that are bound for a mapping of a file.
+type Store struct {
+	Offset int64
+	Data   []byte
+}
+
+// SaveStores saves bytes as if they had been stored through a mapping. Unlike a write, that cannot make
+// the file longer, even if another machine is truncating it.
+func (h *Handle) SaveStores(ctx context.Context, stores []Store) error {
+	p := &Pages{mappings: h.vnode.engine.mappings, dirty: map[int64]*dirtyPage{}}
+	for _, s := range stores {
+		for at, data := s.Offset, s.Data; len(data) > 0; {
+			within := at % pageSize
+			page := p.dirty[at-within]
+			if page == nil {
+				page = &dirtyPage{twin: make([]byte, pageSize), stored: make([]byte, pageSize)}
+				p.dirty[at-within] = page
+			}
+			n := copy(page.stored[within:], data)
+			for i, b := range data[:n] {
+				page.twin[within+int64(i)] = ^b
+			}
+			at, data = at+int64(n), data[n:]
+		}
+	}
+	if len(p.dirty) == 0 {
+		return nil
+	}
+	return p.merge(ctx, h)
+}
+
 // merge goes on for as long as it loses races, since each is won by someone.
 func (p *Pages) merge(ctx context.Context, h *Handle) error {
 	spans := p.spans()

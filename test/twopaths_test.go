@@ -204,7 +204,7 @@ func TestR4ARenameOfAFileThatIsGoneFailsThoughAHealOvertakesIt(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	g, ctx := gridtest.Start(t), t.Context()
-	north, northMount, mount := g.Client(gridtest.North), g.Mount(gridtest.North), g.AddMount(gridtest.South, "--page-cache")
+	north, northMount, mount := g.Client(gridtest.North), g.Mount(gridtest.North), g.AddMount(gridtest.South, "--old-kernel")
 	tops := []string{"control", "behind-a-mkdir"}
 	for _, top := range tops {
 		succeed(t, errors.Join(north.Mkdir(ctx, top, 0o755), north.Mkdir(ctx, top+"/a", 0o755), north.Mkdir(ctx, top+"/b", 0o755),

@@ -131,7 +131,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	if update.Size == nil {
 		if attr := c.deferAttrs(n, change); attr != nil {
-			fs.fillAttr(&out.Attr, n, attr)
+			fs.convertAttr(&out.Attr, c.impose(n, attr))
 			return fuse.OK
 		}
 	}
@@ -151,7 +151,10 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		attr = f.Attr()
 	}
 	if err == nil {
-		fs.fillAttr(&out.Attr, n, attr)
+		if update.Size == nil { // or no page could be written back, and so none dropped
+			attr = c.showSafely(n, attr)
+		}
+		fs.convertAttr(&out.Attr, c.impose(n, attr))
 		n.cache.truncated(out.Size)
 	}
 	return fs.status(err)

@@ -15,7 +15,7 @@ import (
 //
 // The kernel takes a reply's size some time after it is sent, and ignores it if anything has touched the inode since
 // the request. So the mount counts on no reply, but keeps bounds on the size. Its own messages are done when
-// they return, and void every reply that is on its way. There are two rules:
+// they return, and void every reply that is on its way, but for an imposedSize. There are two rules:
 //   - When a call that brings a reader up to date returns, the kernel has no older page, and no smaller size.
 //   - The kernel fills out a short read with zeros. It never has such a page and a size that reaches into them.
 
@@ -36,6 +36,7 @@ type kernelCache struct {
 	unvoided       uint64 // the largest in a reply that it may yet take
 	lately         uint64 // the largest that it has been given since it was last measured
 	growing        uint64 // what a Grow that is under way gives it
+	imposed        *imposedSize
 
 	view   files.View // which every page is of, unless it is zero
 	padded bool       // some page may be filled out with zeros,
@@ -85,11 +86,11 @@ func (k *kernelCache) reaches(end uint64) {
 	k.raise(end)
 }
 
-// truncated notes the size after a change of attributes or a truncating open, which it is sure to take too.
+// truncated notes the size after a change of attributes or a truncating open, which it will take, but has yet to.
 func (k *kernelCache) truncated(size uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.floor, k.likely = size, size
+	k.floor, k.likely = min(k.floor, size), size
 }
 
 // pad notes a short read of pages, and reports true, if the kernel's size cannot be beyond its end or that is to be risked.
@@ -217,6 +218,7 @@ func (c *call) catchUp(f *openFile) {
 
 func (c *call) followVnode(f *openFile, sizeNow func() uint64) {
 	for round, again := 0, true; again; round++ {
+		c.awaitImposed(f.node, sizeNow())
 		c.correct(f.node, func(k *kernelCache) (todo correction) {
 			if view := f.View(); round == 0 {
 				todo.drop, k.view = view != k.view && f.node.paged.Load(), view
@@ -238,6 +240,7 @@ func (c *call) catchUpToShow(n *node, shown *wire.Attr, kernelAsks bool) error {
 		return nil
 	}
 	size := c.fs.engine.Overlay(shown).Size // from now on, a read brings the vnode this far
+	c.awaitImposed(n, size)
 	mustShrink := (kernelAsks || n.hasAppenders()) && n.cache.mayExceed(size)
 	if (n.paged.Load() || mustShrink) && shown.Generation > f.Attr().Generation {
 		if err := f.Refresh(c); err != nil {

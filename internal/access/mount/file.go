@@ -180,6 +180,7 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 	if err != nil {
 		return err
 	}
+	c.forgetImposed(f.node)
 	f.node.cache.reaches(in.Offset + uint64(len(data)))
 	if cached {
 		f.node.paged.Store(true)

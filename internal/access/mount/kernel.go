@@ -16,6 +16,7 @@ type Kernel interface {
 	Serve()
 	Ended() <-chan struct{}
 	StepAside(unique uint64)
+	Replied(unique uint64) <-chan struct{} // nil if a reply takes effect as it is made
 	DropPages(node uint64, r ranges.Range)
 	Grow(node, size uint64)
 	Prune(nodes []uint64)

@@ -122,7 +122,9 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 		File: file.ref(), Dir: dir.ref(), Name: []byte(name),
 	}}})
 	if err == nil {
-		fs.fillEntry(out, dir, name, reply.Attr, false)
+		n := fs.remember(dir, name, reply.Attr, false)
+		out.NodeId = n.id
+		fs.convertAttr(&out.Attr, c.impose(n, c.showSafely(n, reply.Attr)))
 	}
 	return fs.dirStatus(err)
 }

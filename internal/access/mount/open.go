@@ -94,6 +94,7 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 		fs.addMapper(f)
 	}
 	if kernelFlags&unix.O_TRUNC != 0 { // the kernel discards its pages, whose stores must not be written back
+		c.noteImposed(n, func() uint64 { return 0 })
 		n.cache.truncated(0)
 		n.cache.assume(f.View())
 	} else {

@@ -45,6 +45,7 @@ func (c *call) shrink(f *openFile, size uint64) error {
 		return errOutOfSight
 	}
 	c.stepAside()
+	c.awaitImposed(n, size)
 	k.shrinking.Lock()
 	defer k.shrinking.Unlock()
 	if !k.mayExceed(size) {

@@ -83,6 +83,7 @@ type Device struct {
 	releasing func(handle uint64) // may be nil
 	drains    sync.Map            // of channels, by the number that the kernel will send back
 	lastDrain atomic.Uint64
+	replies   sync.Map // of channels, by request; see Replied
 
 	pollFor time.Duration // see PollFor
 
@@ -169,6 +170,13 @@ func (d *Device) StepAside(unique uint64) {
 			return
 		}
 	}
+}
+
+// Replied is for a request's handler, once. The channel is closed when the reply has been sent.
+func (d *Device) Replied(unique uint64) <-chan struct{} {
+	sent := make(chan struct{})
+	d.replies.Store(unique, sent)
+	return sent
 }
 
 func (d *Device) handOver(t *turn) {

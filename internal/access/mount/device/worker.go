@@ -106,6 +106,9 @@ func (w *worker) answer(request []byte) {
 	if n > 0 {
 		w.sendBy(write, reply[:n])
 	}
+	if sent, awaited := w.replies.LoadAndDelete(unique); awaited {
+		close(sent.(chan struct{}))
+	}
 }
 
 // writerOfReply returns the call with which to answer a request. The kernel only copies a reply and wakes

@@ -82,6 +82,9 @@ func (k *Kernel) Ended() <-chan struct{} { return k.ended }
 // StepAside has nothing to do, as each request has a goroutine.
 func (k *Kernel) StepAside(uint64) {}
 
+// Replied has nothing to tell, as a caller goes on as soon as its handler returns.
+func (k *Kernel) Replied(uint64) <-chan struct{} { return nil }
+
 // Drain has nothing to wait for, as the mount hears of each release at once.
 func (k *Kernel) Drain(_ context.Context, node uint64) bool { return k.inodes[node] != nil }
 

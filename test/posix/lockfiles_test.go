@@ -43,6 +43,26 @@ func TestX141ALostLockStopsWritesToAFileThatWasOpenedBeforeIt(t *testing.T) {
 	})
 }
 
+func TestX222ALostLockStopsOtherChangesToAFileThatWasOpenedBeforeIt(t *testing.T) {
+	gridtest.Need(t, "python3")
+	late := func(change string) string {
+		return `cd "$1"; flock lock python3 -c 'import os; print(flush=True); input(); ` + change + `' 3<>result`
+	}
+	loseLocks(t, []lockedJob{
+		{name: "ftruncate", script: late(`os.ftruncate(3, 0)`)},
+		{name: "fallocate", script: late(`os.posix_fallocate(3, 0, 100)`)},
+	})
+}
+
+func TestX223ALostLockStopsStoresToAFileThatWasOpenedBeforeIt(t *testing.T) {
+	knownbug.Open(t, "X223")
+	gridtest.Need(t, "python3")
+	loseLocks(t, []lockedJob{
+		{name: "a mapping", script: `cd "$1"; flock lock python3 -c 'import mmap; print(flush=True); input()
+m = mmap.mmap(3, 4); m[:] = b"late"; m.flush()' 3<>result`},
+	})
+}
+
 func TestX148ALostLockStopsAJobThatWasLeftInTheBackground(t *testing.T) {
 	loseLocks(t, []lockedJob{
 		{name: "an orphan", script: `cd "$1"; exec 4<&0; (flock lock sh -c '(` + pause + `echo late >result) <&4 &'; true) | cat`},

@@ -128,6 +128,8 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		if status := c.revalidateToChange(n); !status.Ok() {
 			return status
 		}
+	} else if err := f.guardWriter(c); err != nil {
+		return fs.status(err)
 	}
 	if update.Size == nil {
 		if attr := c.deferAttrs(n, change); attr != nil {

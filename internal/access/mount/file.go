@@ -246,6 +246,9 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.get(in.Fh)
+	if err := f.guardWriter(c); err != nil {
+		return fs.status(err)
+	}
 	zero, extend := in.Mode&zeroing != 0, in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
 	defer c.beginResize(f.node)()
 	err := c.savePages(f.node) // the kernel would zero parts of pages, unknown to their twins

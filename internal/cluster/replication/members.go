@@ -109,8 +109,12 @@ func (p *primary) writable(now time.Duration) bool {
 // mayShrinkTo reports whether the grid may go on with only these servers: on two
 // machines at least, and at a single site only with the witness.
 func (p *primary) mayShrinkTo(now time.Duration, members membership.Set) bool {
-	twoMachines := members.Sites() == wire.BothSites || members.Count() >= 2 && members.Sites()&p.OneMachine == 0
+	twoMachines := members.Sites() == wire.BothSites || members.Count() >= 2 && !p.onOneMachine(members.Sites())
 	return twoMachines && (members.Sites() == membership.InSync(p.Membership()).Sites() || p.voter.Heard(now, membership.Witness))
+}
+
+func (p *primary) onOneMachine(site wire.Sites) bool {
+	return p.OneMachine != nil && p.OneMachine()&site != 0
 }
 
 // reviewMembers moves followers into and out of the membership, one change at a time.

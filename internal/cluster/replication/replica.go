@@ -96,8 +96,8 @@ type Config struct {
 	Saved *wire.MembershipLog       // what the voter's disk holds: nil if it is empty
 	Names [membership.Voters]string // by ID
 	Log   *slog.Logger
-	// OneMachine has the sites whose two servers share a machine, and so cannot go on alone.
-	OneMachine wire.Sites
+	// OneMachine, if set, returns the sites whose two servers share a machine, and so cannot go on alone.
+	OneMachine func() wire.Sites
 	// EndCacheLeases, if set, stops the host from granting its clients any more under the
 	// write lease, and returns when those that they still have will be over.
 	EndCacheLeases func(now time.Duration) time.Duration

@@ -45,7 +45,7 @@ func (p *primary) canDoAlone(now time.Duration, only wire.Sites) bool {
 			return false
 		}
 	}
-	return only&p.OneMachine == 0 && p.voter.Heard(now, membership.Witness)
+	return !p.onOneMachine(only) && p.voter.Heard(now, membership.Witness)
 }
 
 // storeless is the primary's finding that a site has no stores. It is acted on once the

@@ -99,11 +99,12 @@ func (h *Process) Names() (names [membership.Voters]string) {
 	return names
 }
 
-// OneMachine returns the sites whose metadata servers share a machine.
+// OneMachine returns the sites whose metadata servers share a machine, now that some may have been replaced.
 func (h *Process) OneMachine() (sites wire.Sites) {
 	var machines wire.Spread
 	for member := range membership.Servers.All() {
-		machines.Add(member.Site(), wire.MachineOf(h.voters[member].Name, h.voters[member].Address))
+		node := h.Dialer.Grid.Current(h.voters[member])
+		machines.Add(member.Site(), wire.MachineOf(node.Name, node.Address))
 	}
 	for site := range 2 {
 		if machines.At(site) < 2 {

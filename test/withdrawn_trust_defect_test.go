@@ -1,0 +1,89 @@
+package test
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// The witness hears from the other voters all the time, and they all know of the replacement.
+func TestX230AVoterThatMissedTheNewConfigurationRefusesAReplacedOne(t *testing.T) {
+	knownbug.Open(t, "X230")
+	gridtest.Long(t)
+	const victim = "southmere-meta2"
+	g := startCopyGrid(t, "--stores=2")
+	_, asOld, err := transport.NodeDialer(g.oldMachine(victim), victim, config.RoleMeta)
+	g.must(err)
+	outdated := g.oldMachine("witness")
+	g.Kill(victim)
+	g.replace(victim)
+	g.WaitHealthy()
+
+	g.Kill("witness")
+	process := exec.Command(gridtest.Binary(t), "witness", "--config", outdated.Path())
+	g.must(process.Start())
+	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	witness, _ := g.Config().Node("witness")
+	_, asPeer, err := transport.NodeDialer(g.Config(), "southmere-meta1", config.RoleMeta)
+	g.must(err)
+	gridtest.Eventually(t, "the witness to answer", func() error { return g.ping(asPeer, witness) })
+	gridtest.Eventually(t, "the witness to refuse the old machine", func() error {
+		if g.ping(asOld, witness) == nil {
+			return errors.New("it is still heard")
+		}
+		return nil
+	})
+}
+
+func TestX231ARevocationOutlastsARestore(t *testing.T) {
+	knownbug.Open(t, "X231")
+	g := startGridWithAda(t)
+	file := filepath.Join(t.TempDir(), "backup")
+	g.Run("backup", file)
+	g.revokeAda()
+	voters := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2", "witness"}
+	g.Wipe(voters...)
+	g.Run("restore", file, "northgate-meta1")
+	g.Start(voters...)
+	g.WaitHealthy()
+	wantRefusal(t, g.Grid, "revoked", "--credential=ada", "mkdir", "/after")
+}
+
+// The site that knew of the revocation even comes back.
+func TestX231ARevocationOutlastsAForcedPromotion(t *testing.T) {
+	knownbug.Open(t, "X231")
+	g := startGridWithAda(t)
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.revokeAda()
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	gridtest.Eventually(t, "the promotion", func() error {
+		_, err := g.Try("promote", gridtest.North, "--lose", gridtest.South)
+		return err
+	})
+	g.Start(gridtest.South)
+	g.WaitFor("two-site mode", inMode(status.TwoSite))
+	wantRefusal(t, g.Grid, "revoked", "--credential=ada", "mkdir", "/after")
+}
+
+func startGridWithAda(t *testing.T) *copyGrid {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	g.Run("user", "add", "ada")
+	g.Run("credential", "issue", "user/ada")
+	g.Run("--credential=ada", "mkdir", "/before")
+	return g
+}
+
+func (g *copyGrid) revokeAda() {
+	g.Run("credential", "revoke", "user/ada")
+	wantRefusal(g.t.(*testing.T), g.Grid, "revoked", "--credential=ada", "mkdir", "/refused")
+}

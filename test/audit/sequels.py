@@ -226,7 +226,8 @@ def read_by(how, fd):
 def files_shrink_and_grow_under_their_readers(grid, t):
     """No byte that is written is zero. Some readers wait for each close, and must then see just that; others never stop, and must see no zero."""
     doors, end, wrong = [open_door(grid, name) for name in grid.mounts], now() + 45, []
-    refreshes = {"open": None, "fstat": os.fstat, "fsync": os.fsync, "flock": lambda fd: (fcntl.flock(fd, fcntl.LOCK_SH), fcntl.flock(fd, fcntl.LOCK_UN)), "O_DIRECT": lambda fd: None}
+    refreshes = {"open": None, "fstat": os.fstat, "fsync": os.fsync, "flock": lambda fd: (fcntl.flock(fd, fcntl.LOCK_SH), fcntl.flock(fd, fcntl.LOCK_UN)), "O_DIRECT": lambda fd: None,
+                 "stat": lambda fd: os.stat(os.readlink(f"/proc/self/fd/{fd}")), "the end": lambda fd: os.pread(fd, 1, 1 << 30)}
 
     def follow(path, how):
         with opened(path, os.O_RDONLY) as fd:

@@ -197,7 +197,10 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 		}
 	}
 	// The kernel leaves O_SYNC to us on a direct write.
-	if in.Flags&(unix.O_DSYNC|unix.O_DIRECT) != 0 {
+	switch {
+	case in.Flags&unix.O_DSYNC != 0:
+		return f.SyncWrite(c)
+	case in.Flags&unix.O_DIRECT != 0:
 		return f.Save(c)
 	}
 	return nil

@@ -78,6 +78,15 @@ func (h *Handle) Sync(ctx context.Context) error {
 	return h.confirm(ctx, began)
 }
 
+// SyncWrite ends a write through an O_SYNC descriptor. If it fails, its caller has heard of the loss as from an fsync.
+func (h *Handle) SyncWrite(ctx context.Context) error {
+	err := h.Save(ctx)
+	if v := h.vnode; err != nil && ctx.Err() == nil {
+		_ = v.engine.losses.report(v.ino, &h.losses) // err says it better
+	}
+	return err
+}
+
 // SyncDir is fsync(2) of a directory, whose new files may be waiting for their first saves.
 func (e *Engine) SyncDir(ctx context.Context, dir uint64, mark *LossMark) error {
 	if err := e.router.Holds().CommitIn(ctx, dir); err != nil {

@@ -7,13 +7,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // In Linux an O_SYNC write is an fsync too, so what it has reported is not reported to a descriptor that is opened later.
 func TestX170AFailedSyncedWriteIsNotReportedAgain(t *testing.T) {
-	knownbug.Open(t, "X170")
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms")
 	must(t, os.Mkdir(g.Mount(gridtest.South)+"/project", 0o755))

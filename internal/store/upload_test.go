@@ -211,7 +211,7 @@ func TestTopUpReplacesReceiptsThatThePrimaryRejected(t *testing.T) {
 }
 
 func TestFullStoreIsPassedOverAndAFullSiteRefuses(t *testing.T) {
-	r := newRig(alone{t}, 0, 1, 1)
+	r := newRig(t, 0, 1, 1)
 	r.nodes[1].capacity, r.nodes[2].capacity = 1, large+small
 	r.nodes[1].powerCycle()
 	r.nodes[2].powerCycle()

@@ -136,6 +136,13 @@ func TestSealsCoverEveryField(t *testing.T) {
 			t.Errorf("%s is not sealed", field)
 		}
 	})
+	plain := &wire.Grant{Ino: 7, Holder: "user/u"} // which has no second seal to fall back on
+	seal.SealGrant(plain)
+	eachChange(plain.ProtoReflect(), func(field string) {
+		if seal.CheckGrant(plain) != strings.Contains(field, ".hidden") { // those are empty, and so unchanged
+			t.Errorf("a grant that hides nothing was misjudged after a change to %s", field)
+		}
+	})
 	eachChange(receipt.ProtoReflect(), func(field string) {
 		if seal.CheckReceipt(receipt) {
 			t.Errorf("%s is not sealed", field)

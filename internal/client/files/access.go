@@ -39,6 +39,16 @@ func (p *access) bind(opened *wire.Reply) {
 	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, time.Now().Add(-time.Duration(opened.CachedFor))
 }
 
+// amend takes a grant that hides less, if the reply to a save or a lock brings one. That is as old
+// as the grant that was sent, which may have been renewed meanwhile, so it is due for renewal.
+func (p *access) amend(reply *wire.Reply) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if reply.Grant.GetRead() && len(p.grant.GetHidden()) > 0 {
+		p.grant, p.got = reply.Grant, time.Time{}
+	}
+}
+
 func (p *access) ref() *wire.Ref {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -324,6 +324,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	if epoch.Ended() {
 		return errLocksLost
 	}
+	h.access.amend(reply)
 	return h.moveTo(context.WithoutCancel(ctx), openReplyOf(reply, 0).askedAt(asked))
 }
 

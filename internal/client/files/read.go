@@ -1,8 +1,10 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -78,13 +80,18 @@ func (h *Handle) stillAt(p piece) bool {
 func (v *vnode) locate(off, length int64) (pieces []piece, end, gap int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	return v.locateIn(&v.base, off, length)
+}
+
+// locateIn is locate, for a caller that holds v.mu and gives the base.
+func (v *vnode) locateIn(b *base, off, length int64) (pieces []piece, end, gap int64) {
 	unsaved := v.unsaved()
-	end, gap = unsaved.size(v.base.size()), -1
+	end, gap = unsaved.size(b.size()), -1
 	if length < end-off {
 		end = off + length
 	}
 	if off < end {
-		pieces = unsaved.over(v.base.locator(&gap), v.base.size())(nil, off, end)
+		pieces = unsaved.over(b.locator(&gap), b.size())(nil, off, end)
 	}
 	return pieces, end, gap
 }
@@ -165,10 +172,37 @@ func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) erro
 	return err
 }
 
+// outline is locate for a caller that reads none of the pieces, and so can do with a layout that
+// is withheld. It may stop short of the range's end.
+func (h *Handle) outline(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
+	v := h.vnode
+	for range maxChases {
+		if _, _, gap := v.locate(off, length); gap < 0 || h.access.read || v.private {
+			return h.locate(ctx, off, length)
+		}
+		s, err := h.access.reopen(ctx, off)
+		if err == nil {
+			err = v.catchUp(ctx, s)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		shown := page{off, int64(cmp.Or(s.layout.GetMoreFrom(), math.MaxInt64)), s.layout}
+		v.mu.Lock()
+		current := s.attr.GetGeneration() == v.base.generation()
+		pieces, end, _ = v.locateIn(&base{attr: s.attr, pages: []page{shown}}, off, min(length, shown.to-off))
+		v.mu.Unlock()
+		if current {
+			return pieces, end, nil
+		}
+	}
+	return nil, 0, errChangingTooFast
+}
+
 // SeekData returns the first offset from off on that is not in a hole, or -1 if there is none.
 func (h *Handle) SeekData(ctx context.Context, off int64) (int64, error) {
 	for window := int64(64 << 10); off >= 0; window = min(2*window, 1<<61) {
-		pieces, end, err := h.locate(ctx, off, window)
+		pieces, end, err := h.outline(ctx, off, window)
 		switch {
 		case err != nil || end <= off:
 			return -1, err
@@ -185,7 +219,7 @@ func (h *Handle) SeekData(ctx context.Context, off int64) (int64, error) {
 func (h *Handle) SeekHole(ctx context.Context, off int64) (int64, error) {
 	hole := int64(-1)
 	for window := int64(64 << 10); off >= 0; window = min(2*window, 1<<61) {
-		pieces, end, err := h.locate(ctx, off, window)
+		pieces, end, err := h.outline(ctx, off, window)
 		if err != nil || end <= off {
 			return hole, err
 		}

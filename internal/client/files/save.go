@@ -212,6 +212,7 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 			v.creation = nil
 			s.author.access.bind(reply)
 		}
+		s.author.access.amend(reply)
 		v.adopt(openReplyOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
 	}
 	s.dirty.finish(err)

@@ -18,17 +18,17 @@ const (
 // Unused returns the parts of a file's blobs that were cut off or overwritten.
 func Unused(r kv.Reader, ino uint64, c Contents) ([]wire.BlobRange, error) {
 	f := reading(r).openContents(ino, c)
-	return f.unused(), f.close()
+	return f.unused(nil), f.close()
 }
 
-// UnusedInVersion is Unused for an earlier version.
-func UnusedInVersion(r kv.Reader, ino, number uint64) ([]wire.BlobRange, error) {
+// UnusedInVersion is Unused for an earlier version, with what that does not use of some other ranges.
+func UnusedInVersion(r kv.Reader, ino, number uint64, others []wire.BlobRange) ([]wire.BlobRange, error) {
 	f, _ := reading(r).open(ino)
 	old, err := f.earlier(number)
 	if err != nil {
 		return nil, err
 	}
-	return old.unused(), old.err
+	return old.unused(others), old.err
 }
 
 // StillUnused returns some ranges without what the file uses again, as it may once a version is restored.
@@ -44,7 +44,7 @@ func StillUnused(r kv.Reader, ino uint64, c Contents, ranges []wire.BlobRange) (
 	return used.takeFrom(ranges), f.close()
 }
 
-func (f *file) unused() []wire.BlobRange {
+func (f *file) unused(others []wire.BlobRange) []wire.BlobRange {
 	used, ok := f.allUsed()
 	if !ok {
 		return nil
@@ -58,7 +58,7 @@ func (f *file) unused() []wire.BlobRange {
 			whole = append(whole, wire.BlobRange{Session: b.ID.Session, Number: b.ID.Number, To: b.Size})
 		}
 	}
-	return used.takeFrom(whole)
+	return used.takeFrom(append(whole, others...))
 }
 
 // usedRanges is a file's extents, in order of blob and then of offset in that.

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"slices"
+
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/namespace/locks"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -63,6 +65,25 @@ func (c *call) hidden(n *inode) ([]wire.BlobRange, error) {
 		return catalog.StillUnused(c.r, n.ino, n.contents, c.renewed.HiddenRanges())
 	}
 	return catalog.Unused(c.r, n.ino, n.contents)
+}
+
+// uncover amends a grant that hides some of the generation to which a save or a lock takes its
+// holder, as it may once a version is restored. By its renewal those bytes may have gone again.
+func (c *call) uncover(n *inode, g *wire.Grant) error {
+	before := g.HiddenRanges()
+	if len(before) == 0 || c.shadow != nil || c.held(n, g)&mayRead == 0 {
+		return nil
+	}
+	hidden, err := catalog.StillUnused(c.r, n.ino, n.contents, before)
+	if err != nil || slices.Equal(hidden, before) {
+		return err
+	}
+	g = g.CloneVT()
+	g.Hidden, g.HiddenSeal = nil, nil
+	g.Hide(hidden)
+	c.env.Seal.SealGrant(g)
+	c.reply.Grant = g
+	return nil
 }
 
 // layout keeps inline bytes from a caller who may only write, and checksums, which give a few bytes away.

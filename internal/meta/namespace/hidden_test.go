@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
@@ -75,6 +76,29 @@ func TestX211WhoeverMayOnlyWriteSeesNoChecksum(t *testing.T) {
 	for _, reply := range []*wire.Reply{saved, ada.ok(&wire.Open{File: ada.ref("pin"), Write: true})} {
 		if l := reply.Layout; l.Blobs[0].Checksum != 0 || !l.Withheld {
 			t.Errorf("a writer was shown %v", l)
+		}
+	}
+}
+
+// Mallory may read a version from before the secret, and passes its grant off as an open of the file from then.
+func TestX242AVersionsGrantUncoversNothingThatTheFileHadLater(t *testing.T) {
+	c := newCampus(t)
+	ada, m := c.ada, c.mallory
+	c.keepVersions("", time.Hour)
+	ada.create("f", 0o600)
+	ada.ok(ada.chmodOf("f", 0o666))
+	ada.ok(ada.appendOf(ada.ref("f"), nil, "old"))
+	m.overwrite("f", "new")
+	version := ada.historyOf("f")[0].Versions[0].Until
+	ada.ok(ada.chmodOf("f", 0o600))
+	ada.ok(ada.appendOf(ada.ref("f"), nil, "public secret"))
+	ada.cut("f", 9)
+	ada.ok(ada.chmodOf("f", 0o644))
+
+	earlier := m.ok(&wire.OpenVersion{File: m.ref("f"), Version: version}).Grant
+	for _, blob := range m.ok(&wire.Open{File: m.ref("f"), Held: earlier}).Layout.Blobs {
+		if bytes.Contains(blob.Inline, []byte("secret")) {
+			t.Errorf("Mallory was shown %q", blob.Inline)
 		}
 	}
 }

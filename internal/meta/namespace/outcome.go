@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -223,6 +224,11 @@ func (c *call) present(res result, req *wire.Request) error {
 	c.reply.Created = res.show&showCreated != 0
 	if id := wire.RangeLeaseIn(req); id != 0 && res.file != nil && !req.GetSave().GetLease().GetLast() {
 		c.showLease(res.file.ino, id)
+	}
+	if res.show&showLayout != 0 && !c.brief {
+		if err := c.uncover(res.file, cmp.Or(req.GetSave().GetGrant(), req.GetSetLock().GetGrant())); err != nil {
+			return err
+		}
 	}
 	return c.show(res, 0)
 }

@@ -348,7 +348,10 @@ func (c *call) openVersion(op *wire.OpenVersion) error {
 	if err := c.show(result{v.asInode(), showAttr, mayRead}, 0); err != nil {
 		return err
 	}
-	hidden, err := catalog.UnusedInVersion(c.r, n.ino, uint64(v.until))
+	hidden, err := c.hidden(n) // since the grant covers the file's present blobs too
+	if err == nil {
+		hidden, err = catalog.UnusedInVersion(c.r, n.ino, uint64(v.until), hidden)
+	}
 	if err != nil {
 		return err
 	}

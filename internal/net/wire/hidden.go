@@ -52,7 +52,8 @@ func (g *Grant) Hides(blob *BlobID, offset, length uint64) bool {
 
 // A grant's first seal must stay as release 0.1.0 checks it, and yet show that there is a second,
 // or a client could strip that. So a grant that hides something ends at a nanosecond whose low bits
-// are hidingMark. One in 16 million from that release does too: it is refused, and its client renews it.
+// are hidingMark. One in 16 million from that release does too: it is refused, and only a server of
+// that release will renew it.
 const (
 	hidingMark = 0x9d3c57
 	markSpan   = 1 << 24

@@ -5,7 +5,7 @@ records what was known when it was written, and a paragraph marked **Later** say
 [docs/architecture.md](../docs/architecture.md) describes the system as it is now.
 
 Read that first: entries use its words, and those of [the glossary](../docs/glossary.md), without defining them again.
-Entries are numbered in the order in which they were begun.
+Entries are numbered in the order in which they were begun. [Bugs](bugs/README.md) have a folder of their own.
 "The journal" inside an entry means the metadata servers' stream of records, not this folder.
 
 ## Agreement and failover

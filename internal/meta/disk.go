@@ -91,3 +91,6 @@ type watchedJournal struct {
 
 // DiskStalled implements replication.Journal.
 func (j watchedJournal) DiskStalled() bool { return j.disk.Stalled() }
+
+// Checkpointed implements replication.Journal.
+func (j watchedJournal) Checkpointed() uint64 { return j.Checkpoints.Newest() }

@@ -65,7 +65,13 @@ func (r *Replica) offerTail(theirs *wire.Position) {
 	if theirs.GetSeq() > prev.Seq && r.epochAt(theirs.Seq) == theirs.Epoch {
 		prev = theirs
 	}
-	if records := r.journal.Recent(prev.Seq+1, batchBytes); len(records) > 0 {
+	records := r.journal.Recent(prev.Seq+1, batchBytes)
+	// Those after a checkpoint may name contents that the site lacks. The neighbour keeps a
+	// checkpoint of its own only if it has commits to fetch, so until there are some they stay here.
+	if kept := r.journal.Checkpointed(); kept != 0 && kept >= r.journal.Committed() {
+		records = records[:min(uint64(len(records)), kept-min(kept, prev.Seq))]
+	}
+	if len(records) > 0 {
 		r.send(r.ID.Neighbour(), &wire.PeerMessage{Tail: &wire.Tail{Prev: prev, Records: records}})
 	}
 }

@@ -48,6 +48,7 @@ type Checkpoints struct {
 	mu       sync.RWMutex // held for reading while any is read
 	list     []checkpoint // oldest first
 	oldest   atomic.Uint64
+	newest   atomic.Uint64
 }
 
 // set needs changing, unless the database is being opened.
@@ -55,11 +56,13 @@ func (c *Checkpoints) set(list []checkpoint) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.list = list
-	var oldest uint64
+	var oldest, newest uint64
 	if len(list) > 0 {
 		oldest, _ = strconv.ParseUint(list[0].name, 16, 64) // a stray name counts as none
+		newest, _ = strconv.ParseUint(list[len(list)-1].name, 16, 64)
 	}
 	c.oldest.Store(oldest)
+	c.newest.Store(newest)
 }
 
 type checkpoint struct {
@@ -73,6 +76,9 @@ func (c checkpoint) BeforeGap() bool { return c.gap }
 
 // Oldest returns the last record of the oldest, or zero. It never waits.
 func (c *Checkpoints) Oldest() uint64 { return c.oldest.Load() }
+
+// Newest is Oldest for the newest.
+func (c *Checkpoints) Newest() uint64 { return c.newest.Load() }
 
 // Add durably keeps the keys as the Latest view shows them, until Drop. If it fails, it leaves a gap.
 // The history must not be changed meanwhile.

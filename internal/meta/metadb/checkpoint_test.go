@@ -132,3 +132,21 @@ func TestK1AMissingCheckpointLeavesAGapThatOutlastsAPowerLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestX250TheNewestCheckpointIsKnownAfterAPowerLoss(t *testing.T) {
+	disk := newCrashable()
+	l := openDatabase(t, disk, small)
+	for i := range 2 {
+		propose(l, "n", fmt.Sprint(i))
+		must(t, l.Checkpoints.Add())
+	}
+	_, last := l.Last()
+	for _, l := range []*DB{l, openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small)} {
+		if got := l.Checkpoints.Newest(); got != last {
+			t.Errorf("the newest ends at record %d, want %d", got, last)
+		}
+		if l.Checkpoints.Drop(); l.Checkpoints.Newest() != 0 {
+			t.Error("one that was dropped still counts")
+		}
+	}
+}

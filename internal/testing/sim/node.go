@@ -39,6 +39,7 @@ type process struct {
 	paused  bool
 	backlog []func()
 	syncing bool
+	leftOut bool // as the last Append said
 	reading bool // a change is stuck in a read, and no other can run
 	waiters []waiter
 	upkeep  *upkeep // nil unless it is primary
@@ -167,6 +168,12 @@ func (p *process) Send(to membership.ID, m *wire.PeerMessage) {
 }
 
 func (p *process) step(m *wire.PeerMessage) {
+	if m.Append != nil {
+		if m.Append.LeftOut && !p.leftOut && p.disk.whole {
+			p.disk.checkpointed = p.disk.end()
+		}
+		p.leftOut = m.Append.LeftOut
+	}
 	if p.voter != nil {
 		p.voter.Step(p.clock(), m)
 	} else {

@@ -8,13 +8,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
 	patience = 5 * time.Second
+	// restartTime is how much of that may go by with no server running.
+	restartTime = 3 * time.Second
 	// stagger is how long one server has to itself before the next is asked too.
 	stagger = 250 * time.Millisecond
 )
@@ -53,10 +59,21 @@ func KeyDialer(ctx context.Context, from *transport.Dialer, source Source) (*tra
 	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site, Place: from.Place}, terms.Load(), nil
 }
 
+// redeem waits, as a read does, while no server can be reached.
 func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) (*wire.ShortLivedCertificate, error) {
-	return askAny(ctx, from, func(ctx context.Context, issuer wire.IssuerClient) (*wire.ShortLivedCertificate, error) {
-		return issuer.Redeem(ctx, proof)
-	})
+	var reached atomic.Bool
+	for began := time.Now(); ; {
+		issued, err := askAny(ctx, from, func(ctx context.Context, issuer wire.IssuerClient) (*wire.ShortLivedCertificate, error) {
+			issued, err := issuer.Redeem(ctx, proof)
+			if status.Code(err) != codes.Unavailable {
+				reached.Store(true)
+			}
+			return issued, err
+		})
+		if reached.Load() || errors.Is(err, transport.ErrIncompatible) || time.Since(began) > restartTime || !wait.Sleep(ctx, stagger) {
+			return issued, err
+		}
+	}
 }
 
 // A question is a call that any metadata server's Issuer can answer.

@@ -146,8 +146,8 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	var err error
 	if pages := f.node.pages.Load(); pages != nil && in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		err = pages.WriteBack(c, f.Handle, data, int64(in.Offset))
-	} else {
-		err = f.write(c, in, data)
+	} else if err = f.write(c, in, data); err != nil && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
+		c.dropRefused(f.node, in.Offset, uint64(len(data)))
 	}
 	if err != nil {
 		return 0, fs.status(err)

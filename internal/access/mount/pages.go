@@ -56,6 +56,15 @@ func (c *call) dropWritten(n *node, offset, length uint64) {
 	}
 }
 
+// dropRefused follows a write through the page cache that failed. The kernel put the bytes in its pages
+// before it asked, and may keep them there.
+func (c *call) dropRefused(n *node, offset, length uint64) {
+	n.paged.Store(true)
+	n.cache.spoil()
+	c.dropWritten(n, offset, length)
+	c.fs.dropping.Go(func() { c.fs.kernel.DropPages(n.id, ranges.Of(offset, length)) }) // a page at either end may be locked until the reply
+}
+
 // dropOverwritten follows a write past the page cache. The kernel dropped the range before it sent
 // the write, but a mapping may have filled it again since, and an append may land elsewhere.
 func (c *call) dropOverwritten(n *node, written ranges.Range) {

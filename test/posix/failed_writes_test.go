@@ -3,6 +3,7 @@ package posix
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -46,5 +47,62 @@ func TestX1AWriteThatFailedIsNotReadFromThePageCache(t *testing.T) {
 		if got, err := os.ReadFile(f.Name()); err != nil || !bytes.Equal(got, saved) {
 			t.Errorf("%s begins %.12q (%v)", filepath.Base(f.Name()), got, err)
 		}
+	}
+}
+
+// The kernel cuts its pages only after a call that succeeds. A killed caller's is saved all the same, if it
+// goes with earlier writes.
+func TestX2AKilledCallersTruncationOrHoleLeavesNoOldPages(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	const size, written = 1 << 20, 256 << 10
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	stores := []string{"northgate-store1", "northgate-store2", "southmere-store1", "southmere-store2"}
+	for _, change := range []struct {
+		name, code string
+		call       int
+	}{
+		{"ftruncate", fmt.Sprintf("os.ftruncate(3, %d)", written), unix.SYS_FTRUNCATE},
+		{"fallocate", fmt.Sprintf("ctypes.CDLL(None).fallocate(3, %d, ctypes.c_long(%d), ctypes.c_long(%d))",
+			unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, written, size-written), unix.SYS_FALLOCATE},
+	} {
+		t.Run(change.name, func(t *testing.T) {
+			g.WaitHealthy()
+			path := filepath.Join(g.Mount(gridtest.South), change.name)
+			save(t, path, filled('o', size))
+			f := open(t, path, os.O_WRONLY)
+			job := script(`exec python3 -c "$1"`, fmt.Sprintf(
+				"import ctypes, os; print(os.getpid(), flush=True); input(); os.write(3, b'n' * %d); %s", written, change.code))
+			job.ExtraFiles = []*os.File{f}
+			goAhead, inErr := job.StdinPipe()
+			said, outErr := job.StdoutPipe()
+			must(t, errors.Join(inErr, outErr, job.Start()))
+			var pid int
+			_, err := fmt.Fscan(said, &pid)
+			must(t, err)
+			_, err = openAndRead(path, bySendfile, size)
+			must(t, err)
+
+			g.Pause(stores...)
+			_, err = goAhead.Write([]byte("\n"))
+			must(t, err)
+			awaitThreadsIn(t, pid, change.call, 1)
+			must(t, job.Process.Kill())
+			gridtest.Eventually(t, "the call to end", func() error { // its exit then waits for the save
+				_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+				return expect(err != nil, true)
+			})
+			g.Resume(stores...)
+			_ = job.Wait() // it was killed
+			_, err = f.WriteAt([]byte("n"), size-1)
+			must(t, errors.Join(err, f.Sync()))
+
+			want, err := os.ReadFile(filepath.Join(g.Mount(gridtest.North), change.name))
+			must(t, err)
+			if got, err := openAndRead(path, bySendfile, size); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("sendfile gave %d old bytes, and the file has %d (%v)", bytes.Count(got, []byte("o")), bytes.Count(want, []byte("o")), err)
+			}
+		})
 	}
 }

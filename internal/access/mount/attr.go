@@ -158,6 +158,8 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		}
 		fs.convertAttr(&out.Attr, c.impose(n, attr))
 		n.cache.truncated(out.Size)
+	} else if update.Size != nil {
+		n.cache.spoil() // it may be saved all the same, and the kernel will keep its pages
 	}
 	return fs.status(err)
 }

@@ -258,7 +258,9 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	if err == nil {
 		err = f.Allocate(c, int64(in.Offset), int64(in.Length), zero, extend)
 	}
-	if err == nil && extend {
+	if err != nil {
+		f.node.cache.spoil() // it may be saved all the same, and the kernel will keep its pages
+	} else if extend {
 		f.node.cache.reaches(in.Offset + in.Length)
 	}
 	if err == nil && in.Uid != 0 { // the kernel has no flag for it here

@@ -502,6 +502,7 @@ def locks_are_held_through_a_forced_promotion(grid, t):
     t.need(grid.alone(SOUTH), "single-site")
     second = {key: Program(holder, t.south, key, kind) for key, kind in keys.items()}
     saved = step_all({key: second[key] for key, outcome in step_all(second).items() if outcome == "ok"})
+    t.need(saved, "a lock with a new holder")
     late = step_all(first)
     seen = {key: (saved[key], late[key], t.read(t.south, key)) for key in saved}
     t.expect(set(seen.values()) <= {("ok", "EIO", t.south.name)}, "only the new holder of a lock saves", seen)

@@ -30,7 +30,7 @@ func TestNothingThatFailedUndoesWhatCameAfter(t *testing.T) {
 	c.addCachedMounts()
 	var team []*runner
 	for n := range *runners {
-		r := &runner{checker: c, dirs: [2]string{fmt.Sprint(n, "a"), fmt.Sprint(n, "b")}, model: newModel(state{})}
+		r := &runner{checker: c, dirs: [2]string{fmt.Sprint(n, "a"), fmt.Sprint(n, "b")}, model: newModel(state{}), dropped: dropped{}}
 		c.must(errors.Join(c.clients[0].Mkdir(r.dirs[0]), c.clients[0].Mkdir(r.dirs[1])))
 		team = append(team, r)
 		c.load.Go(r.run)

@@ -38,6 +38,7 @@ type operation struct {
 	// change of its own, and written can follow it only if the open succeeds.
 	emptied, written effect
 	file             int
+	moves            movement
 }
 
 // edit is the effect of changing a file, which must exist unless it is to be created.
@@ -110,11 +111,11 @@ func (r *runner) save(d *adapter.Client, i int) operation {
 }
 
 func (r *runner) remove(d *adapter.Client, i int) operation {
-	return operation{what: "remove", do: func() error { return d.Remove(r.path(i)) }, done: edit(i, false, func(f *file) { *f = file{} })}
+	return operation{what: "remove", moves: removes, do: func() error { return d.Remove(r.path(i)) }, done: edit(i, false, func(f *file) { *f = file{} })}
 }
 
 func (r *runner) rename(d *adapter.Client, i int) operation {
-	return operation{what: "rename", do: func() error { return d.Rename(r.path(i), r.path(1-i)) }, done: func(s state) []state {
+	return operation{what: "rename", moves: renames, do: func() error { return d.Rename(r.path(i), r.path(1-i)) }, done: func(s state) []state {
 		if !s[i].exists {
 			return nil
 		}
@@ -125,7 +126,7 @@ func (r *runner) rename(d *adapter.Client, i int) operation {
 
 // exchange swaps the files' directories.
 func (r *runner) exchange(d *adapter.Client, i int) operation {
-	return operation{what: "exchange", done: func(s state) []state { return []state{{s[1], s[0]}} }, do: func() error {
+	return operation{what: "exchange", moves: exchanges, done: func(s state) []state { return []state{{s[1], s[0]}} }, do: func() error {
 		return d.Syscalls.Rename(r.dirs[i], r.dirs[1-i], unix.RENAME_EXCHANGE)
 	}}
 }
@@ -134,7 +135,7 @@ func (r *runner) exchange(d *adapter.Client, i int) operation {
 // that it knows every name there.
 func (r *runner) renew(d *adapter.Client, i int) operation {
 	spare := fmt.Sprint(r.dirs[i], "-", stamps.Add(1))
-	return operation{what: "renew", done: func(s state) []state { s[i] = file{}; return []state{s} }, do: func() error {
+	return operation{what: "renew", moves: removes, done: func(s state) []state { s[i] = file{}; return []state{s} }, do: func() error {
 		if err := d.Mkdir(spare); err != nil {
 			return err
 		}
@@ -168,7 +169,7 @@ func (r *runner) write(d *adapter.Client, i int) operation {
 		}
 		if err := f.Sync(); err != nil {
 			r.leftOpen = append(r.leftOpen, f)
-			return fmt.Errorf("%w: sync: %w", adapter.ErrAfterOpen, err)
+			return fmt.Errorf("%w: %w: %w", adapter.ErrAfterOpen, errSync, err)
 		}
 		f.Close() // it has nothing to save
 		return nil
@@ -200,7 +201,7 @@ func (r *runner) appendTwice(d *adapter.Client, i int) operation {
 			}
 			defer f.Close()
 			if _, err := f.Write([]byte(data)); err != nil {
-				return fmt.Errorf("write: %w", err)
+				return fmt.Errorf("%w: %w", errWrite, err)
 			}
 			handles[n] = f
 		}
@@ -209,7 +210,7 @@ func (r *runner) appendTwice(d *adapter.Client, i int) operation {
 			r.rest()
 		}
 		if failure := handles[1].Sync(); failure != nil {
-			return fmt.Errorf("sync: %w", cmp.Or(err, failure))
+			return fmt.Errorf("%w: %w", errSync, cmp.Or(err, failure))
 		}
 		return nil
 	}

@@ -25,6 +25,7 @@ type runner struct {
 	dirs     [2]string
 	model    *model
 	leftOpen []adapter.File
+	dropped  dropped
 	trail    []string // its last calls
 	broken   bool
 }
@@ -84,7 +85,8 @@ func (r *runner) attempt() error {
 	}
 	d := r.anyClient()
 	m := r.choose(d)
-	calm, err := r.call(d, m.what, m.do)
+	calm, err := r.callOwing(d, m.what, m.do, func(err error) bool { return r.dropped.explains(d, m, err) })
+	r.dropped.follow(d, m, calm, err)
 	switch {
 	case err == nil:
 		r.checker.count("confirmed")
@@ -126,10 +128,15 @@ func (r *runner) failedAfterOpen(m operation, err error) {
 
 // call makes a call, and reports whether no fault excused its client. Then it may not fail.
 func (r *runner) call(d *adapter.Client, what string, do func() error) (calm bool, err error) {
+	return r.callOwing(d, what, do, func(error) bool { return false })
+}
+
+// callOwing is call for one that may have to report an earlier failure.
+func (r *runner) callOwing(d *adapter.Client, what string, do func() error, owed func(error) bool) (calm bool, err error) {
 	began := time.Now()
 	periods := r.checker.call(d, func() { err = do() })
 	r.note(began, d, what, err)
-	r.require(err == nil || declined(err) || explained(d, periods, err), "no fault excuses that error")
+	r.require(err == nil || declined(err) || explained(d, periods, err) || owed(err), "no fault excuses that error")
 	return !excused(d, periods), err
 }
 

@@ -21,40 +21,91 @@ type movement int
 const (
 	stays movement = iota
 	renames
-	exchanges
+	exchanges // their directories
+	renews    // one's directory
 	removes
 )
 
-// dropped is which of a runner's files each mount may have dropped bytes of. As docs/posix.md says, that
-// mount then owes EIO to one fsync of the file, and to its renames until then, though the fault is over.
-type dropped map[*adapter.Client][2]bool
+// A debt is what one mount may have to report of a runner's files, though the fault is over. docs/posix.md
+// has the rules: EIO for one fsync of a file whose bytes were dropped, and for what would publish it until then.
+type debt struct {
+	files    [2]bool // may have lost bytes
+	dirs     [2]bool // may have lost a new name
+	leftOpen bool    // a writer that failed is still open
+}
+
+// dropped is each mount's debt.
+type dropped map[*adapter.Client]debt
 
 // explains reports whether an operation's error is owed.
 func (all dropped) explains(d *adapter.Client, m operation, err error) bool {
-	return all[d][m.file] && errors.Is(err, syscall.EIO) && (errors.Is(err, errSync) || m.moves == renames)
+	owed := all[d]
+	if owed.leftOpen && m.moves != stays && m.moves != removes && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS)) {
+		return true
+	}
+	switch {
+	case !errors.Is(err, syscall.EIO):
+		return false
+	case m.moves == exchanges:
+		return owed.dirs[0] || owed.dirs[1]
+	case m.moves == renews:
+		return owed.dirs[m.file]
+	}
+	return owed.files[m.file] && (errors.Is(err, errSync) || m.moves == renames)
 }
 
 // follow takes in an operation's outcome.
 func (all dropped) follow(d *adapter.Client, m operation, calm bool, err error) {
 	i := m.file
-	for mount, files := range all {
-		switch {
-		case err != nil && !refused(err) && (m.moves == renames || m.moves == exchanges):
-			files[0], files[1] = files[0] || files[1], files[0] || files[1] // it may have happened
-		case err != nil:
-		case m.moves == renames:
-			files[1-i], files[i] = files[i], false
-		case m.moves == exchanges:
-			files[0], files[1] = files[1], files[0]
-		case m.moves == removes:
-			files[i] = false
+	for mount, owed := range all {
+		if err == nil {
+			owed.move(m.moves, i)
+			owed.files[i] = owed.files[i] && (mount != d || m.emptied == nil)
+		} else if !calm && !refused(err) {
+			owed.mayMove(m.moves)
 		}
-		all[mount] = files
+		all[mount] = owed
 	}
 	if d.Kind == adapter.KindMount && (errors.Is(err, adapter.ErrAfterOpen) || errors.Is(err, errWrite) || errors.Is(err, errSync)) {
-		files := all[d]
-		files[i] = !calm // in a calm, it was the report
-		all[d] = files
+		owed := all[d]
+		owed.files[i] = !calm // in a calm, it was the report
+		if !calm {
+			owed.dirs[i] = true
+			owed.leftOpen = owed.leftOpen || errors.Is(err, adapter.ErrAfterOpen) && errors.Is(err, errSync)
+		}
+		all[d] = owed
+	}
+}
+
+// closed notes that no failed writer is open any more.
+func (all dropped) closed() {
+	for mount, owed := range all {
+		owed.leftOpen = false
+		all[mount] = owed
+	}
+}
+
+func (o *debt) move(how movement, i int) {
+	switch how {
+	case renames:
+		o.files[1-i], o.files[i] = o.files[i], false
+	case exchanges:
+		o.files, o.dirs = [2]bool{o.files[1], o.files[0]}, [2]bool{o.dirs[1], o.dirs[0]}
+	case renews:
+		o.files[i], o.dirs[i] = false, false
+	case removes:
+		o.files[i] = false
+	}
+}
+
+// mayMove is move for an operation of unknown outcome.
+func (o *debt) mayMove(how movement) {
+	both := func(of [2]bool) [2]bool { return [2]bool{of[0] || of[1], of[0] || of[1]} }
+	if how == renames || how == exchanges {
+		o.files = both(o.files)
+	}
+	if how == exchanges {
+		o.dirs = both(o.dirs)
 	}
 }
 
@@ -82,4 +133,11 @@ func TestDroppedBytesExcuseOnlyTheirOwnReport(t *testing.T) {
 	all.follow(mount, operation{}, false, atClose)
 	all.follow(other, operation{moves: removes}, true, nil)
 	expect("an fsync of its successor", false, mount, operation{}, atSync)
+	expect("an exchange of its directory", true, mount, operation{moves: exchanges}, syscall.EIO)
+	all.follow(other, operation{moves: renews}, true, nil)
+	expect("an exchange of a new directory", false, mount, operation{moves: exchanges}, syscall.EIO)
+	all.follow(mount, operation{}, false, fmt.Errorf("%w: %w", adapter.ErrAfterOpen, atSync))
+	expect("a rename beside a failed writer", true, mount, operation{moves: renames}, syscall.EROFS)
+	all.closed()
+	expect("a rename after its close", false, mount, operation{moves: renames}, syscall.EROFS)
 }

@@ -135,7 +135,7 @@ func (r *runner) exchange(d *adapter.Client, i int) operation {
 // that it knows every name there.
 func (r *runner) renew(d *adapter.Client, i int) operation {
 	spare := fmt.Sprint(r.dirs[i], "-", stamps.Add(1))
-	return operation{what: "renew", moves: removes, done: func(s state) []state { s[i] = file{}; return []state{s} }, do: func() error {
+	return operation{what: "renew", moves: renews, done: func(s state) []state { s[i] = file{}; return []state{s} }, do: func() error {
 		if err := d.Mkdir(spare); err != nil {
 			return err
 		}
@@ -196,7 +196,9 @@ func (r *runner) appendTwice(d *adapter.Client, i int) operation {
 		var handles [2]adapter.File
 		for n, data := range []string{first, second} {
 			f, err := d.Files.Open(r.path(i), os.O_WRONLY|os.O_APPEND)
-			if err != nil {
+			if err != nil && n > 0 { // and the first record goes with the close
+				return fmt.Errorf("%w: open: %w", errWrite, err)
+			} else if err != nil {
 				return fmt.Errorf("open: %w", err)
 			}
 			defer f.Close()

@@ -61,6 +61,7 @@ func (r *runner) closeAll() {
 		r.note(time.Now(), nil, "close what was left open", f.Close())
 	}
 	r.leftOpen = nil
+	r.dropped.closed()
 }
 
 func (r *runner) retry() (confirmed bool) {
@@ -95,6 +96,7 @@ func (r *runner) attempt() error {
 		r.failedAfterOpen(m, err)
 	case declined(err) && calm:
 		r.require(r.model.observe(func(s state) bool { return m.done(s) == nil }), "that change should have succeeded")
+	case calm && m.moves != stays: // it was refused for dropped bytes, and must have changed nothing
 	case refused(err):
 		if m.begun != nil && m.emptied == nil {
 			r.model.doubt(m.begun)

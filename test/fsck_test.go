@@ -16,6 +16,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/fsck"
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/meta"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
@@ -156,10 +157,23 @@ func (g *copyGrid) dropKey(server string, table byte) {
 	g.must(metadb.Seed(g.ctx, vfs.Default, dir, head, func() (kv.Changes, bool, error) { return keys, true, nil }))
 }
 
+// leaveNoRoomAt returns once a site's stores refuse new copies.
+func (g *copyGrid) leaveNoRoomAt(site string) {
+	g.t.Helper()
+	stores := slices.DeleteFunc(g.Config().Stores(), func(n config.Node) bool { return n.Site != site })
+	for _, store := range stores {
+		g.must(os.WriteFile(filepath.Join(g.Disk(store.Name), "capacity"), []byte("1"), 0o644))
+	}
+	g.WaitFor("full stores at "+site, func(r *status.Report) bool {
+		return !slices.ContainsFunc(stores, func(n config.Node) bool { return !nodeIn(r, n.Name).Full })
+	})
+}
+
 func TestFsckFindsTheServerThatDiffersAndTheCopyThatVanished(t *testing.T) {
 	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("f", 1)
+	g.wantSound() // so the server that is to lose the file's name has it
 	g.Kill("southmere-meta2")
 	g.dropKey("southmere-meta2", 'd')
 	g.Start("southmere-meta2")
@@ -167,6 +181,8 @@ func TestFsckFindsTheServerThatDiffersAndTheCopyThatVanished(t *testing.T) {
 	output, err := g.Try("fsck")
 	wantPhrases(t, fmt.Sprint(output, err), "southmere-meta2 differs from", "3 of 4 share, in table d (0 keys against 1)", "there is damage")
 
+	// A store soon misses a file by itself. With room for a new copy, repair could leave fsck nothing to find.
+	g.leaveNoRoomAt(gridtest.North)
 	g.eachStoreFile(gridtest.North, func(path string, data []byte) {
 		if len(data) >= 1<<20 && filepath.Base(filepath.Dir(filepath.Dir(path))) == "blobs" {
 			g.must(os.Remove(path))

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -314,10 +316,15 @@ func TestAnOldIndexCatchesUp(t *testing.T) {
 	f.expect(file, nil)
 }
 
-func TestAnIndexThatRotsInUseIsRebuilt(t *testing.T) {
+func TestAnIndexThatRotsInUseIsRebuilt(t *testing.T) { synctest.Test(t, rotTheIndexInUse) }
+
+func rotTheIndexInUse(t *testing.T) {
 	f := newFixture(t)
 	copies := []Copy{f.add(100), f.add(large)}
 	f.check(flushIndex(t.Context(), f.v().index, f.v().space))
+	// A compaction follows the flush. Until it is over, tables come and go, and one could escape the rot.
+	time.Sleep(time.Minute)
+	synctest.Wait()
 	for _, path := range filesUnder(f.mem, "/data/index") {
 		if strings.HasSuffix(path, ".sst") {
 			f.rewrite(path, func(b []byte) []byte { clear(b); return b })

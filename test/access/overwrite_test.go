@@ -162,10 +162,13 @@ func TestX110DeletesOfOneTreeAtOnceAreNotRefused(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, time.Hour)
 	slowTree(t, w.ClientOf("ada", gridtest.North), "/scratch")
-	var deletes sync.WaitGroup
+	visitors := map[string]*visitor{}
 	for _, site := range []string{gridtest.North, gridtest.South} {
-		ada := w.visit(t, site, "ada")
-		ada.want(200, "HEAD /scratch/f0000", "")
+		visitors[site] = w.visit(t, site, "ada")
+		visitors[site].want(200, "HEAD /scratch/f0000", "") // so that both are connected before either deletes
+	}
+	var deletes sync.WaitGroup
+	for site, ada := range visitors {
 		deletes.Go(func() {
 			if r, err := ada.try("DELETE /scratch", nil); err != nil {
 				t.Error(err)

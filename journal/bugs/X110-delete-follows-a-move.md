@@ -4,4 +4,4 @@
 - **Cause.** The top's inode was checked once, and the tree was then emptied by its inodes.
 - **Fix.** Each removal depends, at the primary, on the top's still having its name. Renaming the tree to a spare name first would make it one step, but the trash would then have it under that name.
 - **Test.** `TestX110...` in `test/access`.
-- **Cost.** One more look-up in each removal. Such a DELETE gets 409. As with `rm -r`, a subdirectory that is moved out is still emptied, and a COPY beside a DELETE takes what is left.
+- **Cost.** One more look-up in each removal. Such a DELETE gets 409. As with `rm -r`, a subdirectory that is moved out is still emptied. X320 is a COPY beside a DELETE.

@@ -1,13 +1,18 @@
 package access
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -153,6 +158,57 @@ func TestX110ADeleteDoesNotFollowATreeThatIsMoved(t *testing.T) {
 		if got, err := files.ReadFile(ctx, to+"/"+last); status == 204 || saved.StatusCode/100 != 2 || string(got) != "new" {
 			t.Errorf("a DELETE of %s got %d. A MOVE to %s got 201, a later PUT there %d, and that file is %q, %v", from, status, to, saved.StatusCode, got, err)
 		}
+	}
+}
+
+// The trash keeps what is deleted readable, so the COPY meets no error. Its listing merely ends early.
+func TestX320ACopyBesideADeleteOfItsSourceIsWholeOrRefused(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	ctx, files, ada := t.Context(), w.ClientOf("ada", gridtest.North), w.visit(t, gridtest.North, "ada")
+	ada.want(201, "MKCOL /project", "")
+	w.Run("trash", "on", "/project")
+	ada.want(201, "MKCOL /project/source", "")
+	ada.want(201, "PUT /project/source/last", "data")
+	var makers errgroup.Group
+	makers.SetLimit(100)
+	for i := range namespace.MaxPage { // these fill the first page, and a COPY passes over pipes
+		makers.Go(func() (err error) {
+			if name := fmt.Sprintf("/project/source/f%04d", i); i < 200 {
+				err = files.WriteFile(ctx, name, nil, 0o644)
+			} else {
+				_, err = files.Make(ctx, name, client.NewFile{Mode: fs.ModeNamedPipe | 0o644})
+			}
+			return err
+		})
+	}
+	succeed(t, makers.Wait())
+	ada.want(201, "MKCOL /to", "")
+	ada.want(201, "PUT /to/copy", "precious")
+	copied := make(chan reply, 1)
+	go func() {
+		r, err := ada.try("COPY /project/source", nil, "Destination: /to/copy")
+		if err != nil {
+			t.Error(err)
+		}
+		copied <- r
+	}()
+	gridtest.Eventually(t, "the COPY to begin", func() error {
+		if names, err := fs.ReadDir(files.FS(ctx), "to"); err != nil || len(names) > 1 || len(copied) > 0 {
+			return err
+		}
+		return errors.New("it has made no directory")
+	})
+	ada.want(204, "DELETE /project/source", "")
+	switch r := <-copied; {
+	case r.Response == nil:
+	case r.StatusCode == 204:
+		ada.holds("/to/copy/last", "data")
+	case r.StatusCode == 409:
+		ada.holds("/to/copy", "precious")
+	default:
+		t.Errorf("the COPY got %s: %s", r.Status, r.body)
 	}
 }
 

@@ -205,11 +205,15 @@ func (x *exchange) copyHere() error {
 	if err != nil {
 		return err
 	}
-	job := treecopy.New(x.grid, treecopy.Options{Recursive: info.IsDir(), Width: copiesAtOnce, Admit: admitter(version, depth != "0")})
+	withContents := depth != "0"
+	job := treecopy.New(x.grid, treecopy.Options{Recursive: info.IsDir(), Whole: withContents, Width: copiesAtOnce, Admit: admitter(version, withContents)})
 	if info.IsDir() || to.old != nil && to.old.IsDir() {
 		err = x.onTree(func() error { return x.copyBeside(job, from, to) })
 	} else {
 		err = job.CopyAs(x.ctx, treecopy.Scheme+from, treecopy.Scheme+to.path, to.overwrite)
+	}
+	if errors.Is(err, treecopy.ErrNotWhole) {
+		return refuse(http.StatusConflict, "someone else changed the source meanwhile, so nothing was copied")
 	}
 	return cmp.Or(creating(err, !to.overwrite), x.made(to.old != nil))
 }

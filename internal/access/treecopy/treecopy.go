@@ -46,6 +46,9 @@ type Options struct {
 	Checksum      bool // before leaving one, compare its contents in place of its time
 	Delete        bool // remove what the source lacks
 	DryRun        bool // change nothing
+	// Whole fails with ErrNotWhole if a source directory gains or loses a name while it is copied.
+	// Its listing may then have missed some, without any error.
+	Whole bool
 
 	// Width, unless zero, is how many files are copied at once, in place of hundreds.
 	Width int64
@@ -61,6 +64,9 @@ type Options struct {
 
 // ErrSkip is for Options.Admit to leave out a source, when it is found, without that being a failure.
 var ErrSkip = errors.New("skip this file")
+
+// ErrNotWhole is the failure of Options.Whole.
+var ErrNotWhole = errors.New("it changed during the copy")
 
 var errChanged = errors.New("it was replaced during the copy")
 

@@ -196,6 +196,7 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 		return err
 	}
 	defer source.close()
+	before := self.info()
 	want, err := j.attrsFor(ctx, self, from, to)
 	mark := ""
 	if j.resumable && to.work == nil {
@@ -220,10 +221,26 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 	var children sync.WaitGroup
 	err = j.merge(ctx, &children, from, source, dest)
 	children.Wait()
+	if err == nil && j.Whole {
+		err = j.checkWhole(ctx, from, source, before)
+	}
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
 	return j.finish(ctx, dest)
+}
+
+// checkWhole fails unless a source directory still has a name, and the entries that it had before.
+func (j *Job) checkWhole(ctx context.Context, from entry, source dir, before *info) error {
+	self, err := source.find(ctx, ".")
+	if err != nil {
+		return err
+	}
+	defer self.close()
+	if now := self.info(); now.links == 0 || !now.mtime.Equal(before.mtime) {
+		return fmt.Errorf("%s: %w", from.path, ErrNotWhole)
+	}
+	return j.admit(self.info(), from.depth)
 }
 
 // A destDir is a directory that is being filled.

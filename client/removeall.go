@@ -77,6 +77,11 @@ func (at *place) isRemoved(ctx context.Context) bool {
 // absent reports whether an error shows for certain that there is no such file.
 func absent(err error) bool { return errors.Is(err, wire.NotFound) && !errors.Is(err, ErrStale) }
 
+// vanished is absent, for a step in a directory that another may have removed long enough ago for it to be freed.
+func vanished(err error) bool {
+	return absent(err) || errors.Is(err, wire.Gone) && !errors.Is(err, ErrStale)
+}
+
 // A removal is one call of RemoveAll.
 type removal struct {
 	workers *parallel.Group
@@ -91,7 +96,7 @@ func (r *removal) remove(ctx context.Context, dir *Dir, name string, directory b
 }
 
 func (r *removal) check(ctx context.Context, dir *Dir, name string, err error) {
-	if err != nil && !absent(err) {
+	if err != nil && !vanished(err) {
 		dir.describe(ctx, &err, "remove", path.Join(dir.Path(), name))
 		r.fail(err)
 	}
@@ -110,6 +115,9 @@ func (r *removal) tree(ctx context.Context, parent *Dir, top *Info, depth int) {
 	}
 	if err == nil {
 		err = r.remove(ctx, parent, top.name, top.IsDir())
+	}
+	if depth == 0 && r.while != nil && vanished(err) { // its parent has gone, perhaps after it was moved out
+		err = wire.Changed
 	}
 	r.check(ctx, parent, top.name, err)
 }
@@ -141,7 +149,7 @@ func (r *removal) emptyDeep(ctx context.Context, top *place) error {
 		at.ref = way[len(way)-1]
 		below, err := r.removeEntries(ctx, &at)
 		switch {
-		case err != nil:
+		case err != nil && !vanished(err):
 			return err
 		case below != nil:
 			way = append(way, below)

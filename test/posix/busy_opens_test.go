@@ -27,7 +27,7 @@ func TestL7OpensBesideBusyReadersSeeTheLastClose(t *testing.T) {
 	t.Parallel()
 	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
-	for name, here := range map[string]string{"default": g.Mount(gridtest.South), "page-cache": mountAgain(t, g, "--page-cache").dir} {
+	for name, here := range map[string]string{"default": g.Mount(gridtest.South), "page-cache": mountAgain(t, g, "--old-kernel").dir} {
 		t.Run(name, func(t *testing.T) {
 			const files = 3
 			var all sync.WaitGroup

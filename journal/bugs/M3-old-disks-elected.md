@@ -10,4 +10,4 @@ or one that has not restarted, or else with all that are in sync. The witness sa
 **Tests.** `TestM3...`, in `test` and `internal/testing/sim`.
 
 **Cost.** If both of a site's servers restart while the other site's only server in sync is down, the grid is read-only until that returns or an operator promotes.
-The witness writes once a second while there are commits, and its file has a new field. What is left is [X70](X70-witness-down-through-a-rejoin.md) and [X123](X123-witness-misses-the-last-second.md).
+The witness writes once a second while there are commits, and its file has a new field. What was left is fixed by [X70](X70-witness-down-through-a-rejoin.md) and [X123](X123-witness-misses-the-last-second.md).

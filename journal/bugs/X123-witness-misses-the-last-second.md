@@ -1,10 +1,14 @@
-# X123. A sole site can resume on backups that lack its last second of changes (open)
+# X123. A sole site could resume on backups that lacked its last second of changes
 
-**Shows.** A site is alone. Both its metadata disks are backed up, a file is saved, and within a second or two the site and the witness all lose power. On the backups the site
-resumes, and does not flag its answers. The save itself went with the two disks that had it; what is wrong is that nobody is told.
+**Showed.** A site was alone. Both its metadata disks were backed up, a file was saved, and within a second or two the site and the witness all lost power. On the backups the site
+resumed, and did not flag its answers. X360 has the same cause: while the site that was left out still voted, the lease outlived the witness, and single-site saves went on.
 
-**Cause.** The witness hears of commits by gossip and saves them once a second (M3). If it is down while the other site votes but has yet to catch up, the lease goes on, and it misses more.
+**Cause.** The witness heard of commits by gossip and saved them once a second (M3). Nothing waited for that.
 
-**Why it is not fixed** (not tried). Each single-site commit would have to wait for a round trip to the witness and a write to its disk.
+**Fix.** While the membership is single-site, a record is committed only once the witness has saved its position. The witness then saves at once, and commits share its writes.
+With the witness silent the primary takes no changes.
 
-**Test.** `TestX123ASoleSiteIsNotElectedOnDisksThatLackItsLastSecond`, marked as a known bug.
+**Tests.** `TestX123ASoleSiteIsNotElectedOnDisksThatLackItsLastSecond` and `TestX360ASoleSiteSavesNothingOnceTheWitnessHasDied`.
+
+**Cost.** A single-site commit takes one or two round trips to the witness, each with a write to its disk. A witness whose disk is full or hangs stops a sole site's writes.
+Two-site commits are as they were. `Gossip.witnessed` is new in protocol 5; a witness of release 0.1.0 is not waited for.

@@ -1,15 +1,15 @@
-# X70. A witness that was down all through a rejoin vouches for old disks (open)
+# X70. A witness that was down all through a rejoin vouched for old disks
 
-**Shows.** A site is alone, and the witness stops. The site's two metadata disks are backed up. The other site rejoins, and files are saved. Both disks are then
-put back, the other site is out of reach, and the witness starts. The three take writes and give old answers, unflagged, until the sites meet and the grid stops in a conflict.
+**Showed.** A site was alone, and the witness stopped. The site's two metadata disks were backed up. The other site rejoined, and files were saved. Both disks were then
+put back, the other site was out of reach, and the witness started. The three took writes and gave old answers, unflagged.
 
-**Why no fix keeps the promises.** Take the backup at the moment that the witness stops, and compare two stories. In the first, all three lose power at that moment and start again.
-They must resume by themselves ("every process dies at once"). In the second, only the witness stops, the other site returns, a change is made, and the disks are put back.
-The three then start on the same bytes as in the first, and hear the same silence, so they do the same. A fix must therefore refuse to resume in the first story, or refuse
-every change in the second, while all four servers are sound and only the witness is down, which the grid promises to ride out.
+**Cause.** The four servers could end single-site mode by themselves. The three then started on the same bytes as if all had lost power when the witness stopped, after which
+they must resume. They cannot tell the two stories apart, so the only fix is to refuse the changes of the first.
 
-**Tried.** The second: a sole site's membership could not change without the witness, and it took no changes without hearing it. The story's saves were then refused. But after
-a site and the witness had died, the site's return left the grid read-only, and `TestTheStatusKnowsWhichVotersAreEnough` failed, as `twinfs status` says that this return is enough.
-It was undone. That outage takes two faults, and this bug takes four and a restore.
+**Fix.** While a membership in the log is single-site, a majority must include the witness (`needsWitness`). A proposer holds back the servers' acknowledgements until the witness has the same entries.
+A drop enters no log before the witness has answered, so a site and the witness that die together leave the grid two-site, and the site's return is still enough. `twinfs status` knows the rule.
 
-**Test.** `TestX70AWitnessThatWasDownThroughARejoinDoesNotVouchForOldDisks`, marked as a known bug.
+**Tests.** `TestX70...`, in `internal/testing/sim`. One kills the witness at each moment of a rejoin.
+
+**Cost.** If the witness dies while the grid is single-site, the other site's return no longer ends the read-only spell: the witness must be started or replaced.
+It holds once no server of release 0.1.0 is left. An earlier attempt was undone for this cost, which `twinfs status` had not been taught.

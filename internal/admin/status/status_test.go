@@ -152,7 +152,7 @@ var faults = []struct {
 		ReadOnly, list{"Writes are refused", "flagged", "southmere and the witness are both down", "Nothing saved is lost",
 			"they had: southmere-meta1 and southmere-meta2; or southmere-meta1 and witness; or southmere-meta2 and witness.", "they may be taking writes"}},
 	{"the witness of a sole site is down", scenario{sites: northOnly, down: list{"southmere", "witness"}},
-		ReadOnly, list{"they had: southmere-meta1 and southmere-meta2; or witness."}},
+		ReadOnly, list{"they had: witness."}},
 	{"a sole site has one store left", scenario{primary: north1, sites: northOnly, down: list{"southmere", "northgate-store1"}},
 		SingleSite, list{"single-site: Saves fail", "need two stores there, and 1 can take them"}},
 	{"every path is cut", scenario{cut: [][2]string{{"northgate", "southmere"}, {"northgate", "witness"}, {"southmere", "witness"}}},

@@ -75,7 +75,7 @@ func (v *Voter) Promised(now time.Duration) bool { return now < v.promise.until 
 
 // Vacant reports whether a majority could elect a primary now.
 func (v *Voter) Vacant(now time.Duration) bool {
-	if v.Recovering() || v.Promised(now) {
+	if v.Recovering() || v.Promised(now) || v.needsWitness() && !v.HasWitness(now) {
 		return false
 	}
 	free := 1

@@ -20,6 +20,8 @@
 //     every commit is on two of the home site's servers and the witness, and those
 //     three can recover one another with the other site gone, unless the witness's
 //     disk is empty.
+//   - Only an operator makes or changes a single-site membership without the witness. So the
+//     witness's disk shows whether a sole site's two have gone back in time.
 //   - A voter that has seen two committed memberships contradict each other, or has been
 //     told so, grants no lease until an operator has chosen between their histories.
 //

@@ -23,11 +23,14 @@ type proposal struct {
 	retryAt    time.Duration  // when the next begins
 	askedAt    time.Duration  // when this attempt last sent a Raft message
 	boots      [Voters]uint64 // of the voters that have answered this attempt
+
+	witnessed uint64                  // the last entry that the witness has acknowledged in this attempt
+	held      [Voters]*raftpb.Message // see afterWitness
 }
 
 // Propose tries to commit next, as a compare-and-swap on the membership whose version
 // is one lower. The attempts go on until that version is decided, one way or the
-// other, or this voter becomes bound to another primary.
+// other, or this voter becomes bound to another primary, or a witness that is needed falls silent.
 func (v *Voter) Propose(now time.Duration, next *wire.Membership) {
 	v.proposal = &proposal{membership: next}
 	v.advance(now)
@@ -44,7 +47,7 @@ func (v *Voter) pursueProposal(now time.Duration) {
 	if m == nil || v.err != nil {
 		return
 	}
-	if !v.heeds(now, v.ID, v.ownLease.epoch) {
+	if !v.heeds(now, v.ID, v.ownLease.epoch) || v.needsWitness() && !v.Heard(now, Witness) {
 		v.proposal = nil
 		return
 	}
@@ -54,11 +57,13 @@ func (v *Voter) pursueProposal(now time.Duration) {
 	if decided := v.log.base.Membership.Version >= m.membership.Version; !decided && now >= m.retryAt && now >= v.deferUntil {
 		m.retryAt = now + v.retryAfter(m.attempts)
 		m.attempts++
-		m.boots = [Voters]uint64{}
+		m.boots, m.witnessed, m.held = [Voters]uint64{}, 0, [Voters]*raftpb.Message{}
 		v.raft = nil
 		v.drive(func(node *raft.RawNode) error { return node.Campaign() })
 	}
-	if v.raft != nil && v.raft.BasicStatus().RaftState == raft.StateLeader && v.Latest().Version+1 == m.membership.Version {
+	// Once it is in a log it must be decided, and all else would wait for a witness that had just died.
+	elected := v.raft != nil && v.raft.BasicStatus().RaftState == raft.StateLeader && (m.boots[Witness] != 0 || !v.needsWitness())
+	if elected && v.Latest().Version+1 == m.membership.Version {
 		data, _ := m.membership.MarshalVT() // it cannot fail
 		v.drive(func(node *raft.RawNode) error { return node.Propose(data) })
 	}
@@ -92,7 +97,7 @@ func (v *Voter) majorityAnswered(sent time.Duration) bool {
 			reached = reached.With(member)
 		}
 	}
-	return reached.IsMajority()
+	return reached.IsMajority() && (reached.Has(Witness) || !v.needsWitness())
 }
 
 // retryAfter differs from member to member, so that rivals do not split the vote twice, and differs
@@ -118,7 +123,9 @@ func (v *Voter) stepRaft(now time.Duration, from ID, g *wire.Gossip) {
 			}
 		}
 		if ok {
-			v.drive(func(node *raft.RawNode) error { return node.Step(m) })
+			for _, m := range v.afterWitness(from, m) {
+				v.drive(func(node *raft.RawNode) error { return node.Step(m) })
+			}
 			v.deferTo(now, from, g, m.GetType())
 		}
 	}

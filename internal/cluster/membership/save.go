@@ -17,6 +17,7 @@ const hungAfter = 8 * time.Second
 
 // highWaterEvery is how often the witness saves the newest commit that it has heard of. It has no
 // journal, and is all that can tell that both of a sole site's disks have gone back in time.
+// So a sole site waits for each write, and they then follow one another at once.
 const highWaterEvery = time.Second
 
 // A saver is the state of a voter's disk.
@@ -27,8 +28,10 @@ type saver struct {
 	slow    bool          // the last that ended took longer than a Beat
 	dirty   bool          // there are changes that no write has been begun for
 
-	highWater *wire.Position // as last written
-	// routine means that the write under way is for highWater alone. Nothing waits for it, and it may fail.
+	highWater *wire.Position // as last written, or being written
+	witnessed *wire.Position // as it is on disk
+	failed    bool           // the last write did
+	// routine means that the write under way is for highWater alone. No vote waits for it, and it may fail.
 	routine bool
 }
 
@@ -59,7 +62,8 @@ func (v *Voter) settled() *raftLog {
 // startSaving begins a write if one is due, and none is under way.
 func (v *Voter) startSaving(now time.Duration) {
 	d := &v.disk
-	news := v.ID == Witness && !v.Recovering() && now-d.began >= highWaterEvery && v.highWater.Compare(d.highWater) != 0
+	due := now-d.began >= highWaterEvery || home(v.Latest()) != 0 && (!d.failed || now-d.began >= Beat)
+	news := v.ID == Witness && !v.Recovering() && due && v.highWater.Compare(d.highWater) != 0
 	if v.err != nil || d.writing != nil || !d.dirty && !news {
 		return
 	}
@@ -89,6 +93,12 @@ func (v *Voter) Saved(now time.Duration, err error) {
 		}
 		d.saved = *d.writing
 	}
-	d.writing, d.slow = nil, now-d.began > Beat
+	if err == nil && d.witnessed != d.highWater {
+		d.witnessed = d.highWater
+		if primary := v.Latest().Primary; primary < Voters && home(v.Latest()) != 0 {
+			v.peers[primary].due = true
+		}
+	}
+	d.writing, d.slow, d.failed = nil, now-d.began > Beat, err != nil
 	v.advance(now)
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -46,6 +47,7 @@ type Voter struct {
 
 	peers     [Voters]peer   // by ID; of its own, only granted is used
 	highWater *wire.Position // see HighWater
+	toWitness *wire.Position // the last that Witnessed has hurried to the witness
 	nextBeat  time.Duration  // when it next gossips to all, news or not
 
 	promise  promise   // its share of some primary's lease, which may be its own
@@ -313,6 +315,9 @@ func (v *Voter) gossipFor(now time.Duration, to ID) *wire.Gossip {
 	}
 	if v.promise.to == to {
 		g.Grants, g.GrantedAsk = v.promise.epoch, v.promise.ask
+	}
+	if v.ID == Witness {
+		g.Witnessed = cmp.Or(v.disk.witnessed, &wire.Position{})
 	}
 	if v.Journal != nil {
 		g.Journal = v.Journal()

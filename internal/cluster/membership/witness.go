@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -36,4 +38,54 @@ func (v *Voter) believesRaft(m *raftpb.Message) bool {
 		return m.GetTerm() <= max(maxWitnessCount, v.log.term+1) && (m.GetReject() || m.GetIndex() <= v.log.lastIndex())
 	}
 	return false
+}
+
+// HasWitness reports whether the witness is in reach, and votes.
+func (v *Voter) HasWitness(now time.Duration) bool {
+	return v.Heard(now, Witness) && !v.peers[Witness].gossip.GetRecovering()
+}
+
+// Witnessed asks the witness to save the HighWater, and returns the one that it is known to have saved.
+func (v *Voter) Witnessed(now time.Duration) *wire.Position {
+	g := v.peers[Witness].gossip
+	if g != nil && g.Witnessed == nil {
+		return v.highWater // release 0.1.0's keeps none
+	}
+	saved := g.GetWitnessed()
+	// One request at a time, so that commits share the witness's writes. The beat makes up for a lost one.
+	if saved.Compare(v.highWater) < 0 && saved.Compare(v.toWitness) >= 0 {
+		v.toWitness = v.highWater
+		v.speakTo(now, Witness)
+	}
+	return saved
+}
+
+// needsWitness reports whether a majority must include the witness: if a membership in the log, or
+// the one that is proposed, is single-site. A witness that had missed the end of such a time would
+// vouch for backups of the sole site's disks, which could then go on as if the other site had not.
+func (v *Voter) needsWitness() bool {
+	needs := v.proposal != nil && home(v.proposal.membership) != 0
+	for index := v.log.base.Index; index <= v.log.lastIndex(); index++ {
+		needs = needs || home(v.log.membershipAt(index)) != 0
+	}
+	return needs && !v.forcing
+}
+
+// afterWitness takes in a Raft message, and returns those that Raft may now see. If the witness is
+// needed, a server's acknowledgement is held back until the witness has the same entries.
+func (v *Voter) afterWitness(from ID, m *raftpb.Message) (ready []*raftpb.Message) {
+	p := v.proposal
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetTerm() != v.log.term || !v.needsWitness() {
+		return []*raftpb.Message{m}
+	}
+	if from == Witness {
+		p.witnessed = max(p.witnessed, m.GetIndex())
+	}
+	p.held[from] = m
+	for member, ack := range p.held {
+		if ack != nil && ack.GetIndex() <= p.witnessed {
+			ready, p.held[member] = append(ready, ack), nil
+		}
+	}
+	return ready
 }

@@ -18,7 +18,8 @@ func (p *primary) relay() {
 		synced = min(synced, p.peers[standby].synced)
 	}
 	// While it is serving, it has committed a record of its own epoch, and these follow that.
-	if p.phase != serving || synced <= max(p.relayed, p.journal.Committed()) {
+	// A site that is only joining cannot tell what the witness has saved.
+	if p.phase != serving || p.alone() || synced <= max(p.relayed, p.journal.Committed()) {
 		return
 	}
 	p.relayed = synced

@@ -110,7 +110,7 @@ func (p *primary) writable(now time.Duration) bool {
 // machines at least, and at a single site only with the witness.
 func (p *primary) mayShrinkTo(now time.Duration, members membership.Set) bool {
 	twoMachines := members.Sites() == wire.BothSites || members.Count() >= 2 && !p.onOneMachine(members.Sites())
-	return twoMachines && (members.Sites() == membership.InSync(p.Membership()).Sites() || p.voter.Heard(now, membership.Witness))
+	return twoMachines && (members.Sites() == wire.BothSites || p.voter.Heard(now, membership.Witness))
 }
 
 func (p *primary) onOneMachine(site wire.Sites) bool {
@@ -119,7 +119,7 @@ func (p *primary) onOneMachine(site wire.Sites) bool {
 
 // reviewMembers moves followers into and out of the membership, one change at a time.
 func (p *primary) reviewMembers(now time.Duration) {
-	if p.phase == comparing || p.voter.Proposing() {
+	if p.phase == comparing || p.voter.Proposing() || p.alone() && !p.voter.HasWitness(now) {
 		return
 	}
 	if latest := p.voter.Latest(); latest.Version != p.Membership().Version {

@@ -38,6 +38,9 @@ func (o Outlook) Writes() bool {
 	if !voting.IsMajority() || (voting&membership.Servers).Count() < 2 {
 		return false
 	}
+	if o.InSync.Sites() != wire.BothSites && !voting.Has(membership.Witness) {
+		return false
+	}
 	for member := range (o.InSync & voting &^ (o.Short | o.Blank)).All() {
 		// One that has restarted must compare journals with others, unless it is listed alone.
 		others := o.InSync.Without(member)

@@ -241,8 +241,16 @@ func (p *primary) advanceCommit(now time.Duration) {
 	if listed := membership.InSync(p.Membership()); listed&^p.waitFor != 0 {
 		invariant.Panicf("committing record %d with the servers %b, though %b are listed as in sync", commit, p.waitFor, listed)
 	}
-	p.journal.Commit(commit)
 	p.voter.RaiseHighWater(&wire.Position{Epoch: p.epoch, Seq: commit})
+	if p.alone() {
+		// Both disks may be put back from backups, and only the witness could then tell.
+		saved := p.voter.Witnessed(now)
+		commit = min(commit, saved.GetSeq())
+		if saved.GetEpoch() != p.epoch || commit < p.first || commit <= p.journal.Committed() {
+			return
+		}
+	}
+	p.journal.Commit(commit)
 	for len(p.window) > 0 && p.window[0].seq <= commit {
 		p.bytes -= p.window[0].size
 		p.window = p.window[1:]
@@ -257,6 +265,9 @@ func (p *primary) advanceCommit(now time.Duration) {
 	}
 	p.stream(now)
 }
+
+// alone reports whether the membership lists only this site.
+func (p *primary) alone() bool { return membership.InSync(p.Membership()).Sites() != wire.BothSites }
 
 // waited returns how long the record after seq has waited to be committed.
 func (p *primary) waited(now time.Duration, seq uint64) time.Duration {

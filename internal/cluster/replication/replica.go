@@ -3,7 +3,8 @@
 // The primary numbers records and streams them to the followers. A record is
 // committed once every server that the primary waits for has synced it. The
 // primary stops waiting for a server only through the membership, so every in-sync
-// server has every commit, and can be promoted or answer reads by itself.
+// server has every commit, and can be promoted or answer reads by itself. At a site
+// that is alone, a commit also waits until the witness has saved its number.
 //
 // A Replica does no I/O and reads no clock. Messages and the time come in, and it
 // acts through a Journal and a Host, neither of which may call back into it.

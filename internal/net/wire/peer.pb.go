@@ -837,6 +837,7 @@ type Gossip struct {
 	Journal       *JournalState          `protobuf:"bytes,18,opt,name=journal,proto3" json:"journal,omitempty"`
 	HighWater     *Position              `protobuf:"bytes,19,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // the newest commit that the sender has heard of
 	Saving        bool                   `protobuf:"varint,20,opt,name=saving,proto3" json:"saving,omitempty"`                       // its log has changes that are not on disk yet, and its Raft messages wait for those
+	Witnessed     *Position              `protobuf:"bytes,21,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                  // from the witness: the high_water that is on its disk. Release 0.1.0's sends none
 	History       *History               `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
 	Conflict      *Conflict              `protobuf:"bytes,51,opt,name=conflict,proto3" json:"conflict,omitempty"` // if one awaits an operator
 	unknownFields protoimpl.UnknownFields
@@ -1011,6 +1012,13 @@ func (x *Gossip) GetSaving() bool {
 		return x.Saving
 	}
 	return false
+}
+
+func (x *Gossip) GetWitnessed() *Position {
+	if x != nil {
+		return x.Witnessed
+	}
+	return nil
 }
 
 func (x *Gossip) GetHistory() *History {
@@ -1570,7 +1578,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04tail\x18\x04 \x03(\v2\x1a.twinfs.v1.MembershipEntryR\x04tail\x122\n" +
 	"\n" +
 	"high_water\x18\x05 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12/\n" +
-	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xc0\x05\n" +
+	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xf3\x05\n" +
 	"\x06Gossip\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x03R\x04echo\x12\x14\n" +
@@ -1600,7 +1608,8 @@ const file_peer_proto_rawDesc = "" +
 	"\ajournal\x18\x12 \x01(\v2\x17.twinfs.v1.JournalStateR\ajournal\x122\n" +
 	"\n" +
 	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12\x16\n" +
-	"\x06saving\x18\x14 \x01(\bR\x06saving\x12,\n" +
+	"\x06saving\x18\x14 \x01(\bR\x06saving\x121\n" +
+	"\twitnessed\x18\x15 \x01(\v2\x13.twinfs.v1.PositionR\twitnessed\x12,\n" +
 	"\ahistory\x182 \x01(\v2\x12.twinfs.v1.HistoryR\ahistory\x12/\n" +
 	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xe0\x01\n" +
 	"\fJournalState\x12'\n" +
@@ -1719,27 +1728,28 @@ var file_peer_proto_depIdxs = []int32{
 	10, // 17: twinfs.v1.Gossip.log:type_name -> twinfs.v1.MembershipLog
 	12, // 18: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
 	16, // 19: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
-	7,  // 20: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
-	8,  // 21: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
-	16, // 22: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	16, // 23: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
-	16, // 24: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	17, // 25: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	16, // 26: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	16, // 27: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 28: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	19, // 29: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	15, // 30: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
-	15, // 31: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
-	0,  // 32: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	0,  // 33: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
-	20, // 34: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	20, // 35: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 20: twinfs.v1.Gossip.witnessed:type_name -> twinfs.v1.Position
+	7,  // 21: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
+	8,  // 22: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
+	16, // 23: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
+	16, // 24: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
+	16, // 25: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	17, // 26: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	16, // 27: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	16, // 28: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 29: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	19, // 30: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	15, // 31: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
+	15, // 32: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
+	0,  // 33: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 34: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	20, // 35: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	20, // 36: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
+	33, // [33:37] is the sub-list for method output_type
+	29, // [29:33] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

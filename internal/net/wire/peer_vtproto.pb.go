@@ -297,6 +297,7 @@ func (m *Gossip) CloneVT() *Gossip {
 	r.Journal = m.Journal.CloneVT()
 	r.HighWater = m.HighWater.CloneVT()
 	r.Saving = m.Saving
+	r.Witnessed = m.Witnessed.CloneVT()
 	r.History = m.History.CloneVT()
 	r.Conflict = m.Conflict.CloneVT()
 	if rhs := m.Boots; rhs != nil {
@@ -912,6 +913,9 @@ func (this *Gossip) EqualVT(that *Gossip) bool {
 		return false
 	}
 	if this.Saving != that.Saving {
+		return false
+	}
+	if !this.Witnessed.EqualVT(that.Witnessed) {
 		return false
 	}
 	if !this.History.EqualVT(that.History) {
@@ -1923,6 +1927,18 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Witnessed != nil {
+		size, err := m.Witnessed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.Saving {
 		i--
 		if m.Saving {
@@ -2898,6 +2914,10 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.Saving {
 		n += 3
+	}
+	if m.Witnessed != nil {
+		l = m.Witnessed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.History != nil {
 		l = m.History.SizeVT()
@@ -5312,6 +5332,42 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Saving = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnessed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Witnessed == nil {
+				m.Witnessed = &Position{}
+			}
+			if err := m.Witnessed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

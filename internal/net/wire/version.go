@@ -20,6 +20,7 @@ import "time"
 //   - A client lists the changes whose callers have left, in Requests.Withdrawn.
 //   - A voter says when it is saving its log, a cut-off server offers its records to its neighbour, and
 //     a forced membership says if the neighbour was silent. One key ends all sessions.
+//   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
 //   - A grant can hide parts of blobs.
 const (
 	OldestProtocol = 4

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -162,10 +161,15 @@ func TestH11ARepeatedDeleteLeavesNoPrefixBehind(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ctx, north, south, ada := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South), w.ClientOf("ada", gridtest.North)
-	for _, dir := range []string{"control", "interrupted"} {
+	dirs := []string{"control", "half-done", "interrupted"}
+	for _, dir := range dirs {
 		succeed(t, putObject(ctx, south, dir+"/key", "x"))
 	}
 	succeed(t, deleteObject(ctx, south, "control/key"))
+
+	// This is what a gateway leaves if it dies between its two steps. On a busy machine, the kill below can fall before or after.
+	succeed(t, ada.Remove(ctx, "/ada/partly/half-done/key"))
+	succeed(t, deleteObject(ctx, north, "half-done/key"))
 
 	w.Run("lab", "link", "--rtt=600ms") // which leaves time to kill the gateway before it hears that the key has gone
 	first := make(chan error, 1)
@@ -173,18 +177,10 @@ func TestH11ARepeatedDeleteLeavesNoPrefixBehind(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	w.Kill(gridtest.South + "-s3")
 	w.Run("lab", "link", "--rtt=1ms")
-	if <-first == nil {
-		t.Fatal("the gateway was killed too late")
-	}
-	gridtest.Eventually(t, "the key to go", func() error {
-		if _, err := ada.Stat(ctx, "/ada/partly/interrupted/key"); err == nil {
-			return errors.New("it is there")
-		}
-		return nil
-	})
+	t.Log("the first DELETE gave", codeOf(<-first))
 	succeed(t, deleteObject(ctx, north, "interrupted/key"))
 
-	for _, dir := range []string{"control", "interrupted"} {
+	for _, dir := range dirs {
 		succeed(t, deleteObject(ctx, north, dir+"/"))
 		page, err := north.ListObjectsV2(ctx, &awss3.ListObjectsV2Input{Bucket: usualBucket, Prefix: &dir, Delimiter: new("/")})
 		succeed(t, err)

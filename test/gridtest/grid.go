@@ -49,11 +49,19 @@ func Start(t testing.TB, flags ...string) *Grid {
 }
 
 // chooseFirstPrimary makes northgate-meta1 the primary, as tests assume. On a starved
-// machine its standby can win the first election.
+// machine another server can win the first election, or take over while the grid starts.
 func (g *Grid) chooseFirstPrimary() {
 	g.t.Helper()
 	const first, standby = North + "-meta1", North + "-meta2"
-	if g.Status().Primary != standby {
+	primary := func() string {
+		return g.WaitFor("a primary", func(r *status.Report) bool { return r.Primary != "" }).Primary
+	}
+	if strings.HasPrefix(primary(), South) {
+		g.WaitHealthy()
+		g.Run("switchover", North)
+		g.WaitHealthy()
+	}
+	if primary() != standby {
 		return
 	}
 	g.WaitHealthy()

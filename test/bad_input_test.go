@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,7 +71,7 @@ func startWrongly(t *testing.T, g *gridtest.Grid, node config.Node, other *testg
 	squatter, err := net.Listen("tcp", node.Address)
 	succeed(t, err)
 	wantRefusal(t, g, "address already in use", "lab", "start", node.Name)
-	squatter.Close()
+	stopListening(t, squatter)
 
 	foreign, _ := other.Node(node.Name)
 	claim, err := config.ClaimDataDir(vfs.Default, foreign.Data, other.ID, node.Name)
@@ -86,6 +87,16 @@ func startWrongly(t *testing.T, g *gridtest.Grid, node config.Node, other *testg
 		succeed(t, errors.Join(os.RemoveAll(own), os.Rename(own+".own", own)))
 	}
 	succeed(t, g.Lab.Do(t.Context(), "start", node.Name))
+}
+
+// stopListening frees a port at once. Close alone does not, while a process that a parallel test
+// is starting still has its copy of the socket, which can be for seconds.
+func stopListening(t *testing.T, l net.Listener) {
+	raw, err := l.(*net.TCPListener).SyscallConn()
+	succeed(t, err)
+	var shut error
+	err = raw.Control(func(fd uintptr) { shut = syscall.Shutdown(int(fd), syscall.SHUT_RD) })
+	succeed(t, errors.Join(err, shut, l.Close()))
 }
 
 // sendRubbish tries each layer: bytes that are not TLS, a message that is not

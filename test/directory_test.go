@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
-	"net"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/go-ldap/ldap/v3"
 
+	"github.com/twinfs/twinfs/internal/admin/provision/ports"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -68,10 +68,11 @@ member: cn=lhc,dc=kestrel
 `
 
 func freeAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	var reserved ports.Set
+	t.Cleanup(reserved.Release)
+	address, err := reserved.Any()
 	succeed(t, err)
-	defer l.Close()
-	return l.Addr().String()
+	return address
 }
 
 // startSlapd returns an OpenLDAP server's folder and addresses, and a connection that may change it.

@@ -12,6 +12,7 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/primary"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -206,6 +207,17 @@ func (d *driver) describe(st *availability, l *metadb.DB) *wire.Availability {
 		described.Role, described.Writable = wire.Availability_STALE, false
 	}
 	return described
+}
+
+// standing is the availability as it is told to clients that wait to connect.
+func (d *driver) standing() transport.Standing {
+	switch st := d.availability.Load(); {
+	case st.Role <= wire.Availability_STALE || !st.Current(d.holder.Now()):
+		return transport.Running
+	case st.Writable:
+		return transport.Writable
+	}
+	return transport.Current
 }
 
 // inlineLimit returns the most bytes that this server wants a save to carry inline.

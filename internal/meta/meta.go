@@ -196,6 +196,7 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	f.readers.start()
 	s.tasks.Go(func() { f.subscribers.run(s.tasks.ctx, holder.Now) })
 	wire.RegisterMetaServer(holder.Server, f)
+	holder.Server.Announce(s.driver.standing)
 	wire.RegisterIssuerServer(holder.Server, certs.NewIssuer(s.grid, holder.Dialer.Cred, s.admitToCertificate, s.accessKey, certs.Clocks{Wall: clocks.Wall, Steady: clocks.Steady}, holder.Log))
 	wire.RegisterClocksServer(holder.Server, gridclock.Service{Table: &clocks.Grid.Table, Wall: clocks.Wall})
 	s.registerTools()

@@ -6,6 +6,7 @@
   A refusal proves life, so changes wait until 9 s after the last. An accepted connection does not, since a hung process looks the same: it lets reads that no server can answer wait for 30 s.
   Changes also wait until 9 s after the earliest that the fault can have struck, if three servers are in reach, or one is being restored, or a new client is still in the queues.
 - **Tests:** `TestO4...` in `test` and in `metaclient`; `TestO15AJobThatStartsOnBusyMetadataServersIsOnlySlow`.
-- **Cost:** in those cases `EROFS` comes up to 4 s later, still within 10 s of the fault, unless a server in reach keeps turning the client away: changes and flagged reads then wait for it, also at a cut-off site (read, not tried). If every server in reach hangs, reads fail after 30 s, and not 2 to 4.
+- **Cost:** in those cases `EROFS` comes up to 4 s later, still within 10 s of the fault. If every server in reach hangs, reads fail after 30 s, and not 2 to 4.
 - **Left:** a change still gets `EROFS` if no server gives any proof of life for 9 s. That cannot be told from a hang, for which `EROFS` is promised in 10.
+- **Later:** clients are no longer turned away, but [keep their places](X260-a-crowd-that-keeps-redialling.md), and changes wait [only for a primary](X262-a-crowded-server-at-a-cut-off-site.md).
 - **Failed first:** waiting only for servers that had never spoken. 433 of 1,000 clients were greeted, and then met the same long queue.

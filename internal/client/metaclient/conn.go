@@ -53,6 +53,7 @@ type conn struct {
 	stretch time.Duration // of its keep-alives, when it last spoke
 
 	calls        map[uint64]*Call // in flight
+	late         map[uint64]*Call // queries that were taken back for its silence, and that it has yet to answer
 	changes      int              // how many of them are changes
 	busySince    time.Time        // when calls was last empty
 	backOffUntil time.Time        // it refused a query, and is sent no other until then
@@ -77,7 +78,7 @@ type outbox struct {
 }
 
 func newConn(name string, near bool, s server) *conn {
-	return &conn{name: name, near: near, server: s, pulse: new(transport.Pulse), calls: map[uint64]*Call{}}
+	return &conn{name: name, near: near, server: s, pulse: new(transport.Pulse), calls: map[uint64]*Call{}, late: map[uint64]*Call{}}
 }
 
 // role is what the server can be relied on for.
@@ -103,7 +104,7 @@ func (l *conn) silent() bool { return l.state == suspect || l.state == down }
 func (l *conn) suspectDue() time.Time { return later(l.asked, l.pulse.Flowed()).Add(suspectAfter) }
 
 func (l *conn) lastSignOfLife() time.Time {
-	return later(l.heard, later(l.pulse.Flowed(), l.pulse.TurnedAway()))
+	return later(l.heard, later(l.pulse.Flowed(), l.pulse.Crowded(transport.Running)))
 }
 
 // reach returns the connection if a call can be sent on it, and neither it nor an error if the call should wait.
@@ -133,6 +134,7 @@ func (l *conn) hear(availability *wire.Availability, now time.Time) {
 func (l *conn) dropStream(cause error) {
 	l.out, l.availability, l.refused, l.declared, l.err = nil, nil, time.Time{}, time.Time{}, cause
 	l.answered.Store(false)
+	clear(l.late)
 	switch {
 	case cause != nil:
 		l.state, l.asked = down, time.Time{}

@@ -33,6 +33,9 @@ const (
 	// readOnlyAtLast takes the place of readOnlyAfter while the servers are only slow. It runs from the
 	// earliest that a fault can have struck, so changes are still refused within 10 s of one.
 	readOnlyAtLast = 9 * time.Second
+	// noticeLasts is how long a crowded server's word of what it can do is believed. Its lease may
+	// outlast a cut by 1.6 s, so changes are still refused within 10 s of one.
+	noticeLasts = 8 * time.Second
 	// crowdedFor is how long reads wait for a busy server's next sign of life, if no other can answer.
 	crowdedFor = 30 * time.Second
 

@@ -21,7 +21,7 @@ type server interface {
 // A pulse is what the transport knows of a server that has not spoken. See transport.Pulse.
 type pulse interface {
 	Flowed() time.Time
-	TurnedAway() time.Time
+	Crowded(least transport.Standing) time.Time
 	Accepted() bool
 }
 

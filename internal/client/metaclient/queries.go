@@ -118,11 +118,11 @@ func (d *dispatcher) fallBack(c *Call, now time.Time) (*conn, error) {
 var ErrUnknownWhileStale = wire.Errorf(wire.Unreachable, "a server that is not current does not have the file")
 
 // queryAnswered reports whether the query has to go elsewhere.
-func (d *dispatcher) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bool {
+func (d *dispatcher) queryAnswered(from *conn, c *Call, reply *wire.Reply, now time.Time) bool {
 	err := reply.Failure.Err()
-	if c.only == nil && (errors.Is(err, wire.WrongServer) || errors.Is(err, wire.Deposed)) {
-		c.at.backOffUntil = now.Add(tick)
-		c.at.probe(now)
+	if c.only == nil && sendsElsewhere(err) {
+		from.backOffUntil = now.Add(tick)
+		from.probe(now)
 		d.takeBack(c)
 		return true
 	}
@@ -130,10 +130,31 @@ func (d *dispatcher) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bo
 		d.sessions.end(c.session)
 	}
 	if reply.Stale && errors.Is(err, wire.Gone) {
-		err = fmt.Errorf("%w: %s", ErrUnknownWhileStale, c.at.name)
+		err = fmt.Errorf("%w: %s", ErrUnknownWhileStale, from.name)
 	}
 	d.finish(c, reply, err)
 	return false
+}
+
+func sendsElsewhere(err error) bool {
+	return errors.Is(err, wire.WrongServer) || errors.Is(err, wire.Deposed)
+}
+
+// answeredCall returns the call that a reply is for, or nil. An answer that comes after its query was taken
+// back will do, if the server could be asked now. Otherwise, while all servers are slow, none would ever be in time.
+func (d *dispatcher) answeredCall(from *conn, reply *wire.Reply) *Call {
+	late := from.late[reply.Id]
+	delete(from.late, reply.Id)
+	switch c := from.calls[reply.Id]; {
+	case c != nil:
+		return c
+	case late == nil || late.finished || sendsElsewhere(reply.Failure.Err()):
+	case late.class == wire.Read && (!reply.Stale || d.servers.isBestLeft(from)):
+		return late
+	case late.class == wire.ForPrimary && from == d.servers.primary():
+		return late
+	}
+	return nil
 }
 
 // takeBackQueries moves queries off a silent server. Its changes stay until
@@ -141,6 +162,7 @@ func (d *dispatcher) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bo
 func (d *dispatcher) takeBackQueries(l *conn) {
 	for _, c := range l.calls {
 		if c.class != wire.Change {
+			l.late[c.id] = c
 			d.takeBack(c)
 		}
 	}

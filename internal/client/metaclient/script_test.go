@@ -41,8 +41,9 @@ type scriptedServer struct {
 	availability *wire.Availability
 	down         bool
 	paused       bool
-	backlog      []func() // what arrived during the pause, even on streams since ended
-	mute         bool     // it applies changes but does not answer them
+	backlog      []func()      // what arrived during the pause, even on streams since ended
+	lag          time.Duration // of all that it does
+	mute         bool          // it applies changes but does not answer them
 	refuseNext   bool
 	dials        int
 	declared     time.Time // when the client last said that it is at work
@@ -155,9 +156,12 @@ func (g *grid) wantApplied(t *testing.T, want ...string) {
 }
 
 func (s *scriptedServer) whenRunning(do func()) {
-	if s.paused {
+	switch {
+	case s.paused:
 		s.backlog = append(s.backlog, do)
-	} else {
+	case s.lag > 0:
+		time.AfterFunc(s.lag, func() { s.grid.set(do) })
+	default:
 		do()
 	}
 }

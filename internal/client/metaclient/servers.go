@@ -58,12 +58,10 @@ func (s *serverSet) noteOutages(now time.Time) {
 // allowForSlowness puts off the end of the callers' wait, for as long as there are signs that servers are
 // busy and not gone. See journal/bugs/O4-busy-metadata-servers.md.
 func (s *serverSet) allowForSlowness() {
-	var turnedAway time.Time
 	var answering int
 	var accepted, queued, restoring, stale bool
 	alive := s.started
 	for _, l := range s.conns {
-		turnedAway = later(turnedAway, l.pulse.TurnedAway())
 		if !l.live() && l.pulse.Accepted() {
 			accepted, queued = true, queued || l.heard.IsZero()
 		}
@@ -76,22 +74,31 @@ func (s *serverSet) allowForSlowness() {
 			stale = stale || l.role() == wire.Availability_STALE
 		}
 	}
-	// A server that turns the client away is running and in reach, and may be the primary.
-	s.writable.grace = turnedAway.Add(readOnlyAtLast)
-	s.current.grace = s.writable.grace
-	s.readable.grace = turnedAway.Add(crowdedFor)
+	// A server that keeps the client in its queue is waited for, but only for what it says that it can do.
+	crowded := s.lastNotice(transport.Running)
+	s.writable.grace = s.lastNotice(transport.Writable).Add(noticeLasts)
+	s.current.grace = s.lastNotice(transport.Current).Add(noticeLasts)
+	s.readable.grace = crowded.Add(crowdedFor)
 	// One that has only taken the connection may hang. But the alternative is an error.
 	if accepted {
-		s.readable.grace = later(alive, turnedAway).Add(crowdedFor)
+		s.readable.grace = later(alive, crowded).Add(crowdedFor)
 		if !s.readable.since.IsZero() {
 			s.crowded = alive
 		}
 	}
-	s.crowded = later(s.crowded, turnedAway)
+	s.crowded = later(s.crowded, crowded)
 	// Three are a majority of the voters. But a stale server beside silent ones is what a cut looks like.
 	if answering >= 3 || restoring || queued && !stale {
 		s.writable.grace = later(s.writable.grace, s.writable.earliest.Add(readOnlyAtLast))
 	}
+}
+
+// lastNotice returns when any server of at least the given standing last said that it was crowded.
+func (s *serverSet) lastNotice(least transport.Standing) (last time.Time) {
+	for _, l := range s.conns {
+		last = later(last, l.pulse.Crowded(least))
+	}
+	return last
 }
 
 // primary returns the answering primary with the highest epoch, or nil.
@@ -165,6 +172,11 @@ func (s *serverSet) bestStale() (best *conn) {
 	return best
 }
 
+// isBestLeft reports whether l is stale, and no server has more to show.
+func (s *serverSet) isBestLeft(l *conn) bool {
+	return l.role() == wire.Availability_STALE && !s.current.since.IsZero() && compareStale(l.availability, s.bestStale().availability) == 0
+}
+
 // compareStale orders stale servers by their journals, and then by the generations that they
 // can fall back on. One that came back on an empty disk has none, and one that was away for
 // longer than its neighbour has older ones.
@@ -211,7 +223,7 @@ func (s *serverSet) describe() string {
 		switch {
 		case errors.Is(l.err, transport.ErrIncompatible):
 			state = "runs an incompatible build"
-		case transport.IsBusy(l.err):
+		case transport.IsBusy(l.err), !l.live() && time.Since(l.pulse.Crowded(transport.Running)) < noticeLasts:
 			state = "is too busy to take more clients"
 		case l.err != nil:
 			state = "is out of reach"

@@ -198,14 +198,14 @@ func (d *dispatcher) receive(l *conn, out *outbox, batch *wire.Replies) {
 		out.echo.Store(batch.Stamp)
 	}
 	for _, reply := range batch.Replies {
-		c := l.calls[reply.Id]
+		c := d.answeredCall(l, reply)
 		switch {
 		case c == nil: // given up
 		case c.class == wire.Change:
 			d.changeAnswered(c, reply, now)
 			news = news || !l.refused.IsZero()
 		default:
-			requeued := d.queryAnswered(c, reply, now)
+			requeued := d.queryAnswered(l, c, reply, now)
 			news = news || requeued
 		}
 	}

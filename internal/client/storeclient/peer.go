@@ -291,15 +291,19 @@ func (p *peer) tick(slept int) (idle int, settled bool) {
 		p.silent = 0
 	}
 	p.flowed = flowed
-	if p.silent >= p.silenceAllowedLocked() {
+	pace := 1
+	if p.crowded() {
+		pace = crowdedPace
+	}
+	if p.silent >= max(pace*silentTicks, p.silenceAllowedLocked()) {
 		p.mute = true
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s does not answer", p.name))
 	}
 	suspect := p.failing || p.stalled
-	if p.silent >= quietTicks || busy && p.sincePing >= checkTicks || suspect && p.sincePing >= quietTicks {
+	if p.silent >= pace*quietTicks || busy && p.sincePing >= pace*checkTicks || suspect && p.sincePing >= pace*quietTicks {
 		p.startPingLocked(p.quick, &p.pinging[0])
 	}
-	if p.silent >= spareTicks {
+	if p.silent >= spareTicks && pace == 1 {
 		p.startPingLocked(p.spare, &p.pinging[1])
 	}
 	return p.idle, !busy && !suspect && p.backedOff == 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -13,8 +14,11 @@ const (
 
 	// revivalLasts is for how long a store counts as slow once it has answered after being given up.
 	revivalLasts = 10 * time.Second
-	// refusalLasts is the same for one that has turned the client away. It outlasts the transport's back-off.
-	refusalLasts = 30 * time.Second
+	// crowdedLasts is the same for one that has said that it is crowded. It outlasts the transport's back-off.
+	crowdedLasts = 30 * time.Second
+	// crowdedPace is how many times as long such a store may be silent, before it is pinged or given up.
+	// At the usual pace, the crowd's pings and repeated requests would take all its time.
+	crowdedPace = 10
 
 	// A store that keeps being given up too soon is allowed slowTicks of silence, or nothing long would ever finish there.
 	slowAfterRevivals = 2
@@ -24,7 +28,7 @@ const (
 // A lapse is how long a store that takes connections may give no sign of life, with its heartbeats late too.
 type lapse struct {
 	unlisted time.Duration // since it was listed as up
-	crowded  time.Duration // since it turned the client away, which only a crowd makes it do
+	crowded  time.Duration // since it said that it was crowded
 }
 
 var (
@@ -55,7 +59,7 @@ func (c *Client) onlySlow(store *wire.StoreInfo, allowed lapse) bool {
 	c.mu.Lock()
 	p := c.peers[peerKey{store.Id, store.Address}]
 	c.mu.Unlock()
-	if p == nil || !p.pulse.Accepted() {
+	if p == nil || !p.pulse.Accepted() && !p.crowded() {
 		return false
 	}
 	// The list says nothing of the path from here, unless the servers at the store's site answer.
@@ -70,10 +74,12 @@ func (c *Client) onlySlow(store *wire.StoreInfo, allowed lapse) bool {
 	if unanswered && inReach && (listedUp(store) || p.lapsesFrom.IsZero() && allowed.unlisted > 0) {
 		p.lapsesFrom = now
 	}
-	sinceRefusal := now.Sub(p.pulse.TurnedAway())
-	return now.Sub(p.revived) < revivalLasts || sinceRefusal < refusalLasts || inReach && sinceRefusal < allowed.crowded ||
+	return now.Sub(p.revived) < revivalLasts || p.crowded() || inReach && now.Sub(p.pulse.Crowded(transport.Running)) < allowed.crowded ||
 		unanswered && now.Sub(p.lapsesFrom) <= allowed.unlisted
 }
+
+// crowded reports whether the store has lately said that too many are connecting to it.
+func (p *peer) crowded() bool { return time.Since(p.pulse.Crowded(transport.Running)) < crowdedLasts }
 
 // unansweredLocked reports whether the store has been given up for its silence, or has let a
 // handshake run out of time, and has not answered a ping since.

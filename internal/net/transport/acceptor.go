@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"math"
 	"net"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -105,10 +106,17 @@ func (a *acceptor) leave(c net.Conn) {
 type boundedListener struct {
 	net.Listener
 	acceptor *acceptor
+	accepted uint
 }
 
-func (l boundedListener) Accept() (net.Conn, error) {
+// acceptsInTurn is how many connections are taken before all else that is runnable goes first.
+const acceptsInTurn = 16
+
+func (l *boundedListener) Accept() (net.Conn, error) {
 	for {
+		if l.accepted++; l.accepted%acceptsInTurn == 0 {
+			runtime.Gosched()
+		}
 		if c, err := l.Listener.Accept(); err != nil || l.acceptor.enter(c) {
 			return c, err
 		}

@@ -20,11 +20,13 @@ func IsBusy(err error) bool { return err != nil && strings.HasSuffix(err.Error()
 const (
 	firstBusyWait   = time.Second
 	longestBusyWait = 16 * time.Second
-	// A client tells a busy metadata server from a cut by its refusals, so those must come more often.
+	// A metadata server is needed for every call, so it is tried more often.
 	longestMetaBusyWait = 4 * time.Second
 )
 
-// A busyWait keeps one channel from dialling a server that has turned it away, for twice as long each
+// A busyWait is what one channel of a client's knows of how crowded its server is.
+//
+// It keeps the channel from dialling a server that has turned it away, for twice as long each
 // time. A crowd that came straight back would keep the server from ever finishing a handshake. No other
 // failure starts it, so a server that was dead or cut off is still found as soon as it is back.
 type busyWait struct {
@@ -33,6 +35,8 @@ type busyWait struct {
 	mu      sync.Mutex
 	longest time.Duration // of the last wait; zero unless the server is busy
 	until   time.Time
+	crowded time.Time // when the server last said that it was
+	unheard bool      // the last attempt ran out of time
 }
 
 // busyWaitFor returns nil if the dialer is one of the grid's own servers, which have a shorter queue.
@@ -56,6 +60,36 @@ func (b *busyWait) waiting() bool {
 	return time.Now().Before(b.until)
 }
 
+// noteCrowded takes a notice.
+func (b *busyWait) noteCrowded() {
+	if b != nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.crowded = time.Now()
+	}
+}
+
+// isCrowded reports whether the server has lately said so.
+func (b *busyWait) isCrowded() bool {
+	if b == nil {
+		return false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Since(b.crowded) < crowdedLasts
+}
+
+// expectsWait reports whether a handshake is likely to take long. A server that let the last one
+// run out of time may not have come to it, and would not come to the next any sooner.
+func (b *busyWait) expectsWait() bool {
+	if b == nil {
+		return false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.unheard || time.Since(b.crowded) < crowdedLasts
+}
+
 // note takes the outcome of a dial or a handshake that failed, or of a handshake that succeeded.
 // It returns the error to give for it.
 func (b *busyWait) note(err error) error {
@@ -64,6 +98,9 @@ func (b *busyWait) note(err error) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.unheard = timedOut(err); turnedAway(err) {
+		b.crowded = time.Now()
+	}
 	// A server that is crowded enough cannot even say so in time.
 	stillBusy := b.longest > 0 && timedOut(err)
 	if !turnedAway(err) && !stillBusy {

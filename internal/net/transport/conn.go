@@ -20,9 +20,10 @@ import (
 const (
 	screenEvery = time.Second
 
-	watchTick   = 500 * time.Millisecond
-	probeTicks  = 2
-	giveUpTicks = 10
+	watchTick    = 500 * time.Millisecond
+	probeTicks   = 2
+	giveUpTicks  = 10
+	crowdedTicks = int(crowdedTimeout / watchTick)
 	// restTicks is about how long a connection that nobody waits on may be silent.
 	restTicks = 40
 )
@@ -101,13 +102,15 @@ type watch struct {
 	*conn
 	probe func(context.Context)
 	idle  func() bool
+	busy  *busyWait
 
+	holding              bool   // a crowded server has been silent for longer than another may be
 	reads, writes        uint64 // at the last tick
 	silent, rested, rest int
 }
 
-func (c *conn) watch(probe func(context.Context), idle func() bool) {
-	w := &watch{conn: c, probe: probe, idle: idle, rest: restTicks/2 + rand.N(restTicks)}
+func (c *conn) watch(probe func(context.Context), idle func() bool, busy *busyWait) {
+	w := &watch{conn: c, probe: probe, idle: idle, busy: busy, rest: restTicks/2 + rand.N(restTicks)}
 	backoff := &backoffWatch{socket: c.socket}
 	c.host.watching.add(c, func() {
 		backoff.tick()
@@ -132,7 +135,11 @@ func (w *watch) tick() {
 		w.silent++
 	}
 	w.reads, w.writes = reads, writes
+	if hold := w.silent >= giveUpTicks && w.silent < crowdedTicks && w.busy.isCrowded(); hold != w.holding {
+		w.holding = w.socket.holdOn(hold) && hold
+	}
 	switch {
+	case w.holding: // a new connection, or another probe, would only add to the server's work
 	case w.silent >= giveUpTicks:
 		w.socket.Close()
 	case w.silent >= probeTicks && w.probing.TryLock():

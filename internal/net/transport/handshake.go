@@ -31,6 +31,7 @@ type handshaker struct {
 	limits           *peerLimits
 	peers            *peers
 	acceptor         *acceptor
+	announcer        *announcer
 
 	// For a dialer only:
 	to    config.Node
@@ -100,11 +101,10 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	socket := newSocket(raw)
 	info.socket = socket
 	defer socket.endTurn()
-	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		info.choice = h.speaks.choose(hello.SupportedProtos)
 		settings.NextProtos = []string{info.choice}
-		socket.leave, err = h.handshakeLimiter.enter(hello.ServerName)
-		return nil, err
+		return nil, h.awaitTurn(socket, hello.ServerName, versionIn(info.choice))
 	}
 	secure := tls.Server(socket, settings)
 	if err := secure.Handshake(); err != nil {
@@ -134,6 +134,49 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	return info.intake, info, nil
 }
 
+// awaitTurn returns once the server may compute its part of a handshake.
+func (h *handshaker) awaitTurn(s *socket, hint string, version int) (err error) {
+	// A connection whose deadlines cannot be set has failed, and its next read says so.
+	var notify func()
+	if version >= noticesSince {
+		_ = s.SetDeadline(time.Now().Add(longestQueue + handshakeTimeout))
+		notify = func() { _, _ = s.send(h.announcer.notice()) }
+	}
+	if s.leave, err = h.handshakeLimiter.enter(h.serving, hint, notify); err != nil {
+		return err
+	}
+	if s.abandoned() {
+		return io.EOF
+	}
+	_ = s.SetDeadline(time.Now().Add(serverHandshakeTimeout))
+	return nil
+}
+
+// greet is a dialer's side of the handshake. Its time runs from the server's last notice.
+func (h *handshaker) greet(ctx context.Context, secure *tls.Conn, s *socket) error {
+	holding := false
+	allow := func() {
+		limit := handshakeTimeout
+		if holding = holding || h.busy.expectsWait() && s.holdOn(true); holding {
+			limit = crowdedTimeout
+		}
+		_ = s.SetDeadline(time.Now().Add(limit)) // if the connection has failed, its next read says so
+	}
+	s.reader = noticeReader{s, func(standing Standing) {
+		h.pulse.noteCrowded(standing)
+		h.busy.noteCrowded()
+		allow()
+	}}
+	allow()
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	if holding {
+		s.holdOn(false)
+	}
+	return s.SetDeadline(time.Time{})
+}
+
 func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	var info peerInfo
 	settings := h.tlsConfig(x509.ExtKeyUsageServerAuth, &info, h.expect)
@@ -147,7 +190,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	socket := newSocket(raw)
 	info.shown, info.socket = settings.Certificates[0].Leaf, socket
 	secure := tls.Client(socket, settings)
-	err := secure.HandshakeContext(ctx)
+	err := h.greet(ctx, secure, socket)
 	h.pulse.noteHandshake(err)
 	if err := h.busy.note(err); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)
@@ -163,7 +206,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
 	c.alerted = h.cred.Refused
-	c.watch(h.probe, h.idle)
+	c.watch(h.probe, h.idle, h.busy)
 	return c, info, nil
 }
 

@@ -2,12 +2,24 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+// DialTimeout limits a TCP handshake. That needs only the peer's kernel, so a busy peer does not delay
+// it. Giving up early, and trying afresh, ends an outage sooner than the kernel's doubling retransmissions would.
+const DialTimeout = 1500 * time.Millisecond
+
+// lookUpTimeout limits a dial as a whole, with the look-up of a name.
+const lookUpTimeout = 10 * time.Second
 
 // A Network carries a process's connections.
 type Network interface {
-	Dial(ctx context.Context, address string) (net.Conn, error)
+	Dial(ctx context.Context, address string) (net.Conn, error) // it gives up on a peer that is silent for DialTimeout
 	Listen(address string) (net.Listener, error)
 }
 
@@ -31,8 +43,26 @@ var realHost = NewHost(tcpNetwork{})
 
 type tcpNetwork struct{}
 
+// Dial has the kernel keep the time. A timer in a starved process would end connections that had long been made.
 func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	d := net.Dialer{Timeout: lookUpTimeout, Control: func(_, _ string, raw syscall.RawConn) error { return limitSilence(raw, DialTimeout) }}
+	c, err := d.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	raw, _ := c.(*net.TCPConn).SyscallConn() // only a nil connection has none
+	if err := limitSilence(raw, 0); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// limitSilence sets how long the kernel goes on sending without an acknowledgement. Zero is its default.
+func limitSilence(raw syscall.RawConn, limit time.Duration) error {
+	return raw.Control(func(fd uintptr) {
+		// A kernel without the option leaves the dial to lookUpTimeout.
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	})
 }
 
 func (tcpNetwork) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }

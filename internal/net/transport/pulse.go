@@ -18,27 +18,29 @@ const flowBytes = 1 << 10
 //
 // The zero Pulse is ready for use, and a nil one records nothing.
 type Pulse struct {
-	flowed, turnedAway, keptWaiting atomic.Pointer[time.Time]
-	accepted                        atomic.Bool
+	flowed, keptWaiting atomic.Pointer[time.Time]
+	crowded             [Writable + 1]atomic.Pointer[time.Time]
+	accepted            atomic.Bool
 }
 
 // Feeling returns a dialer whose connections, which must all be to one peer, report to p.
 func (d *Dialer) Feeling(p *Pulse) *Dialer {
 	feeling := *d
 	feeling.pulse = p
+	p.noteAccepted(true) // until a dial has failed, however long this process takes to make one
 	return &feeling
 }
 
 // Flowed returns when part of a long message last arrived.
 func (p *Pulse) Flowed() time.Time { return timeOf(&p.flowed) }
 
-// TurnedAway returns when the peer last said that too many are connecting to it.
-func (p *Pulse) TurnedAway() time.Time { return timeOf(&p.turnedAway) }
+// Crowded returns when the peer, having at least the given standing, last said that too many are connecting to it.
+func (p *Pulse) Crowded(least Standing) time.Time { return timeOf(&p.crowded[least]) }
 
 // KeptWaiting returns when a handshake last ran out of time.
 func (p *Pulse) KeptWaiting() time.Time { return timeOf(&p.keptWaiting) }
 
-// Accepted reports whether the peer's kernel took the latest connection, and its handshake met nothing
+// Accepted reports whether the peer's kernel took the latest connection, if any was tried, and its handshake met nothing
 // worse than a long wait. That is no proof of life: a process that hangs looks the same.
 func (p *Pulse) Accepted() bool { return p.accepted.Load() }
 
@@ -73,13 +75,21 @@ func (p *Pulse) noteAccepted(accepted bool) {
 	}
 }
 
+func (p *Pulse) noteCrowded(standing Standing) {
+	if p != nil {
+		for s := range standing + 1 {
+			p.crowded[s].Store(new(time.Now()))
+		}
+	}
+}
+
 func (p *Pulse) noteHandshake(err error) {
 	switch {
 	case p == nil || err == nil:
 	case timedOut(err):
 		p.keptWaiting.Store(new(time.Now()))
 	case turnedAway(err):
-		p.turnedAway.Store(new(time.Now()))
+		p.noteCrowded(Running)
 	default:
 		p.accepted.Store(false)
 	}

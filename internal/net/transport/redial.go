@@ -15,7 +15,7 @@ import (
 // any number up to 600 make about 200 attempts a second in all.
 const (
 	redialTurn    = 5 * time.Millisecond
-	longestRedial = handshakeTimeout - dialTimeout - 500*time.Millisecond
+	longestRedial = handshakeTimeout - DialTimeout - 500*time.Millisecond
 )
 
 // redials counts the channels that are waiting to try again.

@@ -45,28 +45,28 @@ const (
 	maxHeaders   = 8 << 10
 	writeBuffer  = 256 << 10
 
-	// A TCP handshake needs only the peer's kernel, so a busy peer does not delay
-	// it. Giving up early, and trying afresh, ends an outage sooner than the
-	// kernel's doubling retransmissions would.
-	dialTimeout      = 1500 * time.Millisecond
-	handshakeTimeout = 5 * time.Second
+	handshakeTimeout       = 5 * time.Second
+	serverHandshakeTimeout = 2 * handshakeTimeout
 )
 
 var reconnect = grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 200 * time.Millisecond},
-	MinConnectTimeout: handshakeTimeout,
+	MinConnectTimeout: 2 * longestQueue, // each step has a shorter limit of its own
 }
 
 // Server is a gRPC server whose Stop waits for no peer.
 type Server struct {
 	*grpc.Server
-	hangUp   context.CancelFunc
-	peers    *peers
-	acceptor *acceptor
+	hangUp     context.CancelFunc
+	peers      *peers
+	acceptor   *acceptor
+	handshaker *handshaker
 }
 
 // Serve accepts as many connections as the process has descriptors to spare.
-func (s *Server) Serve(l net.Listener) error { return s.Server.Serve(boundedListener{l, s.acceptor}) }
+func (s *Server) Serve(l net.Listener) error {
+	return s.Server.Serve(&boundedListener{Listener: l, acceptor: s.acceptor})
+}
 
 // Stop closes every connection. By itself, gRPC would first wait out the
 // handshakes of peers that have fallen silent.
@@ -84,14 +84,16 @@ func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *Server {
 func newServer(cred *auth.Credential, limits *peerLimits, speaks versions, opts ...grpc.ServerOption) *Server {
 	serving, hangUp := context.WithCancel(context.Background())
 	peers, acceptor := newPeers(speaks), newAcceptor(descriptorLimit())
-	return &Server{hangUp: hangUp, peers: peers, acceptor: acceptor, Server: grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(&handshaker{
-			cred: cred, speaks: speaks, peers: peers, serving: serving, handshakeLimiter: newHandshakeLimiter(), limits: limits, acceptor: acceptor,
-		}),
+	h := &handshaker{
+		cred: cred, speaks: speaks, peers: peers, serving: serving, handshakeLimiter: newHandshakeLimiter(), limits: limits,
+		acceptor: acceptor, announcer: new(announcer),
+	}
+	return &Server{hangUp: hangUp, peers: peers, acceptor: acceptor, handshaker: h, Server: grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(h),
 		grpc.InTapHandle(peers.admitCall),
 		grpc.ChainStreamInterceptor(containStream, keepTab),
 		grpc.ChainUnaryInterceptor(containUnary),
-		grpc.ConnectionTimeout(2 * handshakeTimeout),
+		grpc.ConnectionTimeout(serverHandshakeTimeout),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(&buffers),
 		grpc.StaticStreamWindowSize(streamWindow),
@@ -266,8 +268,6 @@ func (d *Dialer) connect(ctx context.Context, to config.Node) (net.Conn, error) 
 	if to.Role != config.RoleStore { // a store tells the primary where it is
 		to = d.Grid.Current(to)
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	network := cmp.Or(d.host, ThisHost()).network
 	from := cmp.Or(d.Place, d.Site, d.Grid.Sites[0])
 	if d.Grid.Link == "" || from == to.Site {

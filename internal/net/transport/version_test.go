@@ -16,11 +16,11 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// twoBuilds is a metadata server's port and credential, and the credential of a store that calls it.
+// twoBuilds is a metadata server's port and credential, and the credentials of a store and a user that call it.
 type twoBuilds struct {
-	t           *testing.T
-	listener    net.Listener
-	meta, store *auth.Credential
+	t                 *testing.T
+	listener          net.Listener
+	meta, store, user *auth.Credential
 }
 
 func newTwoBuilds(t *testing.T) twoBuilds {
@@ -29,10 +29,11 @@ func newTwoBuilds(t *testing.T) twoBuilds {
 		t.Fatal(err)
 	}
 	b := twoBuilds{t: t}
-	var errs [3]error
+	var errs [4]error
 	b.meta, errs[0] = authority.Issue(auth.RoleMeta, "meta", "north", time.Hour)
 	b.store, errs[1] = authority.Issue(auth.RoleStore, "store", "north", time.Hour)
 	b.listener, errs[2] = net.Listen("tcp", "127.0.0.1:0")
+	b.user, errs[3] = authority.Issue(auth.RoleUser, "user", "", time.Hour)
 	if err := errors.Join(errs[:]...); err != nil {
 		t.Fatal(err)
 	}

@@ -22,6 +22,7 @@ import "time"
 //     a forced membership says if the neighbour was silent. One key ends all sessions.
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
 //   - A grant can hide parts of blobs.
+//   - A server sends notices to a dialer that waits for its turn to shake hands.
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/testing/lab/link"
 )
 
@@ -162,6 +163,8 @@ func (m *Machine) Listen(address string) (net.Listener, error) {
 
 // Dial implements transport.Network.
 func (m *Machine) Dial(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, transport.DialTimeout)
+	defer cancel()
 	n := m.network
 	fail := func(err error) (net.Conn, error) {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: addr(address), Err: err}

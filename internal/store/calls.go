@@ -175,9 +175,13 @@ func (s *server) put(ctx context.Context, put *wire.PutBlob) (r *wire.Receipt, f
 		return nil, nil, errChecksum
 	}
 	keep := func() {
-		digest := sha256.Sum256(data)
-		c, failure := s.disk.Put(blobOf(put.Header.Ino, put.Header.Blob), data, sum)
-		r, err = s.receiptWith(digest[:], c, failure)
+		blob, digest := blobOf(put.Header.Ino, put.Header.Blob), sha256.Sum256(data)
+		s.attempts.begin(blob)
+		defer s.attempts.end(blob)
+		c, failure := s.disk.Put(blob, data, sum)
+		if r, err = s.receiptWith(digest[:], c, failure); err != nil {
+			r, err = s.reconsider(ctx, blob, err, known(digest[:]))
+		}
 		if err == nil && put.Header.TellPrimary && s.TellPrimary != nil {
 			s.TellPrimary(r)
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,6 +68,8 @@ type node struct {
 	frozen      atomic.Bool
 	readsHang   atomic.Bool // on its disk
 	received    atomic.Int64
+
+	freezesAtCommit atomic.Bool // once, between a large copy's last byte and its receipt
 }
 
 // alone keeps a rig from running beside the others. On a busy machine they can starve its stores until a
@@ -176,7 +179,7 @@ func (n *node) listen() net.Listener {
 func (n *node) serve(l net.Listener) {
 	r := n.rig
 	ctx, cancel := context.WithCancel(context.Background())
-	o := Options{Dialer: r.grid.Dialer(n.info.Name), Meta: n, FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.holdRead)), Dir: "/data", Capacity: n.capacity, PeerTimeout: n.timeout, Pacer: r}
+	o := Options{Dialer: r.grid.Dialer(n.info.Name), Meta: n, FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.meddle)), Dir: "/data", Capacity: n.capacity, PeerTimeout: n.timeout, Pacer: r}
 	if b, ok := r.t.(*testing.B); ok {
 		o.FS, o.Dir = nil, b.TempDir()
 	}
@@ -200,7 +203,10 @@ func (n *node) serve(l net.Listener) {
 	})
 }
 
-func (n *node) holdRead(op errorfs.Op) error {
+func (n *node) meddle(op errorfs.Op) error {
+	if op.Kind == errorfs.OpRename && strings.HasPrefix(op.Path, "/data/blobs/") && n.freezesAtCommit.Swap(false) {
+		n.frozen.Store(true)
+	}
 	for op.Kind == errorfs.OpFileReadAt && n.readsHang.Load() {
 		time.Sleep(5 * time.Millisecond)
 	}

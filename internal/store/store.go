@@ -121,6 +121,7 @@ type server struct {
 	arrivingBytes  *limits.Pool // likewise, of whole uploads
 	capacity       atomic.Int64 // as last measured
 	uploadCount    uploadCount
+	attempts       attempts
 	revocations    revocations
 	repair, urgent *semaphore.Weighted // memory for commands
 }
@@ -148,6 +149,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		repair:  semaphore.NewWeighted(commandMemory),
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
+	s.attempts.byBlob = map[disk.Blob]overlap{}
 	s.growingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
 	s.arrivingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
 	var err error
@@ -211,12 +213,16 @@ func (s *server) receiptWith(digest []byte, c disk.Copy, err error) (*wire.Recei
 		return nil, err
 	}
 	writtenBytes.Add(float64(c.Size))
+	return s.sealReceipt(digest, c), nil
+}
+
+func (s *server) sealReceipt(digest []byte, c disk.Copy) *wire.Receipt {
 	r := &wire.Receipt{
 		Ino: c.Ino, Blob: idOf(c.Blob), Size: uint64(c.Size), Checksum: c.Checksum, Digest: digest,
 		Copy: &wire.Copy{Store: s.identity.Load().store, Serial: c.Serial},
 	}
 	s.seal.SealReceipt(r)
-	return r, nil
+	return r
 }
 
 func placed(r *wire.Receipt, err error) *wire.Placed {

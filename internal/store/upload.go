@@ -166,9 +166,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	}
 	grown := s.growthOf(transport.Peer(ctx), h)
 	defer grown.release()
-	w := s.create(blobOf(h.Ino, h.Blob))
-	defer w.Close()
-	for {
+	receipt, err := s.keepParts(ctx, blobOf(h.Ino, h.Blob), func() (*wire.UploadPart, error) {
 		part, err := next()
 		if err == nil && !part.Last {
 			err = grown.add(ctx, len(part.Data))
@@ -177,23 +175,50 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 			return nil, err
 		}
 		s.uploadCount.heldUp.Add(1)
+		defer s.uploadCount.heldUp.Add(-1)
 		onward.send(part)
-		s.uploadCount.heldUp.Add(-1)
-		if _, err := w.Write(part.Data); err != nil {
-			return nil, err
-		}
-		if !part.Last {
-			continue
-		}
-		if size, sum := w.Sum(); uint64(size) != part.Size || sum != part.Checksum {
-			return nil, errChecksum
-		}
-		receipt, err := s.commit(w)
-		if err != nil {
-			return nil, err
-		}
-		return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome()}, nil
+		return part, nil
+	})
+	if err != nil {
+		return nil, err
 	}
+	return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome()}, nil
+}
+
+// keepParts makes a copy of an upload's parts.
+func (s *server) keepParts(ctx context.Context, blob disk.Blob, next func() (*wire.UploadPart, error)) (*wire.Receipt, error) {
+	s.attempts.begin(blob)
+	defer s.attempts.end(blob)
+	w := s.create(blob)
+	defer w.Close()
+	var part *wire.UploadPart
+	digestRest := func() (_ []byte, err error) {
+		w.Close() // others can use its room meanwhile
+		for !part.Last {
+			if part, err = next(); err != nil {
+				return nil, err
+			}
+			w.digest.Write(part.Data)
+		}
+		return w.digest.Sum(nil), nil
+	}
+	for !part.GetLast() {
+		var err error
+		if part, err = next(); err != nil {
+			return nil, err
+		}
+		if _, err := w.Write(part.Data); err != nil {
+			return s.reconsider(ctx, blob, err, digestRest)
+		}
+	}
+	if size, sum := w.Sum(); uint64(size) != part.Size || sum != part.Checksum {
+		return nil, errChecksum
+	}
+	receipt, err := s.commit(w)
+	if err != nil {
+		return s.reconsider(ctx, blob, err, digestRest)
+	}
+	return receipt, nil
 }
 
 // TopUp implements wire.StoreServer.
@@ -223,7 +248,14 @@ func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpR
 	}
 	defer memory.Release(who, fetchCost(from.Size))
 	blob := &wire.Blob{Id: from.Blob, Size: from.Size, Checksum: from.Checksum, Copies: []*wire.Copy{from.Copy}}
-	return s.fetch(ctx, storeclient.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
+	name := blobOf(from.Ino, from.Blob)
+	s.attempts.begin(name)
+	defer s.attempts.end(name)
+	receipt, err := s.fetch(ctx, storeclient.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
+	if err != nil {
+		return s.reconsider(ctx, name, err, known(from.Digest))
+	}
+	return receipt, nil
 }
 
 // A sourceError is the fault of the copies that were to be read, not of this store.

@@ -102,7 +102,7 @@ func TestDeposedPrimaryIsRefusedEvenAfterPowerLoss(t *testing.T) {
 	u := r.save(random(small))
 	r.command(0, &wire.StoreCommand{Epoch: 5})
 	r.nodes[0].powerCycle()
-	_, err := r.primary.Command(t.Context(), r.nodes[0].info, &wire.StoreCommand{Epoch: 4, Delete: []*wire.CopyName{nameIn(u.Receipts[0])}})
+	_, err := r.tryCommand(0, &wire.StoreCommand{Epoch: 4, Delete: []*wire.CopyName{nameIn(u.Receipts[0])}})
 	r.expectError("an old epoch", err, wire.OldEpoch)
 	r.expectCopies(u, random(small), 0, 1)
 }

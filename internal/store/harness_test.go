@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/auth"
@@ -233,13 +236,15 @@ func (n *node) files(dir string) (paths []string) {
 	return paths
 }
 
-// rot flips a bit near the end of data, wherever it is on the store's disk.
+// rot flips a bit near the end of data, wherever it is on the store's disk. An upload that was
+// tried again may have left it there twice.
 func (n *node) rot(data []byte) {
 	for _, path := range append(n.files("/data/packs"), n.files("/data/blobs")...) {
 		stored, err := n.fs.UnsafeGetFileDataBuffer(path)
 		n.rig.check(err)
-		if at := bytes.Index(stored, data); at >= 0 {
-			at += len(data) - 10
+		for end := 0; bytes.Contains(stored[end:], data); {
+			end += bytes.Index(stored[end:], data) + len(data)
+			at := end - 10
 			file, err := n.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 			n.rig.check(err)
 			_, err = file.WriteAt([]byte{stored[at] ^ 1}, int64(at))
@@ -300,6 +305,12 @@ func (r *rig) save(data []byte) *wire.Upload {
 	r.t.Helper()
 	u, err := r.client.Upload(r.t.Context(), r.upload(whole(data)))
 	r.check(err)
+	return byStore(u)
+}
+
+// byStore sorts an upload's receipts, which are in any order if it took several attempts.
+func byStore(u *wire.Upload) *wire.Upload {
+	slices.SortFunc(u.Receipts, func(a, b *wire.Receipt) int { return cmp.Compare(a.Copy.Store, b.Copy.Store) })
 	return u
 }
 
@@ -313,7 +324,7 @@ func (r *rig) saving(source storeclient.Source) func() *wire.Upload {
 		r.t.Helper()
 		done.Wait()
 		r.check(err)
-		return u
+		return byStore(u)
 	}
 }
 
@@ -356,18 +367,35 @@ func (r *rig) expectCopies(u *wire.Upload, want []byte, stores ...uint32) {
 func (r *rig) command(store int, cmd *wire.StoreCommand) *wire.StoreCommandReply {
 	r.t.Helper()
 	cmd.Epoch = max(cmd.Epoch, 1)
-	reply, err := r.primary.Command(r.t.Context(), r.nodes[store].info, cmd)
+	reply, err := r.tryCommand(store, cmd)
 	r.check(err)
 	return reply
 }
 
+// tryCommand sends a command once, and waits for the store's own answer. A storeclient would give
+// up a store that is slow, and leave it to the primary to ask again.
+func (r *rig) tryCommand(store int, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+	channel := r.connect(r.grid.Dialer(r.grid.Metas()[0].Name), store)
+	defer channel.Close()
+	reply, err := wire.NewStoreClient(channel).Command(r.t.Context(), cmd)
+	return reply, transport.FromError(err)
+}
+
 // raw returns a way to speak to a store as a modified client would.
 func (r *rig) raw(store int) wire.StoreClient {
+	return wire.NewStoreClient(r.connect(r.user, store))
+}
+
+func (r *rig) connect(from *transport.Dialer, store int) *grpc.ClientConn {
 	to, _ := r.grid.Node(r.nodes[store].info.Name)
-	channel, err := r.user.Dial(to)
+	channel, err := from.Dial(to)
 	r.check(err)
 	r.t.Cleanup(func() { channel.Close() })
-	return wire.NewStoreClient(channel)
+	r.eventually("the store takes a connection", func() bool {
+		channel.Connect()
+		return channel.GetState() == connectivity.Ready
+	})
+	return channel
 }
 
 func (r *rig) check(err error) {

@@ -60,7 +60,7 @@ func TestGrantsOutliveAStepOfTheStoresClock(t *testing.T) {
 
 func TestClientCannotCommandOrForgeAReceipt(t *testing.T) {
 	r := newRig(t, 0, 1)
-	_, err := r.client.Command(t.Context(), r.nodes[0].info, &wire.StoreCommand{Epoch: 9})
+	_, err := r.raw(0).Command(t.Context(), &wire.StoreCommand{Epoch: 9})
 	r.expectError("a client's command", err, wire.Unauthorized)
 
 	receipt := r.save(random(small)).Receipts[0]

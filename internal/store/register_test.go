@@ -63,7 +63,7 @@ func TestAnOrderForAnotherIncarnationDoesNothing(t *testing.T) {
 	r.restart(r.nodes[0])
 	for _, cmd := range []*wire.StoreCommand{{Delete: []*wire.CopyName{nameIn(receipt)}}, {List: &wire.ListCopies{}}} {
 		cmd.Epoch, cmd.Incarnation = 1, 1
-		_, err := r.primary.Command(t.Context(), r.nodes[0].info, cmd)
+		_, err := r.tryCommand(0, cmd)
 		r.expectError("a late order", err, wire.Changed)
 	}
 	if len(r.command(0, &wire.StoreCommand{List: &wire.ListCopies{After: receipt.Copy.Serial - 1, Through: receipt.Copy.Serial}}).Copies) != 1 {

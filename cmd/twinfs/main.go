@@ -204,6 +204,11 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 			log := a.log.With("node", name)
 			fs := vfs.Default
 			if node, ok := grid.Node(name); ok {
+				release, err := grid.ClaimMachine(node)
+				if err != nil {
+					return err
+				}
+				defer release()
 				if faults != "" {
 					faultSwitch, err := faultfs.Share(faults)
 					if err != nil {

@@ -1,6 +1,9 @@
-# X134 (open): one machine under two names counts as two
+# X134: one machine under two names counted as two
 
-- **Seen:** by a host's name and its address, which `wire.MachineOf` tells apart. Both copies of a single-site save can then go to that machine.
-- **Cause:** a machine is known only by the host in a store's address (see K2). The spellings of one IP address now count as one.
-- **Test:** `TestX134AHostsNameAndItsAddressAreOneMachine`, marked.
-- **Not tried:** having each store report its machine's identity, which changes the table of stores. Names cannot be resolved inside a transaction.
+- **Seen:** by a host's name and its address, which `wire.MachineOf` tells apart. Both copies of a single-site save could then go to that machine.
+- **Cause:** a machine is known only by the host in a node's address (see K2).
+- **Fix:** a node claims its machine under that name as it starts (`Grid.ClaimMachine`). It refuses to run if one of the same site and role runs there under another, and says what to change.
+  Resolving names would miss a machine with two addresses. `/etc/machine-id` is shared by cloned machines, and the kernel's boot ID changes.
+- **Tests:** `TestX134...`. They replace one that asked `MachineOf` to resolve names, which it cannot do inside a transaction.
+- **Cost:** such a grid's `cluster.toml` must be put right before both nodes run again. No format changes. Loopback addresses are exempt, so the lab works as before.
+- **Not covered:** virtual machines, and containers with their own networks, are taken for machines. A node of release 0.1.0 makes no claim.

@@ -3,12 +3,12 @@ package test
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -17,15 +17,34 @@ func TestT10AFileThatNobodyTouchedSinceTheBackupIsRestored(t *testing.T) {
 	restoreAfterCompaction(t, func(g *copyGrid, file string) { g.Run("backup", file) })
 }
 
-// Nothing can be noted while there is no primary, so the next one compacts files that the backup lists.
-func TestX108ABackupOfAGridWithNoPrimaryRestoresEveryUntouchedFile(t *testing.T) {
-	knownbug.Open(t, "X108")
+// Nothing can be noted while there is no primary, so the next one would compact files that the backup lists.
+func TestX108ABackupThatSucceedsRestoresEveryUntouchedFile(t *testing.T) {
 	restoreAfterCompaction(t, func(g *copyGrid, file string) {
 		g.Kill("witness", "northgate-meta2")
 		g.WaitFor("the primary to step down", inMode(status.ReadOnly))
-		g.Run("backup", "--from", "northgate-meta1", file)
+		_, err := g.Try("backup", "--from", "northgate-meta1", file)
+		g.Run("backup", "--unguarded", "--from", "northgate-meta1", file+".unguarded")
 		g.Start("witness", "northgate-meta2")
+		if err != nil {
+			g.WaitFor("single-site mode", inMode(status.SingleSite))
+			g.Run("backup", "--from", "northgate-meta1", file)
+		}
 	})
+}
+
+// The primary may have compacted files since that server's state.
+func TestX108ABackupFromAServerThatIsBehindIsRefused(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := startCopyGrid(t, "--stores=2")
+	g.Cut(gridtest.North, gridtest.South)
+	r := g.WaitFor("single-site mode", inMode(status.SingleSite))
+	behind := map[string]string{gridtest.North: gridtest.South, gridtest.South: gridtest.North}[r.LeaseSite]
+	file := filepath.Join(t.TempDir(), "backup")
+	wantRefusal(t, g.Grid, "--unguarded", "--site", behind, "backup", "--from", behind+"-meta1", file)
+	if _, err := os.Stat(file); err == nil {
+		t.Error("it left a file")
+	}
 }
 
 func restoreAfterCompaction(t *testing.T, backUp func(g *copyGrid, file string)) {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -37,7 +36,8 @@ the credentials with it.`,
 		Example: "  twinfs backup /backups/twinfs-$(date +%F)",
 		Args:    argCount(1, 1),
 	}
-	from := cmd.Flags().String("from", "", "the `server` to copy, even if it may be behind")
+	from := cmd.Flags().String("from", "", "the `server` to copy")
+	unguarded := cmd.Flags().Bool("unguarded", false, "go ahead with no primary, or from a server that is behind, though untouched files may then not be restorable")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, args []string) error {
 		dialer, err := a.operatorDialer()
@@ -53,19 +53,14 @@ the credentials with it.`,
 		if err != nil {
 			return err
 		}
-		// A backup is worth most when the grid is in trouble, so one is taken even if it takes no changes.
 		record, err := announceBackup(ctx, router)
-		if err != nil && *from == "" && !errors.Is(err, wire.Invalid) { // which is release 0.1.0's answer
-			return fmt.Errorf("telling the primary: %w; try again, or do without by naming a server with --from", err)
+		if *unguarded {
+			record = 0 // a backup is worth most when the grid is in trouble
+			cmd.PrintErrln("warning: a file that the grid has compacted since this state, or goes on to, cannot be restored from it")
+		} else if err != nil {
+			return fmt.Errorf("no backup was taken, as the primary could not be told to keep what it would list (%w); try again, or accept the risk with --unguarded", err)
 		}
-		if *from != "" {
-			record = 0
-		}
-		unannounced := err
 		summary, err := backup.Take(ctx, dialer, source, record, args[0])
-		if err == nil && unannounced != nil {
-			cmd.PrintErrf("warning: the primary was not told (%v), so a file that it goes on to compact cannot be restored from this backup\n", unannounced)
-		}
 		switch {
 		case err != nil:
 		case *asJSON:

@@ -1,7 +1,8 @@
-# X108. A backup that is taken with no primary can lose a compacted file (open)
+# X108. A backup that was taken with no primary could lose a compacted file
 
-- **Showed:** after `backup --from` of a read-only grid, which warns, the grid came back and compacted a file. After a restore it gave `EIO`.
-- **Cause:** T10's note is a change, which such a grid cannot take. A `--from` server that is behind may lack a merge too, with no warning.
-- **Fix:** none. Refusing the backup would lose more. A merged blob would have to carry its recipe, which is a new format for the stores. Taking another backup once there is a primary avoids it.
-- **Test:** `TestX108ABackupOfAGridWithNoPrimaryRestoresEveryUntouchedFile` is expected to fail.
-- **Cost:** none.
+- **Showed:** `backup --from` of a read-only grid succeeded. The grid came back and compacted a file, and after a restore that gave `EIO`. A `--from` server that was behind had the same effect, with no warning.
+- **Cause:** T10's note is a change, which such a grid cannot take, and `--from` did not wait for it.
+- **Fix:** `twinfs backup` succeeds only with a state that has the note. Otherwise it writes nothing, unless the operator accepts the risk by name, with `--unguarded`.
+- **Why no more:** a server that is behind may list blobs that were merged and deleted before the command began, so no note can guard its state. Only a recipe in each merged blob could, with a way to adopt it after a restore. That was not built.
+- **Tests:** `TestX108...`. The first used to demand that the command succeed; it now demands that a backup which succeeded restores every file.
+- **Cost:** scripts that back up a read-only grid, or one whose primary runs 0.1.0, need the flag.

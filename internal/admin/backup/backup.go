@@ -57,7 +57,7 @@ type Summary struct {
 func Source(grid *config.Grid, report *status.Report, site string) (config.Node, error) {
 	fit := slices.DeleteFunc(slices.Clone(report.Nodes), func(n status.Node) bool { return !n.InSync || n.State != status.Up })
 	if report.Primary == "" || len(fit) == 0 {
-		return config.Node{}, errors.New("no server is known to have the newest state; see `twinfs status`, or accept one with --from")
+		return config.Node{}, errors.New("no server is known to have the newest state; see `twinfs status`, or accept one with --from and --unguarded")
 	}
 	cost := func(n status.Node) int {
 		switch {
@@ -72,7 +72,7 @@ func Source(grid *config.Grid, report *status.Report, site string) (config.Node,
 	return node, nil
 }
 
-var errBehind = errors.New("it is behind the primary; try again, or choose another with --from")
+var errBehind = errors.New("it is behind the primary; try again, choose another with --from, or accept the risk with --unguarded")
 
 // Take copies a server's state, as of the given record or a later one, to path. It replaces what was there only if it succeeds.
 func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, record uint64, path string) (*Summary, error) {

@@ -134,6 +134,30 @@ func TestStaleReadsPreferTheServerThatHasACheckpoint(t *testing.T) {
 	})
 }
 
+func TestX362StaleReadsPreferTheServerWhoseCheckpointsHideLeast(t *testing.T) {
+	for name, kept := range map[string][2][]uint64{
+		"the other missed saves that the site took part in": {{4}, {6, 2}},
+		"the other was wiped between two absences":          {{6}, {6, 2}},
+		"the other's first absence began sooner":            {{6, 2}, {6, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+				g.kill(north1, north2)
+				with := func(ends []uint64) *wire.Availability {
+					a := stale(9)
+					a.Checkpoint, a.Checkpoints = ends[len(ends)-1], ends
+					return a
+				}
+				g.stand(with(kept[0]), south1)
+				g.stand(with(kept[1]), south2)
+				if got := answerer(t, r); got != "south2" {
+					t.Fatalf("%s answered", got)
+				}
+			})
+		})
+	}
+}
+
 func TestASiteThatIsLeftOutDoesNotWait(t *testing.T) {
 	scripted(t, Options{RefuseStale: true}, func(t *testing.T, g *grid, r *Router) {
 		g.kill(north1, north2)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -178,10 +179,17 @@ func (s *serverSet) isBestLeft(l *conn) bool {
 }
 
 // compareStale orders stale servers by their journals, and then by the generations that they
-// can fall back on. One that came back on an empty disk has none, and one that was away for
-// longer than its neighbour has older ones.
+// can fall back on, newest first, as a read tries them. One that came back on an empty disk has
+// fewer, and one that was away for longer than its neighbour has older ones.
 func compareStale(a, b *wire.Availability) int {
-	return cmp.Or(a.Position.Compare(b.Position), cmp.Compare(a.Checkpoint, b.Checkpoint))
+	return cmp.Or(a.Position.Compare(b.Position), slices.Compare(checkpointsOf(a), checkpointsOf(b)))
+}
+
+func checkpointsOf(a *wire.Availability) []uint64 {
+	if len(a.Checkpoints) == 0 && a.Checkpoint != 0 {
+		return []uint64{a.Checkpoint} // all that release 0.1.0 tells
+	}
+	return a.Checkpoints
 }
 
 // leftOut reports whether the grid has gone on without every server in reach,

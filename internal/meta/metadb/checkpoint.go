@@ -44,11 +44,10 @@ type Checkpoints struct {
 	lifetime   *engine.Lifetime
 	log        *slog.Logger
 
-	changing sync.Mutex   // held while one is made or removed
-	mu       sync.RWMutex // held for reading while any is read
-	list     []checkpoint // oldest first
-	oldest   atomic.Uint64
-	newest   atomic.Uint64
+	changing sync.Mutex               // held while one is made or removed
+	mu       sync.RWMutex             // held for reading while any is read
+	list     []checkpoint             // oldest first
+	ends     atomic.Pointer[[]uint64] // their last records, newest first
 }
 
 // set needs changing, unless the database is being opened.
@@ -56,13 +55,12 @@ func (c *Checkpoints) set(list []checkpoint) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.list = list
-	var oldest, newest uint64
-	if len(list) > 0 {
-		oldest, _ = strconv.ParseUint(list[0].name, 16, 64) // a stray name counts as none
-		newest, _ = strconv.ParseUint(list[len(list)-1].name, 16, 64)
+	var ends []uint64
+	for _, each := range slices.Backward(list) {
+		end, _ := strconv.ParseUint(each.name, 16, 64) // a stray name counts as none
+		ends = append(ends, end)
 	}
-	c.oldest.Store(oldest)
-	c.newest.Store(newest)
+	c.ends.Store(&ends)
 }
 
 type checkpoint struct {
@@ -74,11 +72,24 @@ type checkpoint struct {
 // BeforeGap reports whether a checkpoint is missing between this one and the next newer state.
 func (c checkpoint) BeforeGap() bool { return c.gap }
 
-// Oldest returns the last record of the oldest, or zero. It never waits.
-func (c *Checkpoints) Oldest() uint64 { return c.oldest.Load() }
+// Ends returns the last record of each, newest first. It never waits, and the caller must not change them.
+func (c *Checkpoints) Ends() []uint64 {
+	if ends := c.ends.Load(); ends != nil {
+		return *ends
+	}
+	return nil
+}
+
+// Oldest returns the last record of the oldest, or zero.
+func (c *Checkpoints) Oldest() uint64 {
+	if ends := c.Ends(); len(ends) > 0 {
+		return ends[len(ends)-1]
+	}
+	return 0
+}
 
 // Newest is Oldest for the newest.
-func (c *Checkpoints) Newest() uint64 { return c.newest.Load() }
+func (c *Checkpoints) Newest() uint64 { return cmp.Or(c.Ends()...) }
 
 // Add durably keeps the keys as the Latest view shows them, until Drop. If it fails, it leaves a gap.
 // The history must not be changed meanwhile.

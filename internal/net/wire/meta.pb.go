@@ -457,8 +457,9 @@ type Availability struct {
 	Full        bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`                                  // PRIMARY only: it refuses new files for want of space
 	// STALE only: the other server at its site has a newer journal, and is running or may
 	// only be restarting. It is worth waiting for.
-	Lagging    bool   `protobuf:"varint,50,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	Checkpoint uint64 `protobuf:"varint,51,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the last record of its oldest checkpoint, or zero if it has none
+	Lagging     bool     `protobuf:"varint,50,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Checkpoint  uint64   `protobuf:"varint,51,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`          // the last record of its oldest checkpoint, or zero if it has none
+	Checkpoints []uint64 `protobuf:"varint,53,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"` // likewise of each, newest first; release 0.1.0 sends none
 	// For how many whole seconds its disk has stood still. It answers from memory, but any other read waits.
 	DiskHungSeconds uint32 `protobuf:"varint,52,opt,name=disk_hung_seconds,json=diskHungSeconds,proto3" json:"disk_hung_seconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -570,6 +571,13 @@ func (x *Availability) GetCheckpoint() uint64 {
 		return x.Checkpoint
 	}
 	return 0
+}
+
+func (x *Availability) GetCheckpoints() []uint64 {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
 }
 
 func (x *Availability) GetDiskHungSeconds() uint32 {
@@ -4828,7 +4836,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
 	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\x12,\n" +
-	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretchJ\x04\b\x03\x10\x04\"\xc3\x03\n" +
+	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretchJ\x04\b\x03\x10\x04\"\xe5\x03\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -4842,7 +4850,8 @@ const file_meta_proto_rawDesc = "" +
 	"\alagging\x182 \x01(\bR\alagging\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x183 \x01(\x04R\n" +
-	"checkpoint\x12*\n" +
+	"checkpoint\x12 \n" +
+	"\vcheckpoints\x185 \x03(\x04R\vcheckpoints\x12*\n" +
 	"\x11disk_hung_seconds\x184 \x01(\rR\x0fdiskHungSeconds\"6\n" +
 	"\x04Role\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +

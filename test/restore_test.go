@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -35,7 +38,6 @@ func TestX108ABackupThatSucceedsRestoresEveryUntouchedFile(t *testing.T) {
 // The primary may have compacted files since that server's state.
 func TestX108ABackupFromAServerThatIsBehindIsRefused(t *testing.T) {
 	gridtest.Long(t)
-	t.Parallel()
 	g := startCopyGrid(t, "--stores=2")
 	g.Cut(gridtest.North, gridtest.South)
 	r := g.WaitFor("single-site mode", inMode(status.SingleSite))
@@ -107,6 +109,36 @@ func TestT18StoresObeyAGridThatIsRestoredFromAnOlderBackup(t *testing.T) {
 	g.Run("backup", newer)
 	restore(newer)
 	restore(older)
+}
+
+// An earlier restore, by a clock that was a day ahead, would have left the stores with such an epoch.
+func TestX363StoresObeyARestoreAfterOneByAFastClock(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	g.fill("f", 3)
+	g.waitForOneCopyAtEachSite()
+	file := filepath.Join(t.TempDir(), "backup")
+	g.Run("backup", file)
+	voters := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2", "witness"}
+	g.Wipe(voters...)
+	_, dialer, err := transport.NodeDialer(g.Config(), voters[0], config.RoleMeta)
+	g.must(err)
+	ahead := uint64(time.Now().Add(24 * time.Hour).UnixMilli())
+	for _, store := range g.Config().Stores() {
+		conn, err := dialer.Dial(store)
+		g.must(err)
+		defer conn.Close()
+		gridtest.Eventually(t, "the store to take the epoch", func() error {
+			_, err := wire.NewStoreClient(conn).Command(g.ctx, &wire.StoreCommand{Epoch: ahead})
+			return err
+		})
+	}
+	g.Run("restore", file, voters[0])
+	g.Start(voters...)
+	if r := g.WaitFor("two-site mode", inMode(status.TwoSite)); r.Epoch <= ahead {
+		t.Fatalf("the epoch is %d, and the stores have seen %d", r.Epoch, ahead)
+	}
+	g.WaitFor("the stores' inventories to be compared", func(r *status.Report) bool { return r.Healthy() && r.StoresInSurvey == 0 })
 }
 
 func TestX54TwoRestoresOfOneBackupGiveOtherUserNumbers(t *testing.T) {

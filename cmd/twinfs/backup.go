@@ -115,7 +115,11 @@ has the details.`,
 				return err
 			}
 			defer file.Close()
-			summary, err := backup.Restore(cmd.Context(), grid, args[1], meta.DatabaseDir, file, a.quietLog(cmd.Context()))
+			seen := backup.StoresEpoch(cmd.Context(), dialer)
+			if seen == 0 {
+				cmd.PrintErrln("warning: no store told its epoch; if an earlier restore was made by a clock that was ahead, start the stores and restore again")
+			}
+			summary, err := backup.Restore(cmd.Context(), grid, args[1], meta.DatabaseDir, seen, file, a.quietLog(cmd.Context()))
 			if err != nil {
 				return err
 			}

@@ -59,7 +59,7 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 	if cmd.Urgent {
 		memory = s.urgent
 	}
-	reply = &wire.StoreCommandReply{LastSerial: s.disk.LastSerial()}
+	reply = &wire.StoreCommandReply{LastSerial: s.disk.LastSerial(), Epoch: s.disk.Epoch()}
 	switch {
 	case len(cmd.Replicate) > 0:
 		reply.Results = s.replicate(ctx, memory, cmd)

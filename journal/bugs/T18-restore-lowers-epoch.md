@@ -4,4 +4,4 @@
 - **Cause:** a million was added to an epoch that was a time in seconds, which put it eleven days ahead.
 - **Fix:** the epoch is the time in milliseconds. The million is added only if the clock is behind the backup's epoch.
 - **Test:** `TestT18StoresObeyAGridThatIsRestoredFromAnOlderBackup`.
-- **Cost:** epochs have 13 digits after a restore. It still rests on the clock: one that was ahead at an earlier restore makes stores refuse commands, and loses nothing.
+- **Cost:** epochs have 13 digits after a restore. A clock that was ahead at an earlier restore is X363.

@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,21 +25,24 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
-	// epochLead is by how much a restore moves the epoch on from the backup's, if the clock is behind that.
+	// epochLead is by how much a restore moves the epoch on from the backup's or the stores', if the clock is behind that.
 	epochLead = 1_000_000
 	// termsPerEpoch turns that epoch into a Raft term that no lost voter has reached.
 	termsPerEpoch = 1 << 20
-	userSpread    = 1 << 26
+	// maxStoresEpoch keeps a store that lies from using up the terms. The clock reaches it in 2109.
+	maxStoresEpoch = 1 << 42
+	userSpread     = 1 << 26
 )
 
 // Restore fills the empty disk of a stopped metadata server from a backup, and
 // gives it a membership that names it the only server in sync. The database goes in the
-// folder databaseDir there.
-func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, in io.Reader, log *slog.Logger) (*Summary, error) {
+// folder databaseDir there. Seen is the newest epoch that the stores are known to have seen.
+func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, seen uint64, in io.Reader, log *slog.Logger) (*Summary, error) {
 	r, err := newReader(bufio.NewReader(in))
 	if err != nil {
 		return nil, err
@@ -59,11 +64,13 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, i
 	if err := os.RemoveAll(draft); err != nil {
 		return nil, err
 	}
-	epoch, seq, err := unpack(ctx, r, draft)
+	epoch, seq, err := unpack(ctx, r, draft, seen)
 	if err != nil {
 		return nil, err
 	}
-	if err := markRestored(draft, epoch, seq, time.Since(time.Unix(0, r.label.Time)), log); err != nil {
+	// By the epoch, so that numbers also pass those of an earlier restore whose clock was ahead.
+	age := time.UnixMilli(int64(epoch)).Sub(time.Unix(0, r.label.Time))
+	if err := markRestored(draft, epoch, seq, age, log); err != nil {
 		return nil, err
 	}
 	// Without the database this membership elects nobody, so a crash here only means trying again.
@@ -76,8 +83,31 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, i
 	return &Summary{Server: r.label.Server, Time: time.Unix(0, r.label.Time), Seq: seq}, durable.SyncDir(holder.Node.Data)
 }
 
+// StoresEpoch returns the newest epoch that any store which answers has seen, or zero.
+func StoresEpoch(ctx context.Context, dialer *transport.Dialer) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	stores := dialer.Grid.Stores()
+	epochs := make([]uint64, len(stores)+1)
+	var asking sync.WaitGroup
+	for i, store := range stores {
+		asking.Go(func() {
+			conn, err := dialer.Dial(store)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			if reply, err := wire.NewStoreClient(conn).Command(ctx, &wire.StoreCommand{}); err == nil && reply.Epoch < maxStoresEpoch {
+				epochs[i] = reply.Epoch
+			}
+		})
+	}
+	asking.Wait()
+	return slices.Max(epochs)
+}
+
 // unpack makes a database with the backup's keys, whose whole history is of one new epoch.
-func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err error) {
+func unpack(ctx context.Context, r *reader, dir string, seen uint64) (epoch, seq uint64, err error) {
 	first, err := r.chunk()
 	if err != nil {
 		return 0, 0, err
@@ -86,11 +116,11 @@ func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err 
 	if len(head.GetEpochs()) == 0 || head.Since != 0 {
 		return 0, 0, errDamaged
 	}
-	// Stores obey only the newest epoch that they have seen, and nobody is left who
-	// knows it. It may come from an earlier restore of this very backup, and the time
+	// Stores obey only the newest epoch that they have seen, and they may not have
+	// answered. It may come from an earlier restore of this very backup, and the time
 	// is what tells two restores apart. Elections never catch up with its milliseconds.
 	epoch = uint64(time.Now().UnixMilli())
-	if last := head.Epochs[len(head.Epochs)-1].GetEpoch(); epoch <= last {
+	if last := max(seen, head.Epochs[len(head.Epochs)-1].GetEpoch()); epoch <= last {
 		epoch = last + epochLead
 	}
 	fresh := &wire.StateHead{Seq: head.Seq, Epochs: []*wire.Position{{Epoch: epoch, Seq: 1}}}

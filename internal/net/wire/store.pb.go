@@ -1295,6 +1295,7 @@ type StoreCommandReply struct {
 	Copies        []*ListedCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	More          bool          `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	LastSerial    uint64        `protobuf:"varint,5,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest durable before the command began
+	Epoch         uint64        `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // the newest that the store has seen; release 0.1.0 does not say
 	Disk          *DiskFault    `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`                               // with a list; absent while the disk is sound
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1354,6 +1355,13 @@ func (x *StoreCommandReply) GetMore() bool {
 func (x *StoreCommandReply) GetLastSerial() uint64 {
 	if x != nil {
 		return x.LastSerial
+	}
+	return 0
+}
+
+func (x *StoreCommandReply) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1465,13 +1473,14 @@ const file_store_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\v2\x13.twinfs.v1.CopyNameR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x18\n" +
-	"\adamaged\x18) \x01(\bR\adamaged\"\xda\x01\n" +
+	"\adamaged\x18) \x01(\bR\adamaged\"\xf0\x01\n" +
 	"\x11StoreCommandReply\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.twinfs.v1.PlacedR\aresults\x12-\n" +
 	"\x06copies\x18\x03 \x03(\v2\x15.twinfs.v1.ListedCopyR\x06copies\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1f\n" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
-	"lastSerial\x12(\n" +
+	"lastSerial\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12(\n" +
 	"\x04disk\x18A \x01(\v2\x14.twinfs.v1.DiskFaultR\x04diskJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a2\xe0\x02\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +

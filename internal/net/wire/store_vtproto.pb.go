@@ -464,6 +464,7 @@ func (m *StoreCommandReply) CloneVT() *StoreCommandReply {
 	r := new(StoreCommandReply)
 	r.More = m.More
 	r.LastSerial = m.LastSerial
+	r.Epoch = m.Epoch
 	r.Disk = m.Disk.CloneVT()
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Placed, len(rhs))
@@ -1160,6 +1161,9 @@ func (this *StoreCommandReply) EqualVT(that *StoreCommandReply) bool {
 		return false
 	}
 	if this.LastSerial != that.LastSerial {
+		return false
+	}
+	if this.Epoch != that.Epoch {
 		return false
 	}
 	if !this.Disk.EqualVT(that.Disk) {
@@ -2440,6 +2444,11 @@ func (m *StoreCommandReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSerial))
 		i--
@@ -2957,6 +2966,9 @@ func (m *StoreCommandReply) SizeVT() (n int) {
 	}
 	if m.LastSerial != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSerial))
+	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -5961,6 +5973,25 @@ func (m *StoreCommandReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSerial |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -195,6 +195,9 @@ func (d *Disk) LastSerial() uint64 {
 	return peek(d, func(v *volume) uint64 { return v.index.summarize().lastSerial })
 }
 
+// Epoch returns the newest that Fence has been given.
+func (d *Disk) Epoch() uint64 { return peek(d, (*volume).epoch) }
+
 // Quarantined reports what the last audit found in quarantine.
 func (d *Disk) Quarantined() Quarantine { return peek(d, (*volume).quarantined) }
 

@@ -149,8 +149,10 @@ func (v *volume) fence(epoch uint64) error {
 	return v.checkEpoch(epoch)
 }
 
+func (v *volume) epoch() uint64 { return max(v.index.summarize().epoch, v.unloggedEpoch.Load()) }
+
 func (v *volume) checkEpoch(epoch uint64) error {
-	if seen := max(v.index.summarize().epoch, v.unloggedEpoch.Load()); epoch < seen {
+	if seen := v.epoch(); epoch < seen {
 		return wire.Errorf(wire.OldEpoch, "epoch %d has given way to %d", epoch, seen)
 	}
 	return nil

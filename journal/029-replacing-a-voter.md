@@ -15,4 +15,5 @@ counter in the certificate, which every renewal would have to carry on. Instead 
 replacement, and certificates from before it are refused. Both times come from the authority's clock.
 
 A process never goes back to an earlier entry, so copying an old file by mistake lets nobody back in while it runs.
+Since [X230](bugs/X230-voter-misses-a-replacement.md) the new machine's certificate has the time too, and is passed on.
 All of this is reasoned; the tests replace every voter under load, and bring an old machine back.

@@ -2,12 +2,15 @@ package test
 
 import (
 	"errors"
+	"log/slog"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -15,7 +18,6 @@ import (
 
 // The witness hears from the other voters all the time, and they all know of the replacement.
 func TestX230AVoterThatMissedTheNewConfigurationRefusesAReplacedOne(t *testing.T) {
-	knownbug.Open(t, "X230")
 	gridtest.Long(t)
 	const victim = "southmere-meta2"
 	g := startCopyGrid(t, "--stores=2")
@@ -40,6 +42,33 @@ func TestX230AVoterThatMissedTheNewConfigurationRefusesAReplacedOne(t *testing.T
 		}
 		return nil
 	})
+
+	// A client that has the old file is told too.
+	asClient, err := transport.NewDialer(outdated, g.Config().Credential(config.Admin), "")
+	g.must(err)
+	router := metaclient.New(metaclient.Options{Dialer: asClient, Log: slog.New(slog.DiscardHandler)})
+	defer router.Close()
+	gridtest.Eventually(t, "the client to refuse the old machine", func() error {
+		if status.Collect(g.ctx, outdated, router); asClient.Cred.Screen(asOld.Cred.Identity()) == nil {
+			return errors.New("it is still trusted")
+		}
+		return nil
+	})
+
+	// The witness remembers, with nobody left to tell it.
+	gridtest.Eventually(t, "the witness to save what it knows", func() error {
+		node, _ := outdated.Node("witness")
+		_, err := os.Stat(filepath.Join(node.Data, "successors"))
+		return err
+	})
+	_, _ = process.Process.Kill(), process.Wait()
+	g.Kill(gridtest.North, gridtest.South)
+	process = exec.Command(gridtest.Binary(t), "witness", "--config", outdated.Path())
+	g.must(process.Start())
+	gridtest.Eventually(t, "the witness to answer again", func() error { return g.ping(asPeer, witness) })
+	if g.ping(asOld, witness) == nil {
+		t.Error("the witness has forgotten")
+	}
 }
 
 func TestX231ARevocationOutlastsARestore(t *testing.T) {

@@ -99,12 +99,13 @@ func (i issuance) run(out io.Writer, grid *config.Grid, holder string, record fu
 	if err != nil {
 		return err
 	}
+	var replaced int64
 	if auth.Role(role).Server() {
 		node, ok := grid.Node(name)
 		if !ok || node.Role != role {
 			return fmt.Errorf("%s has no %s named %s; add it there first", grid.Path(), role, name)
 		}
-		site = node.Site
+		site, replaced = node.Site, node.Replaced
 	} else if _, ok := grid.SiteIndex(site); site != "" && !ok {
 		return fmt.Errorf("the grid has no site %q; choose %s or %s", site, grid.Sites[0], grid.Sites[1])
 	}
@@ -112,7 +113,7 @@ func (i issuance) run(out io.Writer, grid *config.Grid, holder string, record fu
 	if err != nil {
 		return err
 	}
-	credential, err := authority.Issue(auth.Role(role), name, site, time.Duration(i.days)*24*time.Hour)
+	credential, err := authority.IssueToSuccessor(auth.Role(role), name, site, replaced, time.Duration(i.days)*24*time.Hour)
 	if err != nil {
 		return err
 	}

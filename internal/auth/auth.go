@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -55,6 +56,8 @@ type Identity struct {
 	Serial  string    // unique to one certificate; what a revocation names
 	Issued  time.Time // to the second, by the authority's clock
 	Expires time.Time
+	// Replaced is, for a node's certificate, when its machine took another's place, in seconds since 1970, or zero.
+	Replaced int64
 
 	ShortLived  bool      // signed by a metadata server, not by the authority
 	Signer      *Identity // for a short-lived certificate that has been verified: that server
@@ -114,6 +117,9 @@ func (i Identity) subject(gridID string) pkix.Name {
 	if i.Site != "" {
 		name.Locality = []string{i.Site}
 	}
+	if i.Replaced != 0 {
+		name.SerialNumber = strconv.FormatInt(i.Replaced, 10)
+	}
 	return name
 }
 
@@ -134,6 +140,8 @@ func namedIn(cert *x509.Certificate) (Identity, error) {
 		Serial:  cert.SerialNumber.Text(16),
 		Issued:  cert.NotBefore.Add(backdating),
 		Expires: cert.NotAfter,
+
+		Replaced: replacedIn(cert),
 	}
 	if !id.Role.valid() || id.Name == "" {
 		return Identity{}, errors.New("the certificate names no twinfs role")

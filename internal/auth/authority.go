@@ -93,11 +93,16 @@ func (a *Authority) Save(path string) error { return a.bundle.save(path) }
 
 // Issue makes a credential, which exists only in memory until it is saved.
 func (a *Authority) Issue(role Role, name, site string, lifetime time.Duration) (*Credential, error) {
-	if !role.valid() || name == "" {
+	return a.issue(Identity{Role: role, Name: name, Site: site}, lifetime)
+}
+
+func (a *Authority) issue(id Identity, lifetime time.Duration) (*Credential, error) {
+	role := id.Role
+	if !role.valid() || id.Name == "" {
 		return nil, errors.New("a credential needs a name and one of the roles admin, centre, user, guest, gateway, meta, store or witness")
 	}
 	template := &x509.Certificate{
-		Subject:     Identity{Role: role, Name: name, Site: site}.subject(a.Grid()),
+		Subject:     id.subject(a.Grid()),
 		NotAfter:    time.Now().Add(lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

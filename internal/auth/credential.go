@@ -25,6 +25,8 @@ type Credential struct {
 	held   atomic.Pointer[held]
 	screen func(Identity) error // nil if all of the grid's certificates are accepted
 
+	successors successorTable
+
 	clocks  atomic.Pointer[Clocks] // nil unless it is a server's
 	renewal *renewal               // nil unless it is a short-lived certificate
 
@@ -176,6 +178,8 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	}
 	if id.ShortLived {
 		id.Signer, id.Expires = signer, c.endOf(id)
+	} else if signer == nil {
+		c.successors.note(id, cert.Raw)
 	}
 	if err := cmp.Or(id.CheckExpiry(), c.Screen(id)); err != nil {
 		return Identity{}, err
@@ -220,13 +224,13 @@ func (c *Credential) SetScreen(screen func(Identity) error) { c.screen = screen 
 
 // Screen repeats that test for a peer that has been verified. A server that fails it vouches for nobody.
 func (c *Credential) Screen(peer Identity) error {
-	if c.screen == nil {
-		return nil
-	}
 	if peer.Signer != nil {
-		if err := c.screen(*peer.Signer); err != nil {
+		if err := c.Screen(*peer.Signer); err != nil {
 			return err
 		}
+	}
+	if err := c.successors.screen(peer); err != nil || c.screen == nil {
+		return err
 	}
 	return c.screen(peer)
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
@@ -43,6 +44,7 @@ type frontend struct {
 	now        func() time.Duration
 	tasks      *tasks
 	names      *auditNames
+	successors func() *auth.Successors
 
 	keepAlives  keepAlivePacer
 	subscribers *subscribers
@@ -372,6 +374,7 @@ func (f *frontend) change(c call) {
 // send writes replies as they become ready, and the availability when it changes.
 func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 	told, toldLimit := f.driver.availability.Load(), uint32(0)
+	var toldSuccessors *auth.Successors
 	inCrowd := !c.Peer.Role.Server() // a store that was kept waiting would count as down
 	if inCrowd {
 		f.readers.turnstile.streams.Add(1)
@@ -391,6 +394,9 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
 			told, batch.Availability = now, f.driver.describe(now, f.database)
 			toldLimit = batch.Availability.InlineLimit
+		}
+		if now := f.successors(); now != toldSuccessors {
+			toldSuccessors, batch.Successors = now, now.Certificates
 		}
 		err := sendSplit(stream, batch, provisional, replies)
 		c.memory.Release(c.Who, cost.Account)
@@ -416,7 +422,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 }
 
 func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, replies []*wire.Reply) error {
-	for batch.Availability != nil || batch.Lease != nil || batch.LockQuestion != 0 || batch.Committed != nil || len(provisional)+len(replies) > 0 {
+	for batch.Availability != nil || batch.Successors != nil || batch.Lease != nil || batch.LockQuestion != 0 || batch.Committed != nil || len(provisional)+len(replies) > 0 {
 		batch.Provisional, provisional = split(provisional)
 		batch.Replies, replies = split(replies)
 		if err := stream.Send(batch); err != nil {

@@ -191,7 +191,8 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	f := &frontend{
 		driver: s.driver, database: s.database, rules: s.rules, stores: &s.stores, administer: s.administer,
 		limits: limits, now: holder.Now, tasks: s.tasks, names: names, subscribers: newSubscribers(s.driver.news),
-		readers: &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, now: holder.Now, tasks: s.tasks},
+		successors: holder.Dialer.Cred.Successors,
+		readers:    &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, now: holder.Now, tasks: s.tasks},
 	}
 	f.readers.start()
 	s.tasks.Go(func() { f.subscribers.run(s.tasks.ctx, holder.Now) })

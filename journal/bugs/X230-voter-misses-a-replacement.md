@@ -1,6 +1,9 @@
-# X230: a machine that missed the new `cluster.toml` still trusts a replaced voter (open)
+# X230: a machine that missed the new `cluster.toml` still trusted a replaced voter
 
-- **Seen:** a metadata server was replaced, and the witness was started with the old file. It went on accepting the old machine's credential, though every other voter knew better. Two processes could so vote as one member; the test does not go that far.
-- **Cause:** a replacement is recorded only in `cluster.toml` ([why](../029-replacing-a-voter.md)). For the same reason, a client with the old file cannot find the new machine.
-- **Fix:** none was tried. Peers could pass on the replaced nodes' entries, signed by the authority, and each would have to keep them on disk. Unsigned, they would let one stolen server shut out the rest.
-- **Test:** `TestX230AVoterThatMissedTheNewConfigurationRefusesAReplacedOne`, expected to fail.
+- **Seen:** a metadata server was replaced, and the witness was started with the old file. It went on accepting the old machine's credential, though every other voter knew better. Two processes could so vote as one member.
+- **Cause:** a replacement was recorded only in `cluster.toml` ([why](../029-replacing-a-voter.md)).
+- **Fix:** the new machine's certificate, and its renewals, give the time of the replacement. Whoever sees one refuses that node's earlier certificates. Voters pass them on to one another, to stores and to clients,
+  and keep them on disk. Only the authority signs them, so a stolen server cannot shut out the rest.
+- **Tests:** `TestX230...`.
+- **Cost:** a field in two messages, and a file `successors`. A process that has heard from nobody who knows cannot know; a store or client learns anew at each start. The new address is still only in `cluster.toml`.
+  Replacements that were made with release 0.1.0 count from the node's next renewal.

@@ -34,7 +34,7 @@ func Replace(grid *config.Grid, node config.Node) error {
 		return err
 	}
 	time.Sleep(time.Until(time.Unix(node.Replaced, 0)))
-	credential, err := authority.Issue(auth.Role(node.Role), node.Name, node.Site, DefaultLifetime)
+	credential, err := authority.IssueToSuccessor(auth.Role(node.Role), node.Name, node.Site, node.Replaced, DefaultLifetime)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -48,7 +49,7 @@ func (g *grpcServer) open(ctx context.Context) (stream, error) {
 	if err != nil {
 		return nil, transport.FromError(err)
 	}
-	return grpcStream{s}, nil
+	return grpcStream{s, g.dialer.Cred}, nil
 }
 
 func (g *grpcServer) close() {
@@ -58,12 +59,16 @@ func (g *grpcServer) close() {
 	}
 }
 
-type grpcStream struct{ wire.Meta_CallsClient }
+type grpcStream struct {
+	wire.Meta_CallsClient
+	cred *auth.Credential
+}
 
 func (s grpcStream) Recv() (*wire.Replies, error) {
 	batch, err := s.Meta_CallsClient.Recv()
 	switch err {
 	case nil:
+		s.cred.LearnSuccessors(batch.Successors)
 		return batch, nil
 	case io.EOF:
 		return nil, wire.Errorf(wire.Unreachable, "the server ended the stream")

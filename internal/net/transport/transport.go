@@ -215,7 +215,7 @@ func checkReplaced(grid *config.Grid, id auth.Identity) error {
 	if !id.Role.Server() || id.Issued.Unix() >= grid.Current(config.Node{Name: id.Name, Role: string(id.Role)}).Replaced {
 		return nil
 	}
-	return wire.Errorf(wire.Unauthorized, "%s has been replaced, and this credential is the old machine's", id.Holder())
+	return auth.Replaced(id)
 }
 
 func names(id auth.Identity, node config.Node) bool {

@@ -345,7 +345,8 @@ type Replies struct {
 	LockQuestion uint64      `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
 	// The nanoseconds by which the server has lengthened the gap between its words to a waiting client,
 	// as it does while a crowd is waiting. Pings would only add to its work.
-	KeepAliveStretch int64 `protobuf:"varint,21,opt,name=keep_alive_stretch,json=keepAliveStretch,proto3" json:"keep_alive_stretch,omitempty"`
+	KeepAliveStretch int64    `protobuf:"varint,21,opt,name=keep_alive_stretch,json=keepAliveStretch,proto3" json:"keep_alive_stretch,omitempty"`
+	Successors       [][]byte `protobuf:"bytes,36,rep,name=successors,proto3" json:"successors,omitempty"` // the certificates of machines that have replaced others: first, and on a change
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -441,6 +442,13 @@ func (x *Replies) GetKeepAliveStretch() int64 {
 		return x.KeepAliveStretch
 	}
 	return 0
+}
+
+func (x *Replies) GetSuccessors() [][]byte {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
 }
 
 // Availability is what a server can do for a client just now.
@@ -4826,7 +4834,7 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
 	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x1c\n" +
-	"\twithdrawn\x18P \x03(\x04R\twithdrawnJ\x04\b\x02\x10\x03\"\x92\x03\n" +
+	"\twithdrawn\x18P \x03(\x04R\twithdrawnJ\x04\b\x02\x10\x03\"\xb2\x03\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
@@ -4836,7 +4844,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
 	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\x12,\n" +
-	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretchJ\x04\b\x03\x10\x04\"\xe5\x03\n" +
+	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretch\x12\x1e\n" +
+	"\n" +
+	"successors\x18$ \x03(\fR\n" +
+	"successorsJ\x04\b\x03\x10\x04\"\xe5\x03\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

@@ -91,6 +91,15 @@ func (m *Replies) CloneVT() *Replies {
 		}
 		r.Provisional = tmpContainer
 	}
+	if rhs := m.Successors; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Successors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1868,6 +1877,15 @@ func (this *Replies) EqualVT(that *Replies) bool {
 	}
 	if this.KeepAliveStretch != that.KeepAliveStretch {
 		return false
+	}
+	if len(this.Successors) != len(that.Successors) {
+		return false
+	}
+	for i, vx := range this.Successors {
+		vy := that.Successors[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4883,6 +4901,17 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Successors) > 0 {
+		for iNdEx := len(m.Successors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Successors[iNdEx])
+			copy(dAtA[i:], m.Successors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Successors[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.KeepAliveStretch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepAliveStretch))
@@ -9843,6 +9872,12 @@ func (m *Replies) SizeVT() (n int) {
 	if m.KeepAliveStretch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepAliveStretch))
 	}
+	if len(m.Successors) > 0 {
+		for _, b := range m.Successors {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12389,6 +12424,38 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successors", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Successors = append(m.Successors, make([]byte, postIndex-iNdEx))
+			copy(m.Successors[len(m.Successors)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,6 +68,7 @@ type PeerMessage struct {
 	Ack           *Ack                   `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"` // to the primary, and at the other site also to the sender's neighbour
 	Relay         *Relay                 `protobuf:"bytes,7,opt,name=relay,proto3" json:"relay,omitempty"`
 	Tail          *Tail                  `protobuf:"bytes,8,opt,name=tail,proto3" json:"tail,omitempty"`
+	Successors    [][]byte               `protobuf:"bytes,9,rep,name=successors,proto3" json:"successors,omitempty"` // as in Replies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +155,13 @@ func (x *PeerMessage) GetRelay() *Relay {
 func (x *PeerMessage) GetTail() *Tail {
 	if x != nil {
 		return x.Tail
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSuccessors() [][]byte {
+	if x != nil {
+		return x.Successors
 	}
 	return nil
 }
@@ -1512,7 +1520,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fstatus.proto\x1a\vstate.proto\"\f\n" +
 	"\n" +
-	"PeerClosed\"\x93\x02\n" +
+	"PeerClosed\"\xb3\x02\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x17\n" +
@@ -1521,7 +1529,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06append\x18\x05 \x01(\v2\x11.twinfs.v1.AppendR\x06append\x12 \n" +
 	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\x12&\n" +
 	"\x05relay\x18\a \x01(\v2\x10.twinfs.v1.RelayR\x05relay\x12#\n" +
-	"\x04tail\x18\b \x01(\v2\x0f.twinfs.v1.TailR\x04tail\"\\\n" +
+	"\x04tail\x18\b \x01(\v2\x0f.twinfs.v1.TailR\x04tail\x12\x1e\n" +
+	"\n" +
+	"successors\x18\t \x03(\fR\n" +
+	"successors\"\\\n" +
 	"\x04Tail\x12'\n" +
 	"\x04prev\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04prev\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.twinfs.v1.RecordR\arecords\"\x85\x01\n" +

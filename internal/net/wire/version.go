@@ -21,6 +21,7 @@ import "time"
 //   - A voter says when it is saving its log, a cut-off server offers its records to its neighbour, and
 //     a forced membership says if the neighbour was silent. One key ends all sessions.
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
+//   - Servers pass on the certificates of machines that have replaced others.
 //   - A grant can hide parts of blobs.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.
 const (

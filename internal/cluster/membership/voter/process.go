@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
@@ -49,6 +50,7 @@ type Process struct {
 	reports  [membership.Voters]atomic.Pointer[diskReport]
 
 	supervisor *supervisor
+	kept       *auth.Successors // as on disk
 }
 
 // Open claims the named voter's data folder and port.
@@ -72,6 +74,7 @@ func Open(grid *config.Grid, name, role string, fs vfs.FS, log *slog.Logger) (*P
 	if h.claim, err = config.ClaimDataDir(fs, node.Data, grid.ID, name); err != nil {
 		return nil, err
 	}
+	h.loadSuccessors()
 	if h.listener, err = transport.Listen(node); err != nil {
 		return nil, errors.Join(err, h.claim.Close())
 	}

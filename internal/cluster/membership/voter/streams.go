@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
@@ -77,6 +78,7 @@ func (h *Process) runVoter(ctx context.Context) error {
 		if err := h.Disk.Broken(); err != nil {
 			return err
 		}
+		h.keepSuccessors()
 		select {
 		case <-tick:
 		case <-ctx.Done():
@@ -95,7 +97,7 @@ func (h *Process) carry(ctx context.Context, to membership.ID, class transport.C
 	defer conn.Close()
 	var complained time.Time
 	for {
-		err := pour(ctx, wire.NewPeerClient(conn), queue)
+		err := h.pour(ctx, wire.NewPeerClient(conn), queue)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -110,16 +112,19 @@ func (h *Process) carry(ctx context.Context, to membership.ID, class transport.C
 	}
 }
 
-func pour(ctx context.Context, peer wire.PeerClient, queue lane) error {
+func (h *Process) pour(ctx context.Context, peer wire.PeerClient, queue lane) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := peer.Send(ctx)
 	if err != nil {
 		return err
 	}
-	for {
+	for told := (*auth.Successors)(nil); ; {
 		select {
 		case m := <-queue:
+			if now := h.Dialer.Cred.Successors(); now != told && m.Gossip != nil {
+				told, m.Successors = now, now.Certificates
+			}
 			if stream.Send(m) != nil {
 				_, err := stream.CloseAndRecv()
 				return err
@@ -154,6 +159,7 @@ func (in *inbox) Send(stream wire.Peer_SendServer) error {
 		if from == membership.Witness && (m.Append != nil || m.Ack != nil || m.Relay != nil || m.Tail != nil) {
 			return transport.Error(wire.Errorf(wire.Unauthorized, "the witness may only vote"))
 		}
+		in.holder.Dialer.Cred.LearnSuccessors(m.Successors)
 		m.From = uint32(from)
 		in.deliver(m)
 		if m.Gossip != nil && in.holder.Now()-time.Duration(in.ticked.Load()) > 2*membership.Tick {

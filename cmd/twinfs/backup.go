@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/admin/backup"
+	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
@@ -125,7 +126,9 @@ has the details.`,
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the metadata of %s.\n"+
 				"Start all four metadata servers and the witness. Then `twinfs fsck` lists the files whose contents are gone.\n"+
-				"No store deletes anything until `twinfs node release SITE`.\n", args[1], summary.Time.Format(time.RFC3339))
+				"No store deletes anything until `twinfs node release SITE`.\n"+
+				"Access keys that were revoked since then work again, and so do credentials that %s does not list; revoke them again.\n",
+				args[1], summary.Time.Format(time.RFC3339), revocations.Path(grid))
 			return err
 		},
 	}

@@ -22,7 +22,7 @@ func centreCommand(a *app) *cobra.Command {
 		if err := unmapAll(r, args[0]); err != nil {
 			return err
 		}
-		return r.change(&wire.AccountChange{Op: &wire.AccountChange_RemoveCentre{RemoveCentre: args[0]}})
+		return r.revoke(&wire.AccountChange{Op: &wire.AccountChange_RemoveCentre{RemoveCentre: args[0]}}, "centre/"+args[0], "")
 	})
 	list := registryListing(a, &cobra.Command{
 		Use:     "list",

@@ -167,7 +167,7 @@ func revokeCredential(r *registry, args []string, unlisted bool) error {
 			return err
 		}
 	}
-	return r.change(&wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: op}})
+	return r.revoke(&wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: op}}, op.Holder, op.Serial)
 }
 
 // checkKnown makes sure that there is such a holder, and that it has the serial if one is given.

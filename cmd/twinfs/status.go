@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/agent"
@@ -110,11 +111,19 @@ Without --lose, it only says what would be lost.`,
 		if *lose == "" {
 			return fmt.Errorf("nothing was done, as the loss is not confirmed; to accept it, add --lose %s", plan.Lose)
 		}
+		revoked, err := revocations.Load(grid)
+		if err != nil {
+			return err
+		}
 		report, err := plan.Force(ctx, router)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Credentials that were revoked while %s was alone work again; revoke them again.\n", plan.Lose)
+		if err := (&registry{ctx, grid, router, cmd.OutOrStdout()}).revokeAgain(revoked); err != nil {
+			return fmt.Errorf("%s is promoted, but some of the revocations in %s may be undone (%w); make them again", args[0], revocations.Path(grid), err)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Access keys that were revoked while %s was alone work again, and so do credentials that %s does not list; revoke them again.\n",
+			plan.Lose, revocations.Path(grid))
 		return announceLease(cmd, report)
 	})
 }

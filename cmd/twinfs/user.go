@@ -21,7 +21,7 @@ func userCommand(a *app) *cobra.Command {
 		Example: "  twinfs user remove ada",
 		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
-		return r.change(&wire.AccountChange{Op: &wire.AccountChange_RemoveUser{RemoveUser: args[0]}})
+		return r.revoke(&wire.AccountChange{Op: &wire.AccountChange_RemoveUser{RemoveUser: args[0]}}, "user/"+args[0], "")
 	})
 	list := registryListing(a, &cobra.Command{
 		Use:     "list",

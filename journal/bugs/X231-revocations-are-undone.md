@@ -1,6 +1,8 @@
-# X231: a restore or a forced promotion undoes later revocations (open)
+# X231: a restore or a forced promotion undid later revocations
 
 - **Seen:** a revoked user could make changes again after a restore from an earlier backup, and after a promotion that gave up the site which had recorded the revocation, even once that site was back.
-- **Cause:** revocations are rows of the metadata, and go back with it. `twinfs salvage` compares only files.
-- **Fix:** none was tried. It takes a record outside the grid, such as a list beside `authority.pem` that both commands replay. Reading the history that was given up would help only if its site returns.
-- **Tests:** `TestX231ARevocationOutlastsARestore` and `TestX231ARevocationOutlastsAForcedPromotion`, expected to fail.
+- **Cause:** revocations are rows of the metadata, and went back with it.
+- **Fix:** `credential revoke`, `user remove` and `centre remove` also add a line to the file `revocations` beside `cluster.toml`. A restore makes the missing ones in its first record, and `twinfs promote` as soon as it has a primary.
+- **Tests:** `TestX231...`.
+- **Cost:** those commands fail, having revoked, if they cannot write there. The file must be copied to where a restore is run. If all of a holder's credentials are revoked again, so are any that the lost history issued after that.
+- **Left:** [X361](X361-revoked-keys-come-back.md).

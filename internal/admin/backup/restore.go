@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/admin/revocations"
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
@@ -50,6 +52,10 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 	if r.label.Grid != grid.ID {
 		return nil, fmt.Errorf("the backup is of another grid (%s, not %s); use that grid's cluster.toml and credentials", r.label.Grid, grid.ID)
 	}
+	revoked, err := revocations.Load(grid)
+	if err != nil {
+		return nil, err
+	}
 	holder, err := voter.Open(grid, name, config.RoleMeta, vfs.Default, log)
 	if err != nil {
 		return nil, err
@@ -70,7 +76,7 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 	}
 	// By the epoch, so that numbers also pass those of an earlier restore whose clock was ahead.
 	age := time.UnixMilli(int64(epoch)).Sub(time.Unix(0, r.label.Time))
-	if err := markRestored(draft, epoch, seq, age, log); err != nil {
+	if err := markRestored(draft, epoch, seq, age, revoked, log); err != nil {
 		return nil, err
 	}
 	// Without the database this membership elects nobody, so a crash here only means trying again.
@@ -138,7 +144,7 @@ func unpack(ctx context.Context, r *reader, dir string, seen uint64) (epoch, seq
 //
 // It also ends the backup's sessions. A client that outlived the restore would believe in
 // locks that the backup lacks, and the primary would free nothing while it awaited the rest.
-func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Logger) error {
+func markRestored(dir string, epoch, seq uint64, age time.Duration, revoked []revocations.Entry, log *slog.Logger) error {
 	l, err := metadb.Open(vfs.Default, dir, metadb.Options{CacheBytes: 64 << 20, Log: log})
 	if err != nil {
 		return err
@@ -150,11 +156,25 @@ func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Lo
 	accounts.SkipNumbers(tx, rand.Uint32N(userSpread))
 	catalog.KeepOrphans(tx, 0)
 	catalog.KeepOrphans(tx, 1)
-	if err = errors.Join(namespace.EndAllSessions(tx), view.Close()); err == nil {
+	if err = errors.Join(namespace.EndAllSessions(tx), revokeAgain(tx, revoked), view.Close()); err == nil {
 		l.Append([]*wire.Record{{Epoch: epoch, Seq: seq + 1, Changes: tx.Changes()}})
 		l.Commit(seq + 1)
 	}
 	return errors.Join(err, l.Close())
+}
+
+// revokeAgain makes the revocations that came after the backup.
+func revokeAgain(tx kv.Txn, revoked []revocations.Entry) error {
+	for _, entry := range revoked {
+		holder, err := accounts.LoadHolder(tx, entry.Holder)
+		if err == nil && !entry.In(holder) {
+			err = accounts.Change(tx, auth.Identity{Role: auth.RoleAdmin}, max(entry.Time, time.Now().UnixNano()), entry.Change())
+		}
+		if err != nil {
+			return fmt.Errorf("revoking %s again: %w", entry.Holder, err)
+		}
+	}
+	return nil
 }
 
 func soleMembership(holder *voter.Process, epoch uint64) *wire.MembershipLog {

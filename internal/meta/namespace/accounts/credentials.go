@@ -14,7 +14,8 @@ import (
 // revoked stays for good, since the access keys that it made would otherwise work again.
 const forgetAfter = 366 * 24 * time.Hour
 
-func loadHolder(r kv.Reader, name string) (*wire.Holder, error) {
+// LoadHolder returns what the grid knows of a holder's credentials.
+func LoadHolder(r kv.Reader, name string) (*wire.Holder, error) {
 	holder := &wire.Holder{Name: name}
 	_, err := get(r, nameKey(holderTable, name), holder)
 	return holder, err
@@ -45,7 +46,7 @@ func checkRevoked(r kv.Reader, peer auth.Identity) error {
 		}
 		return err
 	}
-	holder, err := loadHolder(r, peer.Account())
+	holder, err := LoadHolder(r, peer.Account())
 	if peer.TokenIssued != 0 {
 		if err == nil && peer.TokenIssued <= holder.TokensRevoked {
 			return wire.Errorf(wire.Unauthorized, "the tokens of %s were revoked; log in again", holder.Name)
@@ -68,7 +69,7 @@ func (e editor) editHolder(name string, edit func(*wire.Holder) error) error {
 	if !slices.Contains(roles, auth.Role(role)) || CheckName(rest) != nil {
 		return wire.Errorf(wire.Invalid, "%.80q is not a role and a name, such as user/ada", name)
 	}
-	holder, err := loadHolder(e.tx, name)
+	holder, err := LoadHolder(e.tx, name)
 	if err != nil {
 		return err
 	}

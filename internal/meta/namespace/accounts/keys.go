@@ -174,7 +174,7 @@ func (e editor) addKey(owner string, asked *wire.AccessKey) error {
 	if len(keyIDs(e.tx, owner)) >= MaxKeys {
 		return wire.Errorf(wire.OverLimit, "%s has %d access keys; revoke one first", owner, MaxKeys)
 	}
-	holder, err := loadHolder(e.tx, owner)
+	holder, err := LoadHolder(e.tx, owner)
 	if err != nil {
 		return err
 	}

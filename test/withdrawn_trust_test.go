@@ -1,11 +1,13 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
@@ -72,22 +74,38 @@ func TestX230AVoterThatMissedTheNewConfigurationRefusesAReplacedOne(t *testing.T
 }
 
 func TestX231ARevocationOutlastsARestore(t *testing.T) {
-	knownbug.Open(t, "X231")
 	g := startGridWithAda(t)
 	file := filepath.Join(t.TempDir(), "backup")
 	g.Run("backup", file)
 	g.revokeAda()
+	g.startAgainFrom(file)
+	wantRefusal(t, g.Grid, "revoked", "--credential=ada", "mkdir", "/after")
+}
+
+func TestX361ARevokedAccessKeyStaysSoAfterARestore(t *testing.T) {
+	knownbug.Open(t, "X361")
+	g := startGridWithAda(t)
+	var key struct{ ID string }
+	g.must(json.Unmarshal([]byte(g.Run("--credential=ada", "s3", "key", "create", "--json")), &key))
+	file := filepath.Join(t.TempDir(), "backup")
+	g.Run("backup", file)
+	g.Run("--credential=ada", "s3", "key", "revoke", key.ID)
+	g.startAgainFrom(file)
+	if keys := g.Run("--credential=ada", "s3", "key", "list"); strings.Contains(keys, key.ID) {
+		t.Errorf("the key is back:\n%s", keys)
+	}
+}
+
+func (g *copyGrid) startAgainFrom(backup string) {
 	voters := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2", "witness"}
 	g.Wipe(voters...)
-	g.Run("restore", file, "northgate-meta1")
+	g.Run("restore", backup, "northgate-meta1")
 	g.Start(voters...)
 	g.WaitHealthy()
-	wantRefusal(t, g.Grid, "revoked", "--credential=ada", "mkdir", "/after")
 }
 
 // The site that knew of the revocation even comes back.
 func TestX231ARevocationOutlastsAForcedPromotion(t *testing.T) {
-	knownbug.Open(t, "X231")
 	g := startGridWithAda(t)
 	g.Kill(gridtest.North)
 	g.WaitFor("single-site mode", inMode(status.SingleSite))

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/admin/revocations"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// revoke makes a change that revokes one of a holder's credentials, or with no serial all, and lists it outside the grid.
+func (r *registry) revoke(change *wire.AccountChange, holder, serial string) error {
+	err := r.change(change)
+	if err != nil {
+		return err
+	}
+	entry := revocations.Entry{Holder: holder, Serial: serial}
+	if serial == "" {
+		var table *wire.AccountReply
+		table, err = r.table(wire.AccountQuery_HOLDERS, "")
+		entry.Time = holderIn(table, holder).GetTokensRevoked()
+	}
+	if err == nil {
+		err = revocations.Add(r.grid, entry)
+	}
+	if err != nil {
+		return fmt.Errorf("that is done, but a restore or a forced promotion would undo it, as it could not be listed (%w); put that right, and run `twinfs credential revoke %s`",
+			err, strings.TrimSpace(holder+" "+serial))
+	}
+	return nil
+}
+
+// revokeAgain makes those of the listed revocations that the grid has lost. It waits a while
+// for changes to be taken, since a server that has just been promoted needs another to catch up.
+func (r *registry) revokeAgain(list []revocations.Entry) error {
+	for end := time.Now().Add(time.Minute); ; {
+		err := r.revokeMissing(list)
+		if kind := wire.KindOf(err); err == nil || kind != wire.ReadOnly && kind != wire.Unreachable || time.Now().After(end) || !wait.Sleep(r.ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func (r *registry) revokeMissing(list []revocations.Entry) error {
+	if len(list) == 0 {
+		return nil
+	}
+	table, err := r.table(wire.AccountQuery_HOLDERS, "")
+	if err != nil {
+		return err
+	}
+	for _, entry := range list {
+		if entry.In(holderIn(table, entry.Holder)) {
+			continue
+		}
+		if failure := r.change(entry.Change()); failure != nil {
+			if err = failure; !errors.Is(err, wire.Invalid) { // as when it is the caller's own, which need not stop the rest
+				return err
+			}
+			continue
+		}
+		fmt.Fprintf(r.out, "revoked again: %s\n", strings.TrimSpace(entry.Holder+" "+entry.Serial))
+	}
+	return err
+}
+
+func holderIn(table *wire.AccountReply, name string) *wire.Holder {
+	if i := slices.IndexFunc(table.GetHolders(), func(h *wire.Holder) bool { return h.Name == name }); i >= 0 {
+		return table.Holders[i]
+	}
+	return nil
+}

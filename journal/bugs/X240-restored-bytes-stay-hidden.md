@@ -5,4 +5,4 @@
 - **Fix:** the reply to either brings an amended grant, if the one that was sent hides some of that generation (`uncover`).
 - **Test:** `TestX240AnOpenFileReadsRestoredBytesThatHaveGoneAgain`.
 - **Cost:** a lock, or a save by a private reader, goes through the file's extents if its grant hides anything.
-- **Left:** a Go client of 0.1.0 ignores the amended grant. It is refused those bytes until it opens the file again, and may be shown zeros for inline ones.
+- **Left:** a Go client of 0.1.0 ignores the amended grant. See [X243](X243-older-clients-and-restored-bytes.md).

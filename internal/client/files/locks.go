@@ -324,8 +324,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	if epoch.Ended() {
 		return errLocksLost
 	}
-	h.access.amend(reply)
-	return h.moveTo(context.WithoutCancel(ctx), openReplyOf(reply, 0).askedAt(asked))
+	return h.moveTo(context.WithoutCancel(ctx), h.access.amend(reply).askedAt(asked))
 }
 
 func (h *Handle) lockRequest(epoch metaclient.LockEpoch, l *wire.Lock) *wire.Request {

@@ -69,6 +69,8 @@ func (c *call) hidden(n *inode) ([]wire.BlobRange, error) {
 
 // uncover amends a grant that hides some of the generation to which a save or a lock takes its
 // holder, as it may once a version is restored. By its renewal those bytes may have gone again.
+// The layout is then marked as withheld. A client that takes the grant knows better, and one of release 0.1.0,
+// which does not, must ask for the layout again, and so gets a grant that goes with it.
 func (c *call) uncover(n *inode, g *wire.Grant) error {
 	before := g.HiddenRanges()
 	if len(before) == 0 || c.shadow != nil || c.held(n, g)&mayRead == 0 {
@@ -82,7 +84,7 @@ func (c *call) uncover(n *inode, g *wire.Grant) error {
 	g.Hidden, g.HiddenSeal = nil, nil
 	g.Hide(hidden)
 	c.env.Seal.SealGrant(g)
-	c.reply.Grant = g
+	c.reply.Grant, c.reply.Layout.Withheld, c.reply.Layout.WithGrant = g, true, true
 	return nil
 }
 

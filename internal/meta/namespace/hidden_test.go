@@ -80,6 +80,31 @@ func TestX211WhoeverMayOnlyWriteSeesNoChecksum(t *testing.T) {
 	}
 }
 
+// Release 0.1.0's client keeps any layout that is not withheld, and takes inline bytes from its grant's renewals.
+// Those blank what the grant hides, so it must not keep a layout that uses any of that.
+func TestX243AnOlderClientIsShownNoLayoutThatItsGrantHides(t *testing.T) {
+	c := newCampus(t)
+	ada := c.ada
+	c.keepVersions("", time.Hour)
+	ada.create("f", 0o600)
+	ada.ok(ada.appendOf(ada.ref("f"), nil, "first second"))
+	ada.cut("f", 5)
+	opened := ada.ok(&wire.Open{File: ada.ref("f"), Read: true, Write: true})
+	ada.ok(ada.revertOf("f", len(ada.historyOf("f")[0].Versions)-1))
+	for name, reply := range map[string]*wire.Reply{
+		"a save": ada.ok(&wire.Save{File: ada.ref("f"), Grant: opened.Grant}),
+		"a lock": ada.ok(&wire.SetLock{File: ada.ref("f"), Grant: opened.Grant, Lock: &wire.Lock{Kind: wire.Lock_SHARED, Flock: true}}),
+	} {
+		if l := reply.Layout; textOf(l) != "first second" || !l.Withheld || !l.WithGrant || len(reply.Grant.GetHidden()) > 0 {
+			t.Errorf("%s gave %v", name, reply)
+		}
+	}
+	again := ada.ok(&wire.Open{File: ada.ref("f"), Held: opened.Grant})
+	if again.Layout.Withheld || textOf(again.Layout) != "first second" || len(again.Grant.Hidden) > 0 {
+		t.Errorf("asking again gave %v", again)
+	}
+}
+
 // Mallory may read a version from before the secret, and passes its grant off as an open of the file from then.
 func TestX242AVersionsGrantUncoversNothingThatTheFileHadLater(t *testing.T) {
 	c := newCampus(t)

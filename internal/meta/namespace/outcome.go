@@ -225,12 +225,10 @@ func (c *call) present(res result, req *wire.Request) error {
 	if id := wire.RangeLeaseIn(req); id != 0 && res.file != nil && !req.GetSave().GetLease().GetLast() {
 		c.showLease(res.file.ino, id)
 	}
-	if res.show&showLayout != 0 && !c.brief {
-		if err := c.uncover(res.file, cmp.Or(req.GetSave().GetGrant(), req.GetSetLock().GetGrant())); err != nil {
-			return err
-		}
+	if err := c.show(res, 0); err != nil || c.reply.Layout == nil || c.reply.Layout.Withheld {
+		return err
 	}
-	return c.show(res, 0)
+	return c.uncover(res.file, cmp.Or(req.GetSave().GetGrant(), req.GetSetLock().GetGrant()))
 }
 
 // show puts a file in the reply, with its layout from the given offset.

@@ -853,13 +853,15 @@ func (x *Extent) GetBlobOffset() uint64 {
 
 // Layout says where one generation's bytes are. What no extent covers is a hole.
 type Layout struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // rises whenever the extents change, compaction included
-	Extents       []*Extent              `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`  // in order of offset
-	Blobs         []*Blob                `protobuf:"bytes,3,rep,name=blobs,proto3" json:"blobs,omitempty"`
-	MoreFrom      uint64                 `protobuf:"varint,4,opt,name=more_from,json=moreFrom,proto3" json:"more_from,omitempty"` // if not zero, ask again from this offset for the rest
-	Sites         uint32                 `protobuf:"varint,5,opt,name=sites,proto3" json:"sites,omitempty"`                       // the Sites that hold the whole generation
-	Withheld      bool                   `protobuf:"varint,6,opt,name=withheld,proto3" json:"withheld,omitempty"`                 // the extents or the inline bytes are left out, so it cannot be read by
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // rises whenever the extents change, compaction included
+	Extents  []*Extent              `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`  // in order of offset
+	Blobs    []*Blob                `protobuf:"bytes,3,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	MoreFrom uint64                 `protobuf:"varint,4,opt,name=more_from,json=moreFrom,proto3" json:"more_from,omitempty"` // if not zero, ask again from this offset for the rest
+	Sites    uint32                 `protobuf:"varint,5,opt,name=sites,proto3" json:"sites,omitempty"`                       // the Sites that hold the whole generation
+	Withheld bool                   `protobuf:"varint,6,opt,name=withheld,proto3" json:"withheld,omitempty"`                 // the extents or the inline bytes are left out, so it cannot be read by
+	// Nothing is left out after all, for a client that takes the amended grant in the same reply.
+	WithGrant     bool `protobuf:"varint,380,opt,name=with_grant,json=withGrant,proto3" json:"with_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (x *Layout) GetSites() uint32 {
 func (x *Layout) GetWithheld() bool {
 	if x != nil {
 		return x.Withheld
+	}
+	return false
+}
+
+func (x *Layout) GetWithGrant() bool {
+	if x != nil {
+		return x.WithGrant
 	}
 	return false
 }
@@ -1522,14 +1531,16 @@ const file_types_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04blob\x18\x03 \x01(\rR\x04blob\x12\x1f\n" +
 	"\vblob_offset\x18\x04 \x01(\x04R\n" +
-	"blobOffset\"\xc5\x01\n" +
+	"blobOffset\"\xe5\x01\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aextents\x18\x02 \x03(\v2\x11.twinfs.v1.ExtentR\aextents\x12%\n" +
 	"\x05blobs\x18\x03 \x03(\v2\x0f.twinfs.v1.BlobR\x05blobs\x12\x1b\n" +
 	"\tmore_from\x18\x04 \x01(\x04R\bmoreFrom\x12\x14\n" +
 	"\x05sites\x18\x05 \x01(\rR\x05sites\x12\x1a\n" +
-	"\bwithheld\x18\x06 \x01(\bR\bwithheld\"\xe4\x01\n" +
+	"\bwithheld\x18\x06 \x01(\bR\bwithheld\x12\x1e\n" +
+	"\n" +
+	"with_grant\x18\xfc\x02 \x01(\bR\twithGrant\"\xe4\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x12\n" +

@@ -236,6 +236,7 @@ func (m *Layout) CloneVT() *Layout {
 	r.MoreFrom = m.MoreFrom
 	r.Sites = m.Sites
 	r.Withheld = m.Withheld
+	r.WithGrant = m.WithGrant
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -766,6 +767,9 @@ func (this *Layout) EqualVT(that *Layout) bool {
 		return false
 	}
 	if this.Withheld != that.Withheld {
+		return false
+	}
+	if this.WithGrant != that.WithGrant {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1564,6 +1568,18 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithGrant {
+		i--
+		if m.WithGrant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Withheld {
 		i--
 		if m.Withheld {
@@ -2308,6 +2324,9 @@ func (m *Layout) SizeVT() (n int) {
 	}
 	if m.Withheld {
 		n += 2
+	}
+	if m.WithGrant {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3991,6 +4010,26 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Withheld = bool(v != 0)
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithGrant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithGrant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,8 +22,8 @@ import "time"
 //     a forced membership says if the neighbour was silent. One key ends all sessions.
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
 //   - Servers pass on the certificates of machines that have replaced others.
-//   - A grant can hide parts of blobs.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.
+//   - A grant can hide parts of blobs, and a layout can depend on an amended one (Layout.with_grant).
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

@@ -1,8 +1,12 @@
-# X162, X164. A holder's backlog is waited for too briefly, and too long (open)
+# X162, X164. A holder's backlog is waited for too briefly, and too long (fixed in part)
 
-- **Showed.** In the table of leases. X162: answered work is lost if it is queued for over a minute while another client wants the directory, or for over 5 s while a quota or an account is changed.
+- **Showed.** X162: answered work was lost if it was queued for over a minute while another client wanted the directory, or for over 5 s while a quota or an account was changed. A burst of saves on a narrow path was enough.
   X164, which came with the fix of [L2](L2-a-recall-runs-out-on-a-resting-user.md): a modified client that sends a change a second keeps others from a directory that it holds for that minute.
-- **Cause.** One bound serves both. The primary cannot tell a backlog from a pretence: a modified client can send the same bytes at the same pace, with any echo. A longer bound makes X164 worse, and a shorter one X162.
-- **Tried.** The minute, and no holds afterwards for nine times as long as was taken.
-- **Left to try.** Let answered changes overtake their holder's saves, in the client's window and on a stream of their own, so that a few seconds always suffice. A session's changes are ordered by their one stream today.
-- **Tests.** `TestX162...` and `TestX164...` in `internal/meta/leases`, both marked as expected to fail.
+- **Cause.** Answered work shared one stream with up to 48 MiB of saves, and one bound on a recall serves both the honest and the false.
+- **Fix.** A client never has answered work and a backlog together (`metaclient/backlog.go`). It answers nothing while its unfinished changes are over 96 KiB, or over what it has just committed in a quarter of a second if that is more.
+  A save that would pass that first waits for all that has been answered, and takes no deferred creation or attributes along. So a steady path of 250 kbit/s meets even the 5 s.
+- **Cost.** Behind a backlog, changes wait for the primary as on a strict mount, and the saves of a sudden burst wait for one more commit.
+- **What remains cannot be fixed for both.** A path can collapse, or the primary stall, just after an answer, for any time. Whoever then looks must wait, or be shown a directory without the change, or have it dropped.
+  The second is a wrong answer. And a modified client can send exactly what that honest one does, at the same moments. So whatever time saves the one is given to the other: with a bound X162 remains, and with none X164 lasts for ever.
+- **Tried for X164.** The minute, and no holds afterwards for nine times as long as was taken. ATTEMPT
+- **Tests.** `TestX162...` in `test`, which failed before. For what remains, `TestX162...` and `TestX164...` in `internal/meta/leases`, both marked as expected to fail.

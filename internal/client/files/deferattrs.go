@@ -140,7 +140,7 @@ func (a *deferredAttrs) addTo(body *wire.Save, exists bool) {
 	}
 }
 
-// commitAttrsFirst is for a save whose bytes cannot go inline after all. The stores may take
+// commitAttrsFirst is for a save whose bytes cannot go inline after all, or must queue. That may take
 // longer than a recall of the hold would wait.
 func (s *save) commitAttrsFirst(ctx context.Context) error {
 	a, access := s.dirty.attrs, s.author.access
@@ -153,6 +153,8 @@ func (s *save) commitAttrsFirst(ctx context.Context) error {
 	body := &wire.Save{File: access.ref(), Grant: access.held(), Brief: true, Lease: &wire.RangeLease{Id: s.lease.Id}}
 	a.addTo(body, true)
 	_, err := s.vnode.engine.router.Do(ctx, &wire.Request{Caller: access.caller, Op: &wire.Request_Save{Save: body}})
-	a.committed = err == nil
+	if a.committed = err == nil; a.committed {
+		s.vnode.engine.router.Holds().AttrsWentAhead(body.File.Ino)
+	}
 	return err
 }

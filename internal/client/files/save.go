@@ -212,8 +212,7 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 			v.creation = nil
 			s.author.access.bind(reply)
 		}
-		s.author.access.amend(reply)
-		v.adopt(openReplyOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
+		v.adopt(s.author.access.amend(reply).askedAt(time.Now())) // the base cannot be newer
 	}
 	s.dirty.finish(err)
 	v.forgetUnseen()
@@ -288,8 +287,23 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	return reply, uploads, err
 }
 
-// send commits the save, and with it the file's creation if that has waited for this.
+// send commits the save. What has been answered already goes with it, or else ahead of it.
 func (s *save) send(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	body := req.GetSave()
+	reply, err := s.sendTogether(ctx, req)
+	if !errors.Is(err, metaclient.ErrBacklog) {
+		return reply, err
+	}
+	if err := s.commitAttrsFirst(ctx); err != nil {
+		return nil, err
+	}
+	req.Op, body.IfCtime = &wire.Request_Save{Save: body}, nil
+	s.dirty.attrs.addTo(body, true)
+	return s.sendTogether(ctx, req)
+}
+
+// sendTogether commits the save, and with it the file's creation if that has waited for this.
+func (s *save) sendTogether(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	router := s.vnode.engine.router
 	if s.deferred == nil {
 		return router.Do(ctx, req)

@@ -18,7 +18,7 @@ type Call struct {
 	current    bool  // no stale answer will do, as a change is to rest on it
 	session    uint64
 	lockEpoch  uint64 // of a change
-	cost       int64  // of a change, in the dispatcher's window
+	size       int    // of a change
 	started    time.Time
 	done       chan struct{}
 
@@ -38,6 +38,9 @@ func (d *dispatcher) newCall(req *wire.Request) *Call {
 }
 
 func (c *Call) caller() limits.Person { return limits.User(c.req.Caller.GetUid()) }
+
+// cost is what a change takes of the dispatcher's window.
+func (c *Call) cost() int64 { return wire.ChangeCost + int64(c.size) }
 
 // Wait returns what Do would. If ctx ends first, a change that has been sent
 // is withdrawn, and the error is Unknown, since it may have begun.
@@ -122,7 +125,7 @@ func (d *dispatcher) finish(c *Call, reply *wire.Reply, err error) {
 		if c == d.sessions.opening {
 			d.sessions.opened(reply, err)
 		} else {
-			d.window.Release(c.caller(), c.cost)
+			d.release(c, reply != nil && c.took < promptChange)
 		}
 	}
 	if c.withdrawn {

@@ -40,14 +40,15 @@ func (d *dispatcher) startChange(ctx context.Context, c *Call) {
 		c.complete(nil, err)
 		return
 	}
-	if d.window.Acquire(ctx, c.caller(), c.cost) != nil {
-		c.complete(nil, gaveUp(ctx))
+	if err := d.admit(ctx, c); err != nil {
+		d.backlog.remove(c.size, false)
+		c.complete(nil, err)
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if ctx.Err() != nil { // under the lock, so that it cannot follow a change that its caller makes next
-		d.window.Release(c.caller(), c.cost)
+		d.release(c, false)
 		c.complete(nil, gaveUp(ctx))
 		return
 	}
@@ -55,13 +56,29 @@ func (d *dispatcher) startChange(ctx context.Context, c *Call) {
 	d.enqueue(c)
 }
 
+// admit adds a change to the backlog, and waits for its place in the window.
+func (d *dispatcher) admit(ctx context.Context, c *Call) error {
+	if !d.backlog.add(c.size) {
+		if err := d.onBacklog(ctx, c.req); err != nil {
+			return err
+		}
+	}
+	if d.window.Acquire(ctx, c.caller(), c.cost()) != nil {
+		return gaveUp(ctx)
+	}
+	return nil
+}
+
+func (d *dispatcher) release(c *Call, prompt bool) {
+	d.window.Release(c.caller(), c.cost())
+	d.backlog.remove(c.size, prompt)
+}
+
 // prepare gives a change its session, and a new inode its number.
 func (d *dispatcher) prepare(ctx context.Context, c *Call) error {
-	size := c.req.SizeVT()
-	if size > maxRequest {
-		return wire.Errorf(wire.TooLarge, "a request of %d bytes", size)
+	if c.size = c.req.SizeVT(); c.size > maxRequest {
+		return wire.Errorf(wire.TooLarge, "a request of %d bytes", c.size)
 	}
-	c.cost = wire.ChangeCost + int64(size)
 	create := c.req.GetCreate()
 	unnumbered := create != nil && create.Ino == 0
 	if c.session != 0 && !unnumbered {

@@ -76,8 +76,11 @@ type dispatcher struct {
 	leases         *leaseChannel
 	onChange       func(*wire.Request) // as it takes its place in the queue
 	onLockQuestion func(lockQuestion)
+	// onBacklog may hold back or refuse a change for which the backlog has no room.
+	onBacklog func(context.Context, *wire.Request) error
 
 	window      *limits.Pool // the cost of the changes in flight
+	backlog     backlog
 	abandoned   abandonedChanges
 	sites       atomic.Uint32 // as a primary last said
 	inlineLimit atomic.Uint32 // likewise

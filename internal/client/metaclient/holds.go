@@ -110,6 +110,7 @@ type Holds struct {
 	// whileQueued calls f with the changes that have no outcome yet, and lets no other be queued
 	// meanwhile. It does nothing if the client has no primary that could give a hold.
 	whileQueued func(f func(pending iter.Seq[*wire.Request]))
+	hasRoom     func(bytes int) bool             // in the backlog
 	spawn       func(func(context.Context)) bool // runs work that ends with the Router
 	log         *slog.Logger
 	news        wait.Notifier
@@ -122,9 +123,10 @@ type Holds struct {
 	unseen   map[uint64]*unseenFile // by inode
 }
 
-func newHolds(c *cache.Cache, do doFunc, ask askFunc, whileQueued func(func(iter.Seq[*wire.Request])), spawn func(func(context.Context)) bool, log *slog.Logger) *Holds {
+func newHolds(c *cache.Cache, do doFunc, ask askFunc, whileQueued func(func(iter.Seq[*wire.Request])),
+	hasRoom func(int) bool, spawn func(func(context.Context)) bool, log *slog.Logger) *Holds {
 	return &Holds{
-		cache: c, do: do, ask: ask, whileQueued: whileQueued, spawn: spawn, log: log,
+		cache: c, do: do, ask: ask, whileQueued: whileQueued, hasRoom: hasRoom, spawn: spawn, log: log,
 		news: wait.NewNotifier(), dirs: map[uint64]*hold{},
 		byName: map[uint64]map[string]Deferred{}, byIno: map[uint64]Deferred{}, deferred: map[Deferred]bool{},
 		unseen: map[uint64]*unseenFile{},
@@ -154,6 +156,9 @@ func (t *Holds) Defer(caller *wire.Caller, create *wire.Create, f Deferred) *wir
 	defer t.mu.Unlock()
 	h := t.dirs[create.Dir.GetIno()]
 	if len(t.deferred) >= maxDeferred || !h.answersFor(caller) || !h.session.Numbered(create.Ino) || !h.isFree(create.Name) {
+		return nil
+	}
+	if !t.hasRoom(answeredSize * len(t.deferred)) {
 		return nil
 	}
 	example := h.examples[permissions{create.Mode, create.Umask}]

@@ -148,10 +148,10 @@ func start(o Options, conns []*conn) *Router {
 		if caches && !o.WriteBehind && leases.grantor.Load() != nil {
 			d.whileQueued(f)
 		}
-	}, w.spawn, o.Log)
+	}, d.backlog.hasRoom, w.spawn, o.Log)
 	if o.WriteBehind && caches {
 		r.behind = &writeBehind{
-			start: d.start, query: d.query, session: d.session, sites: r.Sites, cache: r.cache, spawn: w.spawn, log: o.Log,
+			start: d.start, query: d.query, session: d.session, sites: r.Sites, hasRoom: d.backlog.hasRoom, cache: r.cache, spawn: w.spawn, log: o.Log,
 			users: map[uint32]*user{}, atWork: map[*user]bool{},
 		}
 	}
@@ -160,6 +160,7 @@ func start(o Options, conns []*conn) *Router {
 	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, lost: r.behind.lostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
 	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) {}
+	d.onBacklog = r.yieldToAnswered
 	if caches {
 		r.reader.cache = r.cache
 		d.onChange = func(req *wire.Request) {

@@ -22,6 +22,8 @@ type unseenFile struct {
 	ino   uint64
 	used  bool     // this client has made a request after which nothing more may be put off
 	attrs Deferred // the change that has been put off, if any
+	// attrsAhead is closed if that is committed ahead of the save that it was put off for.
+	attrsAhead chan struct{}
 }
 
 func (t *Holds) addUnseen(h *hold, create *wire.Create) {
@@ -77,11 +79,23 @@ func (t *Holds) DeferAttrs(ino uint64, attrs Deferred) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f := t.unseen[ino]
-	if !f.isCovered() {
+	if !f.isCovered() || !t.hasRoom(answeredSize*len(t.unseen)) {
 		return false
 	}
-	f.attrs, f.hold.used = attrs, time.Now()
+	if f.attrs != attrs {
+		f.attrs, f.attrsAhead = attrs, make(chan struct{})
+	}
+	f.hold.used = time.Now()
 	return true
+}
+
+// AttrsWentAhead says, once, that a file's deferred attributes have been committed without its bytes.
+func (t *Holds) AttrsWentAhead(ino uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if f := t.unseen[ino]; f != nil && f.attrs != nil {
+		close(f.attrsAhead)
+	}
 }
 
 // attrsNoticedBy returns the deferred attributes that a request could notice. Unless it only

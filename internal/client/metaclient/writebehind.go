@@ -45,6 +45,7 @@ type writeBehind struct {
 	query   func(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error)
 	session func(context.Context) (*Session, error)
 	sites   func() wire.Sites
+	hasRoom func(bytes int) bool // in the backlog
 	cache   *cache.Cache
 	spawn   func(func(context.Context)) bool
 	log     *slog.Logger
@@ -267,7 +268,10 @@ func (w *writeBehind) tryChange(ctx context.Context, u *user, session *Session, 
 				}
 			case verdict != namespace.Answered:
 				return nil, nil, nil
-			case !d.hasRoom():
+			case !d.hasRoom() || !w.hasRoom(answeredSize*int(d.answered()-d.sent)+req.SizeVT()):
+				if len(d.queue) == 0 {
+					return nil, nil, nil // the backlog is of other changes
+				}
 				err = w.awaitCommit(ctx, d, d.committed+1)
 			case d.isCurrent(r):
 				return d, trial, nil

@@ -1,0 +1,122 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// What a client has answered under a hold or a delegation is lost unless it reaches the primary before
+// a recall runs out. All changes share one stream, on which none can overtake. So answered work
+// and a backlog are never there together:
+//
+//   - Nothing is answered while the unfinished changes are more than the path has lately carried in a moment.
+//   - A save that would make them more first waits until all that has been answered is committed.
+
+const (
+	// leastRoom takes 3 s at 250 kbit/s, and the shortest recall waits for 5 s.
+	leastRoom = 96 << 10
+	// The room grows to the bytes that were committed in one drainPeriod. Only changes that were prompt
+	// count, since those that end together after a stall say nothing of the path.
+	drainPeriod, promptChange = 250 * time.Millisecond, 500 * time.Millisecond
+	// answeredSize stands for a change that has been answered, and is not yet a request.
+	answeredSize = 192
+)
+
+// ErrBacklog refuses a save that would take a deferred creation or deferred attributes into a backlog.
+// Nothing was sent. Those must be committed first, by themselves.
+var ErrBacklog = errors.New("too many changes are queued for a save to take answered work along")
+
+// A backlog measures the changes that have been started and have no outcome. Its lock is taken last.
+type backlog struct {
+	mu      sync.Mutex
+	bytes   int
+	period  time.Time // when the present one began
+	drained [2]int    // in that period, and the one before
+}
+
+// hasRoom reports whether so many more bytes would soon be at the primary.
+func (b *backlog) hasRoom(more int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.bytes+more <= b.room()
+}
+
+func (b *backlog) room() int {
+	switch age := time.Since(b.period); {
+	case age >= 2*drainPeriod:
+		b.period, b.drained = time.Now(), [2]int{}
+	case age >= drainPeriod:
+		b.period, b.drained = b.period.Add(drainPeriod), [2]int{0, b.drained[0]}
+	}
+	return max(leastRoom, b.drained[0], b.drained[1])
+}
+
+// add counts a change, and reports whether there was room for it.
+func (b *backlog) add(size int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.bytes += size
+	return b.bytes <= b.room()
+}
+
+func (b *backlog) remove(size int, prompt bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.room()
+	b.bytes -= size
+	if prompt {
+		b.drained[0] += size
+	}
+}
+
+// yieldToAnswered is for a change that the backlog has no room for, and has counted, so that no more is answered.
+// Only the kinds that can be long wait, as answered work may need any of the others.
+func (r *Router) yieldToAnswered(ctx context.Context, req *wire.Request) error {
+	save := wire.SaveIn(req)
+	switch {
+	case save == nil && req.GetSetXattr() == nil, req.Delegated.GetBehind():
+		return nil
+	case save != nil && save.IfCtime != nil, req.GetCreate() != nil && r.holds.isDeferredWork(req):
+		if len(save.Uploads) > 0 {
+			return ErrBacklog
+		}
+		return nil
+	}
+	r.AwaitAnswered(ctx)
+	return r.holds.commitAnswered(ctx)
+}
+
+// commitAnswered returns once all the creations and attributes that have been deferred have their outcomes.
+func (t *Holds) commitAnswered(ctx context.Context) error {
+	var creations []Deferred
+	var changed []unseenFile
+	t.mu.Lock()
+	for f := range t.deferred {
+		creations = append(creations, f)
+	}
+	for _, f := range t.unseen {
+		if f.attrs != nil {
+			changed = append(changed, *f)
+		}
+	}
+	t.mu.Unlock()
+	for _, f := range changed {
+		f.attrs.Send()
+	}
+	if err := commit(ctx, creations); err != nil {
+		return err
+	}
+	for _, f := range changed {
+		select {
+		case <-f.attrs.Done():
+		case <-f.attrsAhead:
+		case <-ctx.Done():
+			return gaveUp(ctx)
+		}
+	}
+	return nil
+}

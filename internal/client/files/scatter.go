@@ -14,6 +14,8 @@ const (
 	// maxScatter bounds the pages of a file's extents that one save may touch. The primary refuses
 	// to rewrite over 10 MiB of them, and each is a kibibyte or two, as is the page above it.
 	maxScatter = 3000
+	// fewExtents fill so few pages that one save can rewrite them all.
+	fewExtents = 1 << 16
 	// maxGathered bounds the edits that a replacement keeps in memory.
 	maxGathered = 1 << 22
 	// maxPadding bounds the zeros that it writes to join them.
@@ -42,7 +44,19 @@ func (h *Handle) isFull(d *dirtySet) bool {
 	if h.gathers(d) {
 		l.edits = maxGathered
 	}
-	return d.full(l) || d.scatter >= maxScatter && h.savesUnasked()
+	return d.full(l) || d.scatter >= maxScatter && (h.savesUnasked() || !h.gathers(d) && !h.vnode.base.hasFewExtents())
+}
+
+// hasFewExtents reports whether the generation is known to. A handle that cannot read has only its first page.
+func (b *base) hasFewExtents() bool {
+	extents := 0
+	for _, p := range b.pages {
+		if extents += len(p.Extents); extents > fewExtents {
+			return false
+		}
+	}
+	_, partial := b.firstGap()
+	return !partial
 }
 
 // gathers reports whether the dirty set is to replace all that the file has, so that its gaps are zeros.

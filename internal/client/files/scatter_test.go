@@ -131,12 +131,22 @@ func TestK4LongWritesOverTinyExtentsAreSaved(t *testing.T) {
 
 // A write may be refused, since the handle can then sync and go on. A refused close drops them all.
 func TestX146APrivateHandleTakesNoMoreScatteredWritesThanItCanSave(t *testing.T) {
-	knownbug.Open(t, "X146")
 	const extents, stride, writes = 1_500_000, 8192, 30_000
 	g, ctx := startGrid(t), t.Context()
 	e := g.engine(t)
 	h := reopen(t, e, g.sieve(t, e, extents, stride), Flags{Write: true, Private: true})
 	for i := int64(0); i < writes && h.WriteAt(ctx, []byte("new"), i*(extents/writes)*stride) == nil; i++ {
+	}
+	check(t, h.Close(ctx))
+}
+
+func TestX146AFileOfFewExtentsTakesManyScatteredWrites(t *testing.T) {
+	const writes = 3 * maxScatter
+	g, ctx := startGrid(t), t.Context()
+	e := g.engine(t)
+	h := reopen(t, e, g.create(t, e, make([]byte, 64*writes)), Flags{Write: true, Private: true})
+	for i := range int64(writes) {
+		check(t, h.WriteAt(ctx, []byte("new"), 64*i))
 	}
 	check(t, h.Close(ctx))
 }

@@ -277,6 +277,24 @@ func TestACutOffGatewayFlagsReadsAndRefusesWrites(t *testing.T) {
 	equal(t, "/f", south.eventually(200, "GET /f", "Twinfs-Stale: refuse").body, "new")
 }
 
+// These are the requests of `rclone moveto`, which repeats its DELETE after a 503.
+func TestX114AMoveOutOfACutOffGatewayDeletesNothingThatItDidNotGet(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	north.want(201, "PUT /f", "old")
+	w.Cut(gridtest.South, gridtest.North)
+	w.Cut(gridtest.South, gridtest.Witness)
+	north.want(204, "PUT /f", "new")
+	equal(t, "the flag", south.want(200, "GET /f", "").Header.Get("Twinfs-Stale"), "1")
+	w.Heal()
+	w.WaitHealthy()
+	south.eventually(412, "DELETE /f")
+	equal(t, "/f", south.eventually(200, "GET /f", "Twinfs-Stale: refuse").body, "new")
+	south.eventually(204, "DELETE /f")
+}
+
 func TestAFullSiteGivesInsufficientStorage(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()

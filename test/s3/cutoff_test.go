@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -148,5 +149,37 @@ func TestX71ACompletionWhoseOutcomeIsUnknownIsNotCalledRefused(t *testing.T) {
 	w.WaitFor("changes to be taken again", func(r *status.Report) bool { return r.Mode == status.SingleSite })
 	if codeOf(err) == "ServiceUnavailable" && startOf(ctx, north, key) == "whole" {
 		t.Errorf("the object was made by a request that was refused: %v", err)
+	}
+}
+
+// These are the requests of `aws s3 mv s3://partly/result .`, which repeats its DELETE after a 503.
+func TestX114AMoveOutOfACutOffSiteDeletesNothingThatItDidNotGet(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t)
+	ctx, north, south := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)
+	succeed(t, putObject(ctx, south, "result", "old"))
+	succeed(t, putObject(ctx, south, "unchanged", "old"))
+	w.cutOffSouthmere()
+	succeed(t, putObject(ctx, north, "result", "new"))
+	if startOf(ctx, south, "result") != "old" || startOf(ctx, south, "unchanged") != "old" {
+		t.Log("the cut-off site gave no old copy")
+		return
+	}
+	w.Heal()
+	w.WaitHealthy()
+	for began := time.Now(); deleteObject(ctx, south, "unchanged") != nil; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the move of a file that had not changed could not delete it")
+		}
+	}
+	outcome := codeOf(deleteObject(ctx, south, "result"))
+	if got := startOf(ctx, north, "result"); got != "new" {
+		t.Fatalf("a save was confirmed before the move began. The move got the old contents, its DELETE gave %s, and the object is %s", outcome, got)
+	}
+	for began := time.Now(); startOf(ctx, south, "result") != "new" || deleteObject(ctx, south, "result") != nil; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the move could not be made again")
+		}
 	}
 }

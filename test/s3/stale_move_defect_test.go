@@ -7,8 +7,8 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// These are the requests of `aws s3 mv s3://partly/result .`, which repeats its DELETE after a 503.
-func TestX114AMoveOutOfACutOffSiteDeletesNothingThatItDidNotGet(t *testing.T) {
+// The DELETE of a move comes to the other site's gateway, which has heard nothing of the GET.
+func TestX114AMoveThroughTwoGatewaysDeletesNothingThatItDidNotGet(t *testing.T) {
 	knownbug.Open(t, "X114")
 	gridtest.Long(t)
 	t.Parallel()
@@ -20,10 +20,8 @@ func TestX114AMoveOutOfACutOffSiteDeletesNothingThatItDidNotGet(t *testing.T) {
 	if startOf(ctx, south, "result") != "old" {
 		return
 	}
-	w.Heal()
-	w.WaitHealthy()
-	outcome := codeOf(deleteObject(ctx, south, "result"))
+	outcome := codeOf(deleteObject(ctx, north, "result"))
 	if got := startOf(ctx, north, "result"); got != "new" {
-		t.Errorf("a save was confirmed before the move began. The move got the old contents, its DELETE gave %s, and the object is %s", outcome, got)
+		t.Errorf("the move got the old contents, its DELETE gave %s, and the object is %s", outcome, got)
 	}
 }

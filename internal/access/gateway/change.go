@@ -124,6 +124,7 @@ func (x *exchange) put() error {
 	if err != nil {
 		return creating(err, pin.absent)
 	}
+	x.staleReads.Forget(x.account.name, x.path)
 	x.describe(saved)
 	for _, d := range digests {
 		d.set(x.w.Header(), saved.Digest(d.algorithm()))
@@ -171,9 +172,24 @@ func (x *exchange) remove() error {
 			return refuse(http.StatusConflict, "someone else moved or replaced that directory meanwhile, so no more of it was deleted")
 		}
 	default:
-		err = x.grid.RemoveVersion(x.ctx, x.path, version)
+		err = x.removeFile(info, version)
 	}
 	x.w.WriteHeader(http.StatusNoContent)
+	return err
+}
+
+// removeFile holds a deletion to a version. One that brings none may be the end of a move.
+func (x *exchange) removeFile(info *client.Info, version client.Version) error {
+	if who := x.account.name; version == (client.Version{}) && info.Mode().IsRegular() && x.staleReads.Doubts(who, x.path) {
+		if err := x.staleReads.Allow(who, x.path, info); err != nil {
+			return err
+		}
+		version = info.Version()
+	}
+	err := x.grid.RemoveVersion(x.ctx, x.path, version)
+	if err == nil {
+		x.staleReads.Forget(x.account.name, x.path)
+	}
 	return err
 }
 

@@ -40,6 +40,7 @@ import (
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/gateway/page"
 	"github.com/twinfs/twinfs/internal/access/gateway/signin"
+	"github.com/twinfs/twinfs/internal/access/stalereads"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -115,6 +116,8 @@ type server struct {
 	pool     *pool
 	remotes  *remotes
 	log      *slog.Logger
+
+	staleReads stalereads.Log
 }
 
 func (s *server) serve(ctx context.Context, web *http.Server, listener net.Listener) error {

@@ -73,6 +73,10 @@ func (x *exchange) serve(f *client.File) error {
 	if strings.Count(x.Header.Get("Range"), ",") >= maxRanges {
 		x.Header.Del("Range")
 	}
+	if x.Method == http.MethodGet && x.link == nil && !x.URL.Query().Has("do") {
+		wanted := x.Header.Get("Range")
+		x.staleReads.Note(x.account.name, x.path, info, wanted == "" || strings.HasPrefix(wanted, "bytes=0-"))
+	}
 	return x.send(info, f)
 }
 

@@ -29,7 +29,7 @@ func (backend) DeleteObject(ctx context.Context, in *awss3.DeleteObjectInput) (*
 		}
 		conditions := vgw.ObjectDeletePreconditions{IfMatch: in.IfMatch, IfMatchLastModTime: in.IfMatchLastModifiedTime, IfMatchSize: in.IfMatchSize}
 		// If the key has gone already, it may be by a request that did not live to prune.
-		if err = x.delete(bucket, *in.Key, conditions); err == nil && isPath(*in.Key) {
+		if err = x.delete(bucket, *in.Bucket, *in.Key, conditions); err == nil && isPath(*in.Key) {
 			x.prune(bucket, *in.Key)
 		}
 		return new(awss3.DeleteObjectOutput), err
@@ -37,15 +37,20 @@ func (backend) DeleteObject(ctx context.Context, in *awss3.DeleteObjectInput) (*
 }
 
 // delete deletes an object. As in S3, it is no error if there is none.
-func (x *exchange) delete(bucket *client.Dir, key string, conditions vgw.ObjectDeletePreconditions) error {
+func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions vgw.ObjectDeletePreconditions) error {
 	if !isPath(key) {
 		return nil
 	}
 	var o *object
 	var err error
-	if isFolderKey(key) || conditions != (vgw.ObjectDeletePreconditions{}) {
+	where, conditional := x.pathOf(bucketName, key), conditions != (vgw.ObjectDeletePreconditions{})
+	endsMove := !conditional && !isFolderKey(key) && x.staleReads.Doubts(x.user, where) // for all that can be told
+	if isFolderKey(key) || conditional || endsMove {
 		if o, err = x.find(bucket, key); o == nil {
 			return x.unlessStale(err)
+		}
+		if err := x.staleReads.Allow(x.user, where, o.info); endsMove && err != nil {
+			return err
 		}
 		if aws.ToString(conditions.IfMatch) == "*" {
 			conditions.IfMatch = nil
@@ -64,6 +69,9 @@ func (x *exchange) delete(bucket *client.Dir, key string, conditions vgw.ObjectD
 	}
 	if x.isAbsent(err) || errors.Is(err, wire.IsDirectory) {
 		return x.unlessStale(nil)
+	}
+	if err == nil {
+		x.staleReads.Forget(x.user, where)
 	}
 	return err
 }
@@ -87,7 +95,7 @@ func (backend) DeleteObjects(ctx context.Context, in *awss3.DeleteObjectsInput) 
 			return out, s3err.GetAPIError(s3err.ErrMalformedXML)
 		}
 		failures := make([]error, len(objects))
-		inParallel(len(objects), func(i int) { failures[i] = x.deleteListed(bucket, objects[i]) })
+		inParallel(len(objects), func(i int) { failures[i] = x.deleteListed(bucket, *in.Bucket, objects[i]) })
 		oneBelow := map[string]string{} // for each directory that has lost a key
 		for i, o := range objects {
 			if failures[i] != nil {
@@ -110,7 +118,7 @@ func (backend) DeleteObjects(ctx context.Context, in *awss3.DeleteObjectsInput) 
 	})
 }
 
-func (x *exchange) deleteListed(bucket *client.Dir, o types.ObjectIdentifier) error {
+func (x *exchange) deleteListed(bucket *client.Dir, bucketName string, o types.ObjectIdentifier) error {
 	if version := aws.ToString(o.VersionId); version != "" && version != "null" {
 		return invalid("objects have no version ids")
 	}
@@ -118,7 +126,7 @@ func (x *exchange) deleteListed(bucket *client.Dir, o types.ObjectIdentifier) er
 	if o.ETag != nil {
 		conditions.IfMatch = vgw.TrimEtag(o.ETag)
 	}
-	err := x.delete(bucket, aws.ToString(o.Key), conditions)
+	err := x.delete(bucket, bucketName, aws.ToString(o.Key), conditions)
 	if err != nil && x.isStale() && !errors.Is(err, client.ErrUnknownOutcome) { // as answer does for a whole request
 		return errCutOff
 	}

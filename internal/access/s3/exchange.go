@@ -20,6 +20,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/gateway"
+	"github.com/twinfs/twinfs/internal/access/stalereads"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -56,6 +57,7 @@ type exchange struct {
 
 	cleanUps []func() // run last first
 
+	staleReads   *stalereads.Log
 	refusesStale bool
 	staleBefore  uint64      // the client's count of stale answers at the start
 	stale        atomic.Bool // something that was read is flagged
@@ -130,7 +132,7 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 		return nil, err
 	}
 	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.client, root: v.terms.Root, user: v.account.name, body: body, staleBefore: v.client.StaleAnswers()}
-	x.presigned, x.refusesStale = signature.kind == presigned, refusesStale(c, v.terms)
+	x.presigned, x.refusesStale, x.staleReads = signature.kind == presigned, refusesStale(c, v.terms), &s.staleReads
 	x.atEnd(func() {
 		cancel()
 		if errors.Is(x.failure, wire.Unauthorized) {

@@ -129,6 +129,9 @@ func (x *exchange) get(in *awss3.GetObjectInput) (*awss3.GetObjectOutput, error)
 		if out.Body, err = x.download(o.section(offset, length)); err != nil {
 			return nil, err
 		}
+		if o.file != nil && !(x.refusesStale && x.isStale()) {
+			x.staleReads.Note(x.user, x.pathOf(*in.Bucket, *in.Key), o.info, offset == 0)
+		}
 	}
 	x.describe(o.info)
 	return out, nil

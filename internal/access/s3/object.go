@@ -107,6 +107,9 @@ func isPath(key string) bool {
 	return true
 }
 
+// pathOf returns where an object is in the grid.
+func (x *exchange) pathOf(bucketName, key string) string { return path.Join(x.root, bucketName, key) }
+
 func isFolderKey(key string) bool { return strings.HasSuffix(key, "/") }
 
 // checkNewKey refuses a key that no file can have. Cleaning it would make two keys one object.

@@ -24,6 +24,7 @@ import (
 type target struct {
 	bucket    *client.Dir
 	key       string
+	path      string // in the grid
 	private   bool
 	ifAbsent  bool
 	ifVersion client.Version
@@ -31,7 +32,7 @@ type target struct {
 
 // target checks a key and the request's conditions, which the primary will check again.
 func (x *exchange) target(bucketName, key string) (t target, err error) {
-	t.key, t.private = key, x.asksPrivate()
+	t.key, t.path, t.private = key, x.pathOf(bucketName, key), x.asksPrivate()
 	if err := checkNewKey(key); err != nil {
 		return t, err
 	}
@@ -77,6 +78,7 @@ func (x *exchange) place(t target, n client.NewFile, save func(dir *client.Dir, 
 	} else if err != nil {
 		return nil, err
 	}
+	x.staleReads.Forget(x.user, t.path)
 	x.describe(info)
 	return info, nil
 }

@@ -34,6 +34,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 
 	"github.com/twinfs/twinfs/internal/access/gateway"
+	"github.com/twinfs/twinfs/internal/access/stalereads"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 )
@@ -123,6 +124,8 @@ type server struct {
 	requests context.Context // each request's is derived from it
 	pool     *pool
 	log      *slog.Logger
+
+	staleReads stalereads.Log
 }
 
 func (s *server) webServer() (*fasthttp.Server, error) {

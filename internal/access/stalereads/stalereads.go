@@ -1,0 +1,130 @@
+// Package stalereads keeps a move out of a cut-off site from deleting what it did not fetch.
+//
+// Stock tools move a file by reading it and then deleting it. They do not see that the read was flagged,
+// and they repeat the deletion, with no condition, until the link has healed. So a gateway remembers
+// which state of a file it gave each user flagged, and lets that user delete no other until they have read it.
+//
+// It is one gateway's memory: a cut-off site can write nothing to the grid.
+package stalereads
+
+import (
+	"hash/maphash"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// keptFor is how long after a user's last flagged read they are all remembered. It is far longer than tools go on trying.
+	keptFor = 24 * time.Hour
+	// maxFiles bounds one user's. Beyond it, any file may be one of them.
+	maxFiles = 1 << 18
+)
+
+// ErrUnseen refuses a deletion. It is of a kind that tools do not simply repeat.
+var ErrUnseen = wire.Errorf(wire.Changed, "you were given an older copy of that file while this site was cut off; read it again before you delete it")
+
+// A Log is the flagged reads of a gateway's users. The zero value is empty.
+type Log struct {
+	mu    sync.Mutex
+	users map[string]*user
+}
+
+type user struct {
+	given      map[uint64]state // by the hash of a path
+	overflowed bool
+	last       time.Time
+}
+
+// A state has a time as well, since the generation of a save that was never committed is used again.
+// The zero value matches no file.
+type state struct {
+	inode, generation uint64
+	modified          int64
+}
+
+func stateOf(info *client.Info) state {
+	return state{info.Inode(), info.Generation(), info.ModTime().UnixNano()}
+}
+
+var seed = maphash.MakeSeed()
+
+// Note is told of each read of a file's contents. One that is current, and from the start, ends the doubt.
+func (l *Log) Note(who, path string, info *client.Info, fromStart bool) {
+	if !info.Stale() {
+		if fromStart {
+			l.Forget(who, path)
+		}
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	u, name := l.find(who), maphash.String(seed, path)
+	if u == nil {
+		u = l.add(who)
+	}
+	u.last = time.Now()
+	switch before, known := u.given[name]; {
+	case known && before != stateOf(info):
+		u.given[name] = state{}
+	case known || len(u.given) < maxFiles:
+		u.given[name] = stateOf(info)
+	default:
+		u.overflowed = true
+	}
+}
+
+func (u *user) expired() bool { return time.Since(u.last) > keptFor }
+
+func (l *Log) find(who string) *user {
+	if u := l.users[who]; u != nil && !u.expired() {
+		return u
+	}
+	return nil
+}
+
+func (l *Log) add(who string) *user {
+	if l.users == nil {
+		l.users = map[string]*user{}
+	}
+	maps.DeleteFunc(l.users, func(_ string, u *user) bool { return u.expired() })
+	l.users[who] = &user{given: map[uint64]state{}}
+	return l.users[who]
+}
+
+// Doubts reports whether a user's deletion of a path, if it has no condition, must pass Allow.
+func (l *Log) Doubts(who, path string) bool {
+	_, doubted := l.given(who, path)
+	return doubted
+}
+
+func (l *Log) given(who, path string) (s state, doubted bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	u := l.find(who)
+	if u == nil {
+		return state{}, false
+	}
+	s, doubted = u.given[maphash.String(seed, path)]
+	return s, doubted || u.overflowed
+}
+
+// Allow fails with ErrUnseen unless a file is as the user was given it. The deletion must then be held to that version.
+func (l *Log) Allow(who, path string, now *client.Info) error {
+	if s, doubted := l.given(who, path); doubted && s != stateOf(now) {
+		return ErrUnseen
+	}
+	return nil
+}
+
+// Forget is for a path that the user has replaced or deleted.
+func (l *Log) Forget(who, path string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if u := l.find(who); u != nil {
+		delete(u.given, maphash.String(seed, path))
+	}
+}

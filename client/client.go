@@ -53,8 +53,8 @@ import (
 var (
 	// ErrReadOnly means that no lease holder could be reached. Nothing was changed.
 	ErrReadOnly error = wire.ReadOnly
-	// ErrUnknownOutcome means that a change may or may not have happened. If its
-	// request was on its way when the call gave up, it may yet happen.
+	// ErrUnknownOutcome means that a change may or may not have happened. A call whose context
+	// ends waits, for under 5 s, until its change can no longer begin. If the Client was closed, it may yet.
 	ErrUnknownOutcome error = wire.Unknown
 	// ErrUnreachable means that no server, or no copy of the newest generation, is
 	// within reach.

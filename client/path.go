@@ -105,6 +105,9 @@ func (d *Dir) describe(ctx context.Context, err *error, op, name string) {
 	if *err == nil {
 		return
 	}
+	if ctx.Err() != nil && errors.Is(*err, ErrUnknownOutcome) && d.client.router != nil {
+		d.client.router.OutlastAbandoned(d.client.caller)
+	}
 	if ended := ctx.Err(); ended != nil && !errors.Is(*err, ended) {
 		*err = fmt.Errorf("%w (%w)", *err, ended)
 	}

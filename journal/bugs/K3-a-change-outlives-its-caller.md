@@ -7,5 +7,5 @@
   Private saves, changes of size that begin a lease, and creations that were not deferred now end with their callers. Bytes written under a lease are still saved, as the lease orders them.
 - **Tests.** `TestK3...` in `test`, `internal/client/files` and `internal/client/metaclient`.
 - **Cost.** A new field, `Requests.withdrawn`; a primary of 0.1.0 ignores it, and may still begin a change that it already has. A private handle whose `Sync` is given up cannot save again.
-- **What remains.** What was sent before the caller left can begin until its echo ends, within 4 s. No message can overtake it.
+- **What remains.** What was sent before the caller left can begin until its echo ends, within 4 s. No message can overtake it. See [X380](X380-a-change-on-its-way.md).
 - **Not chosen.** Hanging up needs no new field, but one impatient caller would cost all the client's users their cache, holds and delegations.

@@ -3,4 +3,5 @@
 - **Showed:** The open failed: "the file changes faster than its layout can be fetched".
 - **Cause:** It needs several replies of one generation, and servers keep only the newest.
 - **Not fixed:** A server would have to keep a view for the reader.
+- **Left to try:** The reader could send a fingerprint of each page that it has, and be sent those that differ, from one view. Nothing was built. The open fails clearly, and nothing is lost or shown wrongly.
 - **Test:** `TestX147ALayoutOfSeveralRepliesCanBeFetchedWhileOthersSave`, marked.

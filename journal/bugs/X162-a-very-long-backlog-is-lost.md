@@ -8,5 +8,6 @@
 - **Cost.** Behind a backlog, changes wait for the primary as on a strict mount, and the saves of a sudden burst wait for one more commit.
 - **What remains cannot be fixed for both.** A path can collapse, or the primary stall, just after an answer, for any time. Whoever then looks must wait, or be shown a directory without the change, or have it dropped.
   The second is a wrong answer. And a modified client can send exactly what that honest one does, at the same moments. So whatever time saves the one is given to the other: with a bound X162 remains, and with none X164 lasts for ever.
-- **Tried for X164.** The minute, and no holds afterwards for nine times as long as was taken. ATTEMPT
+- **Tried for X164.** The minute, and no holds afterwards for nine times as long as was taken. Then, with this fix in place, a bound of 5 s. That drops the work of a holder whom the primary itself keeps waiting for longer, and the table's `TestO10...` and `TestL2...` fail.
+  Counting only the primary's own delays does not help, as a client can always have a change there that awaits its commit. Lost work is the worse of the two, so the minute stays.
 - **Tests.** `TestX162...` in `test`, which failed before. For what remains, `TestX162...` and `TestX164...` in `internal/meta/leases`, both marked as expected to fail.

@@ -64,6 +64,9 @@ func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, 
 }
 
 func (c *call) end() {
+	if c.patience == untilKilled && c.Err() != nil && !c.fs.stopping.Load() {
+		c.fs.router.OutlastAbandoned(c.callerWithoutGroups()) // the kernel keeps a killed program until it is answered
+	}
 	c.fs.calls.Add(-1)
 	c.mu.Lock()
 	defer c.mu.Unlock()

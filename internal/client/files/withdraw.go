@@ -23,7 +23,10 @@ func (d *dirtySet) context(parent context.Context) (ctx context.Context) {
 }
 
 // withdraw keeps a dirty set's save from being made, unless it is too late.
-func (d *dirtySet) withdraw() {
+func (v *vnode) withdraw(d *dirtySet) {
+	if n := len(d.writers); n > 0 && !d.withdrawn {
+		v.engine.router.Abandon(d.writers[n-1].access.caller, d.done)
+	}
 	d.withdrawn = true
 	if d.cancel != nil {
 		d.cancel()
@@ -38,7 +41,7 @@ func (v *vnode) withdrawPrivate() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.saving != nil {
-		v.saving.withdraw()
+		v.withdraw(v.saving)
 	}
 	if v.open != nil && v.open.state == dirtyWanted {
 		v.failOpen(errWithdrawn)
@@ -51,6 +54,6 @@ func (v *vnode) withdrawResize(d *dirtySet) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if d.beginsLease && d.state != dirtyFinished {
-		d.withdraw()
+		v.withdraw(d)
 	}
 }

@@ -339,6 +339,15 @@ func (r *Router) AwaitAbandoned(ctx context.Context, caller *wire.Caller) {
 	r.dispatcher.abandoned.await(ctx, caller)
 }
 
+// OutlastAbandoned returns once none of a user's abandoned changes can still begin. A caller who has left is kept
+// until then, since no withdrawal overtakes what is on its way, and that could undo what they do next, from anywhere.
+func (r *Router) OutlastAbandoned(caller *wire.Caller) {
+	const margin = wire.EchoLasts / 8 // for a save in the background to hear that it is withdrawn
+	ctx, cancel := context.WithTimeout(r.workers.ctx, wire.EchoLasts+margin)
+	defer cancel()
+	r.AwaitAbandoned(ctx, caller)
+}
+
 // CheckBuild waits for the first word of the servers, and fails if those that can be reached
 // cannot work with this build. Silence is no failure, and is not waited for long.
 func (r *Router) CheckBuild(ctx context.Context) error {

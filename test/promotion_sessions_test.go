@@ -2,7 +2,9 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -45,6 +47,18 @@ func mAwaitChange(t *testing.T, mount string) {
 	gridtest.Eventually(t, "a change through "+mount, func() error { return mChange(mount) })
 }
 
+// mAwaitStrangersChange is for when the test's process may have lost a lock, which stops it and its descendants. So an orphan makes the change.
+func mAwaitStrangersChange(t *testing.T, mount string) {
+	t.Helper()
+	const orphan = `(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; mktemp -d "$0/probeXXXXXX" >/dev/null && echo made) &`
+	gridtest.Eventually(t, "a stranger's change through "+mount, func() error {
+		if out, err := exec.Command("sh", "-c", orphan, mount).CombinedOutput(); string(out) != "made\n" {
+			return fmt.Errorf("%q (%v)", out, err)
+		}
+		return nil
+	})
+}
+
 func mOpenLedger(t *testing.T, g *gridtest.Grid, site string) *os.File {
 	t.Helper()
 	f, err := os.OpenFile(filepath.Join(g.Mount(site), "ledger"), os.O_RDWR|os.O_CREATE, 0o644)
@@ -69,7 +83,7 @@ func TestM1ALockThatAPromotionGaveUpDoesNotHaveTwoHolders(t *testing.T) {
 				succeed(t, mFlock(first, syscall.LOCK_EX))
 			}
 			mGiveUpSouthmere(t, g, func() { succeed(t, mFlock(first, syscall.LOCK_EX)) })
-			mAwaitChange(t, g.Mount(gridtest.North))
+			mAwaitStrangersChange(t, g.Mount(gridtest.North))
 			mAwaitChange(t, g.Mount(gridtest.South))
 
 			second := mOpenLedger(t, g, gridtest.South)

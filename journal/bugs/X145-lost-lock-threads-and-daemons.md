@@ -1,6 +1,9 @@
-# X145. A holder with threads, or a daemon, changes other files under a lost lock (open)
+# X145. A holder with threads, or a daemon, changed other files under a lost lock
 
 - **Showed:** Each overwrote the next holder's result after a long cut.
-- **Cause:** X21 knows a job by its ancestors or process group (X148), which a daemon leaves, and spares a process with several threads.
-- **Not fixed:** Nothing tells which of a server's threads work under a lock, and its other files are promised to outlast a cut. The taker's thread is no guide, as Go moves work between threads.
-- **Test:** `TestX145ALostLockStopsAHolderWithThreadsAndADaemon`, marked.
+- **Cause:** X21 knew a job by its ancestors or process group (X148), which a daemon leaves, and spared a process with several threads.
+- **Fix:** One rule. A process works under a lock if it or an ancestor took it, or has the locked file open, as whoever has inherited the lock does. Threads make no difference. The guesses by parent and group (X148, X220, X221) are gone.
+- **Test:** `TestX145ALostLockStopsAHolderWithThreadsAndADaemon`.
+- **Cost:** A server that has lost such a lock can change no file until it lets go, but for those that have no name. Nor can a program on that mount that only has the locked file open.
+  A process's first change after each new lock lists its descriptors and its ancestors'.
+- **Left:** A program that neither descends from a holder nor has the file open is no part of the job, even if it takes orders from it.

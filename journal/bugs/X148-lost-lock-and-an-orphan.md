@@ -5,4 +5,4 @@
 - **Fix:** If the taker has exited, and led its process group or has lost its parent too, that group stands in.
 - **Test:** `TestX148ALostLockStopsAJobThatWasLeftInTheBackground`.
 - **Cost:** The rest of that group is refused too, until the lost lock is let go.
-- **Left:** an orphan whose script still runs, or that has left the group (X145).
+- **Since:** [X145](X145-lost-lock-threads-and-daemons.md)'s rule has replaced this one, and its cost.

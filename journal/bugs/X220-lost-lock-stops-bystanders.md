@@ -5,3 +5,4 @@
 - **Fix:** If the taker opened the file itself, its parent does not stand in, nor does what still descends from the group's leader.
 - **Test:** `TestX220ALostLockDoesNotStopWhatOnlyStartedItsJob`.
 - **Cost:** An orphan that such a parent or leader has adopted as a subreaper escapes, as a daemon does (X145). The group's other orphans are still refused.
+- **Since:** [X145](X145-lost-lock-threads-and-daemons.md)'s rule has replaced this one, and its cost.

@@ -5,3 +5,4 @@
 - **Fix:** The first is taken, which is the mount's own. A container's first process adopts its orphans, so descent through it clears nobody (X220).
 - **Test:** `TestX221ALostLockStopsAnOrphanInAContainer`, where a namespace can be made.
 - **Cost:** The rest of that group in the container is refused too, until the lost lock is let go.
+- **Since:** [X145](X145-lost-lock-threads-and-daemons.md)'s rule has replaced this one, and its cost.

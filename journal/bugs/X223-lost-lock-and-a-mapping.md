@@ -1,6 +1,7 @@
-# X223. A job that has lost its lock stores through a mapping of a file that was opened before it (open)
+# X223. A job that had lost its lock stored through a mapping of another file
 
 - **Showed:** `flock LOCK job 3<>result` mapped that descriptor, and overwrote the next holder's result after a long cut.
 - **Cause:** X141 binds a file to its writer's locks, but the kernel names no process when it writes a page back, and does not report `mmap`.
-- **Not fixed:** No fix was tried. The file could be bound by who opened it, but that may be the shell, whose other files have nothing to do with the lock.
-- **Test:** `TestX223ALostLockStopsStoresToAFileThatWasOpenedBeforeIt`, marked.
+- **Fix:** As for any caller that cannot be seen, the user stands in. Pages that are written back are bound to all the exclusive whole-file locks of the users who have the file open for mapping.
+- **Test:** `TestX223ALostLockStopsStoresToAFileThatWasOpenedBeforeIt`.
+- **Cost:** Until a lost lock is let go, `msync` and `close` give `EIO` for stores by that user's other programs on the mount too.

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -55,11 +54,13 @@ func TestX222ALostLockStopsOtherChangesToAFileThatWasOpenedBeforeIt(t *testing.T
 }
 
 func TestX223ALostLockStopsStoresToAFileThatWasOpenedBeforeIt(t *testing.T) {
-	knownbug.Open(t, "X223")
 	gridtest.Need(t, "python3")
 	loseLocks(t, []lockedJob{
 		{name: "a mapping", script: `cd "$1"; flock lock python3 -c 'import mmap; print(flush=True); input()
 m = mmap.mmap(3, 4); m[:] = b"late"; m.flush()' 3<>result`},
+		{name: "a mapping that is older than the lock", script: `cd "$1"; python3 -c 'import fcntl, mmap
+m = mmap.mmap(3, 4); m[0]; lock = open("lock"); fcntl.flock(lock, fcntl.LOCK_EX); print(flush=True); input()
+m[:] = b"late"; m.flush()' 3<>result`},
 	})
 }
 
@@ -93,7 +94,6 @@ func TestX220ALostLockDoesNotStopWhatOnlyStartedItsJob(t *testing.T) {
 }
 
 func TestX145ALostLockStopsAHolderWithThreadsAndADaemon(t *testing.T) {
-	knownbug.Open(t, "X145")
 	gridtest.Need(t, "python3")
 	loseLocks(t, []lockedJob{
 		{name: "threads", script: `cd "$1"; python3 -c 'import fcntl, threading, time
@@ -101,6 +101,7 @@ threading.Thread(target=time.sleep, args=[600], daemon=True).start()
 lock = open("lock"); fcntl.flock(lock, fcntl.LOCK_EX); print(flush=True); input()
 with open("result", "w") as f: f.write("late")'`},
 		{name: "a daemon", script: `cd "$1"; exec 4<&0; flock lock sh -c 'setsid sh -c "` + pause + `echo late >result" <&4 &' | cat`},
+		{name: "a daemon whose starter waits", script: `cd "$1"; flock lock sh -c 'setsid -f sh -c "` + pause + `echo late >result" | cat'`},
 	})
 }
 

@@ -145,6 +145,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	defer f.clock.Since(stages.Write, time.Now())
 	var err error
 	if pages := f.node.pages.Load(); pages != nil && in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		pages.WorkUnder(fs.locksOverStores(f.node))
 		err = pages.WriteBack(c, f.Handle, data, int64(in.Offset))
 	} else if err = f.write(c, in, data); err != nil && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		c.dropRefused(f.node, in.Offset, uint64(len(data)))

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"bytes"
 	"strconv"
 	"time"
 
@@ -99,9 +98,8 @@ func (k *kernelCache) taken(s *imposedSize) {
 
 // progress reports whether a thread wants a processor, and for how many ticks it has had one.
 func (t thread) progress() (runnable bool, ticks uint64) {
-	const state, userTime, systemTime = 0, 11, 12 // after the name, which may have any character
-	stat := t.read("task/" + strconv.FormatUint(uint64(t), 10) + "/stat")
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	const state, userTime, systemTime = 0, 11, 12
+	fields := t.stat()
 	if len(fields) <= systemTime {
 		return false, 0
 	}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
+	"sync"
 
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -14,37 +14,40 @@ import (
 // overwrite what the next holder saves. So until it lets go, the mount refuses the changes of the processes that
 // work under it, and saves nothing that they opened or wrote to meanwhile. See journal/bugs/X21-a-lost-lock-guards-nothing.md.
 
-// maxAncestors bounds a walk up the tree of processes, which can change meanwhile.
-const maxAncestors = 64
+const (
+	// maxAncestors bounds a walk up the tree of processes, which can change meanwhile.
+	maxAncestors = 64
+	// maxSearched bounds the processes that a lock remembers having searched.
+	maxSearched = 1024
+)
 
 // A lockFile is an exclusive lock on a whole file, and who took it.
 type lockFile struct {
 	*files.Guard
 	owner uint64
 	flock bool
+	ino   uint64
 	uid   uint32
-	taker process // zero if it could not be seen
-	// private says that the taker opened the file itself, so that only its descendants can have the descriptor.
-	private bool
+	taker uint32 // the process; zero if it could not be seen
+
+	mu       sync.Mutex
+	searched map[process]bool // whether each had the file open
 }
 
+// A process has the time of its start, as its number may be used again.
 type process struct {
-	id, parent, group uint32
-	alone             bool // it has one thread
-	adopts            bool // it is a container's first, and so the parent of the orphans there
+	id      uint32
+	started string
 }
 
-func (fs *fileSystem) processOf(thread uint32) process {
+// processOf returns the number of a thread's process, and of its parent.
+func (fs *fileSystem) processOf(thread uint32) (id, parent uint32) {
 	status := fs.threads.Status(thread)
 	number := func(name string) uint32 {
-		ours, _, _ := strings.Cut(field(status, name), "\t") // the rest are its numbers in containers
-		n, _ := strconv.ParseUint(ours, 10, 32)
+		n, _ := strconv.ParseUint(field(status, name), 10, 32)
 		return uint32(n)
 	}
-	return process{
-		id: number("Tgid"), parent: number("PPid"), group: number("NSpgid"),
-		alone: number("Threads") == 1, adopts: strings.HasSuffix(field(status, "NStgid"), "\t1"),
-	}
+	return number("Tgid"), number("PPid")
 }
 
 // noteLock follows a lock that has been given.
@@ -57,10 +60,8 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 		return // it has asked again for what it has
 	}
 	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
-		f.lockFile.Store(&lockFile{
-			Guard: guard, owner: lock.Owner, flock: lock.Flock, uid: c.from.Uid,
-			taker: c.fs.processOf(c.from.Pid), private: f.opener == c.thread(),
-		})
+		taker, _ := c.fs.processOf(c.from.Pid)
+		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, ino: f.node.ino, uid: c.from.Uid, taker: taker})
 		c.fs.lockFilesTaken.Add(1)
 	}
 }
@@ -74,66 +75,90 @@ func (n *node) noteUnlock(owner uint64, flock bool) {
 	}
 }
 
-// locksOver returns the locks that the caller works under, of those that are wanted.
+// lockFiles returns those of the mount's that are wanted.
+func (fs *fileSystem) lockFiles(wanted func(*files.Guard) bool) (found []*lockFile) {
+	for _, f := range fs.locked.list() {
+		if l := f.lockFile.Load(); l != nil && wanted(l.Guard) {
+			found = append(found, l)
+		}
+	}
+	return found
+}
+
+// locksOver returns the locks that the caller works under, of those that are wanted. They are those that it or
+// an ancestor took or, as a daemon or the shell in "( flock 9; job ) 9>LOCK" does, has a descriptor for.
 func (c *call) locksOver(wanted func(*files.Guard) bool) (over files.Guards) {
-	var lineage []process
-	for _, f := range c.fs.locked.list() {
-		l := f.lockFile.Load()
-		if l == nil || !wanted(l.Guard) {
-			continue
+	locks := c.fs.lockFiles(wanted)
+	if len(locks) == 0 {
+		return nil
+	}
+	lineage := c.lineage()
+	for _, l := range locks {
+		works := slices.ContainsFunc(lineage, func(p *ancestor) bool { return p.id == l.taker })
+		if c.from.Pid == 0 { // processes cannot be told apart
+			works = c.from.Uid == l.uid
 		}
-		if lineage == nil {
-			lineage = c.lineage()
-		}
-		if c.worksUnder(l, lineage) {
+		if works || slices.ContainsFunc(lineage, l.isOpenIn) {
 			over = append(over, l.Guard)
 		}
 	}
 	return over
 }
 
-// lineage returns the caller's process, and then its ancestors.
-func (c *call) lineage() []process {
-	lineage := []process{c.fs.processOf(c.from.Pid)}
-	for last := lineage[0]; last.parent > 1 && len(lineage) < maxAncestors; {
-		last = c.fs.processOf(last.parent)
-		lineage = append(lineage, last)
+// locksOverStores returns the locks that stores to a node's pages may have been made under. The kernel
+// names nobody when it writes a page back, so they are all those of the users who could have mapped it.
+func (fs *fileSystem) locksOverStores(n *node) (over files.Guards) {
+	for _, l := range fs.lockFiles((*files.Guard).Held) {
+		if slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.mappable && f.uid == l.uid }) {
+			over = append(over, l.Guard)
+		}
+	}
+	return over
+}
+
+// An ancestor is a caller's process, or one that it descends from. Its functions read /proc when first called.
+type ancestor struct {
+	id      uint32
+	started func() string
+	open    func() map[uint64]bool // the mount's inodes
+}
+
+func (c *call) lineage() (lineage []*ancestor) {
+	id, parent := c.fs.processOf(c.from.Pid)
+	for id != 0 && len(lineage) < maxAncestors {
+		t, p := thread(id), &ancestor{id: id}
+		if device := c.fs.mapped.device; device != "" {
+			p.started = sync.OnceValue(t.started)
+			p.open = sync.OnceValue(func() map[uint64]bool { c.stepAside(); return t.openInodes(device) })
+		}
+		if lineage = append(lineage, p); parent <= 1 {
+			break
+		}
+		id, parent = c.fs.processOf(parent)
 	}
 	return lineage
 }
 
-func (c *call) worksUnder(l *lockFile, lineage []process) bool {
-	switch caller := lineage[0]; {
-	case c.from.Pid == 0: // processes cannot be told apart
-		return c.from.Uid == l.uid
-	case l.taker.id == 0:
-		return false
-	case caller.id == l.taker.id:
-		return caller.alone // a server's other threads have nothing to do with the lock
-	}
-	holder := l.taker.id
-	if l.flock && !l.private && l.taker.parent > 1 && c.fs.threads.ThreadEnded(holder) { // as in "( flock 9; job ) 9>LOCK"
-		holder = l.taker.parent
-	}
-	return slices.ContainsFunc(lineage, func(p process) bool { return p.id == holder }) ||
-		l.flock && c.fs.leftOrphans(l.taker) && l.mayBeOrphanedIn(lineage)
-}
-
-// mayBeOrphanedIn reports whether a lineage may have had the lock from a taker that has gone from it.
-// One that still leads up to the leader of the group, as a service's other work does, has lost no ancestor.
-func (l *lockFile) mayBeOrphanedIn(lineage []process) bool {
-	group := l.taker.group
-	top := slices.IndexFunc(lineage, func(p process) bool { return p.adopts || p.id == group })
-	if l.private && top >= 0 && !lineage[top].adopts {
+// isOpenIn searches each process once. One that could come by the lock's descriptor has it from its start, or opened it before the lock was taken.
+func (l *lockFile) isOpenIn(p *ancestor) bool {
+	if p.open == nil {
 		return false
 	}
-	return slices.ContainsFunc(lineage, func(p process) bool { return p.group == group })
-}
-
-// leftOrphans reports whether only its process group still shows who has inherited a taker's lock.
-// That would take in too many while the script that shares the group lives.
-func (fs *fileSystem) leftOrphans(taker process) bool {
-	return taker.group > 1 && fs.threads.ThreadEnded(taker.id) && (taker.group == taker.id || fs.threads.ThreadEnded(taker.parent))
+	who := process{p.id, p.started()}
+	l.mu.Lock()
+	open, known := l.searched[who]
+	l.mu.Unlock()
+	if known {
+		return open
+	}
+	open = p.open()[l.ino]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.searched == nil || len(l.searched) == maxSearched {
+		l.searched = map[process]bool{}
+	}
+	l.searched[who] = open
+	return open
 }
 
 // guardCaller refuses a change whose caller works under a lock that has been lost.
@@ -171,9 +196,18 @@ func (f *openFile) guardWriter(c *call) error {
 	}
 	locks := c.locksOver((*files.Guard).Held)
 	if err := locks.Check(); err != nil {
+		if f.isNameless(c) {
+			return nil
+		}
 		return err // and others who share the descriptor can go on
 	}
 	f.WorkUnder(locks)
 	f.lastWriter.Store(new(now))
 	return nil
+}
+
+// isNameless reports whether the file has been removed, and so is nothing that a lock's next holder could find.
+func (f *openFile) isNameless(c *call) bool {
+	reply, err := c.getAttr(f.node, false)
+	return err == nil && reply.Attr.Nlink == 0
 }

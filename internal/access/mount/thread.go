@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"encoding/binary"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +64,35 @@ func (t thread) read(name string) []byte {
 			return text
 		}
 	}
+}
+
+// stat returns the fields of the thread's stat that follow its name, which may have any character.
+func (t thread) stat() [][]byte {
+	stat := t.read("task/" + strconv.FormatUint(uint64(t), 10) + "/stat")
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+}
+
+// started returns when the thread did, or nothing.
+func (t thread) started() string {
+	const startTime = 19
+	if fields := t.stat(); len(fields) > startTime {
+		return string(fields[startTime])
+	}
+	return ""
+}
+
+// openInodes returns those on a device for which the thread has a descriptor. That asks no file system anything.
+func (t thread) openInodes(device string) map[uint64]bool {
+	open := map[uint64]bool{}
+	entries, _ := os.ReadDir(t.path("fd"))
+	for _, entry := range entries {
+		var stat unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, t.path("fd/"+entry.Name()), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+		if err == nil && deviceName(&stat) == device {
+			open[stat.Ino] = true
+		}
+	}
+	return open
 }
 
 // copyMemory fills a buffer from some of the thread's memory, and reports whether it could.

@@ -47,8 +47,22 @@ func (gs Guards) Check() error {
 func (h *Handle) WorkUnder(locks Guards) {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
-	h.under = slices.DeleteFunc(h.under, func(g *Guard) bool { return !g.Held() || slices.Contains(locks, g) })
-	h.under = append(h.under, locks...)
+	h.under = h.under.with(locks)
+}
+
+// WorkUnder adds to the locks that the stores rely on.
+func (p *Pages) WorkUnder(locks Guards) {
+	if len(locks) == 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.under = p.under.with(locks)
+}
+
+// with adds some locks, and leaves out those that have been let go.
+func (gs Guards) with(more Guards) Guards {
+	return append(slices.DeleteFunc(gs, func(g *Guard) bool { return !g.Held() || slices.Contains(more, g) }), more...)
 }
 
 // checkGuards fails if a lock that the handle relies on has been lost.

@@ -67,6 +67,7 @@ type Pages struct {
 	broken   error  // why some page has no twin
 	dirty    map[int64]*dirtyPage
 	writer   *Handle // the last to write a page back
+	under    Guards
 }
 
 // A dirtyPage has been written back. The two slices have the same length.
@@ -351,7 +352,7 @@ func (p *Pages) spans() (spans []span) {
 // tryMerge saves as many of the spans as one save can, and returns the rest. It works in a
 // private vnode, which stays at the generation that it has read.
 func (p *Pages) tryMerge(ctx context.Context, h *Handle, spans []span) (rest []span, err error) {
-	w := &Handle{vnode: p.vnodes.acquire(h.vnode.ino, true), access: h.access, flags: Flags{Write: true, Private: true}}
+	w := &Handle{vnode: p.vnodes.acquire(h.vnode.ino, true), access: h.access, flags: Flags{Write: true, Private: true, Under: p.under}}
 	w.vnode.mu.Lock()
 	w.vnode.addUser(w)
 	w.vnode.mu.Unlock()

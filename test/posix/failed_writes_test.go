@@ -106,3 +106,49 @@ func TestX2AKilledCallersTruncationOrHoleLeavesNoOldPages(t *testing.T) {
 		})
 	}
 }
+
+// The page that has the refused bytes is written back, if a mapping has dirtied it.
+func TestX340ARefusedWriteIsNotSavedWithAMappingsStores(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--rtt=2ms")
+	dir := twins{g.AddMount(gridtest.South, "--old-kernel"), g.Mount(gridtest.North)}.fresh(t)
+	const size = 8192
+	file := dir.join("file")
+	save(t, file.there, filled('o', size))
+	// A process of its own, as any fork of this one would close a copy of the descriptor, and so save.
+	gridtest.Need(t, "python3")
+	job := script(`exec python3 -c "$1" "$2"`, `import mmap, os, sys
+f = os.open(sys.argv[1], os.O_RDWR); m = mmap.mmap(f, 0); m[0:1] = b"s"
+for call in lambda: 0, lambda: os.pwrite(f, b"refused", 100), m.flush:
+    try: call(); print("succeeded", flush=True)
+    except OSError: print("failed", flush=True)
+    input()`, file.here)
+	goAhead, inErr := job.StdinPipe()
+	said, outErr := job.StdoutPipe()
+	must(t, errors.Join(inErr, outErr, job.Start()))
+	defer func() { _, _ = goAhead.Close(), job.Wait() }() // its input ends
+	next := func() (outcome string) {
+		_, readErr := fmt.Fscanln(said, &outcome)
+		must(t, readErr)
+		return outcome
+	}
+	next()
+
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	gridtest.Eventually(t, "the mount to be read-only", func() error { return expect(errors.Is(os.Chmod(dir.here, 0o777), unix.EROFS), true) })
+	fmt.Fprintln(goAhead)
+	must(t, expect(next(), "failed"))
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to save again", func() error { return os.WriteFile(dir.join("other").here, []byte("x"), 0o644) })
+	fmt.Fprintln(goAhead)
+	synced := next() == "succeeded"
+
+	got, err := os.ReadFile(file.there)
+	must(t, err)
+	if bytes.Contains(got, []byte("refused")) || synced && got[0] != 's' {
+		t.Errorf("the file begins %.110q, and msync's success was %v", got, synced)
+	}
+}

@@ -156,23 +156,40 @@ func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSaved(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	data := bytes.Repeat([]byte("input "), 16<<10)
-	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
-	must(t, os.WriteFile(dir.join("in").here, data, 0o644))
-	in, out := open(t, dir.join("in").there, os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
-	must(t, out.Truncate(int64(len(data))))
-	memory := mapFile(t, out, len(data), unix.PROT_READ|unix.PROT_WRITE)
-	clear(memory)
+	// The input is read through a third mount, which is held up meanwhile.
+	slow := mountAgain(t, g)
+	for kind, here := range map[string]string{"direct": g.Mount(gridtest.South), "page cache": g.AddMount(gridtest.South, "--old-kernel")} {
+		for _, meanwhile := range []string{"nothing", "another mapping", "a write elsewhere"} {
+			t.Run(kind+", "+meanwhile, func(t *testing.T) {
+				dir := twins{here, g.Mount(gridtest.North)}.fresh(t)
+				must(t, os.WriteFile(slow.dir+"/in", data, 0o644))
+				in, out := open(t, slow.dir+"/in", os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
+				must(t, out.Truncate(int64(len(data))))
+				memory := mapFile(t, out, len(data), unix.PROT_READ|unix.PROT_WRITE)
 
-	stores := []string{"northgate-store1", "northgate-store2", "southmere-store1", "southmere-store2"}
-	g.Pause(stores...)
-	var reader errgroup.Group
-	reader.Go(func() error { return readWhole(in, memory) })
-	awaitThreadsIn(t, os.Getpid(), unix.SYS_PREAD64, 1)
-	time.Sleep(100 * time.Millisecond)
-	mapFile(t, out, len(data), unix.PROT_READ)
-	g.Resume(stores...)
-	must(t, errors.Join(reader.Wait(), unix.Msync(memory, unix.MS_SYNC), out.Close()))
-	wantContents(t, dir.join("out").there, string(data))
+				must(t, slow.process.Process.Signal(unix.SIGSTOP))
+				var reader errgroup.Group
+				reader.Go(func() error { return readWhole(in, memory) })
+				gridtest.Eventually(t, "the buffer to be pinned", func() error { return wantResident(memory) })
+				time.Sleep(100 * time.Millisecond)
+				var err error
+				switch meanwhile {
+				case "another mapping":
+					mapFile(t, out, len(data), unix.PROT_READ)
+				case "a write elsewhere":
+					other := open(t, dir.join("out").there, os.O_WRONLY)
+					_, err = other.WriteAt(data[:1], 0)
+					err = errors.Join(err, other.Close())
+				}
+				must(t, errors.Join(err, slow.process.Process.Signal(unix.SIGCONT)))
+				must(t, errors.Join(reader.Wait(), unix.Msync(memory, unix.MS_SYNC), out.Close()))
+				got, err := os.ReadFile(dir.join("out").there)
+				if zeros := bytes.Count(got, []byte{0}); !bytes.Equal(got, data) {
+					t.Errorf("%d of the file's %d bytes are still zeros: %v", zeros, len(got), err)
+				}
+			})
+		}
+	}
 }
 
 // gatherInputs has four workers fill one mapped array, each row from a small file of its own.

@@ -57,12 +57,16 @@ func (c *call) dropWritten(n *node, offset, length uint64) {
 }
 
 // dropRefused follows a write through the page cache that failed. The kernel put the bytes in its pages
-// before it asked, and may keep them there.
+// before it asked, and may keep them there, or write them back as a mapping's stores.
 func (c *call) dropRefused(n *node, offset, length uint64) {
 	n.paged.Store(true)
 	n.cache.spoil()
+	dropped := n.pages.Load().Refuse(ranges.Of(offset, length))
 	c.dropWritten(n, offset, length)
-	c.fs.dropping.Go(func() { c.fs.kernel.DropPages(n.id, ranges.Of(offset, length)) }) // a page at either end may be locked until the reply
+	c.fs.dropping.Go(func() { // a page at either end may be locked until the reply
+		c.fs.kernel.DropPages(n.id, ranges.Of(offset, length))
+		dropped()
+	})
 }
 
 // dropOverwritten follows a write past the page cache. The kernel dropped the range before it sent

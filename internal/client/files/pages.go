@@ -66,8 +66,9 @@ type Pages struct {
 	retiring *twins // those of the pages that are being dropped
 	broken   error  // why some page has no twin
 	dirty    map[int64]*dirtyPage
-	writer   *Handle // the last to write a page back
-	under    Guards
+	writer   *Handle        // the last to write a page back
+	under    Guards         // the locks that the stores may rely on
+	refused  []ranges.Range // writes that failed, whose bytes the kernel's pages may have
 }
 
 // A dirtyPage has been written back. The two slices have the same length.
@@ -172,6 +173,9 @@ func (p *Pages) takePages(h *Handle, pages []byte, off int64) error {
 	if p.broken != nil {
 		return p.broken
 	}
+	if ranges.New(p.refused...).Overlaps(ranges.Set{ranges.Of(uint64(off), uint64(len(pages)))}) {
+		return errStoresSpoilt
+	}
 	at := off
 	for stored := range slices.Chunk(pages, int(pageSize)) {
 		page := p.dirty[at]
@@ -192,6 +196,33 @@ func (p *Pages) takePages(h *Handle, pages []byte, off int64) error {
 	p.pending.Store(true)
 	p.keepTwins(pages, off)
 	return nil
+}
+
+var errStoresSpoilt = wire.Errorf(wire.Overwritten, "a write that failed has overwritten a mapping's pages")
+
+// Refuse is for a write through the page cache that has failed. Its bytes cannot be told from stores, and may have
+// replaced some. So those of its pages that are dirty are dropped, and the file's writers fail. Call dropped once
+// the kernel has forgotten the pages.
+func (p *Pages) Refuse(written ranges.Range) (dropped func()) {
+	if p == nil {
+		return func() {}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refused = append(p.refused, written)
+	for at := int64(written.From) / pageSize * pageSize; at < int64(written.To); at += pageSize {
+		if p.dirty[at] != nil { // it was written back while the write waited
+			delete(p.dirty, at)
+			p.dirtyPages.Add(-pageSize)
+			p.writer.vnode.failWriters(errStoresSpoilt)
+		}
+	}
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		i := slices.Index(p.refused, written)
+		p.refused = slices.Delete(p.refused, i, i+1)
+	}
 }
 
 // twinOf returns a page's twin. If it has none, every byte is to count as written.
@@ -255,8 +286,8 @@ func (p *Pages) Save(ctx context.Context) error {
 				h.vnode.failWriters(err)
 				p.retire(p.leases.get()) // it may have lapsed unheard
 			}
-			p.clearDirty()
 		}
+		p.clearDirty()
 	})
 	if interrupted := await(ctx, done); interrupted != nil {
 		return interrupted
@@ -352,7 +383,7 @@ func (p *Pages) spans() (spans []span) {
 // tryMerge saves as many of the spans as one save can, and returns the rest. It works in a
 // private vnode, which stays at the generation that it has read.
 func (p *Pages) tryMerge(ctx context.Context, h *Handle, spans []span) (rest []span, err error) {
-	w := &Handle{vnode: p.vnodes.acquire(h.vnode.ino, true), access: h.access, flags: Flags{Write: true, Private: true, Under: p.under}}
+	w := &Handle{vnode: p.vnodes.acquire(h.vnode.ino, true), access: h.access, flags: Flags{Write: true, Private: true, Under: slices.Clone(p.under)}}
 	w.vnode.mu.Lock()
 	w.vnode.addUser(w)
 	w.vnode.mu.Unlock()

@@ -1,13 +1,8 @@
 package posix
 
 import (
-	"io"
 	"os"
-	"strings"
-	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -43,27 +38,9 @@ func TestX202AGrowingFileThatHasLostAnotherNameCanBeLinked(t *testing.T) {
 	must(t, os.Link(file.here, dir.join("fourth").here))
 }
 
-// What F11, F8 and F13 need, the mount learns from /proc.
-func TestX203AMountThatCannotSeeItsCallersIsStillRight(t *testing.T) {
-	knownbug.Open(t, "X203")
+// What F8's fix needs, the mount learns from /proc.
+func TestX341AWritevThatTheMountCannotSeeIsNotTorn(t *testing.T) {
+	knownbug.Open(t, "X341")
 	t.Parallel()
-	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
-	blind := g.AddMountWith(&syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}, gridtest.South)
-	mounts := twins{blind, g.Mount(gridtest.North)}
-	t.Run("reads into a mapping", func(t *testing.T) {
-		dir := mounts.fresh(t)
-		gatherInputs(t, readWhole, dir, dir.here)
-	})
-	t.Run("appends in many parts", func(t *testing.T) { appendInParts(t, mounts.fresh(t).join("log"), 300) })
-	t.Run("an appender's offset", func(t *testing.T) {
-		file := mounts.fresh(t).join("file")
-		save(t, file.here, strings.Repeat("x", 1000))
-		f := open(t, file.here, os.O_WRONLY|os.O_APPEND)
-		must(t, os.Truncate(file.there, 0))
-		must(t, flock(f, unix.LOCK_EX))
-		write(t, f, "record")
-		if end, err := f.Seek(0, io.SeekCurrent); end != int64(len("record")) {
-			t.Errorf("the only record ends at %d: %v", end, err)
-		}
-	})
+	appendInParts(t, startWithBlindMount(t).fresh(t).join("log"), 300)
 }

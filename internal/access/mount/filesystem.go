@@ -34,8 +34,9 @@ type fileSystem struct {
 
 	// Set before the first request.
 	kernel     Kernel
-	direct     bool // reads and writes bypass the page cache
-	seeSyscall bool // it is safe to ask which system call a caller is in
+	dir        string // where it is mounted
+	direct     bool   // reads and writes bypass the page cache
+	seeSyscall bool   // it is safe to ask which system call a caller is in
 	// unlocksWritten says that whole pages are not locked while they are written through the cache.
 	unlocksWritten bool
 
@@ -56,8 +57,9 @@ type fileSystem struct {
 	calls    atomic.Int64   // in progress
 	stopping atomic.Bool    // they are to give up
 	dropping sync.WaitGroup // see dropWritten and startStat
-	statters statters
-	drops    chan struct{} // has one for each of maxDrops that is under way
+	statters children       // see startStat
+	finders  children       // see findByChild
+	drops    chan struct{}  // has one for each of maxDrops that is under way
 }
 
 func newFileSystem(o Options, threads Threads) *fileSystem {

@@ -22,6 +22,11 @@ func (h handlers) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string,
 	if isPast(in.NodeId) {
 		return h.past.lookup(cancel, in, name, out)
 	}
+	if n := h.findersNode(in, name); n != nil {
+		out.NodeId = n.id
+		h.showToFinder(n, &out.Attr)
+		return fuse.OK
+	}
 	status := h.fileSystem.Lookup(cancel, in, name, out)
 	if status == fuse.ENOENT && name == history.DirName {
 		return h.past.enter(cancel, in, out)
@@ -40,7 +45,7 @@ func (h handlers) Forget(id, lookups uint64) {
 func (h handlers) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 	if isPast(in.Fh) {
 		h.past.release(in)
-	} else {
+	} else if in.Fh != findersHandle {
 		h.fileSystem.Release(cancel, in)
 	}
 }
@@ -64,6 +69,10 @@ func (h handlers) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.
 	if isPast(in.NodeId) {
 		*out = fuse.AttrOut{}
 		h.past.fillAttr(&out.Attr, h.past.nodes.get(in.NodeId))
+		return fuse.OK
+	}
+	if in.NodeId != wire.RootIno && h.finders.has(in.Pid) { // the kernel checks permissions
+		h.showToFinder(h.nodes.get(in.NodeId), &out.Attr)
 		return fuse.OK
 	}
 	return h.fileSystem.GetAttr(cancel, in, out)
@@ -115,6 +124,10 @@ func (h handlers) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOu
 	if isPast(in.NodeId) {
 		return h.past.open(cancel, in, out)
 	}
+	if h.finders.has(in.Pid) {
+		out.Fh, out.OpenFlags = findersHandle, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH
+		return fuse.OK
+	}
 	return h.fileSystem.Open(cancel, in, out)
 }
 
@@ -138,6 +151,9 @@ func (h handlers) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.Lsee
 func (h handlers) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if isPast(in.NodeId) {
 		return h.past.barrier(cancel, &in.InHeader, metaclient.CloseReadOnly, &h.past.files.get(in.Fh&^pastBit).losses)
+	}
+	if in.Fh == findersHandle {
+		return fuse.OK
 	}
 	return h.fileSystem.Flush(cancel, in)
 }

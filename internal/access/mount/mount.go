@@ -126,6 +126,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if err := fs.mapped.learnDevice(dir); err != nil {
 		o.Log.Warn("cannot learn the mount's device, and so which mappings are of its files", "error", err)
 	}
+	fs.dir = dir
 	fs.adapt(kernel)
 	kernel.PollFor(o.PollFor)
 	served := make(chan struct{})

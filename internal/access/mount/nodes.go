@@ -111,6 +111,18 @@ func (t *nodeTable) remember(id uint64, a *wire.Attr, parent *node) *node {
 	return n
 }
 
+// retain is remember for a node that is known. It returns nil for any other.
+func (t *nodeTable) retain(id uint64) *node {
+	s := t.shard(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.nodes[id]
+	if n != nil {
+		n.lookups++
+	}
+	return n
+}
+
 // forget returns the node if those were its last references.
 func (t *nodeTable) forget(id, lookups uint64) *node {
 	s := t.shard(id)

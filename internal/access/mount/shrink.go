@@ -18,7 +18,7 @@ import (
 )
 
 // No message makes the kernel's size smaller, and the mount is not told whether a reply has. So where it
-// matters, the mount finds the file among its caller's in /proc, has a stat made of it, and looks at the result.
+// matters, the mount finds the file among its caller's in /proc, or by findByChild, has a stat made of it, and looks at the result.
 
 const (
 	// shrinkWithin bounds the wait for the kernel to take a smaller size.
@@ -29,7 +29,7 @@ const (
 	growWithin = 200 * time.Millisecond
 )
 
-var errOutOfSight = errors.New("the caller's files cannot be seen")
+var errOutOfSight = errors.New("the kernel's inode cannot be reached")
 
 // A smallerSize is what shrink is after. Opens of one node may differ, if some are flagged.
 type smallerSize struct {
@@ -52,7 +52,13 @@ func (c *call) shrink(f *openFile, size uint64) error {
 		return nil
 	}
 	var inode *os.File // if it is found too late, it is closed as garbage
-	if !inTime(findWithin, func() bool { inode = c.findAmongCallers(n); return inode != nil }) {
+	find := func() bool {
+		if inode = c.findAmongCallers(n); inode == nil {
+			inode = c.fs.findByChild(n)
+		}
+		return inode != nil
+	}
+	if !inTime(findWithin, find) {
 		return errOutOfSight
 	}
 	defer inode.Close()
@@ -108,18 +114,26 @@ func (c *call) findAmongCallers(n *node) *os.File {
 	for _, dir := range []string{t.path("fd/"), t.path("map_files/")} {
 		entries, _ := os.ReadDir(dir)
 		for _, entry := range entries {
-			fd, err := unix.Open(dir+entry.Name(), unix.O_PATH|unix.O_CLOEXEC, 0)
-			if err != nil {
-				continue
+			if inode := c.fs.reopen(dir+entry.Name(), n); inode != nil {
+				return inode
 			}
-			var stat unix.Statx_t
-			err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-			if err == nil && stat.Ino == n.ino && deviceName(&stat) == c.fs.mapped.device && !isOtherNode(fd, n) {
-				return os.NewFile(uintptr(fd), entry.Name())
-			}
-			unix.Close(fd)
 		}
 	}
+	return nil
+}
+
+// reopen returns an O_PATH descriptor for a link in /proc, if that leads to the node.
+func (fs *fileSystem) reopen(link string, n *node) *os.File {
+	fd, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	var stat unix.Statx_t
+	err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	if err == nil && stat.Ino == n.ino && deviceName(&stat) == fs.mapped.device && !isOtherNode(fd, n) {
+		return os.NewFile(uintptr(fd), link)
+	}
+	unix.Close(fd)
 	return nil
 }
 
@@ -136,22 +150,40 @@ func deviceName(stat *unix.Statx_t) string {
 	return fmt.Sprintf("%02x:%02x", stat.Dev_major, stat.Dev_minor)
 }
 
-// statters is the children of startStat.
-type statters struct {
-	mu   sync.Mutex // held while one starts, so that its request finds it here
-	pids []uint32
+// children is some of the mount's own processes.
+type children struct {
+	count atomic.Int32 // spares the lock, as there are seldom any
+	mu    sync.Mutex   // held while one starts, so that its request finds it here
+	pids  []uint32
 }
 
-func (s *statters) has(pid uint32) bool {
+func (s *children) has(pid uint32) bool {
+	if s.count.Load() == 0 {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Contains(s.pids, pid)
 }
 
-func (s *statters) remove(pid uint32) {
+func (s *children) start(child *exec.Cmd) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pids = slices.DeleteFunc(s.pids, func(other uint32) bool { return other == pid })
+	s.count.Add(1)
+	if err := child.Start(); err != nil {
+		s.count.Add(-1)
+		return err
+	}
+	s.pids = append(s.pids, uint32(child.Process.Pid))
+	return nil
+}
+
+func (s *children) wait(child *exec.Cmd) {
+	_ = child.Wait() // what it was to bring about says whether it worked
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pids = slices.DeleteFunc(s.pids, func(pid uint32) bool { return pid == uint32(child.Process.Pid) })
+	s.count.Add(-1)
 }
 
 // startStat leaves the call to another process. If the mount were killed while a thread of its own
@@ -159,17 +191,12 @@ func (s *statters) remove(pid uint32) {
 func (fs *fileSystem) startStat(inode *os.File, running *atomic.Bool) error {
 	child := exec.Command("/bin/sh", "-c", "test -f /proc/self/fd/3")
 	child.Dir, child.Env, child.ExtraFiles = "/", []string{}, []*os.File{inode}
-	fs.statters.mu.Lock()
-	defer fs.statters.mu.Unlock()
-	if err := child.Start(); err != nil {
+	if err := fs.statters.start(child); err != nil {
 		return err
 	}
 	running.Store(true)
-	pid := uint32(child.Process.Pid)
-	fs.statters.pids = append(fs.statters.pids, pid)
 	fs.dropping.Go(func() {
-		_ = child.Wait() // the size says whether it worked
-		fs.statters.remove(pid)
+		fs.statters.wait(child)
 		running.Store(false)
 	})
 	return nil

@@ -67,6 +67,15 @@ func (c systemCall) openFlags() (flags uint64, opens bool) {
 	return c.args[2], true
 }
 
+// opens reports whether the call is one that opens a file. If a caller's open is not seen as one, its reads will not be seen either.
+func (c systemCall) opens() bool {
+	switch c.number {
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_OPEN_BY_HANDLE_AT, unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+		return true
+	}
+	return false
+}
+
 // looks reports whether the call opens, or only asks about, what a path leads to. These start
 // again after ESTALE from any request, which mkdir and its like do not.
 func (c systemCall) looks() bool {

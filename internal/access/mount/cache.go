@@ -262,6 +262,9 @@ func (c *call) catchUpToShow(n *node, shown *wire.Attr, kernelAsks bool) error {
 // showSafely is kernelCache.show for a call that can wait for pages. The kernel would
 // drop them too, but only after it had raised its size.
 func (c *call) showSafely(n *node, a *wire.Attr) (shown *wire.Attr) {
+	if n.losingNames.Load() > 0 { // the count may be the lower one already
+		c.correct(n, func(*kernelCache) correction { return correction{void: true} })
+	}
 	for round := 0; shown == nil; round++ {
 		c.correct(n, func(k *kernelCache) correction {
 			newest := c.fs.engine.Overlay(a)

@@ -13,7 +13,7 @@ import (
 )
 
 // Where a caller's files cannot be seen, a child opens the node for the mount, by a name that only such children
-// can find. It is not a thread of the mount's for the same reason as in startStat.
+// can find. It is not a thread of the mount's for the same reason as in statCommand.
 
 const (
 	// nodePrefix and a node's id are that name, in the mount's root.

@@ -49,6 +49,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	n.plantedFor.set(in.Uid, planted)
 	if attr.Mode&unix.S_IFMT == unix.S_IFREG {
 		n.foundBy(name)
+		dir.linked.note(name, n, attr)
 	}
 	if stale {
 		fs.flagged.set(c, new(stalePath))
@@ -147,6 +148,7 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 	if err := c.guardName(dir, string(remove.Name)); err != nil {
 		return fs.dirStatus(err)
 	}
+	defer c.countLinks(dir, string(remove.Name))()
 	remove.Dir = dir.ref()
 	_, err := c.ask(dir, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
 	return fs.dirStatus(err)
@@ -178,6 +180,9 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	}
 	if err != nil {
 		return fs.dirStatus(err)
+	}
+	if !exchange {
+		defer c.countLinks(toDir, to, fromDir)()
 	}
 	_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
 		FromDir: fromDir.ref(), FromName: []byte(from),

@@ -15,14 +15,16 @@ type node struct {
 	place   place  // of a directory; guarded by the placeTable's lock
 	// attr is the inode as last seen. It supplies the handle signature and informs guesses,
 	// and answers a caller only once the inode is gone.
-	attr       atomic.Pointer[wire.Attr]
-	parent     atomic.Pointer[node]   // the directory in which it was last found; nil for the root
-	name       atomic.Pointer[string] // by which a regular file was last found
-	stalePaths stalePaths
-	made       atomic.Pointer[newFile] // between the two halves of the open that created it
-	resizing   atomic.Pointer[resize]  // the last
+	attr        atomic.Pointer[wire.Attr]
+	parent      atomic.Pointer[node]   // the directory in which it was last found; nil for the root
+	name        atomic.Pointer[string] // by which a regular file was last found
+	stalePaths  stalePaths
+	made        atomic.Pointer[newFile] // between the two halves of the open that created it
+	resizing    atomic.Pointer[resize]  // the last
+	losingNames atomic.Int32            // removals for which the kernel may have yet to lower its count; see countLinks
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
 	plantedFor userSet
+	linked     linkedNames // of a directory
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 	foundAt uint64 // the table's count of nodes made, when it was last found; guarded likewise

@@ -18,6 +18,7 @@ import (
 type openFile struct {
 	*files.Handle
 	node     *node
+	opener   thread
 	uid      uint32 // of its opener
 	writable bool
 	appends  bool
@@ -81,7 +82,7 @@ func (s *fileSet) list() []*openFile {
 func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) *openFile {
 	fs, access := c.fs, kernelFlags&unix.O_ACCMODE
 	f := &openFile{
-		Handle: handle, node: n, uid: c.from.Uid, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
+		Handle: handle, node: n, opener: c.thread(), uid: c.from.Uid, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
 		appends: kernelFlags&unix.O_APPEND != 0, released: make(chan struct{}),
 	}
 	f.losses.Store(fs.router.Losses())

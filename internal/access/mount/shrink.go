@@ -53,7 +53,7 @@ func (c *call) shrink(f *openFile, size uint64) error {
 	}
 	var inode *os.File // if it is found too late, it is closed as garbage
 	find := func() bool {
-		if inode = c.findAmongCallers(n); inode == nil {
+		if inode = c.fs.findAmong(c.thread(), n); inode == nil {
 			inode = c.fs.findByChild(n)
 		}
 		return inode != nil
@@ -107,14 +107,13 @@ func sizeInKernel(inode *os.File) uint64 {
 	return stat.Size
 }
 
-// findAmongCallers returns an O_PATH descriptor of a node that the caller has open or mapped, or nil. That
+// findAmong returns an O_PATH descriptor of a node that a thread has open or mapped, or nil. That
 // sends no request either.
-func (c *call) findAmongCallers(n *node) *os.File {
-	t := thread(c.from.Pid)
+func (fs *fileSystem) findAmong(t thread, n *node) *os.File {
 	for _, dir := range []string{t.path("fd/"), t.path("map_files/")} {
 		entries, _ := os.ReadDir(dir)
 		for _, entry := range entries {
-			if inode := c.fs.reopen(dir+entry.Name(), n); inode != nil {
+			if inode := fs.reopen(dir+entry.Name(), n); inode != nil {
 				return inode
 			}
 		}
@@ -186,11 +185,16 @@ func (s *children) wait(child *exec.Cmd) {
 	s.count.Add(-1)
 }
 
-// startStat leaves the call to another process. If the mount were killed while a thread of its own
+// statCommand leaves the call to another process. If the mount were killed while a thread of its own
 // was waiting for it, that thread would keep the connection open, and so wait for ever.
-func (fs *fileSystem) startStat(inode *os.File, running *atomic.Bool) error {
+func statCommand(inode *os.File) *exec.Cmd {
 	child := exec.Command("/bin/sh", "-c", "test -f /proc/self/fd/3")
 	child.Dir, child.Env, child.ExtraFiles = "/", []string{}, []*os.File{inode}
+	return child
+}
+
+func (fs *fileSystem) startStat(inode *os.File, running *atomic.Bool) error {
+	child := statCommand(inode)
 	if err := fs.statters.start(child); err != nil {
 		return err
 	}

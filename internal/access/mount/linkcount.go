@@ -1,0 +1,78 @@
+package mount
+
+import (
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// The kernel lowers its own count of a file's links when it removes a name, and refuses to link a file for which
+// that is zero. The look-up before would put the count right, but that of an open file is often voided.
+// See journal/bugs/X202-a-link-refused-for-a-false-count.md.
+
+// linkedNames has those of a directory's names that last led to an open file with several links. The kernel
+// does not say which file a removal is of, but has just looked it up.
+type linkedNames struct{ nodes atomic.Pointer[sync.Map] }
+
+func (l *linkedNames) note(name string, found *node, a *wire.Attr) {
+	if a.Nlink < 2 || found.open.empty() {
+		l.take(name)
+		return
+	}
+	l.nodes.CompareAndSwap(nil, new(sync.Map))
+	l.nodes.Load().Store(name, found)
+}
+
+func (l *linkedNames) take(name string) (n *node) {
+	if nodes := l.nodes.Load(); nodes != nil {
+		found, _ := nodes.LoadAndDelete(name)
+		n, _ = found.(*node)
+	}
+	return n
+}
+
+// countLinks comes before a name is removed. If its file has others, it has stats made until the kernel knows that.
+// The kernel has the directory locked meanwhile, and those that are given. Call answered just before the reply.
+func (c *call) countLinks(dir *node, name string, locked ...*node) (answered func()) {
+	n := dir.linked.take(name)
+	if n == nil || c.fs.mapped.device == "" {
+		return func() {}
+	}
+	rootLocked := slices.ContainsFunc(append(locked, dir), func(d *node) bool { return d.id == wire.RootIno })
+	c.stepAside()
+	inTime(findWithin, func() bool { // the removal is right in any case
+		f := n.anyOpen()
+		if f == nil {
+			return false
+		}
+		inode := c.fs.findAmong(f.opener, n)
+		if inode == nil && !rootLocked {
+			inode = c.fs.findByChild(n)
+		}
+		if inode == nil {
+			return false
+		}
+		defer inode.Close()
+		for began := time.Now(); linksInKernel(inode) < 2 && n.attr.Load().Nlink > 1 && time.Since(began) < findWithin; {
+			if statCommand(inode).Run() != nil {
+				return false
+			}
+		}
+		return true
+	})
+	n.losingNames.Add(1)
+	return func() { time.AfterFunc(takenIn, func() { n.losingNames.Add(-1) }) }
+}
+
+// linksInKernel sends no request.
+func linksInKernel(inode *os.File) uint32 {
+	var stat unix.Statx_t
+	_ = unix.Statx(int(inode.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &stat) // a failure leaves none
+	return stat.Nlink
+}

@@ -28,4 +28,6 @@ var replacedBy = map[int]int{
 	unix.SYS_RMDIR: unix.SYS_UNLINKAT, unix.SYS_UNLINK: unix.SYS_UNLINKAT, unix.SYS_RENAME: unix.SYS_RENAMEAT,
 	unix.SYS_LINK: unix.SYS_LINKAT, unix.SYS_SYMLINK: unix.SYS_SYMLINKAT, unix.SYS_CHMOD: unix.SYS_FCHMODAT,
 	unix.SYS_CHOWN: unix.SYS_FCHOWNAT, unix.SYS_LCHOWN: unix.SYS_FCHOWNAT,
+	// A 32-bit program's rename, renameat and renameat2. No 64-bit call with one of these numbers follows a path.
+	38: unix.SYS_RENAMEAT, 302: unix.SYS_RENAMEAT, 353: unix.SYS_RENAMEAT2,
 }

@@ -4,5 +4,4 @@
 - **Cause:** a version counted for the bytes that were displaced, but kept the whole of each blob.
 - **Fix:** as a version is made, it is charged for the dead bytes of the mostly dead blobs that it is the first to keep (`catalog.Waste`). A truncation still succeeds at the limit, and then writes are refused.
 - **Test:** `TestK5VersionsKeepNoMoreOfTheStoresThanTheirOwnersQuotaAllows`.
-- **Cost:** a save that keeps a version looks at its file's blobs, if compaction has yet to.
-- **Left:** it looks at 8,192 at most, so a client that makes a file of more can hide some. Counting them in the file's head needs a new format.
+- **Cost:** see X133, which replaced a search of the blobs with a count.

@@ -5,4 +5,4 @@
 - **Fix:** a receipt has the sealed SHA-256 of its upload, and a save's must agree. A store's boot number says that it gives digests, so they cannot be stripped. A copy that is taken back is compared with a sound one before it counts or is copied from, and is deleted if it differs.
 - **Tests:** `TestK7BothSitesGiveTheSameBytesForOneGeneration`, `TestG11...`, `TestS8...`.
 - **Cost:** stores hash every upload and fetch. Proving a copy reads a sound one too. New fields in the protocol, which 0.1.0 passes on or ignores; its stores give no digests.
-- **Left:** the catalog does not record the digest. So after a fault, a planted copy can be read between being taken back and being compared, and it is believed if no sound copy answers. Closing that needs new formats for blobs' records and for stores' disks.
+- **Left:** X132, which is now fixed too.

@@ -30,6 +30,8 @@
 //	E ino page             a further page of the tree of extents
 //	B ino session number   a further blob
 //	Y ino session number   an inline blob's bytes
+//	H ino session number   a blob's pedigree: its digest, once it is on the stores
+//	G ino                  the dead bytes in a file's mostly dead blobs
 //	V ino version          an earlier version: the root of its extents
 //	R ino session number   a retired blob, which only earlier versions use
 //	W ino version item     a deadlist: a page or a blob that was retired while that version was the newest

@@ -214,6 +214,8 @@ func Reviewed(tx kv.Txn, m *Merge) error {
 			f.churn = reviewAfter // so that its next save brings it back
 		} else if f.version != m.Version {
 			f.askForReview()
+		} else if !m.Later {
+			f.clearWaste() // there is none, whatever an older primary has left uncounted
 		}
 		f.flush()
 	}

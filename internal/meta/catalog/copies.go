@@ -29,6 +29,9 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt, answered Answered) 
 		for ; len(receipts) > 0 && receipts[0].Ino == f.ino; receipts = receipts[1:] {
 			r := receipts[0]
 			if b := f.anyBlob(IDOf(r.Blob)); b != nil && b.matches(r) {
+				if foreign, _ := f.isForeign(b, string(r.Digest)); foreign {
+					continue // it was made from a copy that was unproven
+				}
 				if c, ok := k.committable(r); ok {
 					f.addCopy(env, b, c, answered)
 					changed = true
@@ -67,8 +70,8 @@ func (f *file) makeRoomOn(b *Blob, store uint32) (ok bool) {
 	return true
 }
 
-// takeBack puts a copy that was dead or unknown into its blob's record. Readers can
-// use it at once, since they check what they read, but it counts only after Prove.
+// takeBack puts a copy that was dead or unknown into its blob's record. It counts
+// only after Prove, and until then forReaders decides whether it may be read.
 func (f *file) takeBack(b *Blob, c Copy) {
 	c.Damaged, c.Unproven = true, true
 	f.change(b, func() {
@@ -85,7 +88,8 @@ type Reading struct {
 	Intact bool
 	Digest string // if the store was asked for one, and is of a build that gives them
 	// Foreign says that a copy which was taken back is intact, but has other bytes than the
-	// blob's sound copies. Its writer uploaded both under one name, with one checksum.
+	// blob's sound copies. Its writer uploaded both under one name, with one checksum. The
+	// blob's own digest overrules this, if it has one.
 	Foreign bool
 }
 
@@ -103,6 +107,9 @@ func Prove(tx kv.Txn, env Env, readings []Reading) error {
 			continue
 		}
 		if i := b.find(r.Copy.Store, r.Copy.Serial); i >= 0 && b.Copies[i].Unproven {
+			if foreign, known := f.isForeign(b, r.Digest); known {
+				r.Foreign = foreign
+			}
 			f.change(b, func() {
 				if r.Foreign {
 					f.disown(b, i)
@@ -146,6 +153,7 @@ func Tidy(tx kv.Txn, env Env, names []BlobName, answered Answered) error {
 
 func (f *file) tidy(env Env, b *Blob, answered Answered) {
 	if f.destaged(env, b, answered) {
+		f.putPedigree(b, f.pedigree(b))
 		b.Inline = 0
 		f.tx.Delete(inlineKey(f.ino, b.ID))
 	}

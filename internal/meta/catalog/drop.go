@@ -47,6 +47,7 @@ func (f *file) dropSome() (done bool) {
 		return false
 	}
 	f.endReview()
+	f.clearWaste()
 	f.flushPages()
 	f.recount()
 	f.tx.Delete(headKey(f.ino))

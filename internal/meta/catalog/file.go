@@ -209,6 +209,7 @@ func (f *file) add(b *Blob, inline []byte) {
 	if b.Inline != 0 {
 		f.tx.Put(inlineKey(f.ino, b.ID), inline)
 	}
+	f.recountWaste(b, 0)
 	f.requeue(b, condition{}, b.condition())
 	f.checkSurvey(b)
 	f.put(b)
@@ -246,6 +247,8 @@ func (f *file) remove(b *Blob) {
 	}
 	if b.Inline != 0 {
 		f.tx.Delete(inlineKey(f.ino, b.ID))
+	} else {
+		f.tx.Delete(pedigreeKey(f.ino, b.ID))
 	}
 	f.unlist(b)
 }
@@ -280,8 +283,9 @@ func (f *file) release(uses []use) {
 		if int64(b.live)+int64(u.bytes) < 0 {
 			invariant.Panicf("inode %d gives up %d bytes of blob %v, of which it counts %d as used", f.ino, -u.bytes, b.ID, b.live)
 		}
-		wasted := b.mostlyDead()
+		wasted := b.wasted()
 		b.live += uint64(u.bytes)
+		f.recountWaste(b, wasted)
 		switch {
 		case b.live == 0 && f.sharesBlob(b):
 			f.retire(b)
@@ -289,7 +293,7 @@ func (f *file) release(uses []use) {
 			f.remove(b)
 		default:
 			f.put(b)
-			if !wasted && b.mostlyDead() {
+			if wasted == 0 && b.mostlyDead() {
 				f.askForReview()
 			}
 		}

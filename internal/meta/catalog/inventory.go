@@ -171,6 +171,9 @@ func (k *txnContext) forget(s *Store, serial uint64) {
 	}
 	f, b, i := k.openCopy(s, e)
 	if b != nil {
+		if s.GivenUp() {
+			f.noteFormer(b, b.Copies[i])
+		}
 		f.change(b, func() { b.Copies = slices.Delete(b.Copies, i, i+1) })
 		f.flush()
 	}

@@ -60,7 +60,7 @@ func (f *file) layout(sites wire.Sites, from uint64, room pageRoom) (*wire.Layou
 				f.broken(blobKey(f.ino, e.Blob))
 				return false
 			}
-			blob := f.asKnown(b).Wire()
+			blob := f.asKnown(f.forReaders(b)).Wire()
 			if b.Inline != 0 {
 				if b.Size > room.inline {
 					return false

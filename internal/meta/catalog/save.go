@@ -65,10 +65,11 @@ func Confirm(tx kv.Txn, env Env, ino uint64, c Contents) error {
 // saving is a save in progress. Nothing is written until it has passed every check.
 type saving struct {
 	*file
-	env   Env
-	size  uint64
-	fresh []*Blob        // one for each upload
-	named map[BlobID]int // their indexes, if there are several
+	env     Env
+	size    uint64
+	fresh   []*Blob           // one for each upload
+	digests map[BlobID][]byte // of those that are on stores
+	named   map[BlobID]int    // their indexes, if there are several
 
 	fingerprinted int // extents
 }
@@ -150,6 +151,12 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		if c, ok := s.committable(r); ok && s.env.Sites.Has(c.Site) && !b.soundOn(c.Store) {
 			b.Copies = append(b.Copies, c)
 		}
+	}
+	if len(digest) > 0 {
+		if s.digests == nil {
+			s.digests = map[BlobID][]byte{}
+		}
+		s.digests[b.ID] = digest
 	}
 	return b, nil
 }
@@ -301,6 +308,9 @@ func (s *saving) commit(uploads []*wire.Upload) {
 				b.born = s.version
 			}
 			s.add(b, uploads[i].Inline)
+			if digest := s.digests[b.ID]; digest != nil {
+				s.putPedigree(b, pedigree{digest: string(digest)})
+			}
 			if b.mostlyDead() {
 				s.askForReview()
 			}

@@ -70,6 +70,7 @@ func (f *file) asVersion() []byte {
 func (f *file) keep(number uint64, value []byte) {
 	f.tx.Put(versionKey(f.ino, number), value)
 	f.kept.newest, f.kept.version, f.kept.place = number, f.version, f.totals().place
+	f.alterWaste(func(w *waste) { w.unshared = 0 })
 }
 
 func (f *file) sharesPage(id uint64) bool { return f.kept.newest != 0 && id <= f.kept.place }
@@ -189,7 +190,9 @@ func Revert(tx kv.Txn, env Env, ino, number uint64, old Contents, c *Contents) e
 			f.revive(b)
 		}
 		i, _ := f.findUse(b.ID)
+		wasted := b.wasted()
 		b.live, f.uses[i].bytes = f.liveAfter(b), 0
+		f.recountWaste(b, wasted)
 		f.checkSurvey(b)
 		f.put(b)
 	}
@@ -256,6 +259,7 @@ func DropVersion(tx kv.Txn, ino, number uint64) error {
 	tx.Delete(versionKey(ino, number))
 	if f.oldestVersion() == infinity {
 		f.kept.newest, f.kept.version, f.kept.place = 0, 0, 0
+		f.alterWaste(func(w *waste) { w.unshared = w.all })
 	}
 	f.deferSweep()
 	f.flush()
@@ -334,21 +338,4 @@ func CheckVersion(r kv.Reader, ino, number uint64, c Contents) error {
 		return wire.Errorf(wire.Damaged, "a version's extents hold %d bytes and end at %d, but it should have %d of %d", stored, end, c.Stored, c.Size)
 	}
 	return f.close()
-}
-
-// Waste returns the dead bytes that a new version would be the first to keep from compaction, in
-// blobs that are mostly dead. It looks at no more blobs than two saves can add.
-func Waste(r kv.Reader, ino uint64) (bytes uint64, err error) {
-	f, _ := reading(r).open(ino)
-	if f.review != 0 { // as it is for as long as there is such a blob
-		left := 2 * MaxUploads
-		f.eachBlob(func(b *Blob) bool {
-			if b.mostlyDead() && !f.sharesBlob(b) {
-				bytes += b.Size - b.live
-			}
-			left--
-			return left > 0
-		})
-	}
-	return bytes, f.close()
 }

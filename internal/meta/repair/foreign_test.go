@@ -7,16 +7,17 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // plantCopy writes a file, and leaves other bytes with its blob's name, size and checksum on another store.
-func (g *rig) plantCopy(store uint32) (genuine string) {
+func (g *rig) plantCopy(store uint32) (genuine string) { return g.plantBeside(store, north1, south1) }
+
+func (g *rig) plantBeside(store uint32, real ...uint32) (genuine string) {
 	// All texts that end with their own checksum have the same one.
 	sealed := func(text string) []byte {
 		return binary.LittleEndian.AppendUint32([]byte(text), wire.Checksum(0, []byte(text)))
 	}
-	u := g.write(file, string(sealed("genuine")), north1, south1)
+	u := g.write(file, string(sealed("genuine")), real...)
 	g.locked(func() {
 		g.put(store, catalog.BlobName{Ino: file, ID: catalog.IDOf(u.Id)}, sealed("planted"))
 		g.holds[file] = 0 // which keeps it, as an upload that may yet be committed
@@ -27,8 +28,9 @@ func (g *rig) plantCopy(store uint32) (genuine string) {
 
 func (g *rig) wantOnly(text string) {
 	g.Helper()
-	_, layout := g.read(file)
 	g.locked(func() {
+		layout, err := catalog.Layout(&g.keys, catalog.Env{Sites: g.sites}, file, *g.files[file], 0)
+		g.must(err)
 		for _, c := range layout.Blobs[0].Copies {
 			if h := g.disks[c.Store].copies[c.Serial]; h != nil && string(h.data) != text {
 				g.Errorf("the file has %q on store %d", h.data, c.Store)
@@ -48,7 +50,6 @@ func TestK7APlantedCopyDoesNotReplaceALostOne(t *testing.T) {
 }
 
 func TestX132APlantedCopyIsNotBelievedWhileTheSoundOnesAreAway(t *testing.T) {
-	knownbug.Open(t, "X132")
 	withRig(t, func(g *rig) {
 		genuine := g.plantCopy(south2)
 		g.power(false, north1)
@@ -56,6 +57,38 @@ func TestX132APlantedCopyIsNotBelievedWhileTheSoundOnesAreAway(t *testing.T) {
 		time.Sleep(aWhile)
 		g.power(true, north1)
 		time.Sleep(3 * aWhile)
+		g.wantSafe(file, genuine)
 		g.wantOnly(genuine)
 	})
+}
+
+func TestX132APlantedCopyIsNeverOfferedToReaders(t *testing.T) {
+	for name, test := range map[string]struct {
+		real     []uint32
+		readOnly bool
+	}{
+		"uploaded":            {real: []uint32{north1, south1}},
+		"saved inline":        {},
+		"on a read-only disk": {real: []uint32{north1, south1}, readOnly: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(g *rig) {
+				genuine := g.plantBeside(south2, test.real...)
+				_, layout := g.read(file)
+				g.locked(func() { g.verifying = aMoment })
+				if test.readOnly {
+					g.turnReadOnly(south2)
+				}
+				for _, c := range layout.Blobs[0].Copies {
+					g.locked(func() {
+						delete(g.disks[c.Store].copies, c.Serial)
+						g.disks[c.Store].life, g.disks[c.Store].stamp = 0, 0
+					})
+				}
+				for end := time.Now().Add(goneAfter + aWhile); time.Now().Before(end) && !g.Failed(); time.Sleep(aMoment / 2) {
+					g.wantOnly(genuine)
+				}
+			})
+		})
+	}
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -226,10 +227,15 @@ func (g *rig) put(id uint32, name catalog.BlobName, data []byte) *wire.Placed {
 	d.copies[d.last] = &held{name: name, data: data}
 	r := &wire.Receipt{
 		Ino: name.Ino, Blob: name.ID.Wire(), Size: uint64(len(data)), Checksum: wire.Checksum(0, data),
-		Copy: &wire.Copy{Store: id, Serial: d.last},
+		Copy: &wire.Copy{Store: id, Serial: d.last}, Digest: digestOf(data),
 	}
 	g.seal.SealReceipt(r)
 	return &wire.Placed{Receipt: r}
+}
+
+func digestOf(data []byte) []byte {
+	sum := sha256.Sum256(data)
+	return sum[:]
 }
 
 func (g *rig) fetch(b *wire.Blob) ([]byte, error) {
@@ -308,7 +314,7 @@ func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.Stor
 	for _, name := range cmd.Verify {
 		data, err := g.fetch(&wire.Blob{Copies: []*wire.Copy{{Store: store.Id, Serial: name.Serial}}})
 		if fail(err); err == nil && cmd.Digest {
-			reply.Results[len(reply.Results)-1].Digest = data // which serves as its own
+			reply.Results[len(reply.Results)-1].Digest = digestOf(data)
 		}
 	}
 	if cmd.List != nil {

@@ -126,8 +126,10 @@ func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
 	}
 	c.lease.answered(reply)
 	if reply.Revoked {
+		// A surrender does not answer the recall of an account.
+		owed, released := c.owed, c.outbox.GetReleased()
 		c.clear()
-		c.say().Surrender = true
+		c.owed, c.say().Released, c.say().Surrender = owed, released, true
 	}
 }
 

@@ -41,3 +41,18 @@ func TestRecalledAnswersDoNotPileUp(t *testing.T) {
 		t.Errorf("it has %d items and %d callbacks, of which %d can be used", items, callbacks, lasting)
 	}
 }
+
+func TestX400ARevokedCacheStillAnswersTheRecallOfAnAccountOnceItHasDrained(t *testing.T) {
+	c, now := New(Options{Bytes: 1 << 20, Send: func() {}}), time.Now()
+	c.Reset(1)
+	account := []uint64{uint64(wire.AccountSubject([]byte("ada")))}
+	claim := c.Claim(now, &wire.Dependencies{AsOf: &wire.Position{Epoch: 1}, Subjects: account, Common: 1}, func() {})
+	c.Receive(now, &wire.LeaseReply{Epoch: 1, Recalled: account, Revoked: true})
+	if said := c.Outbox(); !said.Surrender || len(said.Released) > 0 {
+		t.Errorf("before it had drained it said %v", said)
+	}
+	claim.Release()
+	if said := c.Outbox(); len(said.GetReleased()) != 1 {
+		t.Errorf("once it had drained it said %v", said)
+	}
+}

@@ -133,12 +133,16 @@ func (t *Table[C]) surrender(now time.Duration, h *Holder) {
 		h.state = serving
 	}
 	h.leaseEnd = 0
+	// What it has answered may still be on its way, and rests on its accounts. Those it must release by name.
+	draining := h.hasHeld && !t.closed && now < max(h.lastLeaseEnd+holdGrace, h.backlogEnds())
+	kept := func(s wire.Subject) bool { return s.IsHold() || draining && s.IsAccount() }
 	for s := range h.subjects {
-		if !s.IsHold() {
+		if !kept(s) {
 			t.forget(h, s)
 		}
 	}
-	t.endRecalls(t.answeredBy(now, h))
+	answered := t.answeredBy(now, h)
+	t.endRecalls(func(r *recall) bool { return !kept(r.subject) && answered(r) })
 }
 
 func (t *Table[C]) clearDeparted(now time.Duration) {

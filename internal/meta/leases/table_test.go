@@ -333,3 +333,25 @@ func TestL2AHolderThatKeptOthersWaitingLongGetsNoHoldForAWhile(t *testing.T) {
 	s.wait(time.Minute)
 	s.want("a hold, later", s.table.MayHold(s.now, again, 11, 2), true)
 }
+
+func TestX400ASurrenderDoesNotLetAnAccountChangeBeforeAnsweredWork(t *testing.T) {
+	account := wire.AccountSubject([]byte("ada"))
+	for _, recalledFirst := range []bool{false, true} {
+		s := newStory(t)
+		ada := s.mount("ada")
+		s.want("granted", s.caches(ada, holdA) && s.caches(ada, account) && s.caches(ada, dirB), true)
+		ada.Progress(s.now)
+		if !recalledFirst {
+			s.say(ada, &wire.LeaseRequest{Surrender: true})
+		}
+		s.want("a change to the account", s.admits("quota", account), false)
+		if recalledFirst {
+			s.say(ada, &wire.LeaseRequest{Surrender: true})
+		}
+		s.want("a change to what it only cached", s.admits("other", dirB), true)
+		s.wait(wire.CacheLease / 2)
+		s.resumes()
+		s.releases(ada, account)
+		s.resumes("quota")
+	}
+}

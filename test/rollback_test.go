@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -127,7 +126,6 @@ func TestX106AGapIsNotTakenForSamplingOnceTheKeepingTimeIsLonger(t *testing.T) {
 }
 
 func TestX107NorIsAGapInAFileThatHasManyVersions(t *testing.T) {
-	knownbug.Open(t, "X107")
 	t.Parallel()
 	rollBackIntoAGap(t, 30)
 }

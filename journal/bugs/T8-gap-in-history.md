@@ -4,4 +4,4 @@
 - **Cause:** every gap between versions was taken for sampling.
 - **Fix:** the server lists a gap that sampling cannot explain as a version that nobody may see. Clients of any release call that lost, so a rollback leaves the file and fails.
 - **Test:** `TestT8AGapInAFilesHistoryIsNotFilledWithOlderContents`.
-- **Cost:** gaps are judged by the present keeping time: after it is shortened, some sampled times count as lost, and after it is lengthened, a short true gap passes for sampling.
+- **Cost:** gaps were judged by the present keeping time, until X106 and X107 were fixed.

@@ -1,6 +1,7 @@
-# X233: a former member can keep a project's quota in use (open)
+# X233: a former member could keep a project's quota in use
 
 - **Seen:** a user who could no longer enter a project added a byte a week to an unfinished multipart upload. Ten weeks later it still counted against the project.
-- **Cause:** rights are checked when an upload is begun and joined. Each part renews it, and only its maker can see or abort it.
-- **Fix:** none was tried. Checking the directory at each part is not enough: it may be gone, or be the user's own. Administrators need a way to list and abort others' uploads. Revoking the user ends it in a week.
-- **Test:** `TestX233AFormerMemberCannotKeepAProjectsQuotaInUse`, expected to fail.
+- **Cause:** rights were checked only when an upload was begun and joined, and each part renewed it.
+- **Fix:** every upload keeps the path that it is meant for. A part, or any other change that would renew it, needs the right to make a file in the deepest directory of that path that exists, reached from the root. It counts against that directory's project.
+- **Tests:** `TestX233...` in `meta/namespace`.
+- **Cost:** each part walks the path. A former member's upload still counts for its last week.

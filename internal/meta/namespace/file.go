@@ -155,6 +155,9 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 		return err
 	}
 	if writes {
+		if err := c.mayContinue(n); err != nil {
+			return err
+		}
 		stored := n.contents.Stored
 		if err := c.saveContents(n, op); err != nil {
 			c.reply.Attr = &wire.Attr{Ino: n.ino}

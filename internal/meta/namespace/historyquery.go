@@ -149,8 +149,8 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 		if i+1 < len(versions) {
 			next = versions[i+1].from
 		}
-		if next > v.until && err == nil {
-			err = l.addGap(entry, v, next, i+1 >= quickEdits)
+		if next > v.until {
+			l.addGap(entry, v, next)
 		}
 	}
 	return err
@@ -158,19 +158,13 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 
 // addGap adds a version that nobody may see for the time after v, up to the next contents that are known,
 // unless sampling explains that. The file was then where no versions were kept, or they have expired.
-//
-// The spacing may have been shorter then. But a file is sampled only once it has many versions.
-func (l *historyListing) addGap(entry *wire.HistoryEntry, v *version, next int64, hadMany bool) (err error) {
-	var project quota.Account
-	if hadMany {
-		project, err = quota.Load(l.r.Peek, quota.Project(v.project))
-	}
-	sampled := v.until + spacing(project)
+// Whatever lasted for less than the shortest spacing may always be missed.
+func (l *historyListing) addGap(entry *wire.HistoryEntry, v *version, next int64) {
+	sampled := max(v.sampledUntil(l.r), v.until+spacing(quota.Account{}))
 	switch {
 	case next >= sampled+briefestEmpty:
 		entry.Versions = append(entry.Versions, &wire.Version{From: v.until, Until: next})
 	case next > sampled:
 		entry.Versions = append(entry.Versions, &wire.Version{From: sampled, Until: next})
 	}
-	return err
 }

@@ -252,7 +252,7 @@ func (c *call) touch(n *inode) error {
 		n.revision++
 	}
 	n.ctime = c.now
-	return nil
+	return c.mayContinue(n)
 }
 
 // activity is the part of a directory that changes whenever an entry does. It has

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"path"
@@ -18,7 +19,8 @@ import (
 // An unfinished multipart upload is an orphan that is in use, so it counts against its quotas, and
 // that nothing reclaims until it is aborted or expires. All its parts are appended to that one
 // inode, since a blob cannot pass from one inode to another. Its parent and name say where it is
-// meant for, which is what a token's scopes go by. See journal/108-multipart-uploads.md.
+// meant for, which is what a token's scopes go by, and mayContinue.
+// See journal/108-multipart-uploads.md.
 
 const (
 	// MultipartLife is how long an unfinished upload is kept after its last part.
@@ -89,14 +91,52 @@ func (c *call) beginMultipart(op *wire.Create) (result, error) {
 	}
 	// It is its owner's alone until it is joined, which decides who else may use it.
 	n.mode, n.access, n.parent, n.name, n.inUse = typeFile|0o600, nil, dir.ino, op.Name, true
-	if c.env.Peer.Scopes != nil {
+	if above := pathOf(c.r, dir.ino); above != "" {
 		// The directory may go before the upload ends, as S3's do with their last key. Its path stays.
-		n.parent, n.name = wire.RootIno, []byte(path.Join(pathOf(c.r, dir.ino), string(op.Name))[1:])
+		n.parent, n.name = wire.RootIno, []byte(path.Join(above, string(op.Name))[1:])
 	}
 	c.tx.Put(key(orphanTable, n.ino, nil), unfinishedMark)
 	c.tx.Put(Multipart{c.who.UID, n.ino}.key(), codec.NewWriter(16+len(op.Multipart)).Uint(uint64(c.env.Now)).Bytes(op.Multipart))
 	n.store(c.tx)
 	return result{file: n, show: showAttr | showCreated}, nil
+}
+
+// mayContinue comes before any change that would renew an unfinished upload. The caller must still be able
+// to make a file where it is meant for, and it counts against the project that is there now. Otherwise a
+// former member could keep a project's quota in use for ever. The caller stores the inode.
+func (c *call) mayContinue(n *inode) error {
+	if !n.isOrphan() || !n.inUse || c.shadow != nil || !isUnfinished(c.r, n.ino) {
+		return nil
+	}
+	places := c.newPathCache(0)
+	at := places.find(n.parent)
+	if at.dir == nil || at.dir.links == 0 { // release 0.1.0 kept no path
+		at = places.find(cmp.Or(n.project, wire.RootIno))
+	}
+	if at.dir == nil || !at.reachable {
+		return wire.AccessDenied
+	}
+	dir, names := at.dir, bytes.Split(n.name, []byte("/"))
+	for _, name := range names[:len(names)-1] {
+		value, ok := c.r.Get(entryKey(dir.ino, name))
+		if !ok || !c.permits(dir, mayExec) {
+			break
+		}
+		ino, kind, err := decodeEntry(value)
+		if err == nil && kind != typeDir {
+			break
+		} else if err == nil {
+			dir, err = loadInode(c.r, ino)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := c.require(dir, mayWrite|mayExec); err != nil {
+		return err
+	}
+	n.project = dir.project
+	return nil
 }
 
 func checkMeantFor(path []byte) error {

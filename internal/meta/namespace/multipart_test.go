@@ -294,3 +294,42 @@ func TestAJoinWaitsForASiteThatReturnsBeforeItIsConfirmed(t *testing.T) {
 	equal(t, "its being overtaken with one site", Overtaken(req, reply, wire.SiteSet(0)), false)
 	equal(t, "its being overtaken with both", Overtaken(req, reply, wire.BothSites), true)
 }
+
+func TestX233AFormerMemberCannotKeepAProjectsQuotaInUse(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 100, 10)
+	ada := g.root.as(1, 10)
+	upload := ada.beginUpload("p", "f")
+	g.must(ada.addPart(upload, "a large part"))
+	g.root.ok(g.root.chmodOf("p", 0o700))
+	ada.refused(wire.AccessDenied, &wire.Create{Dir: ada.ref("p"), Name: []byte("g"), Multipart: []byte("label")})
+	for range 10 {
+		g.env.Now += int64(MultipartLife - time.Hour)
+		_ = ada.addPart(upload, "x") // a refusal would be right
+		g.finish(func(tx kv.Txn) (bool, error) { return ExpireMultipart(tx, g.env, Multipart{1, upload.Ino}) })
+	}
+	g.reclaimAll()
+	g.projectUses("p", 0, 1)
+}
+
+func TestX233AnUploadGoesOnOnlyWhileItsMakerCouldBeginIt(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 100, 10)
+	ada := g.root.as(1, 10)
+	ada.create("p/own", typeDir|0o700)
+	ada.create("p/own/brief", typeDir|0o700)
+	g.root.ok(g.root.chmodOf("p", 0o755))
+	upload := ada.beginUpload("p/own/brief", "below/f")
+	ada.ok(&wire.Remove{Dir: ada.ref("p/own"), Name: []byte("brief"), Directory: true})
+	g.reclaimAll()
+	g.must(ada.addPart(upload, "the directory has gone"))
+
+	g.root.ok(g.root.chmodOf("p", 0o700))
+	failsWith(t, ada.addPart(upload, "x"), wire.AccessDenied)
+	ada.refused(wire.AccessDenied, &wire.SetAttr{File: upload, Change: &wire.AttrChange{MtimeNow: true}})
+	ada.refused(wire.AccessDenied, &wire.SetXattr{File: upload, Name: []byte("user.x"), Value: []byte("x")})
+
+	g.root.ok(g.root.chmodOf("p", 0o755))
+	g.must(ada.addPart(upload, "x"))
+	g.check()
+}

@@ -162,7 +162,7 @@ func (v *version) narrow(n *inode) uint32 {
 
 // saveContents edits a file's contents, and keeps what they were if its project wants that.
 func (c *call) saveContents(n *inode, op *wire.Save) error {
-	kept, project := n.kept, uint64(0)
+	kept, project, sampled := n.kept, uint64(0), false
 	if n.project != 0 && !n.isOrphan() && n.contents.Generation > 0 {
 		account, err := quota.Load(c.r.Get, quota.Project(n.project))
 		if err != nil {
@@ -170,6 +170,8 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 		}
 		if wanted := c.wantsVersion(n, &kept, account, op.Edits); wanted {
 			project = n.project
+		} else {
+			sampled = account.VersionsSince != 0
 		}
 	}
 	var written uint64
@@ -183,9 +185,37 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 	if cuts && (op.Change == nil || op.Change.Uid == nil && op.Change.Gid == nil) {
 		c.tx.Lenient = true
 	}
-	return c.nextGeneration(n, kept, project, written, func(env catalog.Env) error {
+	since := n.stamps.saved
+	err := c.nextGeneration(n, kept, project, written, func(env catalog.Env) error {
 		return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, op.Uploads, op.Edits)
 	})
+	if err == nil && sampled {
+		err = n.noteSampled(c.tx, since)
+	}
+	return err
+}
+
+// noteSampled records that the contents which began at a time were passed over only for being brief. The newest
+// version then stands in for them, unless something else has been lost since it ended.
+func (n *inode) noteSampled(tx *quota.Txn, since int64) error {
+	if n.kept.count == 0 || since == n.stamps.saved {
+		return nil
+	}
+	v, err := loadVersion(tx, n.ino, n.kept.newest)
+	if err == errNoVersion {
+		return nil
+	} else if err == nil && since <= v.sampledUntil(tx) {
+		tx.Put(v.expiryKey(v.key()), codec.NewWriter(10).Int(n.stamps.saved-v.until))
+	}
+	return err
+}
+
+// sampledUntil returns the end of the contents that the version stands in for. That is kept with its
+// place in the queue for expiry, since release 0.1.0 takes a version with a further field for damage.
+func (v *version) sampledUntil(r kv.Reader) int64 {
+	value, _ := r.Get(v.expiryKey(v.key()))
+	fields := codec.NewReader(value)
+	return v.until + fields.Int()
 }
 
 // wantsVersion decides whether a save is to keep what it replaces, and spends from the bucket if need be.

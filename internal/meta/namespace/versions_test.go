@@ -204,3 +204,34 @@ func TestVersionsStayApartWhenTheClockIsSetBack(t *testing.T) {
 		t.Errorf("the history is %v", e)
 	}
 }
+
+func TestX107OnlySamplingExplainsAGapWhateverTheKeepingTimeBecomes(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 1<<30, 10)
+	g.keepVersions("p", 1000*time.Hour)
+	c.write("p/f", "x")
+	edit := func(p string) {
+		g.env.Now += int64(10 * time.Second)
+		c.ok(c.appendOf(c.ref(p), nil, "x"))
+	}
+	gaps := func() (n int) {
+		for _, v := range c.historyOf("p/f")[0].Versions {
+			n += int(flag(1, v.Attr == nil))
+		}
+		return n
+	}
+	for range 2 * quickEdits {
+		edit("p/f")
+	}
+	for _, keep := range []time.Duration{time.Hour, 2000 * time.Hour} {
+		g.keepVersions("p", keep)
+		equal(t, "the gaps that sampling left", gaps(), 0)
+	}
+	c.ok(&wire.Rename{FromDir: c.ref("p"), FromName: []byte("f"), ToDir: c.ref(""), ToName: []byte("f")})
+	edit("f")
+	c.ok(&wire.Rename{FromDir: c.ref(""), FromName: []byte("f"), ToDir: c.ref("p"), ToName: []byte("f")})
+	edit("p/f")
+	equal(t, "the gaps after an edit outside the project", gaps(), 1)
+	g.check()
+}

@@ -5,3 +5,4 @@
 - **Fix:** sessions, and so inodes, jump by 16,384 a second. Users' numbers are too few for that, and also jump by up to 2^26 at random.
 - **Test:** `TestX54TwoRestoresOfOneBackupGiveOtherUserNumbers`.
 - **Cost:** a restore uses up to 1.6% of the users' numbers. With 40,000 users after each, two still overlap once in 800 times.
+- **Left:** that chance is X403.

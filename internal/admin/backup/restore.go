@@ -151,9 +151,7 @@ func markRestored(dir string, epoch, seq uint64, age time.Duration, revoked []re
 	}
 	view := l.View(metadb.Latest)
 	tx := kv.NewDraft(view)
-	namespace.SkipNumbers(tx, age)
-	// Users' numbers are too few to outrun a directory that is imported, so two restores are kept apart by chance too.
-	accounts.SkipNumbers(tx, rand.Uint32N(userSpread))
+	skipNumbers(tx, age)
 	catalog.KeepOrphans(tx, 0)
 	catalog.KeepOrphans(tx, 1)
 	if err = errors.Join(namespace.EndAllSessions(tx), revokeAgain(tx, revoked), view.Close()); err == nil {
@@ -175,6 +173,12 @@ func revokeAgain(tx kv.Txn, revoked []revocations.Entry) error {
 		}
 	}
 	return nil
+}
+
+func skipNumbers(tx kv.Txn, age time.Duration) {
+	namespace.SkipNumbers(tx, age)
+	// Users' numbers are too few to outrun a directory that is imported, so two restores are kept apart by chance too.
+	accounts.SkipNumbers(tx, rand.Uint32N(userSpread))
 }
 
 func soleMembership(holder *voter.Process, epoch uint64) *wire.MembershipLog {

@@ -4,4 +4,4 @@
 - **Cause:** O9's fix ended a session to stop waiting for its first report. It also went on giving up later sessions after the room had come back, and took a full site that was away for a reason.
 - **Fix:** the wait is waived for each session, which lives on until `session_autoclose`. Only stores that are up can make a site full.
 - **Tests:** `TestX130ASilentSessionOutlivesTheWaitForItsReport`, `TestX130AFullSiteThatIsAwayEndsNoWait`.
-- **Cost:** none. Such a client still loses, with an error, the deleted or replaced files and the unsaved uploads that the present primary had not heard of.
+- **Cost:** none. What such a client still lost is X401.

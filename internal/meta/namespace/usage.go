@@ -168,3 +168,20 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 	})
 	return nil
 }
+
+// An Origin says where an inode came from, and whose it is.
+type Origin struct {
+	UID     uint32
+	Session uint64 // that numbered it
+	Born    int64  // or zero, if release 0.1.0 made it
+	Stored  uint64
+}
+
+// OriginOf is Owner, with more.
+func OriginOf(r kv.Reader, ino uint64) (o Origin, exists bool) {
+	n, err := loadInode(r, ino)
+	if err != nil {
+		return o, false
+	}
+	return Origin{n.uid, sessionOf(r, ino), n.stamps.born, n.contents.Stored}, true
+}

@@ -80,6 +80,8 @@ type forSessions struct {
 	rules.Clocks
 }
 
+func (s forSessions) Committed() uint64 { return s.database.Committed() }
+
 // forRepair implements repair.Primary.
 type forRepair struct {
 	transactions

@@ -10,7 +10,8 @@
 //
 // Opening a file tells the primary nothing: clients report their open files every few seconds.
 // So nothing that has lost its name or been replaced is freed until every session has reported
-// since, or is overdue while a site runs short of room. See journal/099-freeing-waits-for-reports.md.
+// since, or is overdue while a site runs short of room (silent.go).
+// See journal/099-freeing-waits-for-reports.md.
 //
 // None of this knowledge is durable. A new primary starts every clock afresh, and
 // counts every file as held until each session has reported or ended. So a
@@ -59,6 +60,8 @@ type Primary interface {
 	Today() int64
 	// AgreedToday is no later than any metadata server in reach says, and takes a while.
 	AgreedToday(ctx context.Context) int64
+	// Committed is the number of the newest committed record.
+	Committed() uint64
 }
 
 // A Manager keeps the sessions for one epoch.
@@ -68,15 +71,16 @@ type Manager struct {
 	log     *slog.Logger
 	room    *limits.Pool // for holds
 
-	mu       sync.Mutex
-	surveyed bool // sessions has every session that was open when the epoch began
-	sessions map[uint64]*session
-	holds    map[uint64]map[uint64]hold // by inode, then session
-	sketches map[uint64]*sketch         // by session, of lists that could not be kept
-	silent   int                        // sessions that have not reported in this epoch
-	covered  time.Time                  // the earliest of the sessions', at the last survey
-	space    spaceWatch
-	wanted   map[uint64]time.Time // for each orphan whose grace period runs, when it was last known to be
+	mu        sync.Mutex
+	surveyed  bool // sessions has every session that was open when the epoch began
+	sessions  map[uint64]*session
+	holds     map[uint64]map[uint64]hold // by inode, then session
+	sketches  map[uint64]*sketch         // by session, of lists that could not be kept
+	silent    int                        // sessions that have not reported in this epoch
+	covered   time.Time                  // the earliest of the sessions', at the last survey
+	space     spaceWatch
+	unawaited unawaited            // at the last survey
+	wanted    map[uint64]time.Time // for each orphan whose grace period runs, when it was last known to be
 
 	retaining  sync.Mutex // never held with mu
 	retained   retained
@@ -133,7 +137,9 @@ type session struct {
 	// Whatever it opened before covered, and still has open, is among its holds. That
 	// will be true of nextCovered after its next report.
 	covered, nextCovered time.Time
-	waived               bool // its next report is not awaited, for want of room
+	waived               bool   // its next report is not awaited, for want of room
+	horizon              moment // if it has been cut off since its last report, that was before this
+	horizonAt            time.Time
 
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold
@@ -373,6 +379,7 @@ func (m *Manager) expire(ctx context.Context) error {
 		return err
 	}
 	m.survey(open, began)
+	m.noteHorizons(began, moment{m.primary.Today(), m.primary.Committed()})
 	return errors.Join(
 		m.impose(ctx, "releasing the locks of silent sessions", unlocking, namespace.ExpireLocks),
 		m.impose(ctx, "ending silent sessions", ending, namespace.EndSession))
@@ -420,6 +427,7 @@ func (m *Manager) survey(open map[uint64]bool, at time.Time) {
 	}
 	m.surveyed, m.covered = true, at
 	m.reviewOverdue(at)
+	m.unawaited = m.listUnawaited()
 	for _, s := range m.sessions {
 		if s.covered.Before(m.covered) && !s.waived {
 			m.covered = s.covered

@@ -32,7 +32,10 @@ type orphanReaper struct{ *Manager }
 // that opened one has had to report it.
 func (o *orphanReaper) reclaim(ctx context.Context) error {
 	var orphans []uint64
+	var kept map[uint64]bool
 	counted := map[uint64]bool{}
+	// Read first: once it has stopped waiting for a session, what that may have open is kept instead.
+	unwanted := max(o.tuning.Grace, o.Unreported())
 	err := o.primary.View(ctx, func(r kv.Reader) error {
 		namespace.Orphans(r, 0, func(ino uint64, inUse bool) bool {
 			// Those that need nothing done take no place, or one user's could crowd out all others.
@@ -45,18 +48,19 @@ func (o *orphanReaper) reclaim(ctx context.Context) error {
 			}
 			return len(orphans) < maxOrphans
 		})
+		kept = o.keptForSilent(r, orphans)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
+	unwanted = max(unwanted, o.Unreported())
 	now, since := time.Now(), make(map[uint64]time.Time, len(orphans))
-	unwanted := max(o.tuning.Grace, o.Unreported())
 	var due, miscounted []uint64
 	for _, ino := range orphans {
 		first, known := o.lastWanted(ino)
 		held := o.held(ino)
-		if held || !known {
+		if held || kept[ino] || !known {
 			first = now
 		}
 		// At first sight, a hold may date from before the file was closed.

@@ -6,15 +6,22 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func (r *quotaRig) Update(_ context.Context, do func(kv.Txn, catalog.Env) error) error {
 	return r.keys.Update(func(tx kv.Txn) error { return do(tx, catalog.Env{Now: 1}) })
 }
+
+func (r *quotaRig) Today() int64 { return time.Now().UnixNano() }
+
+// Committed has one record go by in each second.
+func (r *quotaRig) Committed() uint64 { return uint64(time.Now().Unix()) }
 
 // A reclaimRig does the manager's chores once a second, while the test waits.
 type reclaimRig struct {
@@ -71,5 +78,67 @@ func TestAClientThatNeverReportsDelaysFreeingOnlySoLong(t *testing.T) {
 		r := newReclaimRig(t)
 		r.pass(r.tuning.SessionAutoclose+3*r.tuning.SessionTimeout, func() { r.Heard(r.session) })
 		r.wantHerFile(false)
+	})
+}
+
+// cutOff is another session's last report. It returns what the others then do each second, at a site that is full.
+func (r reclaimRig) cutOff() (id uint64, eachSecond func()) {
+	env := namespace.Env{Env: catalog.Env{Seal: auth.NewSeal(make([]byte, 32))}, Peer: auth.Identity{Role: auth.RoleAdmin, Name: "admin"}}
+	r.keys.Update(func(tx kv.Txn) error {
+		id = namespace.Change(tx, env, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}}).Session
+		return nil
+	})
+	r.Keep(id, []*wire.Hold{{Ino: wire.RootIno}})
+	return id, func() {
+		r.report(wire.RootIno)
+		r.space.observe([]*wire.StoreInfo{{State: wire.StoreInfo_UP, Full: true}})
+	}
+}
+
+// makeAndRemove returns the number of a new orphan.
+func (r reclaimRig) makeAndRemove() uint64 {
+	root, ino := &wire.Ref{Ino: wire.RootIno}, wire.FirstIno(r.session)+1
+	r.do(&wire.Request{Op: &wire.Request_Create{Create: &wire.Create{Dir: root, Name: []byte("brief"), Ino: ino}}})
+	r.do(&wire.Request{Op: &wire.Request_Remove{Remove: &wire.Remove{Dir: root, Name: []byte("brief")}}})
+	return ino
+}
+
+func TestX401AFullSiteKeepsWhatAClientMayHaveHadOpenWhenItWasCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReclaimRig(t)
+		silent, others := r.cutOff()
+		early := replaced(r.mallorys)
+		early.Born, early.Version = r.Committed(), r.Committed()+100
+		r.pass(time.Minute, others)
+		late := early
+		late.Born = r.Committed()
+		brief := r.makeAndRemove()
+		r.pass(5*time.Minute, others)
+
+		r.wantHerFile(true)
+		r.offer(upload(wire.FirstIno(silent)+1, silent), 1, 1)
+		r.offer(early, 12, 9) // as far as its owner's allowance goes
+		r.offer(upload(r.hers, r.session), 1, 0)
+		late.Size = 1
+		if _, exists := namespace.Owner(&r.keys, brief); exists || r.Retains(r.Context(), 1, late) {
+			t.Error("what came and went after the cut is kept, and could fill the site")
+		}
+		r.pass(r.tuning.SessionAutoclose, others)
+		r.wantHerFile(false)
+	})
+}
+
+// The client cannot reach the primary, but opens the file through another server.
+func TestX402AFullSiteKeepsWhatAClientOpenedAfterItLostThePrimary(t *testing.T) {
+	knownbug.Open(t, "X402")
+	synctest.Test(t, func(t *testing.T) {
+		r := newReclaimRig(t)
+		_, others := r.cutOff()
+		r.pass(time.Minute, others)
+		opened := r.makeAndRemove()
+		r.pass(5*time.Minute, others)
+		if _, exists := namespace.Owner(&r.keys, opened); !exists {
+			t.Error("the file is gone")
+		}
 	})
 }

@@ -32,6 +32,7 @@ const (
 type purpose struct {
 	uid    uint32
 	upload bool
+	silent bool // it is for a session that has not reported, and the user owns the file
 }
 
 type copyName struct {
@@ -81,6 +82,10 @@ func (m *Manager) Retains(ctx context.Context, store uint32, d catalog.Dead) boo
 	if !known {
 		return true
 	}
+	forSilent, known := m.silentPurposes(ctx, d)
+	if purposes = append(purposes, forSilent...); !known {
+		return true
+	}
 	m.retaining.Lock()
 	defer m.retaining.Unlock()
 	name := copyName{store, d.Serial}
@@ -114,7 +119,7 @@ func (m *Manager) purposes(d catalog.Dead) (purposes []purpose, known bool) {
 		upload := d.Orphan && session == d.ID.Session
 		anyWrites := slices.ContainsFunc(h.users, func(u user) bool { return u.writes })
 		for _, u := range h.users {
-			p, wanted := purpose{u.uid, upload}, h.covers(d)
+			p, wanted := purpose{uid: u.uid, upload: upload}, h.covers(d)
 			if upload {
 				wanted = u.writes || !anyWrites
 			}

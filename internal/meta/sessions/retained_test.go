@@ -48,6 +48,7 @@ func newQuotaRig(t *testing.T) *quotaRig {
 	r.session = opened.Session
 	r.do = func(req *wire.Request) {
 		id++
+		env.Now = r.Today()
 		req.Id, req.Session, req.Secret = id, opened.Session, opened.Secret
 		if err := r.keys.Update(func(tx kv.Txn) error { return namespace.Change(tx, env, req).Failure.Err() }); err != nil {
 			t.Fatal(err)

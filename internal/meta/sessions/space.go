@@ -7,7 +7,7 @@ import (
 )
 
 // A spaceWatch ends the wait for sessions that do not report, before it fills a site. They may cost
-// each site half of the room that it had. After that, only what they have reported is kept for them.
+// each site half of the room that it had. After that, only what they may have had open as they fell silent is kept for them.
 // They are not ended, so they can go on with whatever files are still there.
 type spaceWatch struct {
 	overdue bool      // some session was, at the last survey, and is still awaited
@@ -45,7 +45,7 @@ func (m *Manager) reviewOverdue(at time.Time) {
 			m.space.overdue = true
 		case s.report == unreported:
 			m.silent--
-			s.report, s.waived = holdsFiles, true // as it may, though none is kept for it
+			s.report, s.waived = holdsFiles, true // as it may
 		default:
 			s.waived = true
 		}

@@ -84,6 +84,10 @@ type Options struct {
 	Site string
 	// RefuseStale makes reads fail with ErrStale where they would be flagged.
 	RefuseStale bool
+	// RefuseStale keeps old data from a caller that never looks at the flag; there is no gain to measure. It is off because
+	// a cut-off site must go on serving reads. Turn it on where no answer is better than an old one. See
+	// journal/009-stale-reads.md.
+
 	// Umask is taken from the permissions that Mkdir, OpenFile, WriteFile and their like
 	// give to new files, except in a directory with a default ACL.
 	Umask fs.FileMode

@@ -38,6 +38,9 @@ the credentials with it.`,
 		Args:    argCount(1, 1),
 	}
 	from := cmd.Flags().String("from", "", "the `server` to copy")
+	// This gets a backup from a grid that cannot take changes; there is no gain to measure. It is off because compaction may
+	// later spoil that backup. Turn it on when no primary can be had, and take another afterwards. See
+	// journal/bugs/X108-backup-with-no-primary.md.
 	unguarded := cmd.Flags().Bool("unguarded", false, "go ahead with no primary, or from a server that is behind, though untouched files may then not be restorable")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, args []string) error {

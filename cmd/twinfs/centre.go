@@ -55,6 +55,9 @@ func unmapAll(r *registry, centre string) error {
 	return directory.Send(r.ctx, r.router, changes)
 }
 
+// Allowing root lets a centre's root restore or give away anybody's files; there is no gain to measure. It is off
+// because that centre's credential then opens the whole grid. Turn it on only for a centre that the grid's own operators
+// run. No journal entry is about it; see docs/security.md.
 const allowRootHelp = "let the centre's root be root of the whole grid, rather than nobody"
 
 func centreAddCommand(a *app) *cobra.Command {

@@ -40,6 +40,8 @@ func credentialCommand(a *app) *cobra.Command {
 		Example: "  twinfs credential revoke user/ada\n  twinfs credential revoke centre/harwell 5f3a9c0e71d2b844",
 		Args:    argCount(1, 2),
 	}, func(r *registry, args []string) error { return revokeCredential(r, args, unlisted) })
+	// This revokes what the grid never recorded; there is no gain to measure. It is off so that a mistyped name is an error.
+	// Turn it on for a credential that was issued offline. No journal entry is about it.
 	revoke.Flags().BoolVar(&unlisted, "unlisted", false, "accept a name or serial that the grid has no record of, such as one issued with --offline")
 	list := registryListing(a, &cobra.Command{
 		Use:     "list",
@@ -65,6 +67,8 @@ func issueCommand(a *app, replace bool, cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVar(&i.path, "out", "", "the credential's `file` (otherwise NAME.pem in the grid's credentials folder)")
 	cmd.Flags().StringVar(&i.site, "home", "", "the `site` that its holder prefers")
 	cmd.Flags().IntVar(&i.days, "days", 365, "how long it lasts")
+	// This issues a credential with no grid running; there is no gain to measure. It is off because the grid then has no
+	// record of it. Turn it on only while no primary can be reached. No journal entry is about it.
 	offline := cmd.Flags().Bool("offline", false,
 		"do not tell the grid, which then accepts it unless all its holder's credentials were ever revoked")
 	online := a.registryCommand(cmd, func(r *registry, args []string) error {

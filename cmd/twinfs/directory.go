@@ -45,6 +45,9 @@ func userSyncCommand(a *app) *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&s.Centre, "centre", "", "the `centre` whose machines use the directory's numbers")
 	f.BoolVar(&s.MapOnly, "map-only", false, "change only the centre's map, matching the grid's accounts by name")
+	// This lets a directory take over accounts that exist; there is no gain to measure. It is off because a newcomer would
+	// get the files of whoever had the name. Turn it on once, after a dry run, when the names are known to mean the same
+	// people. See journal/107-following-a-directory.md.
 	f.BoolVar(&s.Adopt, "adopt", false, "give each entry the account of its name, and so its files, even if that was made by hand or for another entry")
 	f.BoolVarP(&s.dryRun, "dry-run", "n", false, "list the changes, and make none")
 	f.IntVar(&s.allowRemovals, "allow-removals", 0, "remove up to this `many` users, groups, memberships, mappings and user names each, however large a share that is")
@@ -57,6 +60,8 @@ func userSyncCommand(a *app) *cobra.Command {
 	f.StringVar(&s.ldap.BindDN, "bind-dn", "", "the `DN` to log in as (otherwise anonymous)")
 	f.StringVar(&s.password, "password-file", "", "a `file` with that DN's password")
 	f.StringVar(&s.caFile, "ldap-ca", "", "a `file` of the authorities to trust, in PEM (otherwise the system's)")
+	// This reaches a server that has no TLS; no gain in speed was measured. It is off because accounts could be forged. Turn
+	// it on only for a server on the same machine. See journal/107-following-a-directory.md for the import.
 	f.BoolVar(&s.ldap.NoTLS, "no-tls", false, "leave ldap:// unencrypted, so that anyone on the path can forge accounts")
 	f.StringVar(&s.ldap.UserFilter, "user-filter", directory.DefaultUserFilter, "the LDAP `filter` for users")
 	f.StringVar(&s.ldap.GroupFilter, "group-filter", directory.DefaultGroupFilter, "the LDAP `filter` for groups")

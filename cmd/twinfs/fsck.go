@@ -38,6 +38,8 @@ copy is listed, but is not damage.`,
 		Args:    argCount(0, 0),
 	}
 	var o fsck.Options
+	// This finds rot without waiting for the scrub; its cost was not measured. It is off because it reads every copy. Turn
+	// it on when a disk is suspect. See journal/028-fsck-at-one-record.md.
 	cmd.Flags().BoolVar(&o.Verify, "verify", false, "have the stores read every byte; what they find is then repaired")
 	cmd.Flags().Uint64Var(&o.Limit, "limit", 1000, "list at most `N` findings of each kind, and count the rest")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")

@@ -54,23 +54,52 @@ command is stopped. A mount that was killed is cleared away first.`,
 		RunE:    func(cmd *cobra.Command, args []string) error { return runMount(cmd.Context(), a, args[0], f) },
 	}
 	flags := cmd.Flags()
+	// Refusing keeps old data from programs that never look at the flag; no gain in speed was measured or is expected. It is
+	// off because a cut-off site must go on serving reads. Turn it on where no answer is better than an old one. See
+	// journal/009-stale-reads.md.
 	flags.StringVar(&f.stale, "stale", "flag", "what to do with reads that may be out of date: flag or refuse")
+	// At 9 ms, writing behind took cp -a from 26.9 to 12.9 ms a file, and rsync -a from 68.1 to 26.1. It is off because a
+	// mount that dies or is cut off can then lose a user's answered changes since their last close or fsync. Turn it on for
+	// jobs that unpack or copy many small files, and can be run again. See journal/105-write-behind.md.
 	flags.BoolVar(&f.behind, "write-behind", false, "answer mkdir, rename, unlink and the like at once, and make them safe by the next close or fsync")
 	flags.StringVar(&f.spool, "spool", "", "the `directory` for unsaved data that does not fit in memory (otherwise TMPDIR)")
+	// A cache on disk saves fetching again what does not fit in memory, or was read before a restart; that gain was not
+	// measured. It is off because each mount needs a local directory of its own. Turn it on where jobs read the same large
+	// inputs many times, above all at a centre. See journal/091-content-cache.md.
 	flags.StringVar(&f.cacheDir, "cache-dir", "", "a local `directory` in which to keep contents that have been read, across restarts")
 	flags.Var(&f.cacheSize, "cache-size", "how much to keep in --cache-dir")
 	flags.Var(&f.cacheMemory, "cache-memory", "how much of what has been read to keep in memory, beside the kernel's pages")
+	// Metrics let a monitor watch the mount; their cost was not measured. They are off because they need a port. Turn them
+	// on where Prometheus will fetch them. See journal/031-monitoring.md.
 	flags.StringVar(&f.metrics, "metrics", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.StringVar(&f.options.Name, "name", "", "the `source` that df and mount show (otherwise twinfs:SITE)")
+	// This lets a machine's users share a mount; there is no gain to measure. It is off because with one user's credential
+	// they all become that user. Turn it on only if they may. Root's mount with a centre's or an administrator's credential
+	// has it anyway. See journal/078-commands-through-the-mount.md.
 	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in; with a user's credential or token, they all act as that user")
 	flags.StringVar(&f.options.Root, "subdir", "/", "the `directory` of the grid to mount")
+	// These two are mount(8)'s, and off as they are there, since they refuse ordinary work. Turn them on where nothing
+	// should be changed, or run. Nothing was measured, and no journal entry is about them.
 	flags.BoolVar(&f.options.ReadOnly, "ro", false, "refuse every change")
 	flags.BoolVar(&f.options.NoExec, "noexec", false, "refuse to run programs from the mount")
+	// The kernel's checks close three gaps that the mount's guards leave, such as a watch on a directory that may only be
+	// searched. They are off because a stat took 2,490 µs instead of 443 to 541 (before names were cached), and they refuse
+	// a centre's users their grid groups. Turn them on where users distrust one another and the machine's groups are the
+	// grid's. See journal/022-permissions-in-the-mount.md.
 	flags.BoolVar(&f.options.DefaultPermissions, "default-permissions", false, "have the kernel check permissions too, by this machine's groups")
+	// This stops links and files that are planted in shared directories; it was not measured by itself. It is off so that
+	// the mount follows the machine's fs.protected_* settings, as a local disk does. Turn it on where those are off and
+	// users distrust one another. See journal/022-permissions-in-the-mount.md.
 	flags.BoolVar(&f.protect, "protect-sticky", false, "refuse others' files and links in sticky directories, whatever fs.protected_* say")
+	// This gains nothing now, and is kept so that old command lines work. See journal/bugs/L7-the-kernels-size-and-pages.md.
 	flags.Bool("page-cache", false, "has no effect: reads use the kernel's page cache only where they must, before Linux 6.6")
+	// This lets tests reach the path of older kernels. The page cache was 7 to 70 times quicker for cached reads, but is off
+	// because the kernel's own idea of a file's size gave wrong answers. Turn it on only in tests. See
+	// journal/bugs/L7-the-kernels-size-and-pages.md.
 	flags.BoolVar(&f.options.OldKernel, "old-kernel", false, "for tests: use the page cache as before Linux 6.6")
 	flags.MarkHidden("old-kernel")
+	// This shows what the kernel asks. It is off because it logs every request, at a cost that was not measured. Turn it on
+	// to chase a bug. No journal entry is about it.
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
 	flags.BoolVar(&f.detach, "detach", false, "for mount(8): start a new session once mounted")
 	flags.MarkHidden("detach")

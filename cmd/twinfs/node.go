@@ -214,6 +214,9 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 		Example: "  twinfs node remove northgate-store1\n  twinfs node remove southmere-store2 --force",
 		Args:    argCount(1, 1),
 	}
+	// This removes a store that cannot be drained; there is no gain to measure. It is off because it can give up a file's
+	// last copy. Turn it on when the store's disk is gone for good. See
+	// journal/bugs/S9-remove-last-copy.md.
 	force := cmd.Flags().Bool("force", false, "give up the copies that it still has; a file with no other copy becomes unreadable")
 	return a.registryCommand(cmd, func(r *registry, args []string) error {
 		name, grid := args[0], *r.grid

@@ -29,6 +29,8 @@ Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
 	listen := cmd.Flags().String("listen", "", "what it binds, if not that `address`")
 	metrics := cmd.Flags().String("metrics", "", "where it serves metrics, as `HOST:PORT` (otherwise the same port as before)")
 	data := cmd.Flags().String("data", "", "its data `folder` (otherwise the same path as before)")
+	// This replaces a machine that cannot be stopped; there is no gain to measure. It is off because one that answers was
+	// probably named by mistake. Turn it on when it is the right one. See journal/029-replacing-a-voter.md.
 	force := cmd.Flags().Bool("force", false, "go ahead although the old machine still answers")
 	cmd.PreRunE = needFlags("address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

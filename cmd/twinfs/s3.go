@@ -160,6 +160,9 @@ the credential or token that made it. Its buckets are the directories in its roo
 	root := cmd.Flags().String("root", "/", "the `directory` whose subdirectories are the buckets")
 	note := cmd.Flags().String("note", "", "what the key is for")
 	valid := cmd.Flags().Duration("valid", 0, "how long it lasts; 0 is until it is revoked")
+	// This keeps listings working at a cut-off site; that gain was not measured. It is off because S3 tools cannot see the
+	// flag, and one deleted good files on such a listing's word. Turn it on for keys of jobs that only read. See
+	// journal/bugs/H9-stale-listings.md.
 	acceptStale := cmd.Flags().Bool("accept-stale", false, "have a cut-off site answer its listings, which may then lack new objects")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return a.keyCommand(cmd, func(k keyring, _ []string) error {

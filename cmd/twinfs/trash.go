@@ -77,6 +77,9 @@ func parseAge(flag, text string) (time.Duration, error) {
 	return age, nil
 }
 
+// trashOnCommand turns on the trash, from which deleted files can be restored. No cost in processor time showed, in runs
+// that could not have shown 5%. It is off because what it keeps takes room. Turn it on for projects whose files are hard
+// to make again. See journal/040-quotas-and-trash.md.
 func trashOnCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "on DIR",

@@ -34,6 +34,8 @@ umount(8) does the same, where this program is installed as umount.fuse.twinfs.`
 		Args:    argCount(1, 1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return unmount(cmd.Context(), args[0], f) },
 	}
+	// These two free a mount point at once; that gain was not measured. They are off because changes that are not yet safe
+	// may be lost. Turn them on when the grid will not be back in time. See journal/121-unmounting.md.
 	cmd.Flags().BoolVarP(&f.lazy, "lazy", "l", false, "unmount even if it is in use, or its changes are not safe")
 	cmd.Flags().BoolVarP(&f.force, "force", "f", false, "unmount even if its changes are not safe, and fail the calls in progress")
 	return cmd

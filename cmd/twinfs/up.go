@@ -56,6 +56,8 @@ passes an emulated link. Run again on the same folder, the grid resumes with its
 	flags.IntVar(&o.Stores, "stores", lab.DefaultStores, "stores at each site")
 	flags.IntVar(&o.Mounts, "mounts", 1, "mounts at each site")
 	flags.IntVar(&o.Centres, "centres", 0, "mounts at a computing centre, which is one --rtt from each site")
+	// These two are off so that a lab's mounts are as a real one is by default. Turn them on to try or test writing behind,
+	// whose gains and risks are beside mount's flag and in journal/105-write-behind.md.
 	flags.BoolVar(&o.WriteBehind, "write-behind", false, "pass --write-behind to every mount")
 	flags.BoolVar(&o.BothKinds, "both-kinds", false, "give each site one more mount, SITE-behind, which writes behind")
 	flags.StringArrayVar(&o.Tuning, "set", nil, "put `KEY=VALUE` in the configuration's tuning, as in grace=2s")

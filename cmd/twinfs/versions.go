@@ -70,6 +70,9 @@ func versionsCommand(a *app) *cobra.Command {
 	return cmd
 }
 
+// versionsOnCommand turns on versions, with which an overwrite can be undone. A save's processor time changed by -3.7 to
+// +1.7%. They are off because what they keep takes room. Turn them on for projects whose files are edited in place and
+// are hard to make again. See journal/113-earlier-versions.md.
 func versionsOnCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "on DIR",

@@ -32,12 +32,24 @@ type Gateway struct {
 	// Admins lets administrators' certificates or keys in. Whoever steals the gateway after
 	// one has been shown to it is an administrator.
 	Admins bool `toml:"admins,omitempty"`
+	// Admins lets an administrator work through a gateway; there is no gain to measure. It is off because a gateway faces
+	// the internet. Turn it on only for a grid that is for trying things, or a gateway that strangers cannot reach. See
+	// journal/109-s3-access-keys.md for what a stolen gateway can do.
+
 	// LinkDays is the longest that a user's link to share a file may last. With none, links are
 	// neither made nor honoured here.
 	LinkDays int `toml:"link_days,omitempty"`
+	// Links let users share a file with someone who has no account; that gain was not measured. They are off because data
+	// then leaves with no login, and a link outlasts the token that made it. Turn them on if the grid's policy allows that.
+	// See journal/111-share-links.md.
+
 	// CopyHosts are the servers that third-party copies may reach: each is HOST or *.DOMAIN, with
 	// :PORT if only that port is meant. With none, such copies are refused.
 	CopyHosts []string `toml:"copy_hosts,omitempty"`
+	// Third-party copies let FTS move files without passing them through a client; that gain was not measured. They are off
+	// because a user chooses where a gateway inside the firewall connects. Turn them on for the servers that the grid
+	// exchanges data with. See journal/104-third-party-copy.md.
+
 	// CopyAuthorities is a folder of .pem or .crt files, such as /etc/grid-security/certificates. Those
 	// servers' certificates may come from them, as well as from the system's authorities.
 	CopyAuthorities string `toml:"copy_authorities,omitempty"`
@@ -72,6 +84,9 @@ type Issuer struct {
 	// Unscoped lets a token with no storage scopes do all that its user may under
 	// BasePath. Otherwise such a token is refused.
 	Unscoped bool `toml:"unscoped,omitempty"`
+	// Unscoped lets people log in through a plain OpenID provider; there is no gain to measure. It is off because any token
+	// for this audience then has all its user's rights. Turn it on for a provider that cannot give storage scopes. No
+	// journal entry is about it; journal/035-short-lived-certificates.md explains scopes.
 
 	Users       map[string]string `toml:"users,omitempty"`        // the user for each subject. One of this, UserClaim and DefaultUser must be set
 	UserClaim   string            `toml:"user_claim,omitempty"`   // a claim that holds the user's name, for subjects that are not in Users

@@ -48,6 +48,10 @@ type Tuning struct {
 	ScrubRest time.Duration `key:"scrub_rest"`
 	// OpenRoot gives a new grid's root directory the mode 1777, instead of 755.
 	OpenRoot bool `key:"open_root"`
+	// OpenRoot spares setting up directories; there is no gain to measure. It is off because every user could then make
+	// files at the top. Turn it on for a grid that is for trying things, as `twinfs up` does. See
+	// journal/078-commands-through-the-mount.md.
+
 	// Pace shares out the link. Turn it off only to measure what it does.
 	Pace bool `key:"pace"`
 }

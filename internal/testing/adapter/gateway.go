@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -18,6 +19,8 @@ type Gateway struct {
 	url  string
 	http *http.Client
 	sign func(*http.Request) error // nil but for S3
+
+	givenStale sync.Map // the names that were read flagged, and have not been removed since
 }
 
 // gatewayRequests stays under what one user may have in flight.
@@ -66,13 +69,17 @@ func (g *Gateway) do(method, name string, body []byte, header http.Header) (Answ
 		return Answer{}, fmt.Errorf("%w: %v", syscall.EIO, err)
 	}
 	defer response.Body.Close()
+	stale := response.Header.Get("Twinfs-Stale") == "1"
+	if stale && method == "GET" && response.StatusCode < 300 {
+		g.givenStale.Store(name, true)
+	}
 	data, err := io.ReadAll(response.Body)
 	if err != nil {
 		return Answer{}, fmt.Errorf("%w: %v", syscall.EIO, err)
 	}
 	a := Answer{
 		Sites: strings.Split(response.Header.Get("Twinfs-Sites"), ","),
-		Stale: response.Header.Get("Twinfs-Stale") == "1",
+		Stale: stale,
 		ETag:  response.Header.Get("ETag"),
 	}
 	if response.StatusCode >= 300 {
@@ -116,8 +123,23 @@ func (g *Gateway) Put(name string, data []byte, exclusive bool) error {
 
 func (g *Gateway) Get(name string) (Answer, error) { return g.do("GET", name, nil, nil) }
 func (g *Gateway) Mkdir(name string) error         { return g.change("MKCOL", name, nil, nil) }
-func (g *Gateway) Remove(name string) error        { return g.change("DELETE", name, nil, nil) }
 func (g *Gateway) Rmdir(name string) error         { return g.Remove(name) }
+
+// Remove means it, whatever the file holds. A gateway that gave a flagged copy refuses that until the file
+// has been read again (X114), so it then is. Any other refusal is the caller's to judge.
+func (g *Gateway) Remove(name string) error {
+	err := g.change("DELETE", name, nil, nil)
+	if _, doubted := g.givenStale.Load(name); doubted && errors.Is(err, syscall.EEXIST) {
+		if _, err := g.Get(name); err != nil && !errors.Is(err, syscall.ENOENT) {
+			return err
+		}
+		err = g.change("DELETE", name, nil, nil)
+	}
+	if err == nil {
+		g.givenStale.Delete(name)
+	}
+	return err
+}
 
 func (g *Gateway) Rename(from, to string) error {
 	return g.change("MOVE", from, nil, http.Header{"Destination": {g.url + "/" + to}})

@@ -89,7 +89,7 @@ func (r *Repairer) ExpediteVersion(ctx context.Context, ino, version uint64) err
 
 func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 	// A site counts as up a moment before its stores have registered, and until then a try makes
-	// nothing, with no error. That is waited out.
+	// nothing, with no error. Our own connections to them may come back later still. Both are waited out.
 	const tries, registering = 4, 5 * time.Second
 	began := time.Now()
 	var before []catalog.QueueEntry
@@ -124,7 +124,9 @@ func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 			continue
 		}
 		err = r.copyUntilWhole(ctx, sc, t, mine)
-		if failures == tries && (err != nil || time.Since(began) > registering) {
+		why, unplaced := errors.AsType[noTarget](err)
+		mayPass := err == nil || unplaced && errors.Is(why, wire.Unreachable)
+		if failures == tries && (!mayPass || time.Since(began) > registering) {
 			return cannotRepair(t.ino, err)
 		}
 		failures, rested = min(failures+1, tries), false

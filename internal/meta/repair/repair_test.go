@@ -189,6 +189,21 @@ func TestExpediteSaysWhyItCannotHelp(t *testing.T) {
 	})
 }
 
+// Stores that lost power register again before the primary finds that its connections to them are dead.
+func TestX480ExpediteOutlastsThePrimarysOwnReconnection(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "base", north1, south1)
+		g.locked(func() { g.connectsAt = time.Now().Add(time.Hour) })
+		g.setSites(northOnly)
+		began := time.Now()
+		if err := g.repairer.Expedite(g.Context(), file); !errors.Is(err, wire.Unreachable) || time.Since(began) > 6*time.Second {
+			g.Errorf("with no store in reach, it gave %v after %v", err, time.Since(began))
+		}
+		g.locked(func() { g.connectsAt = time.Now().Add(3 * time.Second) })
+		g.must(g.repairer.Expedite(g.Context(), file))
+	})
+}
+
 func TestInlineBlobsDestageInBatches(t *testing.T) {
 	withRig(t, func(g *rig) {
 		for i := range uint64(2000) {

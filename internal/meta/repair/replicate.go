@@ -171,6 +171,11 @@ func (p *planner) target(ctx context.Context, b *catalog.Blob, site int, taken [
 	}
 }
 
+// A noTarget error says why there was no store to take a copy.
+type noTarget struct{ error }
+
+func (e noTarget) Unwrap() error { return e.error }
+
 func (p *planner) pickAnother(ctx context.Context, site int) bool {
 	if p.spent[site] {
 		return false
@@ -182,7 +187,7 @@ func (p *planner) pickAnother(ctx context.Context, site int) bool {
 	}
 	store, err := p.client.Pick(ctx, site, not...)
 	if err != nil {
-		p.spent[site], p.err = true, cmp.Or(p.err, err)
+		p.spent[site], p.err = true, cmp.Or(p.err, error(noTarget{err}))
 		return false
 	}
 	p.picked[site] = append(p.picked[site], store)

@@ -47,6 +47,7 @@ type rig struct {
 	bug  atomic.Pointer[func(*wire.StoreCommand)]
 
 	silentSince time.Time // under mu: since when some client has not reported, if one has not
+	connectsAt  time.Time // under mu: until then, the primary takes every store to be out of reach
 
 	mu         sync.Mutex
 	repairer   *Repairer
@@ -210,6 +211,9 @@ func (g *rig) Close() error { return nil }
 func (g *rig) Pick(_ context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if time.Now().Before(g.connectsAt) {
+		return nil, wire.Unreachable
+	}
 	for _, i := range rand.Perm(3) {
 		if id := uint32(1 + 3*site + i); !slices.Contains(not, id) && !g.disks[id].off && !g.disks[id].full {
 			return &wire.StoreInfo{Id: id}, nil

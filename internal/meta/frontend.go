@@ -293,9 +293,10 @@ func (f *frontend) take(c *caller, requests []*wire.Request, weights []primary.C
 	}
 	for i, req := range requests {
 		next, class := call{Request: req, from: c, arrived: arrived}, req.Class()
-		base := int64(readCost)
-		if class != wire.Read {
-			base = wire.ChangeCost
+		base := int64(wire.ChangeCost)
+		// A question about a lock waits in a goroutine, and tens of thousands of those keep the voter from running.
+		if class == wire.Read || req.GetAskHolder() != nil {
+			base = readCost
 		}
 		next.cost = primary.Cost{Stream: min(base+weights[i].Stream, streamBudget), Account: base + weights[i].Account}
 		if !c.tryCharge(next.cost) {

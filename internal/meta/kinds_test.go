@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,6 +88,25 @@ func testKind(t *testing.T, kind protoreflect.FieldDescriptor) {
 		t.Error("its account is still charged")
 	}
 	runtime.KeepAlive(f)
+}
+
+func TestX520AStreamHasNoMoreQuestionsWaitingThanReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &frontend{driver: &driver{}, tasks: &tasks{}, limits: newClientLimits(), now: func() time.Duration { return 0 }}
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		c := &caller{budget: semaphore.NewWeighted(streamBudget), memory: f.limits.memory, quiet: time.NewTimer(keepAlive)}
+		c.Client = primary.Client{Ctx: ctx, Who: limits.Of("user/mallory"), Replies: c, Wake: wait.NewNotifier()}
+		for f.limits.Turns.TryAcquire(c.Who, 1) { // until she has none left
+		}
+		const most = streamBudget / readCost
+		question := &wire.Request{Op: &wire.Request_AskHolder{AskHolder: &wire.AskHolder{Session: 1}}}
+		go f.take(c, slices.Repeat([]*wire.Request{question}, 4*most), make([]primary.Cost, 4*most))
+		synctest.Wait()
+		if n := c.waiting.Load(); n == 0 || n > most {
+			t.Errorf("%d questions are waiting", n)
+		}
+	})
 }
 
 // What comes beside a batch's requests is charged only until the next batch is read.

@@ -59,7 +59,7 @@ the credentials with it.`,
 		}
 		record, err := announceBackup(ctx, router)
 		if *unguarded {
-			record = 0 // a backup is worth most when the grid is in trouble
+			record = nil // a backup is worth most when the grid is in trouble
 			cmd.PrintErrln("warning: a file that the grid has compacted since this state, or goes on to, cannot be restored from it")
 		} else if err != nil {
 			return fmt.Errorf("no backup was taken, as the primary could not be told to keep what it would list (%w); try again, or accept the risk with --unguarded", err)
@@ -78,10 +78,10 @@ the credentials with it.`,
 
 // announceBackup has the primary keep what a backup will list of the files that nobody changes. It returns
 // the record that the backup must have for that to hold.
-func announceBackup(ctx context.Context, router *metaclient.Router) (record uint64, err error) {
+func announceBackup(ctx context.Context, router *metaclient.Router) (record *wire.Position, err error) {
 	note := &wire.Upkeep{Op: &wire.Upkeep_NoteBackup{NoteBackup: &wire.NoteBackup{}}}
 	reply, err := router.Do(ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: note}})
-	return reply.GetUpkeep().GetRecord(), err
+	return &wire.Position{Epoch: reply.GetUpkeep().GetEpoch(), Seq: reply.GetUpkeep().GetRecord()}, err
 }
 
 func restoreCommand(a *app) *cobra.Command {

@@ -74,8 +74,8 @@ func Source(grid *config.Grid, report *status.Report, site string) (config.Node,
 
 var errBehind = errors.New("it is behind the primary; try again, choose another with --from, or accept the risk with --unguarded")
 
-// Take copies a server's state, as of the given record or a later one, to path. It replaces what was there only if it succeeds.
-func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, record uint64, path string) (*Summary, error) {
+// Take copies a server's state, as of the given record or a later one, or any if that is nil, to path. It replaces what was there only if it succeeds.
+func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, record *wire.Position, path string) (*Summary, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), durable.TempPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("cannot write %s: %w; name a file in a folder that you may write to", path, cmp.Or(errors.Unwrap(err), err))
@@ -106,8 +106,14 @@ func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, recor
 	return summary, durable.SyncDir(filepath.Dir(path))
 }
 
+// reaches reports whether a state has a record. Its length is not enough: a history that a promotion gave up may be the longer.
+func reaches(head *wire.StateHead, record *wire.Position) bool {
+	inItsEpoch := slices.ContainsFunc(head.GetEpochs(), func(start *wire.Position) bool { return start.GetEpoch() == record.GetEpoch() })
+	return record == nil || inItsEpoch && head.GetSeq() >= record.Seq
+}
+
 // fetch writes nothing if it fails with errBehind.
-func fetch(ctx context.Context, dialer *transport.Dialer, from config.Node, least uint64, w io.Writer) (seq uint64, err error) {
+func fetch(ctx context.Context, dialer *transport.Dialer, from config.Node, least *wire.Position, w io.Writer) (seq uint64, err error) {
 	conn, err := dialer.Dial(from)
 	if err != nil {
 		return 0, err
@@ -121,7 +127,7 @@ func fetch(ctx context.Context, dialer *transport.Dialer, from config.Node, leas
 	if err != nil {
 		return 0, transport.FromError(err)
 	}
-	if seq = chunk.GetHead().GetSeq(); seq < least {
+	if seq = chunk.GetHead().GetSeq(); !reaches(chunk.GetHead(), least) {
 		return 0, errBehind
 	}
 	if err := writeLabel(w, &wire.BackupLabel{Grid: dialer.Grid.ID, Server: from.Name, Time: time.Now().UnixNano()}); err != nil {

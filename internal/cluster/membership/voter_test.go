@@ -55,6 +55,26 @@ func TestAnAnswerDoesNotCountOnceItsGiverHasRestarted(t *testing.T) {
 	}
 }
 
+// A restore takes its epoch from the clock, in milliseconds. The witness may be all that is left to tell of later ones.
+func TestX421TheWitnessIsHeardInAGridThatWasRestored(t *testing.T) {
+	restored := uint64(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+	logAt := func(epoch uint64) *wire.MembershipLog {
+		term := epoch << 20
+		return &wire.MembershipLog{Term: term, Base: &wire.MembershipEntry{Term: term, Index: term, Membership: &wire.Membership{Version: term, Epoch: epoch}}}
+	}
+	for epoch, want := range map[uint64]bool{restored + 1: true, 1 << 43: false} {
+		v, err := New(Config{Boot: 1, Saved: logAt(restored), Log: slog.New(slog.DiscardHandler)}, nowhere{}, time.Second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		g := &wire.Gossip{Echo: int64(time.Second), Boots: make([]uint64, Voters), History: &wire.History{Epoch: epoch}}
+		v.Step(time.Second, &wire.PeerMessage{From: uint32(Witness), Boot: 5, ToBoot: 1, Gossip: g})
+		if heard := v.Heard(time.Second, Witness); heard != want {
+			t.Errorf("a witness in epoch %d: heard is %v", epoch, heard)
+		}
+	}
+}
+
 type nowhere struct{}
 
 func (nowhere) Send(ID, *wire.PeerMessage)         {}

@@ -14,7 +14,7 @@ import (
 // them only as far as these, which no honest grid reaches, and from which the servers can count on.
 const (
 	maxWitnessCount = 1 << 62 // terms, indexes and versions
-	maxWitnessEpoch = 1 << 36
+	maxWitnessEpoch = 1 << 42 // a restore's is the time in milliseconds, which reaches this in 2109
 )
 
 // believes reports whether the witness's gossip is within those bounds, or what this voter knows already.

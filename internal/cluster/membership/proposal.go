@@ -24,8 +24,9 @@ type proposal struct {
 	askedAt    time.Duration  // when this attempt last sent a Raft message
 	boots      [Voters]uint64 // of the voters that have answered this attempt
 
-	witnessed uint64                  // the last entry that the witness has acknowledged in this attempt
-	held      [Voters]*raftpb.Message // see afterWitness
+	witnessSaves bool                    // it has given this attempt an answer that waited for its disk
+	witnessed    uint64                  // the last entry that the witness has acknowledged in this attempt
+	held         [Voters]*raftpb.Message // see afterWitness
 }
 
 // Propose tries to commit next, as a compare-and-swap on the membership whose version
@@ -57,12 +58,12 @@ func (v *Voter) pursueProposal(now time.Duration) {
 	if decided := v.log.base.Membership.Version >= m.membership.Version; !decided && now >= m.retryAt && now >= v.deferUntil {
 		m.retryAt = now + v.retryAfter(m.attempts)
 		m.attempts++
-		m.boots, m.witnessed, m.held = [Voters]uint64{}, 0, [Voters]*raftpb.Message{}
+		m.boots, m.witnessSaves, m.witnessed, m.held = [Voters]uint64{}, false, 0, [Voters]*raftpb.Message{}
 		v.raft = nil
 		v.drive(func(node *raft.RawNode) error { return node.Campaign() })
 	}
-	// Once it is in a log it must be decided, and all else would wait for a witness that had just died.
-	elected := v.raft != nil && v.raft.BasicStatus().RaftState == raft.StateLeader && (m.boots[Witness] != 0 || !v.needsWitness())
+	// Once it is in a log it must be decided, and all else would wait for a witness that had just died, or whose disk hangs.
+	elected := v.raft != nil && v.raft.BasicStatus().RaftState == raft.StateLeader && (m.witnessSaves || !v.needsWitness())
 	if elected && v.Latest().Version+1 == m.membership.Version {
 		data, _ := m.membership.MarshalVT() // it cannot fail
 		v.drive(func(node *raft.RawNode) error { return node.Propose(data) })

@@ -75,6 +75,9 @@ func (v *Voter) needsWitness() bool {
 // needed, a server's acknowledgement is held back until the witness has the same entries.
 func (v *Voter) afterWitness(from ID, m *raftpb.Message) (ready []*raftpb.Message) {
 	p := v.proposal
+	if from == Witness && m.GetType() != raftpb.MsgPreVoteResp {
+		p.witnessSaves = true
+	}
 	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetTerm() != v.log.term || !v.needsWitness() {
 		return []*raftpb.Message{m}
 	}

@@ -20,7 +20,7 @@ type Gateway struct {
 	http *http.Client
 	sign func(*http.Request) error // nil but for S3
 
-	givenStale sync.Map // the names that were read flagged, and have not been removed since
+	givenStale sync.Map // the names that may have been read flagged, and have not been removed since
 }
 
 // gatewayRequests stays under what one user may have in flight.
@@ -65,21 +65,20 @@ func (g *Gateway) do(method, name string, body []byte, header http.Header) (Answ
 		}
 	}
 	response, err := g.http.Do(request)
+	if method == "GET" && mayBeGivenStale(response, err) {
+		g.givenStale.Store(name, true)
+	}
 	if err != nil {
 		return Answer{}, fmt.Errorf("%w: %v", syscall.EIO, err)
 	}
 	defer response.Body.Close()
-	stale := response.Header.Get("Twinfs-Stale") == "1"
-	if stale && method == "GET" && response.StatusCode < 300 {
-		g.givenStale.Store(name, true)
-	}
 	data, err := io.ReadAll(response.Body)
 	if err != nil {
 		return Answer{}, fmt.Errorf("%w: %v", syscall.EIO, err)
 	}
 	a := Answer{
 		Sites: strings.Split(response.Header.Get("Twinfs-Sites"), ","),
-		Stale: stale,
+		Stale: response.Header.Get("Twinfs-Stale") == "1",
 		ETag:  response.Header.Get("ETag"),
 	}
 	if response.StatusCode >= 300 {
@@ -87,6 +86,12 @@ func (g *Gateway) do(method, name string, body []byte, header http.Header) (Answ
 	}
 	a.Data = data
 	return a, nil
+}
+
+// mayBeGivenStale reports whether a gateway may remember a GET as flagged. It does so before it reads
+// the file's bytes, and if those are out of reach the GET fails or breaks off.
+func mayBeGivenStale(response *http.Response, err error) bool {
+	return err != nil || response.StatusCode >= 500 || response.StatusCode < 300 && response.Header.Get("Twinfs-Stale") == "1"
 }
 
 func errnoOf(response *http.Response) syscall.Errno {

@@ -51,7 +51,7 @@ func (all dropped) explains(d *adapter.Client, m operation, err error) bool {
 	case m.moves == renews:
 		return owed.dirs[m.file]
 	}
-	return owed.files[m.file] && (errors.Is(err, errSync) || m.moves == renames)
+	return owed.files[m.file] && (errors.Is(err, errSync) && m.emptied == nil || m.moves == renames)
 }
 
 // follow takes in an operation's outcome.
@@ -60,7 +60,7 @@ func (all dropped) follow(d *adapter.Client, m operation, calm bool, err error) 
 	for mount, owed := range all {
 		if err == nil {
 			owed.move(m.moves, i)
-			owed.files[i] = owed.files[i] && (mount != d || m.emptied == nil)
+			owed.files[i] = owed.files[i] && (mount != d || m.emptied == nil && !m.syncs)
 		} else if !calm && !refused(err) {
 			owed.mayMove(m.moves)
 		}
@@ -70,7 +70,7 @@ func (all dropped) follow(d *adapter.Client, m operation, calm bool, err error) 
 		owed := all[d]
 		owed.files[i] = !calm // in a calm, it was the report
 		if !calm {
-			owed.dirs[i] = true
+			owed.dirs[i] = owed.dirs[i] || m.creates
 			owed.leftOpen = owed.leftOpen || errors.Is(err, adapter.ErrAfterOpen) && errors.Is(err, errSync)
 		}
 		all[d] = owed
@@ -131,6 +131,11 @@ func TestDroppedBytesExcuseOnlyTheirOwnReport(t *testing.T) {
 	all.follow(mount, operation{file: 1}, true, atSync)
 	expect("a second fsync", false, mount, operation{file: 1}, atSync)
 	all.follow(mount, operation{}, false, atClose)
+	expect("an fsync after emptying it", false, mount, operation{emptied: emptying(0, false)}, atSync)
+	all.follow(mount, operation{syncs: true}, true, nil)
+	expect("an fsync after one that succeeded", false, mount, operation{}, atSync)
+	expect("an exchange, with no name made", false, mount, operation{moves: exchanges}, syscall.EIO)
+	all.follow(mount, operation{creates: true}, false, atClose)
 	all.follow(other, operation{moves: removes}, true, nil)
 	expect("an fsync of its successor", false, mount, operation{}, atSync)
 	expect("an exchange of its directory", true, mount, operation{moves: exchanges}, syscall.EIO)

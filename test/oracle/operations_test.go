@@ -39,6 +39,8 @@ type operation struct {
 	emptied, written effect
 	file             int
 	moves            movement
+	// creates is set if it may make a name, and syncs if it ends with an fsync.
+	creates, syncs bool
 }
 
 // edit is the effect of changing a file, which must exist unless it is to be created.
@@ -98,7 +100,7 @@ func (r *runner) save(d *adapter.Client, i int) operation {
 	m := operation{
 		what: "save " + sketch(data),
 		do:   func() error { return d.Put(r.path(i), []byte(data), exclusive) },
-		done: edit(i, true, func(f *file) { f.data = data }),
+		done: edit(i, true, func(f *file) { f.data = data }), creates: true,
 	}
 	emptied := emptying(i, true)
 	if exclusive {
@@ -148,7 +150,7 @@ func (r *runner) renew(d *adapter.Client, i int) operation {
 func (r *runner) write(d *adapter.Client, i int) operation {
 	data, how, create := newData(), pick([]string{"overwrite", "append", "replace"}), rand.N(2) == 0
 	flag := pick([]int{os.O_WRONLY, os.O_RDWR}) | map[string]int{"append": os.O_APPEND, "replace": os.O_TRUNC}[how]
-	m := operation{done: edit(i, create, func(f *file) {
+	m := operation{creates: create, syncs: true, done: edit(i, create, func(f *file) {
 		f.data = map[string]string{"overwrite": data + f.data[min(len(data), len(f.data)):], "append": f.data + data, "replace": data}[how]
 	})}
 	if create {
@@ -184,7 +186,7 @@ func (r *runner) appendTwice(d *adapter.Client, i int) operation {
 	first, second := newData(), newData()
 	adds := func(data string) effect { return edit(i, false, func(f *file) { f.data += data }) }
 	firstFailed := false
-	m := operation{what: "append " + sketch(first) + " and " + sketch(second)}
+	m := operation{what: "append " + sketch(first) + " and " + sketch(second), syncs: true}
 	m.done = func(s state) []state {
 		if firstFailed {
 			return either(adds(first+second), adds(second))(s)

@@ -8,4 +8,6 @@
   so at a cut-off site one `cat` made `getcwd` fail with `ENOENT` for a program in that directory. That is a commoner wrong answer than the bug, so it was undone.
 - **Not built:** doing so only when a look-up repeats the last, since `realpath` sends just that for each directory. Or only while the directory is locked, which `NOTIFY_INVAL_ENTRY` would show by waiting:
   any change that is waiting for the cut to heal holds the same lock.
+- **Narrowed** by [X521](X521-two-renames-both-win.md), which tells two names of one file apart for any caller. Left are two paths to one name, and callers outside the mount's process namespace
+  whose look-ups interleave, since they all have the number zero.
 - **Test:** `TestX190ARenameThatTheMountCannotSeeDoesNotSucceedOnFlaggedLookUps`, marked as a known bug.

@@ -49,6 +49,7 @@ type fileSystem struct {
 	lockFilesTaken atomic.Uint64 // ever
 	mapped         mappedNodes
 	retries        retries
+	sightings      sightings
 	following      stalePaths // to the name after a symbolic link
 	flagged        stalePaths // the threads that have had a stale look-up since their last rename or link
 	untold         untoldFlags

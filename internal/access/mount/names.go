@@ -31,13 +31,16 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		err = fs.engine.AwaitSave(c, attr)
 	}
 	if err != nil {
+		if errors.Is(err, wire.NotFound) {
+			fs.sightings.set(c, sighting{})
+		}
 		return fs.dirStatus(err)
 	}
 	planted, err := c.checkFound(dir, attr)
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	n := fs.remember(dir, name, attr, stale)
+	n := c.rememberFound(dir, name, attr, stale)
 	if n.paged.Load() && !n.cache.covers(attr.Size) { // the kernel may have made up pages beyond its end
 		_ = c.catchUpToShow(n, attr, false) // whoever reads will meet the failure
 	}
@@ -160,6 +163,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
+	fs.sightings.set(c, sighting{})
 	fromDir, toDir := fs.nodes.get(in.NodeId), fs.nodes.get(in.Newdir)
 	if status := c.revalidateBothPaths(fromDir, toDir); !status.Ok() {
 		return status

@@ -50,8 +50,14 @@ func (fs *fileSystem) inoOf(id uint64) uint64 {
 
 // remember counts one more reference by the kernel to what it has found at a name.
 func (fs *fileSystem) remember(dir *node, name string, a *wire.Attr, stale bool) *node {
+	n, _ := fs.rememberApart(0, dir, name, a, stale)
+	return n
+}
+
+// rememberApart is remember, but if that would give the node that is to be avoided, it gives a spare one, and says so.
+func (fs *fileSystem) rememberApart(avoided uint64, dir *node, name string, a *wire.Attr, stale bool) (_ *node, apart bool) {
 	if a.Mode&unix.S_IFMT != unix.S_IFDIR {
-		return fs.rememberFile(dir, a, stale)
+		return fs.rememberFile(avoided, dir, a, stale)
 	}
 	t, at := &fs.places, place{dir.id, name}
 	t.mu.Lock()
@@ -62,19 +68,22 @@ func (fs *fileSystem) remember(dir *node, name string, a *wire.Attr, stale bool)
 	} else if n := fs.nodes.get(id); n != nil && n.place.dir != dir.id {
 		id = fs.spareID()
 	}
+	if apart = id == avoided; apart {
+		id = fs.spareID()
+	}
 	n := fs.nodes.remember(id, a, dir)
 	t.put(n, at)
-	return n
+	return n, apart
 }
 
-func (fs *fileSystem) rememberFile(dir *node, a *wire.Attr, stale bool) *node {
+func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stale bool) (_ *node, apart bool) {
 	// Two nodes' mappings would be as if on two machines, so one that could have any that are stored to is kept.
 	outgrown := func(n *node) bool {
 		return n != nil && !stale && n.flagged() && n.pages.Load() == nil
 	}
 	t := &fs.places
-	if !t.someFiles.Load() && !outgrown(fs.nodes.get(a.Ino)) {
-		return fs.nodes.remember(a.Ino, a, dir)
+	if avoided == 0 && !t.someFiles.Load() && !outgrown(fs.nodes.get(a.Ino)) {
+		return fs.nodes.remember(a.Ino, a, dir), false
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -85,17 +94,23 @@ func (fs *fileSystem) rememberFile(dir *node, a *wire.Attr, stale bool) *node {
 	if outgrown(fs.nodes.get(id)) {
 		id = fs.spareID()
 	}
+	if apart = id == avoided; apart {
+		id = fs.spareID()
+	}
 	n := fs.nodes.remember(id, a, dir)
 	if isSpare(id) {
 		if t.files == nil {
 			t.files, t.sisters = map[uint64]*node{}, map[uint64][]*node{}
 		}
 		if t.files[a.Ino] != n {
-			t.files[a.Ino], t.sisters[a.Ino] = n, append(t.sisters[a.Ino], n)
+			t.sisters[a.Ino] = append(t.sisters[a.Ino], n)
+		}
+		if !apart { // or else later look-ups find the usual node again
+			t.files[a.Ino] = n
 		}
 		t.someFiles.Store(true)
 	}
-	return n
+	return n, apart
 }
 
 // sistersOf returns the other nodes of a regular file.

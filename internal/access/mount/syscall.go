@@ -112,6 +112,10 @@ func (c systemCall) followsTwoPaths() bool {
 	return c.number == unix.SYS_RENAMEAT || c.number == unix.SYS_RENAMEAT2 || c.number == unix.SYS_LINKAT
 }
 
+func (c systemCall) mayRename() bool {
+	return c == unknownCall || c.number == unix.SYS_RENAMEAT || c.number == unix.SYS_RENAMEAT2
+}
+
 // readsLink reports whether the call is readlink.
 func (c systemCall) readsLink() bool { return c.number == unix.SYS_READLINKAT }
 

@@ -117,12 +117,16 @@ func (c *call) save(op *wire.Save) (result, error) {
 	held := c.held(n, op.Grant)
 	// The kernel writes mapped pages back as root, whoever opened the file.
 	privileged := c.who.Root() && (held == 0 || op.Grant.Ino == 0 || op.Grant.Uid == 0)
-	writable := held&mayWrite != 0 || c.permits(n, mayWrite)
+	confirms, permits := len(op.Edits) == 0 && op.Change == nil, c.permits // an fsync, which a reader may make too
+	if confirms && len(op.Uploads) == 0 {
+		permits = c.surelyPermits // it must not fail over a right that it does not need
+	}
+	writable := held&mayWrite != 0 || permits(n, mayWrite)
 	res := result{n, showAttr, held}
 	if writable || held != 0 || c.permits(n, mayRead) {
 		res.show |= showLayout
 	}
-	if len(op.Edits) == 0 && op.Change == nil && res.show&showLayout != 0 { // an fsync, which a reader may make too
+	if confirms && res.show&showLayout != 0 {
 		if err := catalog.Confirm(c.tx, c.env.Env, n.ino, n.contents); err != nil {
 			c.reply.Attr = &wire.Attr{Ino: n.ino}
 			return result{}, err

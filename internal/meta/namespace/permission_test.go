@@ -133,3 +133,12 @@ func TestLeftOutGroupsRefuseOnlyWhatTheyCouldDecide(t *testing.T) {
 	own := bob.create("own", 0o644).Attr.Ref()
 	bob.refused(wire.AccessDenied, &wire.SetAttr{File: own, Change: &wire.AttrChange{Gid: new(uint32(50))}})
 }
+
+func TestX523AReadersFsyncDoesNotDependOnWhoMayWrite(t *testing.T) {
+	root := newGrid(t).root
+	bob := root.as(2, 2)
+	bob.caller.GroupsLeftOut = true
+	file := root.create("shared", 0o664).Attr.Ref()
+	bob.ok(&wire.Save{File: file})
+	bob.refused(wire.AccessDenied, &wire.Save{File: file, Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}})
+}

@@ -124,7 +124,9 @@ func (x *exchange) deleteListed(bucket *client.Dir, bucketName string, o types.O
 	}
 	conditions := vgw.ObjectDeletePreconditions{IfMatchLastModTime: o.LastModifiedTime, IfMatchSize: o.Size}
 	if o.ETag != nil {
-		conditions.IfMatch = vgw.TrimEtag(o.ETag)
+		if conditions.IfMatch = vgw.TrimEtag(o.ETag); conditions.IfMatch == nil {
+			return invalid("the ETag is empty")
+		}
 	}
 	err := x.delete(bucket, bucketName, aws.ToString(o.Key), conditions)
 	if err != nil && x.isStale() && !errors.Is(err, client.ErrUnknownOutcome) { // as answer does for a whole request

@@ -182,7 +182,7 @@ func groupsMatter(a *wire.Attr, uid uint32) bool {
 // ask sends a request whose permission depends on one node.
 func (c *call) ask(n *node, request *wire.Request) (reply *wire.Reply, err error) {
 	err = c.asCaller(n, func(caller *wire.Caller) error {
-		reply, err = c.do(&wire.Request{Caller: caller, Op: request.Op})
+		reply, err = c.do(&wire.Request{Caller: caller, Expect: request.Expect, Op: request.Op})
 		return err
 	})
 	return reply, err

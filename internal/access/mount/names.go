@@ -32,7 +32,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	if err != nil {
 		if errors.Is(err, wire.NotFound) {
-			fs.sightings.set(c, sighting{})
+			fs.sightings.set(c, sighting{dir: dir.ino, name: name})
 		}
 		return fs.dirStatus(err)
 	}
@@ -153,8 +153,16 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 	}
 	defer c.countLinks(dir, string(remove.Name))()
 	remove.Dir = dir.ref()
-	_, err := c.ask(dir, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
-	return fs.dirStatus(err)
+	request := &wire.Request{Op: &wire.Request_Remove{Remove: remove}}
+	var doomed *node
+	if remove.Directory {
+		doomed = c.doomedAt(dir, string(remove.Name))
+	}
+	if !fs.router.WritesBehind() { // a change with a condition cannot be written behind
+		request.Expect = c.expecting(doomed, dir, string(remove.Name))
+	}
+	_, err := c.ask(dir, request)
+	return c.bury(doomed, err)
 }
 
 func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
@@ -163,12 +171,16 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	fs.sightings.set(c, sighting{})
 	fromDir, toDir := fs.nodes.get(in.NodeId), fs.nodes.get(in.Newdir)
+	exchange := in.Flags&unix.RENAME_EXCHANGE != 0
+	var doomed *node
+	if !exchange {
+		doomed = c.doomedAt(toDir, to)
+	}
+	fs.sightings.set(c, sighting{})
 	if status := c.revalidateBothPaths(fromDir, toDir); !status.Ok() {
 		return status
 	}
-	exchange := in.Flags&unix.RENAME_EXCHANGE != 0
 	moves := []func(){fs.places.renaming(fromDir, toDir, from, to, exchange)}
 	err := c.saveBeforeRename(fromDir, from, toDir, &moves)
 	switch {
@@ -188,7 +200,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	if !exchange {
 		defer c.countLinks(toDir, to, fromDir)()
 	}
-	_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
+	_, err = c.askWithGroups(&wire.Request{Expect: c.expecting(doomed, toDir, to), Op: &wire.Request_Rename{Rename: &wire.Rename{
 		FromDir: fromDir.ref(), FromName: []byte(from),
 		ToDir: toDir.ref(), ToName: []byte(to),
 		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,
@@ -199,7 +211,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 			note()
 		}
 	}
-	return fs.dirStatus(err)
+	return c.bury(doomed, err)
 }
 
 func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

@@ -25,6 +25,7 @@ type node struct {
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
 	plantedFor userSet
 	linked     linkedNames // of a directory
+	dead       atomic.Bool // the kernel takes it for a directory that has been removed
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 	foundAt uint64 // the table's count of nodes made, when it was last found; guarded likewise

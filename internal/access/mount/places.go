@@ -63,9 +63,9 @@ func (fs *fileSystem) rememberApart(avoided uint64, dir *node, name string, a *w
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	id := a.Ino
-	if n := t.nodes[at]; n != nil && n.ino == a.Ino && fs.nodes.get(n.id) == n {
+	if n := t.nodes[at]; n != nil && n.ino == a.Ino && fs.nodes.get(n.id) == n && !n.dead.Load() {
 		id = n.id
-	} else if n := fs.nodes.get(id); n != nil && n.place.dir != dir.id {
+	} else if n := fs.nodes.get(id); n != nil && (n.place.dir != dir.id || n.dead.Load()) {
 		id = fs.spareID()
 	}
 	if apart = id == avoided; apart {
@@ -193,6 +193,12 @@ func (t *placeTable) renaming(fromDir, toDir *node, fromName, toName string, exc
 			target.parent.Store(fromDir)
 		}
 	}
+}
+
+func (t *placeTable) at(dir *node, name string) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.nodes[place{dir.id, name}]
 }
 
 func (t *placeTable) put(n *node, at place) {

@@ -1,0 +1,51 @@
+package mount
+
+import (
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Once a directory has been removed or renamed over, the kernel shows the node that it had found there as empty,
+// for good, and asks nothing. So that must be the directory that was removed, and if the trash gives it back it
+// needs a new node. See journal/bugs/X522-a-live-directory-shown-empty.md.
+
+// doomedAt returns the directory that the kernel has just found at a name which the call takes away, or nil.
+func (c *call) doomedAt(dir *node, name string) (n *node) {
+	if last := c.fs.sightings.of(c.thread()); last.dir == dir.ino && last.name == name {
+		n = c.fs.nodes.get(last.node)
+	} else {
+		n = c.fs.places.at(dir, name)
+	}
+	if n == nil || n.attr.Load().Mode&unix.S_IFMT != unix.S_IFDIR {
+		return nil
+	}
+	return n
+}
+
+// expecting makes a change depend on a doomed directory's still having its name, if the call can start again.
+func (c *call) expecting(doomed, dir *node, name string) *wire.Expect {
+	if doomed == nil || c.thread() == 0 {
+		return nil
+	}
+	if first, ok := c.fs.retries.of(c.from.Pid); ok && first == c.systemCall() {
+		return nil
+	}
+	return &wire.Expect{Dir: dir.ref(), Name: []byte(name), Ino: doomed.ino}
+}
+
+// bury ends a call that may have taken a directory's name away.
+func (c *call) bury(doomed *node, err error) fuse.Status {
+	c.fs.retries.end(c.from.Pid) // so that the thread's next call is not taken for a second try
+	switch {
+	case doomed == nil:
+	case err == nil:
+		doomed.dead.Store(true)
+	case errors.Is(err, wire.Changed):
+		return c.changeStatus(errPathChanged)
+	}
+	return c.fs.dirStatus(err)
+}

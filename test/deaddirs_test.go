@@ -1,0 +1,78 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func TestX522ARestoredDirectoryIsListedWhereItWasInUse(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, mount := g.Client(gridtest.North), g.Mount(gridtest.North)
+	succeed(t, north.Mkdir(ctx, "p", 0o755))
+	g.Run("trash", "on", "/p")
+	succeed(t, errors.Join(north.Mkdir(ctx, "p/run", 0o755), north.WriteFile(ctx, "p/run/data", []byte("precious"), 0o644)))
+	inUse, err := os.Open(mount + "/p/run")
+	succeed(t, err)
+	defer inUse.Close()
+	succeed(t, os.RemoveAll(mount+"/p/run"))
+	_, err = north.Restore(ctx, "p/run", client.RestoreOptions{})
+	succeed(t, err)
+	if entries, err := os.ReadDir(mount + "/p/run"); len(entries) != 1 {
+		t.Errorf("the restored directory has %v, %v", entries, err)
+	}
+}
+
+// One mount renames over a directory while the other moves it away, perhaps after the first's kernel has found it.
+func TestX522ADirectoryThatEscapesARenameKeepsItsEntries(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t)
+	renameOverWhatMoves(t, g.Client(gridtest.North), g.Mount(gridtest.South))
+}
+
+func TestX527ADirectoryThatEscapesAnUnseenRenameKeepsItsEntries(t *testing.T) {
+	knownbug.Open(t, "X527")
+	gridtest.Long(t)
+	t.Parallel()
+	_, north, mount := startWithMountInContainer(t)
+	renameOverWhatMoves(t, north, mount)
+}
+
+func renameOverWhatMoves(t *testing.T, north *client.Client, mount string) {
+	ctx := t.Context()
+	for i := range 80 {
+		current, next, old := fmt.Sprint("current", i), fmt.Sprint("next", i), fmt.Sprint("old", i)
+		succeed(t, errors.Join(north.Mkdir(ctx, current, 0o755), north.Mkdir(ctx, next, 0o755), north.WriteFile(ctx, current+"/f", nil, 0o644)))
+		inUse, err := os.Open(mount + "/" + current)
+		succeed(t, err)
+		var moved sync.WaitGroup
+		moved.Go(func() {
+			time.Sleep(time.Duration(i) * 200 * time.Microsecond)
+			if err := north.Rename(ctx, current, old); err != nil {
+				t.Error(err)
+			}
+		})
+		if err := unix.Rename(mount+"/"+next, mount+"/"+current); err != nil && err != unix.ENOTEMPTY {
+			t.Errorf("renaming over %s gave %v", current, err)
+		}
+		moved.Wait()
+		byName, _ := os.ReadDir(mount + "/" + old)
+		byDescriptor, _ := inUse.Readdirnames(0)
+		inUse.Close()
+		if len(byName) != 1 || len(byDescriptor) != 1 {
+			t.Errorf("%s has %v by its name, and %v by a descriptor", old, byName, byDescriptor)
+		}
+	}
+}

@@ -20,8 +20,8 @@ import (
 //
 // One save holds about 32,000 writes that do not adjoin. A file that is being
 // replaced whole, as by Create, may have millions. Otherwise a write beyond that
-// fails with EFBIG until Sync has been called. So may one beyond about 3,000 over a
-// file's saved bytes, unless the File has seen that those are in at most 65,536 pieces.
+// fails with EFBIG until Sync has been called. So may one beyond about 3,000 small
+// ones, or 170 large ones, over the saved bytes of a file that is in over 65,536 pieces.
 //
 // The context that opened it governs all its calls. If that ends before Close,
 // unsaved writes are dropped.

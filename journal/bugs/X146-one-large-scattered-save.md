@@ -4,5 +4,5 @@
 - **Cause:** The save must be atomic, and the primary rewrites only 10 MiB of pages in one. K4's bound of 3,000 writes was not applied to such a handle.
 - **Fix:** It is now, unless the handle knows that the file has at most 65,536 extents. The write beyond it is refused, so the program can `Sync` and go on with nothing dropped.
 - **Tests:** `TestX146...` in `internal/client/files`.
-- **Cost:** A handle that cannot read knows at most the first 64 extents, as does any after its own save. If that is not all, it gets 3,000 scattered overwrites for each save, where it had 32,768.
+- **Cost:** A file of more gets 3,000 scattered overwrites for each save, where it had 32,768. So did most others, until X462.
 - **Left:** The handle judges by the generation that it has. If others split that into some 200,000 more extents before its save, the save is still refused whole, with `EFBIG`.

@@ -22,6 +22,8 @@ type base struct {
 	seen    uint64                 // the newest layout version that the vnode has ever had
 	pages   []page                 // in order of from
 	moved   map[blobKey]*wire.Blob // newer copies of blobs, learned from later generations
+
+	counted, few bool // see countExtents
 }
 
 // page is the layout between two offsets.

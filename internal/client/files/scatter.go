@@ -47,8 +47,11 @@ func (h *Handle) isFull(d *dirtySet) bool {
 	return d.full(l) || d.scatter >= maxScatter && (h.savesUnasked() || !h.gathers(d) && !h.vnode.base.hasFewExtents())
 }
 
-// hasFewExtents reports whether the generation is known to. A handle that cannot read has only its first page.
+// hasFewExtents reports whether the generation is known to.
 func (b *base) hasFewExtents() bool {
+	if b.counted {
+		return b.few
+	}
 	extents := 0
 	for _, p := range b.pages {
 		if extents += len(p.Extents); extents > fewExtents {
@@ -57,6 +60,20 @@ func (b *base) hasFewExtents() bool {
 	}
 	_, partial := b.firstGap()
 	return !partial
+}
+
+// countExtents asks whether the file has few extents. After a save, or if the handle cannot read,
+// the base has only its first page.
+func (h *Handle) countExtents(ctx context.Context) error {
+	s, err := h.access.fetchLayout(ctx, 0, true)
+	if err != nil {
+		return err
+	}
+	v := h.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.base.counted, v.base.few = true, s.layout.GetMoreFrom() == 0 && len(s.layout.GetExtents()) <= fewExtents
+	return nil
 }
 
 // gathers reports whether the dirty set is to replace all that the file has, so that its gaps are zeros.

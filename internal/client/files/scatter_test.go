@@ -151,6 +151,22 @@ func TestX146AFileOfFewExtentsTakesManyScatteredWrites(t *testing.T) {
 	check(t, h.Close(ctx))
 }
 
+func TestX462SoDoesOneWhoseLayoutTheHandleLacks(t *testing.T) {
+	const writes = 2 * maxScatter
+	g, ctx := startGrid(t), t.Context()
+	e := g.engine(t)
+	for _, reads := range []bool{false, true} {
+		h := reopen(t, e, g.create(t, e, make([]byte, 64*writes)), Flags{Read: reads, Write: true, Private: true})
+		for range 2 {
+			for i := range int64(writes) {
+				check(t, h.WriteAt(ctx, []byte("new"), 64*i))
+			}
+			check(t, h.Save(ctx))
+		}
+		check(t, h.Close(ctx))
+	}
+}
+
 func TestX147ALayoutOfSeveralRepliesCanBeFetchedWhileOthersSave(t *testing.T) {
 	knownbug.Open(t, "X147")
 	g, ctx := startGrid(t), t.Context()

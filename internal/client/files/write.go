@@ -236,7 +236,11 @@ func (h *Handle) awaitRoom(ctx context.Context) error {
 	}
 	if h.isFull(d) {
 		if !h.savesUnasked() {
+			unsure := d.scatter >= maxScatter && !v.base.counted
 			v.mu.Unlock()
+			if unsure {
+				return h.countExtents(ctx) // tryEdit then judges afresh
+			}
 			return errTooScattered
 		}
 		v.want(d)

@@ -160,10 +160,11 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 // unless sampling explains that. The file was then where no versions were kept, or they have expired.
 // Whatever lasted for less than the shortest spacing may always be missed.
 func (l *historyListing) addGap(entry *wire.HistoryEntry, v *version, next int64) {
-	sampled := max(v.sampledUntil(l.r), v.until+spacing(quota.Account{}))
+	recorded := v.sampledUntil(l.r)
+	sampled := max(recorded, v.until+spacing(quota.Account{}))
 	switch {
 	case next >= sampled+briefestEmpty:
-		entry.Versions = append(entry.Versions, &wire.Version{From: v.until, Until: next})
+		entry.Versions = append(entry.Versions, &wire.Version{From: recorded, Until: next})
 	case next > sampled:
 		entry.Versions = append(entry.Versions, &wire.Version{From: sampled, Until: next})
 	}

@@ -235,3 +235,26 @@ func TestX107OnlySamplingExplainsAGapWhateverTheKeepingTimeBecomes(t *testing.T)
 	equal(t, "the gaps after an edit outside the project", gaps(), 1)
 	g.check()
 }
+
+func TestX463AGapBeginsWhereSamplingEnded(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 1<<30, 10)
+	g.keepVersions("p", 1000*time.Hour)
+	c.write("p/f", "x")
+	edit := func(p string) {
+		g.env.Now += int64(10 * time.Second)
+		c.ok(c.appendOf(c.ref(p), nil, "x"))
+	}
+	for range 2 * quickEdits {
+		edit("p/f")
+	}
+	lastInside := g.env.Now
+	c.ok(&wire.Rename{FromDir: c.ref("p"), FromName: []byte("f"), ToDir: c.ref(""), ToName: []byte("f")})
+	edit("f")
+	c.ok(&wire.Rename{FromDir: c.ref(""), FromName: []byte("f"), ToDir: c.ref("p"), ToName: []byte("f")})
+	versions := c.historyOf("p/f")[0].Versions
+	gap := versions[len(versions)-1]
+	equal(t, "whether the last is a gap", gap.Attr == nil, true)
+	equal(t, "how long after the last sampled save it begins", time.Duration(gap.From-lastInside).Round(time.Second), 0)
+}

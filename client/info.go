@@ -31,6 +31,9 @@ func (i *Info) Mode() fs.FileMode { return fileMode(i.attr.GetMode()) }
 // ModTime returns when the contents last changed.
 func (i *Info) ModTime() time.Time { return time.Unix(0, i.attr.GetMtime()) }
 
+// ChangeTime returns when the file or its attributes last changed. Unlike ModTime, it cannot be set.
+func (i *Info) ChangeTime() time.Time { return time.Unix(0, i.attr.GetCtime()) }
+
 // AccessTime returns the time of last access. Reading does not change it.
 func (i *Info) AccessTime() time.Time { return time.Unix(0, i.attr.GetAtime()) }
 

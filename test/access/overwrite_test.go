@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -209,6 +210,26 @@ func TestX320ACopyBesideADeleteOfItsSourceIsWholeOrRefused(t *testing.T) {
 		ada.holds("/to/copy", "precious")
 	default:
 		t.Errorf("the COPY got %s: %s", r.Status, r.body)
+	}
+}
+
+func TestX461ACopySeesAChangeToADirectoryWhoseTimeIsPutBack(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	ctx, files, then := t.Context(), w.ClientOf("ada", gridtest.North), time.Unix(1e9, 0)
+	succeed(t, files.Mkdir(ctx, "/source", 0o755))
+	succeed(t, files.WriteFile(ctx, "/source/listed", nil, 0o644))
+	succeed(t, files.Chtimes(ctx, "/source", then, then))
+	meanwhile := func(source *client.Info, _ int) error {
+		if source.IsDir() {
+			return nil
+		}
+		return errors.Join(files.WriteFile(ctx, "/source/missed", nil, 0o644), files.Chtimes(ctx, "/source", then, then))
+	}
+	job := treecopy.New(files, treecopy.Options{Recursive: true, Whole: true, Admit: meanwhile})
+	if err := job.CopyAs(ctx, treecopy.Scheme+"/source", treecopy.Scheme+"/copy", false); !errors.Is(err, treecopy.ErrNotWhole) {
+		t.Fatalf("the copy ended with %v", err)
 	}
 }
 

@@ -46,8 +46,8 @@ type Options struct {
 	Checksum      bool // before leaving one, compare its contents in place of its time
 	Delete        bool // remove what the source lacks
 	DryRun        bool // change nothing
-	// Whole fails with ErrNotWhole if a source directory gains or loses a name while it is copied.
-	// Its listing may then have missed some, without any error.
+	// Whole fails with ErrNotWhole if a source directory changes while it is copied. Its listing
+	// may then have missed some names, without any error. The source must be on the grid.
 	Whole bool
 
 	// Width, unless zero, is how many files are copied at once, in place of hundreds.

@@ -231,13 +231,14 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 }
 
 // checkWhole fails unless a source directory still has a name, and the entries that it had before.
+// Its mtime would not show that, as programs put it back.
 func (j *Job) checkWhole(ctx context.Context, from entry, source dir, before *info) error {
 	self, err := source.find(ctx, ".")
 	if err != nil {
 		return err
 	}
 	defer self.close()
-	if now := self.info(); now.links == 0 || !now.mtime.Equal(before.mtime) {
+	if now := self.info(); now.links == 0 || !now.onGrid.ChangeTime().Equal(before.onGrid.ChangeTime()) {
 		return fmt.Errorf("%s: %w", from.path, ErrNotWhole)
 	}
 	return j.admit(self.info(), from.depth)

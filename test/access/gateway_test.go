@@ -295,6 +295,31 @@ func TestX114AMoveOutOfACutOffGatewayDeletesNothingThatItDidNotGet(t *testing.T)
 	south.eventually(204, "DELETE /f")
 }
 
+// `rclone moveto` fetches nothing if its destination has what it is told of.
+func TestX460AMoveThatOnlyLooksDeletesNothingNewer(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	looks := map[string]int{"HEAD": 200, "PROPFIND": 207}
+	for method := range looks {
+		north.want(201, "PUT /"+method, "old")
+	}
+	w.Cut(gridtest.South, gridtest.North)
+	w.Cut(gridtest.South, gridtest.Witness)
+	for method, status := range looks {
+		north.eventually(204, "PUT /"+method)
+		equal(t, "the flag", south.eventually(status, method+" /"+method).Header.Get("Twinfs-Stale"), "1")
+	}
+	w.Heal()
+	w.WaitHealthy()
+	for method, status := range looks {
+		south.eventually(412, "DELETE /"+method)
+		south.eventually(status, method+" /"+method, "Twinfs-Stale: refuse")
+		south.eventually(204, "DELETE /"+method)
+	}
+}
+
 func TestAFullSiteGivesInsufficientStorage(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()

@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -182,4 +183,34 @@ func TestX114AMoveOutOfACutOffSiteDeletesNothingThatItDidNotGet(t *testing.T) {
 			t.Fatal("the move could not be made again")
 		}
 	}
+}
+
+// `rclone moveto` fetches nothing if its destination has what a HEAD describes.
+func TestX460AMoveThatOnlyLooksDeletesNothingNewer(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t)
+	ctx, north, south := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)
+	look := func(key string) error {
+		_, err := south.HeadObject(ctx, &awss3.HeadObjectInput{Bucket: usualBucket, Key: &key})
+		return err
+	}
+	succeed(t, putObject(ctx, south, "result", "old"))
+	succeed(t, w.ClientOf("ada", gridtest.North).Symlink(ctx, "result", "/ada/partly/link"))
+	w.cutOffSouthmere()
+	gridtest.Eventually(t, "a newer save", func() error { return putObject(ctx, north, "result", "newer") })
+	gridtest.Eventually(t, "flagged looks", func() error { return errors.Join(look("result"), look("link")) })
+	w.Heal()
+	w.WaitHealthy()
+	gridtest.Eventually(t, "the link to be deleted", func() error { return deleteObject(ctx, south, "link") })
+	gridtest.Eventually(t, "the deletion to be refused for good", func() error {
+		err := deleteObject(ctx, south, "result")
+		if err == nil {
+			t.Fatal("the move deleted a version that it had not seen")
+		} else if codeOf(err) == "PreconditionFailed" {
+			return nil
+		}
+		return err
+	})
+	gridtest.Eventually(t, "a second move", func() error { return errors.Join(look("result"), deleteObject(ctx, south, "result")) })
 }

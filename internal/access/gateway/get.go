@@ -73,11 +73,19 @@ func (x *exchange) serve(f *client.File) error {
 	if strings.Count(x.Header.Get("Range"), ",") >= maxRanges {
 		x.Header.Del("Range")
 	}
-	if x.Method == http.MethodGet && x.link == nil && !x.URL.Query().Has("do") {
+	return x.send(info, f)
+}
+
+// noteShown records what the user is told of a file, as a DELETE may follow on the strength of it.
+func (x *exchange) noteShown(info *client.Info) {
+	switch {
+	case !info.Mode().IsRegular(), x.link != nil, x.URL.Query().Has("do"):
+	case x.Method == http.MethodGet:
 		wanted := x.Header.Get("Range")
 		x.staleReads.Note(x.account.name, x.path, info, wanted == "" || strings.HasPrefix(wanted, "bytes=0-"))
+	default:
+		x.staleReads.NoteLook(x.account.name, x.path, info)
 	}
-	return x.send(info, f)
 }
 
 // stat answers a HEAD for one who may see a file but not read it, such as an uploader.
@@ -105,6 +113,7 @@ func (x *exchange) send(info *client.Info, contents io.ReaderAt) error {
 	if undated == nil && x.Header.Get("If-Match") == "" && info.ModTime().Unix() > since.Unix() {
 		return refuse(http.StatusPreconditionFailed, "the file has been modified since then")
 	}
+	x.noteShown(info)
 	x.describe(info)
 	x.w.Header().Set("Content-Type", "application/octet-stream")
 	x.w.Header().Set("Content-Disposition", "attachment")
@@ -168,6 +177,7 @@ func (x *exchange) list(withEntries bool, use func(*listing) error) error {
 	if err := x.flag(self.Stale() || x.grid.StaleAnswers() != staleBefore); err != nil {
 		return err
 	}
+	x.noteShown(self)
 	return use(l)
 }
 

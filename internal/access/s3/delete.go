@@ -44,13 +44,9 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 	var o *object
 	var err error
 	where, conditional := x.pathOf(bucketName, key), conditions != (vgw.ObjectDeletePreconditions{})
-	endsMove := !conditional && !isFolderKey(key) && x.staleReads.Doubts(x.user, where) // for all that can be told
-	if isFolderKey(key) || conditional || endsMove {
+	if isFolderKey(key) || conditional {
 		if o, err = x.find(bucket, key); o == nil {
 			return x.unlessStale(err)
-		}
-		if err := x.staleReads.Allow(x.user, where, o.info); endsMove && err != nil {
-			return err
 		}
 		if aws.ToString(conditions.IfMatch) == "*" {
 			conditions.IfMatch = nil
@@ -64,6 +60,8 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 		err = x.deleteFolder(bucket, key, o.entry)
 	case o != nil:
 		err = bucket.RemoveVersion(x.ctx, key, o.info.Version())
+	case x.staleReads.Doubts(x.user, where):
+		err = x.endMove(bucket, key, where)
 	default:
 		err = bucket.RemoveVersion(x.ctx, key, client.Version{})
 	}
@@ -74,6 +72,21 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 		x.staleReads.Forget(x.user, where)
 	}
 	return err
+}
+
+// endMove deletes a file only if it is as the user was shown it. What a symbolic link leads to is not at stake.
+func (x *exchange) endMove(bucket *client.Dir, key, where string) error {
+	info, err := bucket.Lstat(x.ctx, key)
+	if err != nil {
+		return err
+	}
+	x.note(info)
+	if info.Mode().IsRegular() {
+		if err := x.staleReads.Allow(x.user, where, info); err != nil {
+			return err
+		}
+	}
+	return bucket.RemoveVersion(x.ctx, key, info.Version())
 }
 
 // unlessStale keeps a stale "not found" from passing for a deletion.

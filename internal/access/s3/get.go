@@ -53,6 +53,9 @@ func (x *exchange) open(bucketName, key string, conditions vgw.PreConditions) (*
 	if err != nil {
 		return nil, x.ifAbsent(err, s3err.ErrNoSuchKey)
 	}
+	if x.shows(o) {
+		x.staleReads.NoteLook(x.user, x.pathOf(bucketName, key), o.info)
+	}
 	// HTTP's dates have whole seconds, and an object is unmodified since its own date.
 	if since := conditions.IfUnmodeSince; since != nil {
 		conditions.IfUnmodeSince = new(since.Add(time.Second))
@@ -66,6 +69,11 @@ func (x *exchange) open(bucketName, key string, conditions vgw.PreConditions) (*
 		return nil, s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	}
 	return o, nil
+}
+
+// shows reports whether the answer will tell of a file, so that a DELETE may follow on the strength of it.
+func (x *exchange) shows(o *openObject) bool {
+	return o.file != nil && !(x.refusesStale && x.isStale())
 }
 
 func (x *exchange) openIn(bucket *client.Dir, key string) (o *openObject, err error) {
@@ -129,7 +137,7 @@ func (x *exchange) get(in *awss3.GetObjectInput) (*awss3.GetObjectOutput, error)
 		if out.Body, err = x.download(o.section(offset, length)); err != nil {
 			return nil, err
 		}
-		if o.file != nil && !(x.refusesStale && x.isStale()) {
+		if x.shows(o) {
 			x.staleReads.Note(x.user, x.pathOf(*in.Bucket, *in.Key), o.info, offset == 0)
 		}
 	}

@@ -3,6 +3,7 @@
 // Stock tools move a file by reading it and then deleting it. They do not see that the read was flagged,
 // and they repeat the deletion, with no condition, until the link has healed. So a gateway remembers
 // which state of a file it gave each user flagged, and lets that user delete no other until they have read it.
+// A description counts too: a tool that finds its destination to be the same fetches nothing.
 //
 // It is one gateway's memory: a cut-off site can write nothing to the grid.
 package stalereads
@@ -25,7 +26,7 @@ const (
 )
 
 // ErrUnseen refuses a deletion. It is of a kind that tools do not simply repeat.
-var ErrUnseen = wire.Errorf(wire.Changed, "you were given an older copy of that file while this site was cut off; read it again before you delete it")
+var ErrUnseen = wire.Errorf(wire.Changed, "you were shown an older version of that file while this site was cut off; read it again before you delete it")
 
 // A Log is the flagged reads of a gateway's users. The zero value is empty.
 type Log struct {
@@ -34,9 +35,15 @@ type Log struct {
 }
 
 type user struct {
-	given      map[uint64]state // by the hash of a path
+	given      map[uint64]answer // by the hash of a path
 	overflowed bool
 	last       time.Time
+}
+
+// An answer is what a user was told of a file.
+type answer struct {
+	state
+	contents bool // and not only a description
 }
 
 // A state has a time as well, since the generation of a save that was never committed is used again.
@@ -54,12 +61,27 @@ var seed = maphash.MakeSeed()
 
 // Note is told of each read of a file's contents. One that is current, and from the start, ends the doubt.
 func (l *Log) Note(who, path string, info *client.Info, fromStart bool) {
-	if !info.Stale() {
-		if fromStart {
-			l.Forget(who, path)
-		}
+	if info.Stale() {
+		l.doubt(who, path, answer{stateOf(info), true})
+	} else if fromStart {
+		l.Forget(who, path)
+	}
+}
+
+// NoteLook is told of each description of a file. One that is current ends the doubt that others have caused.
+func (l *Log) NoteLook(who, path string, info *client.Info) {
+	if info.Stale() {
+		l.doubt(who, path, answer{state: stateOf(info)})
 		return
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if u, name := l.find(who), maphash.String(seed, path); u != nil && !u.given[name].contents {
+		delete(u.given, name)
+	}
+}
+
+func (l *Log) doubt(who, path string, given answer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	u, name := l.find(who), maphash.String(seed, path)
@@ -67,14 +89,15 @@ func (l *Log) Note(who, path string, info *client.Info, fromStart bool) {
 		u = l.add(who)
 	}
 	u.last = time.Now()
-	switch before, known := u.given[name]; {
-	case known && before != stateOf(info):
-		u.given[name] = state{}
-	case known || len(u.given) < maxFiles:
-		u.given[name] = stateOf(info)
-	default:
+	before, known := u.given[name]
+	if !known && len(u.given) >= maxFiles {
 		u.overflowed = true
+		return
 	}
+	if known && before.state != given.state {
+		given.state = state{}
+	}
+	u.given[name] = answer{given.state, given.contents || before.contents}
 }
 
 func (u *user) expired() bool { return time.Since(u.last) > keptFor }
@@ -91,7 +114,7 @@ func (l *Log) add(who string) *user {
 		l.users = map[string]*user{}
 	}
 	maps.DeleteFunc(l.users, func(_ string, u *user) bool { return u.expired() })
-	l.users[who] = &user{given: map[uint64]state{}}
+	l.users[who] = &user{given: map[uint64]answer{}}
 	return l.users[who]
 }
 
@@ -108,8 +131,8 @@ func (l *Log) given(who, path string) (s state, doubted bool) {
 	if u == nil {
 		return state{}, false
 	}
-	s, doubted = u.given[maphash.String(seed, path)]
-	return s, doubted || u.overflowed
+	given, doubted := u.given[maphash.String(seed, path)]
+	return given.state, doubted || u.overflowed
 }
 
 // Allow fails with ErrUnseen unless a file is as the user was given it. The deletion must then be held to that version.

@@ -64,6 +64,25 @@ m[:] = b"late"; m.flush()' 3<>result`},
 	})
 }
 
+func TestX440StoresUnderALostLockAreNotSavedOnceItIsLetGo(t *testing.T) {
+	gridtest.Need(t, "python3")
+	job := func(letGo string) string {
+		return `cd "$1"; python3 -c 'import fcntl, mmap, os
+lock = open("lock", "w"); fcntl.flock(lock, fcntl.LOCK_EX); result = os.open("result", os.O_RDWR)
+m = mmap.mmap(result, 4); print(flush=True); input(); m[:] = b"late"; ` + letGo + `; m.flush()'`
+	}
+	// Each has a grid to itself, or the others' lost locks would stop its stores.
+	for _, job := range []lockedJob{
+		{name: "an unlock", script: job("fcntl.flock(lock, fcntl.LOCK_UN)")},
+		{name: "a close", script: job("lock.close()")},
+	} {
+		t.Run(job.name, func(t *testing.T) {
+			t.Parallel()
+			loseLocks(t, []lockedJob{job})
+		})
+	}
+}
+
 func TestX148ALostLockStopsAJobThatWasLeftInTheBackground(t *testing.T) {
 	loseLocks(t, []lockedJob{
 		{name: "an orphan", script: `cd "$1"; exec 4<&0; (flock lock sh -c '(` + pause + `echo late >result) <&4 &'; true) | cat`},

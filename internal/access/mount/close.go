@@ -35,6 +35,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	err = cmp.Or(earlier.Wait(c), err)
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
 	if f.node.lockers.Load() > 0 {
+		c.refuseStores(f.node)
 		f.node.noteUnlock(in.LockOwner, false)
 		err = cmp.Or(err, f.node.pages.Load().Settle(c))
 		err = errors.Join(err, f.Unlock(c, in.LockOwner, false))

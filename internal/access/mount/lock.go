@@ -147,6 +147,7 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 		c.fs.locked.add(f)
 	}
 	if lock.Kind != wire.Lock_EXCLUSIVE {
+		c.refuseStores(f.node)
 		f.node.noteUnlock(lock.Owner, lock.Flock)
 	}
 	var unsaved error

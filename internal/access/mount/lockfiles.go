@@ -75,6 +75,22 @@ func (n *node) noteUnlock(owner uint64, flock bool) {
 	}
 }
 
+// refuseStores comes before a node's lock may be let go. If that has been lost, the stores that
+// are still in the kernel's pages are written back, and so refused, while it counts.
+func (c *call) refuseStores(locked *node) {
+	for _, holder := range locked.open.list() {
+		l := holder.lockFile.Load()
+		if l == nil || !l.Lost() {
+			continue
+		}
+		for _, f := range c.fs.writable.list() {
+			if f.mappable && f.uid == l.uid {
+				c.dropPages(f.node)
+			}
+		}
+	}
+}
+
 // lockFiles returns those of the mount's that are wanted.
 func (fs *fileSystem) lockFiles(wanted func(*files.Guard) bool) (found []*lockFile) {
 	for _, f := range fs.locked.list() {

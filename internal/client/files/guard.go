@@ -60,6 +60,16 @@ func (p *Pages) WorkUnder(locks Guards) {
 	p.under = p.under.with(locks)
 }
 
+// checkGuards condemns the dirty pages if a lock that they rely on has been lost, as it may be let go before they are saved.
+func (p *Pages) checkGuards() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.tooLate == nil && len(p.dirty) > 0 {
+		p.tooLate = p.under.Check()
+	}
+	return p.tooLate
+}
+
 // with adds some locks, and leaves out those that have been let go.
 func (gs Guards) with(more Guards) Guards {
 	return append(slices.DeleteFunc(gs, func(g *Guard) bool { return !g.Held() || slices.Contains(more, g) }), more...)

@@ -68,6 +68,7 @@ type Pages struct {
 	dirty    map[int64]*dirtyPage
 	writer   *Handle        // the last to write a page back
 	under    Guards         // the locks that the stores may rely on
+	tooLate  error          // one of them had been lost when some dirty page was written back
 	refused  []ranges.Range // writes that failed, whose bytes the kernel's pages may have
 }
 
@@ -160,6 +161,9 @@ func (p *Pages) WriteBack(ctx context.Context, h *Handle, pages []byte, off int6
 	if err := p.takePages(h, pages, off); err != nil {
 		h.vnode.failWriters(err) // the kernel tells only the first close, whosever that is
 		return err
+	}
+	if p.checkGuards() != nil {
+		return p.Settle(ctx) // at once, so that no store that is made after the lock is let go shares their fate
 	}
 	if p.dirtyPages.Load() < maxDirtyPages {
 		return nil
@@ -264,7 +268,7 @@ func (d *dirtyPage) changed() (from, to int64) {
 func (p *Pages) clearDirty() {
 	p.dirtyPages.Add(-pageSize * int64(len(p.dirty)))
 	clear(p.dirty)
-	p.writer = nil
+	p.writer, p.tooLate = nil, nil
 	p.pending.Store(false)
 }
 
@@ -337,6 +341,9 @@ func (h *Handle) SaveStores(ctx context.Context, stores []Store) error {
 
 // merge goes on for as long as it loses races, since each is won by someone.
 func (p *Pages) merge(ctx context.Context, h *Handle) error {
+	if p.tooLate != nil {
+		return p.tooLate
+	}
 	spans := p.spans()
 	if len(spans) == 0 {
 		// The stores changed nothing, but must set the time. So one byte is saved as it is.

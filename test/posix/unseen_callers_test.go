@@ -1,12 +1,18 @@
 package posix
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -41,4 +47,48 @@ func TestX203AMountThatCannotSeeItsCallersIsStillRight(t *testing.T) {
 			t.Errorf("the only record ends at %d: %v", end, err)
 		}
 	})
+}
+
+// A write through the page cache is cut at a page's end, so another machine's record could come between its parts.
+func TestX441ADescriptorThatIsMadeToAppendDoesNotTearRecords(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	const size, records = 3000, 120
+	file := startWithBlindMount(t).fresh(t).join("log")
+	save(t, file.here, "")
+	var writers errgroup.Group
+	for i, path := range file.both() {
+		fd := int(open(t, path, os.O_RDWR).Fd())
+		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_APPEND)
+		must(t, err)
+		var done atomic.Bool
+		writers.Go(func() error {
+			defer done.Store(true)
+			for range records {
+				if n, err := unix.Write(fd, []byte(filled('a'+byte(i), size))); n != size {
+					return fmt.Errorf("wrote %d bytes: %v", n, err)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			return unix.Fsync(fd)
+		})
+		writers.Go(func() (err error) { // each close saves
+			for err == nil && !done.Load() {
+				var other int
+				if other, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+					err = unix.Close(other)
+				}
+			}
+			return err
+		})
+	}
+	must(t, writers.Wait())
+	all, err := os.ReadFile(file.there)
+	must(t, err)
+	must(t, expect(len(all), 2*records*size))
+	for record := range slices.Chunk(all, size) {
+		if bytes.Count(record, record[:1]) != size {
+			t.Fatal("a record is torn")
+		}
+	}
 }

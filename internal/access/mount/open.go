@@ -103,8 +103,8 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 	}
 	out.Fh, out.OpenFlags = fs.files.add(f), fuse.FOPEN_KEEP_CACHE
 	// Through the page cache, an append would be cut at page boundaries and kept at
-	// an offset that is only the kernel's guess.
-	if f.appends || fs.direct && (access == unix.O_WRONLY || c.systemCall().opens()) { // see storeIfMapped
+	// an offset that is only the kernel's guess. And fcntl can make an appender of any writer.
+	if f.appends || fs.direct && (f.writable || c.systemCall().opens()) { // see storeIfMapped
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return f

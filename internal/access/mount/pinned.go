@@ -19,7 +19,7 @@ import (
 // A read past the page cache pins the pages of its buffer before the mount hears of it. If they are
 // a mapped file's, the kernel may take them out of that file meanwhile, as it does at any mmap, and the
 // reply then goes to pages that nothing writes back. So the mount itself writes the bytes to that file.
-// That needs the caller to be seen. One that is not reads through the page cache, which pins nothing.
+// That needs the caller to be seen. One that is not, and opens only to read, uses the page cache, which pins nothing.
 // See journal/bugs/F11-reads-into-mappings.md.
 
 // mappedNodes is the nodes that have pages which could be stored to.

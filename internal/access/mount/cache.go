@@ -249,7 +249,7 @@ func (c *call) catchUpToShow(n *node, shown *wire.Attr, kernelAsks bool) error {
 	}
 	// The kernel asks for itself in order to use its own size, as lseek does, and any caller's message may void the
 	// reply. If the reply is all that can make the size smaller, this call sends none. The kernel then drops the pages.
-	if kernelAsks && mustShrink && c.shrink(f, size) != nil && n.cache.exceeds(size) {
+	if kernelAsks && mustShrink && c.shrink(f, size, findWithin) != nil && n.cache.exceeds(size) {
 		return nil
 	}
 	c.followVnode(f, func() uint64 { return c.fs.engine.Overlay(shown).Size })

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"os"
 	"time"
 
@@ -123,7 +124,12 @@ func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (n int, err e
 		if err != nil || n == len(buf) || f.node.cache.pad(end, false) {
 			return n, err
 		}
-		if round == maxCorrections || c.shrink(f, end) != nil {
+		if round == maxCorrections {
+			break
+		}
+		if err := c.shrink(f, end, findForPagesWithin); errors.Is(err, errRootIsBusy) {
+			return 0, err // the kernel asks again for a page that it needs
+		} else if err != nil {
 			break
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -23,8 +24,8 @@ const (
 )
 
 // findByChild returns an O_PATH descriptor of a node, or nil. It waits for no page.
-func (fs *fileSystem) findByChild(n *node) *os.File {
-	ctx, cancel := context.WithTimeout(context.Background(), findWithin)
+func (fs *fileSystem) findByChild(n *node, killAfter time.Duration) *os.File {
+	ctx, cancel := context.WithTimeout(context.Background(), killAfter)
 	defer cancel()
 	// The child says where it is in /proc, which may be another namespace's, and then waits for its input to end.
 	child := exec.CommandContext(ctx, "/bin/sh", "-c", `exec 3<"$0" && cd -P /proc/self && pwd && read end`,

@@ -53,7 +53,7 @@ func (c *call) countLinks(dir *node, name string, locked ...*node) (answered fun
 		}
 		inode := c.fs.findAmong(f.opener, n)
 		if inode == nil && !rootLocked {
-			inode = c.fs.findByChild(n)
+			inode = c.fs.findByChild(n, findWithin)
 		}
 		if inode == nil {
 			return false

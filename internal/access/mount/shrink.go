@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // No message makes the kernel's size smaller, and the mount is not told whether a reply has. So where it
@@ -25,11 +26,17 @@ const (
 	shrinkWithin = 30 * time.Second
 	// findWithin bounds the look into /proc, which can need a lock that a fault keeps while it waits for this very page.
 	findWithin = 2 * time.Second
+	// findForPagesWithin is a read's patience with findByChild, which may have to queue for the mount's root.
+	// Whoever has that locked may be waiting for this very page, which the read's failure sets free.
+	findForPagesWithin = 10 * time.Second
 	// growWithin is how long a Grow is given to raise the size, after which it is taken to be waiting for a page.
 	growWithin = 200 * time.Millisecond
 )
 
-var errOutOfSight = errors.New("the kernel's inode cannot be reached")
+var (
+	errOutOfSight = errors.New("the kernel's inode cannot be reached")
+	errRootIsBusy = wire.Errorf(wire.Unreachable, "the kernel's inode was not reached in time")
+)
 
 // A smallerSize is what shrink is after. Opens of one node may differ, if some are flagged.
 type smallerSize struct {
@@ -39,7 +46,7 @@ type smallerSize struct {
 
 // shrink returns once the kernel's size is no more than a given one, or the file has grown beyond that.
 // It waits for no page, so the caller may hold some.
-func (c *call) shrink(f *openFile, size uint64) error {
+func (c *call) shrink(f *openFile, size uint64, patience time.Duration) error {
 	n, k := f.node, &f.node.cache
 	if c.fs.mapped.device == "" {
 		return errOutOfSight
@@ -51,15 +58,9 @@ func (c *call) shrink(f *openFile, size uint64) error {
 	if !k.mayExceed(size) {
 		return nil
 	}
-	var inode *os.File // if it is found too late, it is closed as garbage
-	find := func() bool {
-		if inode = c.fs.findAmong(c.thread(), n); inode == nil {
-			inode = c.fs.findByChild(n)
-		}
-		return inode != nil
-	}
-	if !inTime(findWithin, find) {
-		return errOutOfSight
+	inode, err := c.findInode(n, patience)
+	if err != nil {
+		return err
 	}
 	defer inode.Close()
 	k.shrinksTo.Store(&smallerSize{f, size})
@@ -82,6 +83,20 @@ func (c *call) shrink(f *openFile, size uint64) error {
 		}
 	}
 	return errors.New("the kernel keeps a size that is too large")
+}
+
+// findInode returns an O_PATH descriptor of a node. Its patience is for findByChild.
+func (c *call) findInode(n *node, patience time.Duration) (*os.File, error) {
+	var callers, childs *os.File // one that is found too late is closed as garbage
+	switch {
+	case inTime(findWithin, func() bool { callers = c.fs.findAmong(c.thread(), n); return callers != nil }):
+		return callers, nil
+	case !inTime(patience, func() bool { childs = c.fs.findByChild(n, 2*patience); return true }):
+		return nil, errRootIsBusy
+	case childs == nil:
+		return nil, errOutOfSight
+	}
+	return childs, nil
 }
 
 // measure brings the ceiling down to what the kernel has.
@@ -231,7 +246,7 @@ func (c *call) answerOwnStat(n *node, out *fuse.Attr) (status fuse.Status, own b
 // appender's offset at its own idea of the end.
 func (c *call) shrinkForAppenders(f *openFile, size uint64) {
 	if f.node.cache.exceeds(size) && f.node.hasAppenders() {
-		_ = c.shrink(f, size) // the bytes land in the right place all the same
+		_ = c.shrink(f, size, findWithin) // the bytes land in the right place all the same
 	}
 }
 

@@ -12,7 +12,10 @@ import (
 func TestX202AGrowingFileThatHasLostAnotherNameCanBeLinked(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
-	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	linkAGrowingFile(t, twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t))
+}
+
+func linkAGrowingFile(t *testing.T, dir twins) {
 	file := dir.join("file")
 	save(t, file.there, "first")
 	reader, writer := open(t, file.here, os.O_RDONLY), open(t, file.there, os.O_WRONLY|os.O_APPEND)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -63,4 +64,31 @@ func TestWhatTwoForcedPromotionsGaveUpIsAllSalvaged(t *testing.T) {
 			t.Errorf("%s came back with %d bytes: %v", name, len(got), err)
 		}
 	}
+}
+
+// The promoted server's neighbour had the files, and answers, but from an empty disk.
+func TestX528APromotionKeepsTheContentsOfWhatItsOwnSiteHasForgotten(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.Kill("southmere-meta2")
+	data := noise(1 << 20)
+	g.must(g.north.WriteFile(g.ctx, "both", data, 0o644))
+	g.Kill(gridtest.North)
+	g.Wipe("southmere-meta1")
+	g.Start("southmere-meta1", "southmere-meta2")
+	g.WaitFor("Southmere's servers to answer", func(r *status.Report) bool {
+		return nodeIn(r, "southmere-meta1").State != status.Down && nodeIn(r, "southmere-meta2").State != status.Down
+	})
+	time.Sleep(2 * time.Second) // for them to hear from each other; otherwise this is M4's case
+	g.promote(gridtest.South, gridtest.North)
+	g.Start(gridtest.North)
+	g.WaitHealthy()
+	wantPhrases(t, g.Run("status"), "twinfs node release northgate", "twinfs node release southmere")
+}
+
+func (g *copyGrid) promote(site, lose string) {
+	gridtest.Eventually(g.t, "the promotion", func() error {
+		_, err := g.Try("promote", site, "--lose", lose)
+		return err
+	})
 }

@@ -301,7 +301,7 @@ type Membership struct {
 	Events        []*Event               `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	Parted        uint64                 `protobuf:"varint,8,opt,name=parted,proto3" json:"parted,omitempty"`                                  // while it is single-site, the first record that the other site may lack
 	OnlySite      uint32                 `protobuf:"varint,9,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`              // as Sites: an operator wants the other left out, if this one can do alone
-	ForcedUnsure  bool                   `protobuf:"varint,10,opt,name=forced_unsure,json=forcedUnsure,proto3" json:"forced_unsure,omitempty"` // the forced server could not tell what its neighbour's journal had
+	ForcedUnsure  bool                   `protobuf:"varint,10,opt,name=forced_unsure,json=forcedUnsure,proto3" json:"forced_unsure,omitempty"` // the forced server could not tell that its journal had all that its site once had
 	Lineage       []*EpochStart          `protobuf:"bytes,50,rep,name=lineage,proto3" json:"lineage,omitempty"`                                // the last epochs that led to this membership, oldest first
 	Choice        *Choice                `protobuf:"bytes,51,opt,name=choice,proto3" json:"choice,omitempty"`                                  // the last that an operator made
 	unknownFields protoimpl.UnknownFields

@@ -226,7 +226,14 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 		if err := grid.Validate(); err != nil {
 			return fmt.Errorf("without %s: %w", name, err)
 		}
-		_, err := r.changeStore(&wire.ChangeStore{Name: name, Action: wire.ChangeStore_REMOVE, Force: *force})
+		remove := &wire.ChangeStore{Name: name, Action: wire.ChangeStore_REMOVE, Force: *force}
+		_, err := r.changeStore(remove)
+		if errors.Is(err, wire.NotEmpty) {
+			cmd.PrintErrf("waiting: %v; --force would not wait\n", err)
+		}
+		for errors.Is(err, wire.NotEmpty) && wait.Sleep(r.ctx, time.Second) {
+			_, err = r.changeStore(remove)
+		}
 		switch neverJoined := errors.Is(err, wire.NotFound) && len(grid.Nodes) < len(r.grid.Nodes); {
 		case errors.Is(err, wire.NotPermitted):
 			return fmt.Errorf("%w; run `twinfs node drain %s` first, or add --force if it is dead", err, name)

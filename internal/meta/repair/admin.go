@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -108,8 +109,35 @@ func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) e
 	case wire.Sites(backlog.KeptSites).Has(site):
 		return wire.Errorf(wire.Invalid, "the disk of %s may hold files that a promotion or a restore gave up; "+
 			"salvage them and run `twinfs node release %s`, or give them up with --force", name, r.sites[site])
+	case store.Info.State == wire.StoreInfo_DRAINING:
+		return r.checkUnread(ctx, store.Info)
 	}
 	return nil
+}
+
+// checkUnread fails with NotEmpty while a reader may need contents on a store that no file has any more.
+// Draining does not move those, since nothing could tell the reader where they had gone.
+func (r *Repairer) checkUnread(ctx context.Context, store *wire.StoreInfo) error {
+	for span := (catalog.Span{Through: math.MaxUint64}); ; {
+		var page []catalog.Candidate
+		err := r.primary.View(ctx, func(rd kv.Reader) error {
+			page = nil
+			_, err := catalog.EachDead(rd, wire.BothSites, store.Id, span, func(c catalog.Candidate, _ catalog.Verdict) bool {
+				page = append(page, c)
+				return len(page) < deleteBatch
+			})
+			return err
+		})
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for _, c := range page {
+			if !c.Orphan && len(c.Others) == 0 && r.primary.Retains(ctx, store.Id, c.Dead) {
+				return wire.Errorf(wire.NotEmpty, "%s has overwritten contents that a program may still be reading", store.Name)
+			}
+		}
+		span.After = page[len(page)-1].Place
+	}
 }
 
 // othersSuffice reports whether every file has a copy on a store that answers, or else the

@@ -325,6 +325,22 @@ func (g *rig) remove(store uint32, force bool) error {
 	return err
 }
 
+func TestX529AStoreStaysWhileItsOverwrittenContentsAreRead(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "old", north1, south1)
+		g.locked(func() { g.holds[file] = 0 })
+		g.must(g.save(file, g.upload(file, "new", north1, south1), &wire.Edit{Kind: wire.Edit_TRUNCATE}))
+		_, err := g.repairer.obey(g.Context(), &wire.ChangeStore{Name: identity(north1).Name, Action: wire.ChangeStore_DRAIN})
+		g.must(err)
+		time.Sleep(aWhile)
+		if err := g.remove(north1, false); !errors.Is(err, wire.NotEmpty) {
+			g.Fatalf("with the file open: %v", err)
+		}
+		g.locked(func() { delete(g.holds, file) })
+		g.must(g.remove(north1, false))
+	})
+}
+
 // The catalog forgets the copies of a store that it has given up, so that one looks drained.
 func TestAStoreThatMayHaveALastCopyIsRemovedOnlyByForce(t *testing.T) {
 	withRig(t, func(g *rig) {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -118,6 +119,23 @@ func TestX231ARevocationOutlastsAForcedPromotion(t *testing.T) {
 	})
 	g.Start(gridtest.South)
 	g.WaitFor("two-site mode", inMode(status.TwoSite))
+	wantRefusal(t, g.Grid, "revoked", "--credential=ada", "mkdir", "/after")
+}
+
+// The command that promotes has no list, as if it had been stopped before it came to that.
+func TestX550APromotionThatIsRunAgainMakesItsRevocations(t *testing.T) {
+	g := startGridWithAda(t)
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.revokeAda()
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	list := revocations.Path(g.Config())
+	g.must(os.Rename(list, list+".aside"))
+	g.promote(gridtest.North, gridtest.South)
+	g.must(os.Rename(list+".aside", list))
+	output, _ := g.Try("promote", gridtest.North, "--lose", gridtest.South)
+	wantPhrases(t, output, "revoked again")
 	wantRefusal(t, g.Grid, "revoked", "--credential=ada", "mkdir", "/after")
 }
 

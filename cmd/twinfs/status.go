@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -103,23 +104,30 @@ Without --lose, it only says what would be lost.`,
 	}
 	lose := cmd.Flags().String("lose", "", "confirm the loss, by naming the `site` whose changes are given up")
 	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, args []string) error {
-		plan, err := status.PlanPromotion(ctx, grid, router, args[0], *lose)
+		revoked, err := revocations.Load(grid)
 		if err != nil {
+			return err
+		}
+		accounts := &registry{ctx, grid, router, cmd.OutOrStdout()}
+		plan, err := status.PlanPromotion(ctx, grid, router, args[0], *lose)
+		if errors.Is(err, status.ErrHoldsLease) && *lose != "" { // an earlier run may have been stopped before it had revoked
+			return errors.Join(err, accounts.revokeAgain(revoked))
+		} else if err != nil {
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), plan.Loss())
 		if *lose == "" {
 			return fmt.Errorf("nothing was done, as the loss is not confirmed; to accept it, add --lose %s", plan.Lose)
 		}
-		revoked, err := revocations.Load(grid)
-		if err != nil {
-			return err
-		}
 		report, err := plan.Force(ctx, router)
+		for errors.Is(err, status.ErrNotYet) && len(revoked) > 0 && ctx.Err() == nil {
+			cmd.PrintErrf("%v. Revocations have yet to be made again, so this goes on waiting; if you stop it, run it again.\n", err)
+			report, err = status.AwaitTakeover(ctx, grid, router, args[0])
+		}
 		if err != nil {
 			return err
 		}
-		if err := (&registry{ctx, grid, router, cmd.OutOrStdout()}).revokeAgain(revoked); err != nil {
+		if err := accounts.revokeAgain(revoked); err != nil {
 			return fmt.Errorf("%s is promoted, but some of the revocations in %s may be undone (%w); make them again", args[0], revocations.Path(grid), err)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Access keys that were revoked while %s was alone work again, and so do credentials that %s does not list; revoke them again.\n",

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -50,10 +51,14 @@ func Switchover(ctx context.Context, grid *config.Grid, router Router, site stri
 	if err != nil {
 		return nil, fmt.Errorf("cannot move the lease to %s: %w; see `twinfs status`", site, err)
 	}
-	return awaitTakeover(ctx, grid, router, site)
+	return AwaitTakeover(ctx, grid, router, site)
 }
 
-func awaitTakeover(ctx context.Context, grid *config.Grid, asker Asker, site string) (*Report, error) {
+// ErrNotYet is for an order that was accepted, and may still take effect.
+var ErrNotYet = errors.New("is not taking writes yet")
+
+// AwaitTakeover waits, for a while, until a site takes writes.
+func AwaitTakeover(ctx context.Context, grid *config.Grid, asker Asker, site string) (*Report, error) {
 	ctx, stop := context.WithTimeout(ctx, takeoverPatience)
 	defer stop()
 	for {
@@ -61,7 +66,7 @@ func awaitTakeover(ctx context.Context, grid *config.Grid, asker Asker, site str
 			return r, nil
 		}
 		if !wait.Sleep(ctx, takeoverPoll) {
-			return nil, fmt.Errorf("the request was accepted, but %s is not taking writes yet (%w); `twinfs status` says why", site, ctx.Err())
+			return nil, fmt.Errorf("the request was accepted, but %s %w (%w); `twinfs status` says why", site, ErrNotYet, ctx.Err())
 		}
 	}
 }
@@ -79,6 +84,9 @@ type Promotion struct {
 	rival          string   // describes the other history, if the two are in conflict
 }
 
+// ErrHoldsLease is for a promotion that is not needed, or has been made.
+var ErrHoldsLease = errors.New("holds the lease already")
+
 // PlanPromotion works out what a forced promotion would lose. It changes nothing.
 func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lose string) (*Promotion, error) {
 	index, err := siteIndex(grid, site)
@@ -92,7 +100,7 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 	case lose != "" && lose != p.Lose:
 		return nil, fmt.Errorf("promoting %s gives up %s's changes, not %q's; check the names", site, p.Lose, lose)
 	case r.LeaseSite == site:
-		return nil, fmt.Errorf("%s holds the lease already; see `twinfs status`", site)
+		return nil, fmt.Errorf("%s %w; see `twinfs status`", site, ErrHoldsLease)
 	case r.LeaseSite != "":
 		return nil, fmt.Errorf("%s is serving, so nothing need be lost; use `twinfs switchover %s`", r.LeaseSite, site)
 	case len(r.names("witness", "", Down)) > 0:
@@ -147,5 +155,5 @@ func (p *Promotion) Force(ctx context.Context, asker Asker) (*Report, error) {
 	if _, err := asker.Ask(asking, p.Server, &wire.Request{Op: &wire.Request_Promote{Promote: &wire.Promote{LoseSite: p.Lose}}}); err != nil {
 		return nil, fmt.Errorf("cannot promote %s: %w; see `twinfs status`", p.Server, err)
 	}
-	return awaitTakeover(ctx, p.grid, asker, p.Site)
+	return AwaitTakeover(ctx, p.grid, asker, p.Site)
 }

@@ -66,6 +66,32 @@ func TestSingleSiteSaveTakesTwoStoresOrFails(t *testing.T) {
 	r.expectError("a save with one store left", err, wire.Unreachable)
 }
 
+// catchHalfWay leaves an upload with half its bytes at one store of each site, and returns those stores.
+// On a busy machine a hop may be given up by itself, before any fault. That upload is let finish, and another begun.
+func (r *rig) catchHalfWay(data []byte) (source *spool, wait func() *wire.Upload, inUse [2]uint32) {
+	r.t.Helper()
+	var began time.Time
+	r.eventually("both hops are under way", func() bool {
+		if time.Since(began) > 10*time.Second {
+			if source != nil {
+				source.finish()
+				wait()
+			}
+			for _, n := range r.nodes {
+				n.received.Store(0)
+			}
+			source, began = newSpool(data, len(data)/2), time.Now()
+			wait = r.saving(source)
+		}
+		hops := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.received.Load() < source.written })
+		for _, n := range hops {
+			inUse[n.info.Site] = n.info.Id
+		}
+		return len(hops) == 2 && hops[0].info.Site != hops[1].info.Site
+	})
+	return source, wait, inUse
+}
+
 func TestUploadOutlivesAFailingHop(t *testing.T) {
 	faults := map[string]func(*node){
 		"dies":  func(n *node) { n.stop() },
@@ -76,16 +102,7 @@ func TestUploadOutlivesAFailingHop(t *testing.T) {
 			t.Run(hop+" store "+name, func(t *testing.T) {
 				r := newRig(t, 0, 0, 1, 1)
 				data := random(large)
-				source := newSpool(data, large/2)
-				wait := r.saving(source)
-				var inUse [2]uint32
-				r.eventually("both hops are under way", func() bool {
-					hops := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.received.Load() < large/2 })
-					for _, n := range hops {
-						inUse[n.info.Site] = n.info.Id
-					}
-					return len(hops) == 2
-				})
+				source, wait, inUse := r.catchHalfWay(data)
 				fault(r.nodes[inUse[site]])
 				source.finish()
 				u := wait()

@@ -73,7 +73,7 @@ func (x *exchange) open(bucketName, key string, conditions vgw.PreConditions) (*
 
 // shows reports whether the answer will tell of a file, so that a DELETE may follow on the strength of it.
 func (x *exchange) shows(o *openObject) bool {
-	return o.file != nil && !(x.refusesStale && x.isStale())
+	return o.file != nil && x.reads() && !(x.refusesStale && x.isStale())
 }
 
 func (x *exchange) openIn(bucket *client.Dir, key string) (o *openObject, err error) {

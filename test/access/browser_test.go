@@ -63,7 +63,7 @@ func (p *person) ask(expression string) string {
 // click waits for a link or button with this text or label, in the dialog if one is open.
 func (p *person) click(label string) {
 	p.Helper()
-	find := fmt.Sprintf(`[...(document.querySelector("dialog") ?? document).querySelectorAll("a, button")].find(e => e.innerText.trim() === %[1]q || e.ariaLabel === %[1]q)`, label)
+	find := fmt.Sprintf(`[...(document.querySelector("dialog[open]") ?? document).querySelectorAll("a, button")].find(e => e.innerText.trim() === %[1]q || e.ariaLabel === %[1]q)`, label)
 	var x, y float64
 	gridtest.Eventually(p.T, "a way to "+label, func() error {
 		_, err := fmt.Sscan(p.ask(`(e => (e.scrollIntoView({block: "nearest"}), e = e.getBoundingClientRect(), [e.x + 12, e.y + e.height / 2].join(" ")))(`+find+`)`), &x, &y)

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -251,4 +252,26 @@ func TestAMountFollowsItsTokenFile(t *testing.T) {
 		renew()
 		return os.WriteFile(dir+"/late", nil, 0o644)
 	})
+}
+
+// The page asks again after a refusal, but takes a file that is left out for one that cannot be described.
+func TestX464ATokenThatExpiresLeavesNoFileOutOfADescription(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	w.visit(t, gridtest.North, "ada").want(201, "PUT /f", "data")
+	names, expires := `["f"`+strings.Repeat(`,"f"`, 199)+"]", time.Now().Add(4*time.Second).Truncate(time.Second)
+	ada := w.bearer(t, w.issuer.Token(claims{"exp": expires.Unix()}))
+	var askers sync.WaitGroup
+	for range 2 {
+		askers.Go(func() {
+			for time.Now().Before(expires) {
+				r, err := ada.try("POST /?do=describe", strings.NewReader(names))
+				if err == nil && r.StatusCode == 200 && strings.Contains(r.body, "null") {
+					t.Errorf("%d files were left out", strings.Count(r.body, "null"))
+				}
+			}
+		})
+	}
+	askers.Wait()
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"io/fs"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/gateway/signin"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // An action is what the file browser needs and WebDAV lacks. A request names one in its query, as in ?do=list.
@@ -128,23 +130,35 @@ func (x *exchange) describeRows() error {
 		}
 		names[i] = name
 	}
-	dir, err := x.subject.Dir(x.ctx)
-	if err != nil {
+	// A token that runs out must not pass for files that cannot be described. The page then asks with a new one.
+	ctx, cancel := context.WithDeadline(x.ctx, x.identity.Expires)
+	defer cancel()
+	rows, err := x.rowsOf(ctx, names)
+	if !time.Now().Before(x.identity.Expires) {
+		return wire.Unreachable // unlessExpired gives the reason
+	} else if err != nil {
 		return err
+	}
+	return x.reply(rows)
+}
+
+func (x *exchange) rowsOf(ctx context.Context, names []string) ([]*row, error) {
+	dir, err := x.subject.Dir(ctx)
+	if err != nil {
+		return nil, err
 	}
 	rows := make([]*row, len(names))
 	var asking errgroup.Group
 	asking.SetLimit(describedAtOnce)
 	for i, name := range names {
 		asking.Go(func() error {
-			if info, err := dir.Stat(x.ctx, name); err == nil && info.Mode()&fs.ModeType == 0 {
+			if info, err := dir.Stat(ctx, name); err == nil && info.Mode()&fs.ModeType == 0 {
 				rows[i] = new(rowOf(name, info))
 			}
 			return nil
 		})
 	}
-	asking.Wait()
-	return x.reply(rows)
+	return rows, asking.Wait()
 }
 
 func (x *exchange) download() error {

@@ -92,6 +92,10 @@ func (s *Store) endIncarnation(trusted uint64) {
 	s.revision++
 }
 
+// Registered reports whether the present incarnation was given to a store. After a restore, one may
+// have the same number from a history that was given up.
+func (s *Store) Registered() bool { return s.boot != 0 }
+
 // Info returns what clients know of the store.
 func (s *Store) Info() *wire.StoreInfo {
 	info := &wire.StoreInfo{

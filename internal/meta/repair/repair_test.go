@@ -341,6 +341,22 @@ func TestX529AStoreStaysWhileItsOverwrittenContentsAreRead(t *testing.T) {
 	})
 }
 
+func TestX555AStoreRegistersThoughAnotherHistoryGaveItTheSameIncarnation(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.power(false, north1)
+		var row *catalog.Store
+		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) (err error) {
+			catalog.KeepOrphans(tx, 0) // as a restore does
+			row, err = catalog.StoreByName(tx, identity(north1).Name)
+			return err
+		}))
+		beat := &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Incarnation: row.Incarnation}}
+		if reply, err := g.repairer.Handle(g.Context(), identity(north1), &wire.Upkeep{Op: beat}); !reply.GetRegister() {
+			g.Errorf("it is not told to register: %v", err)
+		}
+	})
+}
+
 // The catalog forgets the copies of a store that it has given up, so that one looks drained.
 func TestAStoreThatMayHaveALastCopyIsRemovedOnlyByForce(t *testing.T) {
 	withRig(t, func(g *rig) {

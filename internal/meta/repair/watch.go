@@ -167,7 +167,7 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 		}
 		return nil
 	}
-	if err != nil || s.Incarnation != req.GetIncarnation() || s.GivenUp() {
+	if err != nil || s.Incarnation != req.GetIncarnation() || !s.Registered() || s.GivenUp() {
 		reply.Register = true
 		return nil
 	}

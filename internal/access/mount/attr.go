@@ -124,6 +124,9 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	if f != nil && change == nil && f.mayUndoWrite(c, in.Size) {
+		return fs.status(f.answerUndo(c, in.Size, out))
+	}
 	if update.Handle == nil {
 		if status := c.revalidateToChange(n); !status.Ok() {
 			return status

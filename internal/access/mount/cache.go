@@ -116,6 +116,12 @@ func (k *kernelCache) covers(size uint64) bool {
 	return k.floor >= size
 }
 
+func (k *kernelCache) mayBe(size uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.floor <= size && size <= k.ceiling
+}
+
 func (k *kernelCache) mayExceed(size uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -157,6 +157,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		c.dropRefused(f.node, in.Offset, uint64(len(data)))
 	}
 	if err != nil {
+		f.refusedTo.Store(max(f.refusedTo.Load(), in.Offset+uint64(len(data))))
 		return 0, fs.status(err)
 	}
 	return uint32(len(data)), fuse.OK

@@ -27,6 +27,7 @@ type openFile struct {
 	losses   metaclient.LossMark
 
 	atEnd      atomic.Bool              // the last read found nothing
+	refusedTo  atomic.Uint64            // the end of the writes that have failed since its last truncation
 	locked     atomic.Bool              // a lock has been asked for through it
 	lockFile   atomic.Pointer[lockFile] // the last exclusive one of the whole file
 	lastWriter atomic.Pointer[writerSeen]

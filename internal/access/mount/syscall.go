@@ -116,6 +116,16 @@ func (c systemCall) mayRename() bool {
 	return c == unknownCall || c.number == unix.SYS_RENAMEAT || c.number == unix.SYS_RENAMEAT2
 }
 
+// writes reports whether the call may write to a file, and never truncates one.
+func (c systemCall) writes() bool {
+	switch c.number {
+	case unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER, unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
+		unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		return true
+	}
+	return false
+}
+
 // readsLink reports whether the call is readlink.
 func (c systemCall) readsLink() bool { return c.number == unix.SYS_READLINKAT }
 

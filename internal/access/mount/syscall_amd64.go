@@ -30,4 +30,5 @@ var replacedBy = map[int]int{
 	unix.SYS_CHOWN: unix.SYS_FCHOWNAT, unix.SYS_LCHOWN: unix.SYS_FCHOWNAT,
 	// A 32-bit program's rename, renameat and renameat2. No 64-bit call with one of these numbers follows a path.
 	38: unix.SYS_RENAMEAT, 302: unix.SYS_RENAMEAT, 353: unix.SYS_RENAMEAT2,
+	248: unix.SYS_IO_SUBMIT, // likewise
 }

@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
@@ -35,5 +36,46 @@ func TestAMountLeavesAGenerationThatAPromotionGaveUp(t *testing.T) {
 	gridtest.Eventually(t, "the mount to write", func() error { return os.WriteFile(path+".probe", nil, 0o644) })
 	if data, err := os.ReadFile(path); string(data) != "confirmed" {
 		t.Errorf("an open gives %q (%v)", data, err)
+	}
+}
+
+func TestX553NothingThatAPromotionGaveUpIsShownOrVouchedFor(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--rtt=2ms", "--stores=2", "--mounts=1")
+	mount := g.Mount(gridtest.South) + "/"
+	files := map[string]*os.File{"stat": nil, "read": nil, "fsync": nil, "close": nil}
+	for name := range files {
+		g.must(g.north.WriteFile(g.ctx, name, []byte("kept"), 0o644))
+	}
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site", inMode(status.SingleSite))
+	for name := range files {
+		f, err := os.OpenFile(mount+name, os.O_RDWR, 0)
+		g.must(err)
+		defer f.Close()
+		_, err = f.WriteAt([]byte("given up"), 0)
+		g.must(err)
+		files[name] = f
+	}
+	g.must(exec.Command("true").Run()) // which closes copies of the descriptors, and so saves
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	g.promote(gridtest.North, gridtest.South)
+	g.Start(gridtest.South)
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to write", func() error { return os.WriteFile(mount+"probe", nil, 0o644) })
+
+	if info, err := os.Stat(mount + "stat"); err != nil || info.Size() != 4 {
+		t.Errorf("stat gives %v, %v", info, err)
+	}
+	data := make([]byte, 16)
+	if n, _ := files["read"].ReadAt(data, 0); string(data[:n]) != "kept" {
+		t.Errorf("a read gives %q", data[:n])
+	}
+	for name, vouch := range map[string]func() error{"fsync": files["fsync"].Sync, "close": files["close"].Close} {
+		_, _ = os.ReadFile(mount + name) // so that the mount's generation has gone back too
+		if vouch() == nil {
+			t.Errorf("%s succeeded", name)
+		}
 	}
 }

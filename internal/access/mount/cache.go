@@ -245,6 +245,11 @@ func (c *call) catchUpToShow(n *node, shown *wire.Attr, kernelAsks bool) error {
 	if f == nil {
 		return nil
 	}
+	if f.MayBeGivenUp() {
+		if err := f.Refresh(c); err != nil {
+			return err
+		}
+	}
 	size := c.fs.engine.Overlay(shown).Size // from now on, a read brings the vnode this far
 	c.awaitImposed(n, size)
 	mustShrink := (kernelAsks || n.hasAppenders()) && n.cache.mayExceed(size)

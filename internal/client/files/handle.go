@@ -56,6 +56,7 @@ type Handle struct {
 	// Guarded by vnode.mu.
 	doubts   uint64    // the vnode's count when it was opened
 	last     *dirtySet // the newest that has work of this handle's
+	savedIn  uint64    // the epoch of its first save since its last fsync, or zero
 	failed   error     // why it can never save again
 	reported bool      // a flush has returned that
 	flushed  bool      // some copy of its descriptor has been closed, which may have been the last

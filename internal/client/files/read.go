@@ -101,7 +101,7 @@ func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece,
 	v := h.vnode
 	v.mu.Lock()
 	// That may be the vnode's own save, as yet unanswered, but only the answer can tell.
-	behind := !v.private && v.newest > v.base.generation()
+	behind := !v.private && (v.newest > v.base.generation() || v.engine.leaptSince(v.epoch))
 	v.mu.Unlock()
 	if behind {
 		if err := h.Refresh(ctx); err != nil {

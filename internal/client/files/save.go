@@ -198,6 +198,9 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 		v.failOpen(err)
 	} else {
 		s.dirty.made = reply.Made
+		for _, writer := range s.dirty.writers {
+			writer.noteSaved()
+		}
 		if len(s.buffers) > 0 { // any other save may have changed nothing, and so checked nothing
 			v.confirmed, v.copiesInDoubt = confirmationIn(reply), false
 		}

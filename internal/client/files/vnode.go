@@ -24,6 +24,7 @@ type vnode struct {
 	deferred  *Creation // of a file that was made under a hold, until that is decided
 	base      base
 	newest    uint64 // a later generation than the base's that has been seen to exist
+	epoch     uint64 // the primary's, when the base was last known to be current
 	moves     uint64
 	doubts    uint64 // how many possibly stale answers it has been given
 	saving    *dirtySet
@@ -110,6 +111,9 @@ func (v *vnode) adopt(s openReply) {
 	if rewound {
 		v.moves++
 	}
+	if b.attr == nil || rewound || !s.stale && generation >= b.generation() {
+		v.epoch = v.engine.router.Epoch()
+	}
 	switch {
 	case b.attr == nil || generation > b.generation() || rewound:
 		*b = base{attr: s.attr, held: b.held, seen: b.seen, adopted: time.Now(), unsure: s.stale}
@@ -158,6 +162,20 @@ func (h *Handle) Refresh(ctx context.Context) error {
 		v.newest = 0 // even if a stale server could not show it: do not ask at every read
 	}
 	return nil
+}
+
+// completeLayout follows a private reader's save, whose reply has only the start of the layout. See moveTo.
+func (h *Handle) completeLayout(ctx context.Context) {
+	v := h.vnode
+	if !v.private || !h.access.read {
+		return
+	}
+	v.mu.Lock()
+	_, lacks := v.base.firstGap()
+	v.mu.Unlock()
+	if lacks {
+		_ = h.Refresh(ctx) // the save is safe, and whoever reads will meet the failure
+	}
 }
 
 // maxChases bounds how often a call starts again because the file changed under it.

@@ -55,7 +55,10 @@ func (h *Handle) Flush(ctx context.Context) error {
 	if err := h.loss(); err != nil {
 		return err
 	}
-	return h.confirm(ctx, began)
+	if err := h.confirm(ctx, began); err != nil {
+		return err
+	}
+	return h.checkHistory(false)
 }
 
 // Sync is fsync(2). It also brings the vnode up to date with others' saves, since
@@ -75,7 +78,11 @@ func (h *Handle) Sync(ctx context.Context) error {
 	if err = cmp.Or(err, h.loss()); err != nil {
 		return err
 	}
-	return h.confirm(ctx, began)
+	if err := h.confirm(ctx, began); err != nil {
+		return err
+	}
+	h.completeLayout(ctx)
+	return h.checkHistory(true)
 }
 
 // SyncWrite ends a write through an O_SYNC descriptor. If it fails, its caller has heard of the loss as from an fsync.

@@ -54,7 +54,11 @@ func (h *Handle) Truncate(ctx context.Context, size int64) error {
 	if err := checkRange(size, 0); err != nil {
 		return err
 	}
-	return h.editAndSave(ctx, truncation(size))
+	err := h.editAndSave(ctx, truncation(size))
+	if err == nil {
+		h.completeLayout(ctx)
+	}
+	return err
 }
 
 // Allocate is fallocate(2), and saves. It makes a range a hole if zero is set, and makes

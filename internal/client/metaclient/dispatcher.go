@@ -83,6 +83,7 @@ type dispatcher struct {
 	backlog     backlog
 	abandoned   abandonedChanges
 	sites       atomic.Uint32 // as a primary last said
+	epoch       atomic.Uint64 // likewise
 	inlineLimit atomic.Uint32 // likewise
 	wake        wait.Notifier // tells the watcher that calls are waiting
 	workers     sync.WaitGroup

@@ -373,6 +373,9 @@ func (r *Router) CheckBuild(ctx context.Context) error {
 // Sites returns the sites that a save must reach, as a primary last said.
 func (r *Router) Sites() wire.Sites { return wire.Sites(r.dispatcher.sites.Load()) }
 
+// Epoch returns that of the last primary that was heard from.
+func (r *Router) Epoch() uint64 { return r.dispatcher.epoch.Load() }
+
 // InlineLimit returns how many bytes may go inline in a save, as a primary last said.
 func (r *Router) InlineLimit() int64 { return int64(r.dispatcher.inlineLimit.Load()) }
 

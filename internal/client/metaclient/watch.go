@@ -14,6 +14,7 @@ func (d *dispatcher) reconsider(now time.Time) {
 	primary := d.servers.primary()
 	if primary != nil && primary.availability.Sites != 0 {
 		d.sites.Store(primary.availability.Sites)
+		d.epoch.Store(primary.availability.Epoch)
 		d.inlineLimit.Store(primary.availability.InlineLimit)
 	}
 	d.servers.noteOutages(now)

@@ -14,10 +14,8 @@ const (
 	// stagger is how long a server gives each better candidate to win.
 	stagger = 500 * time.Millisecond
 	// forceFor is how long an operator's order to promote stands.
-	forceFor = 10 * time.Second
-	// forcedEpochs is the least by which a forced promotion moves the epoch on, to
-	// stay clear of epochs that only the lost site knows of.
-	forcedEpochs = 1000
+	forceFor     = 10 * time.Second
+	forcedEpochs = wire.ForcedEpochs
 )
 
 // candidacy is a server's bid to become primary.

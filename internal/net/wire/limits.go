@@ -44,3 +44,7 @@ func SaveIn(r *Request) *Save {
 
 // DefaultQuota is the id, beyond any uid or gid, under which the default limits are listed.
 const DefaultQuota = 1 << 32
+
+// ForcedEpochs is the least by which a forced promotion moves the epoch on, to stay clear of
+// epochs that only the lost site knows of. A restore moves it further.
+const ForcedEpochs = 1000

@@ -1,0 +1,48 @@
+package files
+
+import (
+	"errors"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A forced promotion or a restore gives up the end of the grid's history, and generations go back. A client
+// knows of one by the leap in the epoch. See journal/bugs/X553-an-fsync-vouches-for-what-was-given-up.md.
+
+var errGivenUp = errors.New("it was saved before a forced promotion or a restore, which may have given it up")
+
+func (e *Engine) leaptSince(epoch uint64) bool { return e.router.Epoch() >= epoch+wire.ForcedEpochs }
+
+// MayBeGivenUp reports whether the handle must be refreshed before what it shows can be believed.
+func (h *Handle) MayBeGivenUp() bool {
+	v := h.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !v.private && v.engine.leaptSince(v.epoch)
+}
+
+// noteSaved is for work that has been committed, perhaps unasked or at a child's close. The caller holds the vnode's lock.
+func (h *Handle) noteSaved() {
+	if v := h.vnode; h.savedIn == 0 && !v.private {
+		h.savedIn = v.engine.router.Epoch()
+	}
+}
+
+// checkHistory ends a close or an fsync. It counts as lost whatever was saved before a leap, and since the last fsync.
+func (h *Handle) checkHistory(synced bool) error {
+	v := h.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	lost := h.savedIn != 0 && v.engine.leaptSince(h.savedIn)
+	if lost || synced {
+		h.savedIn = 0
+	}
+	if !lost {
+		return nil
+	}
+	v.engine.losses.add(v.ino, errGivenUp)
+	if synced {
+		return v.engine.losses.report(v.ino, &h.losses)
+	}
+	return h.loss()
+}

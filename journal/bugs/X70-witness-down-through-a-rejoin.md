@@ -7,7 +7,7 @@ put back, the other site was out of reach, and the witness started. The three to
 they must resume. They cannot tell the two stories apart, so the only fix is to refuse the changes of the first.
 
 **Fix.** While a membership in the log is single-site, a majority must include the witness (`needsWitness`). A proposer holds back the servers' acknowledgements until the witness has the same entries.
-A drop enters no log before the witness has answered, so a site and the witness that die together leave the grid two-site, and the site's return is still enough. `twinfs status` knows the rule.
+A drop enters no log before the witness has answered, so a site and the witness that die together leave the grid two-site, and the site's return is still enough, [unless it has restarted](X531-a-site-forgets-its-time-alone.md). `twinfs status` knows the rule.
 
 **Tests.** `TestX70...`, in `internal/testing/sim`. One kills the witness at each moment of a rejoin.
 

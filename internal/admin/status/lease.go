@@ -82,6 +82,7 @@ type Promotion struct {
 	events         []Event
 	silent         []string // the servers at Site that do not answer, and may have newer journals
 	rival          string   // describes the other history, if the two are in conflict
+	neighbour      string   // likewise, if that may be at Site too
 }
 
 // ErrHoldsLease is for a promotion that is not needed, or has been made.
@@ -112,7 +113,7 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 		}
 	}
 	if r.Conflict {
-		p.rival = s.describeHistory(p.Lose)
+		p.rival, p.neighbour = s.describeHistory(p.Lose), s.describeNeighbour(site)
 	}
 	p.Server, p.has = s.newestAt(site)
 	p.silent = r.names(config.RoleMeta, site, Down)
@@ -129,6 +130,9 @@ func (p *Promotion) Loss() string {
 	fmt.Fprintf(&b, "  %s has the journal up to record %s (epoch %d).\n", p.Server, human.Number(p.has.GetSeq()), p.has.GetEpoch())
 	for _, name := range p.silent {
 		fmt.Fprintf(&b, "  %s does not answer, and may have more. Start it first if you can: what it has beyond that record is given up too.\n", name)
+	}
+	if p.neighbour != "" {
+		fmt.Fprintf(&b, "  %s\n", p.neighbour)
 	}
 	if p.rival != "" {
 		fmt.Fprintf(&b, "  %s\n  It will be set aside, and `twinfs salvage` can recover its files.\n", p.rival)

@@ -30,6 +30,7 @@ type scenario struct {
 	waitingFor string
 	journals   map[string]uint64
 	committed  uint64
+	conflict   bool
 	empty      bool // no server has seen an epoch
 	unnoticed  bool // the primary has yet to give up the stores that it does not hear
 }
@@ -71,6 +72,7 @@ func (s *scenario) Ask(ctx context.Context, server string, _ *wire.Request) (*wi
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
 		Sites: uint32(sites), Backlog: s.backlog, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
 	}
+	status.Conflict = s.conflict
 	if s.empty {
 		status.Epoch = 0
 	}
@@ -150,7 +152,7 @@ var faults = []struct {
 		TwoSite, list{"The witness is running, but cut off from northgate", "Mend the path"}},
 	{"a site and the witness are down", scenario{down: list{"southmere", "witness"}},
 		ReadOnly, list{"Writes are refused", "flagged", "southmere and the witness are both down", "Nothing saved is lost",
-			"they had: southmere-meta1 and southmere-meta2; or southmere-meta1 and witness; or southmere-meta2 and witness.", "they may be taking writes"}},
+			"they had: southmere-meta1 and witness; or southmere-meta2 and witness.", "they may be taking writes"}},
 	{"the witness of a sole site is down", scenario{sites: northOnly, down: list{"southmere", "witness"}},
 		ReadOnly, list{"they had: witness."}},
 	{"a sole site has one store left", scenario{primary: north1, sites: northOnly, down: list{"southmere", "northgate-store1"}},
@@ -291,5 +293,20 @@ func TestAPrimaryThatIsSlowToAnswerDoesNotMakeTheGridReadOnly(t *testing.T) {
 	s := &slowPrimary{scenario: scenario{primary: north1}}
 	if r := Collect(t.Context(), s.grid(), s); r.Mode != TwoSite {
 		t.Errorf("the mode is %s", r.Mode)
+	}
+}
+
+func TestX533AConflictWithinASiteIsToldOfBeforeAPromotion(t *testing.T) {
+	s := &scenario{conflict: true, journals: map[string]uint64{south1: 169, "southmere-meta2": 150}}
+	_, report, _ := s.collect(t)
+	plan, err := PlanPromotion(t.Context(), s.grid(), s, "southmere", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, text := range []string{report, plan.Loss()} {
+		text = strings.Join(strings.Fields(text), " ")
+		if !strings.Contains(text, "southmere-meta2's journal ends at record 150") || !strings.Contains(text, "stop southmere-meta1 first") {
+			t.Errorf("it says: %s", text)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -33,6 +34,22 @@ func (v *Voter) Conflict() *wire.Conflict {
 		return nil
 	}
 	return v.conflict
+}
+
+// Compared reports whether every voter has shown itself to be of this history since a site's servers last
+// both restarted. Until then those may have come back on old disks, and the one who could tell be away.
+func (v *Voter) Compared() bool {
+	var restarted time.Duration
+	for member := range Servers.All() {
+		restarted = max(restarted, min(v.peers[member].accepted, v.peers[member.Neighbour()].accepted))
+	}
+	for member := range everyone.Without(v.ID).All() {
+		p := &v.peers[member]
+		if p.gossip == nil || p.reached < restarted || p.gossip.Recovering || member != Witness && !p.gossip.Journal.GetVouched() {
+			return false
+		}
+	}
+	return true
 }
 
 func (v *Voter) resolved(c *wire.Conflict) bool {

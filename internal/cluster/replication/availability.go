@@ -33,6 +33,8 @@ type Availability struct {
 	// Stuck means that it is primary, and that commits have long stood still. A current answer might
 	// have to wait for one, so it gives flagged answers, and grants no read leases.
 	Stuck bool
+	// Uncompared means that it is primary, and that a voter which is away may hold another history.
+	Uncompared bool
 	// Until is when a primary's or follower's lease ends. An answer is current if
 	// the lease still holds, in the same epoch, after the answer has been read.
 	Until time.Duration
@@ -61,7 +63,7 @@ func (r *Replica) Availability(now time.Duration) Availability {
 	switch p, f := r.primary, &r.following; {
 	case p != nil && p.phase == serving && now < r.voter.LeaseEnd():
 		s.Role, s.Until = wire.Availability_PRIMARY, r.voter.LeaseEnd()
-		s.Stuck = p.isStuck(now)
+		s.Stuck, s.Uncompared = p.isStuck(now), !r.voter.Compared()
 		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now) && !s.Stuck, p.full(now)
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Availability_FOLLOWER, f.leaseEnd

@@ -162,6 +162,8 @@ func (r *Replica) unfit(now time.Duration) string {
 		return "its disk is older than a commit that the voters know of"
 	case r.lastSeq()+1 < r.voter.Latest().Parted:
 		return "its disk is older than a commit that was made before the sites parted"
+	case r.awaited(now) != 0:
+		return "servers have restarted together, and a voter that could tell whether their disks are old is not there"
 	case r.vouched:
 		return ""
 	}
@@ -183,10 +185,36 @@ func (r *Replica) unfit(now time.Duration) string {
 	return ""
 }
 
+// awaited returns the voters that may alone know of a later membership, and have yet to tell. A site's
+// time alone is on record only there and at the witness, so that is needed once both its servers have
+// restarted. If every server has, any of them may have rejoined since the others' disks were backed up.
+func (r *Replica) awaited(now time.Duration) membership.Set {
+	var vouched, told membership.Set
+	for member := range membership.ID(membership.Voters) {
+		heard := r.voter.Heard(now, member)
+		if member == r.ID && r.vouched || heard && r.voter.Gossip(member).GetJournal().GetVouched() {
+			vouched = vouched.With(member)
+		}
+		if member == r.ID || heard && r.voter.HasLogOf(member) {
+			told = told.With(member)
+		}
+	}
+	return mustTell(membership.InSync(r.voter.Latest()), vouched&membership.Servers) &^ told
+}
+
+func mustTell(inSync, vouched membership.Set) (voters membership.Set) {
+	if vouched.Sites() != wire.BothSites {
+		voters = voters.With(membership.Witness)
+	}
+	if vouched == 0 && inSync.Sites() == wire.BothSites {
+		voters |= membership.Servers
+	}
+	return voters
+}
+
 // compareJournals names an in-sync server with a newer journal, if one is known.
-// Failing that it reports whether enough have been seen: a whole one that is vouched for or at the other
-// site, or else all of them, so that nobody is left to ask. A site's two disks are restored together,
-// so a neighbour that has restarted too is no evidence.
+// Failing that it reports whether enough have been seen: a whole one that is vouched for, or else all of
+// them, so that nobody is left to ask. One that has restarted too is no evidence, as its disk may be as old.
 func (r *Replica) compareJournals(inSync membership.Set, known func(membership.ID) *wire.JournalState) (newer string, enough bool) {
 	all := true
 	for member := range inSync.Without(r.ID).All() {
@@ -194,8 +222,7 @@ func (r *Replica) compareJournals(inSync membership.Set, known func(membership.I
 		if theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 {
 			return r.Names[member], false
 		}
-		independent := theirs.GetVouched() || member.Site() != r.ID.Site()
-		enough, all = enough || theirs.GetWhole() && independent, all && theirs != nil
+		enough, all = enough || theirs.GetWhole() && theirs.GetVouched(), all && theirs != nil
 	}
 	return "", enough || all
 }

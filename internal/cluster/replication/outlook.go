@@ -41,11 +41,13 @@ func (o Outlook) Writes() bool {
 	if o.InSync.Sites() != wire.BothSites && !voting.Has(membership.Witness) {
 		return false
 	}
+	if mustTell(o.InSync, o.Running&membership.Servers&^o.Unvouched)&^o.Running != 0 {
+		return false
+	}
 	for member := range (o.InSync & voting &^ (o.Short | o.Blank)).All() {
 		// One that has restarted must compare journals with others, unless it is listed alone.
 		others := o.InSync.Without(member)
-		independent := others &^ (o.Unvouched & membership.AtSite(member.Site()))
-		if !o.Unvouched.Has(member) || independent&o.Running&^o.Blank != 0 || others&^o.Running == 0 {
+		if !o.Unvouched.Has(member) || others&o.Running&^(o.Unvouched|o.Blank) != 0 || others&^o.Running == 0 {
 			return true
 		}
 	}

@@ -27,7 +27,8 @@
 //   - A read lease ends no later than the write lease above it.
 //   - A server that has restarted may have an old disk. It becomes primary only
 //     if its journal is the newest among the in-sync servers that it can reach,
-//     and those include one at the other site, if that has any.
+//     and those are all of them, or include one that has not restarted.
+//   - Once both of a site's servers have restarted, nobody is elected before the witness is heard.
 //   - A follower refuses older epochs, and cuts only records that conflict.
 //   - A journal with commits that the primary lacks is never cut or overwritten. It is
 //     set aside if an operator has given it up, and until then it stops the grid.

@@ -75,7 +75,7 @@ func (k *storeWorker) nextCandidates(ctx context.Context, span catalog.Span) (s 
 		return nil, nil, err
 	}
 	for i, c := range seen {
-		c.InUse = verdicts[i] != catalog.Delete || k.inUse(ctx, s, c.Dead)
+		c.InUse = verdicts[i] != catalog.Delete || k.inUse(ctx, s, c.Dead) || k.mayBeAnothers(c)
 		if verdicts[i] == catalog.TakeBack || !c.InUse {
 			candidates = append(candidates, c)
 		} else {
@@ -96,6 +96,11 @@ func (r *Repairer) inUse(ctx context.Context, s *catalog.Store, d catalog.Dead) 
 		return true
 	}
 	return d.Orphan && (r.busy.has(d.BlobName) || r.expedited.has(d.BlobName)) || r.primary.Retains(ctx, s.ID, d)
+}
+
+// mayBeAnothers reports whether a copy may be all that is left of a file in a history that the primary has yet to meet.
+func (r *Repairer) mayBeAnothers(c catalog.Candidate) bool {
+	return c.Orphan && !c.Witnessed && len(c.Others) == 0 && r.primary.Uncompared()
 }
 
 // delete has the candidates judged, and deletes those that are condemned. It returns

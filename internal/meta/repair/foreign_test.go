@@ -92,3 +92,18 @@ func TestX132APlantedCopyIsNeverOfferedToReaders(t *testing.T) {
 		})
 	}
 }
+
+func TestX532OrphansFromBeforeThePrimaryWaitUntilEveryVoterIsCompared(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.uncompared.Store(true)
+		g.upload(file, "saved in another history", north1, south1)
+		g.promote()
+		time.Sleep(aWhile)
+		g.upload(file+1, "abandoned under this primary", north1, south1)
+		time.Sleep(3 * aWhile)
+		g.wantCopies(1, 1)
+		g.uncompared.Store(false)
+		time.Sleep(3 * aWhile)
+		g.wantCopies(0, 0)
+	})
+}

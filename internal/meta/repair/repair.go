@@ -46,6 +46,8 @@ type Primary interface {
 	Epoch() uint64
 	// Sites returns the sites in sync.
 	Sites() wire.Sites
+	// Uncompared reports whether a voter that is away may hold another history.
+	Uncompared() bool
 	// View reads committed state.
 	View(ctx context.Context, do func(kv.Reader) error) error
 	// Update runs a transaction, and returns once it is committed. If do fails,

@@ -46,6 +46,8 @@ type rig struct {
 	stop func()
 	bug  atomic.Pointer[func(*wire.StoreCommand)]
 
+	uncompared atomic.Bool
+
 	silentSince time.Time // under mu: since when some client has not reported, if one has not
 	connectsAt  time.Time // under mu: until then, the primary takes every store to be out of reach
 
@@ -201,6 +203,8 @@ func (g *rig) Unreported() (d time.Duration) {
 	})
 	return d
 }
+
+func (g *rig) Uncompared() bool { return g.uncompared.Load() }
 
 func (g *rig) Retains(_ context.Context, _ uint32, d catalog.Dead) bool {
 	version, held := g.Held(d.Ino)

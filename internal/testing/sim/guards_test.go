@@ -23,7 +23,8 @@ func TestAMembershipSurvivesAPowerCutAsItIsCommitted(t *testing.T) {
 		s.Switchover(south)
 		s.membershipChanges(time.Second)
 		s.Kill(all...)
-		s.Start(N1, N2, S2, W) // all but the only one that knows of the commit
+		s.Wipe(S1) // the only one that knows of the commit
+		s.Start(all...)
 		s.saves(north, site, wire.BothSites)
 	})
 }

@@ -331,7 +331,8 @@ func TestReadLeasesEndWithTheWriteLease(t *testing.T) {
 func TestARestartedVoterWaitsOutItsPromise(t *testing.T) {
 	tell(t, func(s story) {
 		s.Pause(N1)
-		for _, member := range []membership.ID{N2, S1, S2, W} {
+		// These are a majority. N2 runs on, or nobody could be elected without N1's journal.
+		for _, member := range []membership.ID{S1, S2, W} {
 			s.Kill(member)
 			s.Start(member)
 		}

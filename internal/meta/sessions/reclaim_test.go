@@ -73,6 +73,16 @@ func TestARemovedFileWaitsForAClientThatWasPausedBeforeItCouldReportIt(t *testin
 	})
 }
 
+func TestX536ARemovedFileWaitsForAClientThatWasPausedJustAfterItsFirstOpen(t *testing.T) {
+	knownbug.Open(t, "X536")
+	synctest.Test(t, func(t *testing.T) {
+		r := newReclaimRig(t)
+		r.Keep(r.session, nil) // its last report, from before the open
+		r.pass(r.tuning.SessionAutoclose-time.Minute, func() {})
+		r.wantHerFile(true)
+	})
+}
+
 func TestAClientThatNeverReportsDelaysFreeingOnlySoLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReclaimRig(t)

@@ -192,11 +192,22 @@ func storeDrained(n *Injector) {
 		return err
 	})
 	if n.chance(0.5) {
-		n.Step("remove "+store, func() error { _, err := n.changeStore(n.ctx, store, wire.ChangeStore_REMOVE); return err })
+		n.Step("remove "+store, func() error { return n.removeDrained(store) })
 		n.Do(lab.Wipe, store)
 	}
 	n.goesOn(status.TwoSite)
 	n.undrain(store)
+}
+
+// removeDrained does not wait for the readers of overwritten contents, as the command would (X529):
+// the other site is up, and must serve them. Any other refusal is a failure.
+func (n *Injector) removeDrained(store string) error {
+	_, err := n.changeStore(n.ctx, store, wire.ChangeStore_REMOVE)
+	if errors.Is(err, wire.NotEmpty) {
+		force := &wire.ChangeStore{Name: store, Action: wire.ChangeStore_REMOVE, Force: true}
+		_, err = n.upkeep(n.ctx, &wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: force}})
+	}
+	return err
 }
 
 // spareDisksInTurn stops every store that saves could use, and runs each alone on a spare disk, which is

@@ -20,7 +20,7 @@ import (
 type stamps struct {
 	born   int64 // when it was made, or last came out of the trash
 	named  int64 // when it got the name that it has in the inode
-	filled int64 // when it was first saved, or else made; for a directory, see noteHistoryBegins
+	filled int64 // when it was first saved, or else made; for a directory, see noteHistoryBegins and noteExpired
 	saved  int64 // when it got its present contents
 }
 
@@ -73,7 +73,7 @@ func namedAt(r kv.Reader, p place) int64 {
 }
 
 // A record is what former entries and versions have in common. Like a file in the trash,
-// it stays with the owner, group and project of its time.
+// it stays with the owner, group and project of its time, unless that has an heir (heir.go).
 type record struct {
 	from, until  int64 // until is in the key
 	keptFrom     int64
@@ -136,6 +136,8 @@ func formerKey(dir uint64, name []byte, until int64, ino uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendTime(formerPrefix(dir, name), until), ino)
 }
 
+func (e former) encode() []byte { return e.append(codec.NewWriter(32)).Uint(uint64(e.why)) }
+
 func decodeFormer(key, value []byte) (former, error) {
 	const numbers = 16
 	if len(key) < keyHead+1+numbers {
@@ -178,8 +180,8 @@ func (c *call) keepEntry(p place, why ending) error {
 	}
 	key := formerKey(p.dir.ino, p.name, until, n.ino)
 	if _, twice := c.r.Get(key); !twice {
-		r := c.newRecord(n, p.dir.project, from, until)
-		r.add(c.tx, key, r.append(codec.NewWriter(32)).Uint(uint64(why)))
+		e := former{record: c.newRecord(n, p.dir.project, from, until), why: why}
+		e.add(c.tx, key, e.encode())
 	}
 	return nil
 }
@@ -214,16 +216,24 @@ func ExpireHistory(tx kv.Txn, env catalog.Env, due Due) (done bool, err error) {
 	}
 	return true, quota.Transact(tx, func(tx *quota.Txn) error {
 		if key[0] == versionTable {
-			return expireVersion(tx, key, value, isDue)
+			return expireVersion(tx, key, value, env.Now, isDue)
 		}
 		e, err := decodeFormer(key, value)
 		if err != nil {
 			return err
 		}
-		expired, err := isDue(e.record)
-		if expired {
-			e.remove(tx, key)
+		if due, err := isDue(e.record); !due {
+			return err
 		}
-		return err
+		heir, err := heirOf(tx, idOf(key), e.keptFrom, env.Now)
+		if err != nil {
+			return err
+		} else if heir != 0 {
+			e.passTo(tx, key, heir)
+			tx.Put(key, e.encode())
+			return nil
+		}
+		e.remove(tx, key)
+		return noteExpired(tx, idOf(key), e)
 	})
 }

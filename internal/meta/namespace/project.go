@@ -51,7 +51,7 @@ func (n *inode) adoptInto(tx kv.Txn, project uint64, now int64) (err error) {
 	return err
 }
 
-// noteHistoryBegins is for a directory that is leaving a dissolved project. The one that it joins
+// noteHistoryBegins is for a directory that is leaving a dissolved project, or another's trash. The one that it joins
 // may have kept its history for longer, and must not be taken to have kept this directory's.
 func (n *inode) noteHistoryBegins(r kv.Reader, now int64) error {
 	account, err := quota.Load(r.Get, quota.Project(n.project))

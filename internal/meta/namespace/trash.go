@@ -112,10 +112,22 @@ func Expired(r kv.Reader, now int64, visit func(ino uint64) bool) error {
 func Expire(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	return true, amend(tx, ino, func(tx *quota.Txn, n *inode) error {
 		project, err := quota.Load(tx.Get, quota.Project(n.project))
-		if err == nil && n.trashed() && n.deleted < env.Now-project.Retention {
-			n.discard(tx)
+		if err != nil || !n.trashed() || n.deleted >= env.Now-project.Retention {
+			return err
 		}
-		return err
+		heir, err := heirOf(tx, n.parent, n.deleted, env.Now)
+		switch {
+		case err != nil:
+			return err
+		case heir == 0, n.isTop():
+			n.discard(tx)
+		default:
+			tx.Delete(n.trashKey())
+			n.project = heir
+			tx.Put(n.trashKey(), nil)
+			n.store(tx)
+		}
+		return nil
 	})
 }
 
@@ -168,6 +180,11 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 		return result{}, err
 	} else if escapes {
 		return result{}, wire.Errorf(wire.NotPermitted, "only its owner may take it out of its project; restore it within that")
+	}
+	if n.isDir() && n.misplacedIn(to.dir) {
+		if err := n.noteHistoryBegins(c.r, c.env.Now); err != nil {
+			return result{}, err
+		}
 	}
 	n.leaveTrash(c.tx)
 	n.stamps.born = c.stamp(n)

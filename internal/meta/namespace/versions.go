@@ -323,7 +323,7 @@ func (n *inode) discardVersions(tx *quota.Txn) error {
 	return err
 }
 
-func expireVersion(tx *quota.Txn, key, value []byte, isDue func(record) (bool, error)) error {
+func expireVersion(tx *quota.Txn, key, value []byte, now int64, isDue func(record) (bool, error)) error {
 	v, err := decodeVersion(key, value)
 	if err != nil {
 		return err
@@ -334,6 +334,15 @@ func expireVersion(tx *quota.Txn, key, value []byte, isDue func(record) (bool, e
 	n, err := loadAnyInode(tx, v.ino)
 	if err != nil {
 		return err
+	}
+	if !n.reclaiming && !n.isOrphan() && n.stamps.named <= v.keptFrom { // one that was moved since may have been put in any project
+		if heir, err := heirOf(tx, n.parent, v.keptFrom, now); err != nil {
+			return err
+		} else if heir != 0 {
+			v.passTo(tx, key, heir)
+			tx.Put(key, v.encode())
+			return nil
+		}
 	}
 	err = n.drop(tx, v)
 	n.store(tx)

@@ -1,0 +1,95 @@
+package namespace
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (g *grid) expireAfter(d time.Duration) {
+	g.env.Now += int64(d)
+	g.expireTrash()
+	g.expireHistory()
+	g.reclaimAll()
+	g.check()
+}
+
+func TestX600ATreesPastIsKeptForAsLongAsItsPresentProjectSays(t *testing.T) {
+	for how, ways := range map[string]struct{ before, after func(*grid) }{
+		"split": {func(*grid) {}, func(g *grid) { g.keepVersions("p/sub", time.Hour) }},
+		"dissolved": {func(g *grid) { g.project("p/sub", 0, 0) }, func(g *grid) {
+			change := g.root.projectOf("p/sub")
+			change.Dissolve = true
+			g.root.ok(change)
+			g.keepVersions("p", time.Hour)
+		}},
+		"shortened": {func(g *grid) { g.keepVersions("p", time.Hour) }, func(g *grid) {
+			g.keepVersions("p/sub", time.Hour)
+			g.keepVersions("p", time.Minute)
+		}},
+	} {
+		t.Run(how, func(t *testing.T) {
+			g := newGrid(t)
+			c := g.root
+			g.project("p", 0, 0)
+			g.keepVersions("p", time.Minute)
+			ways.before(g)
+			if how != "dissolved" {
+				c.create("p/sub", typeDir|0o777)
+			}
+			c.create("p/sub/dir", typeDir|0o777)
+			c.write("p/sub/dir/gone", "gone")
+			c.write("p/sub/notes", "old")
+			then := g.env.Now
+			g.env.Now += int64(2 * time.Second)
+			c.ok(c.removeOf("p/sub/dir/gone", false))
+			c.ok(c.removeOf("p/sub/dir", true))
+			c.overwrite("p/sub/notes", "new")
+			ways.after(g)
+
+			g.expireAfter(30 * time.Minute)
+			equal(t, "whether the history is whole", c.ok(&wire.HistoryQuery{Dir: c.ref("p/sub")}).History.Since <= then, true)
+			equal(t, "the former entries", g.count(formerTable), 2)
+			equal(t, "the trash", c.trash("p/sub"), "/p/sub/dir/gone /p/sub/dir")
+			equal(t, "the versions", c.versionsOf("p/sub/notes"), "old")
+
+			g.expireAfter(31 * time.Minute)
+			equal(t, "what is left", g.count(formerTable)+g.count(versionTable)+g.count(expiryTable)+g.count(trashTable), 0)
+		})
+	}
+}
+
+func TestX600WhatIsPutInAnotherProjectBringsItNoPast(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	for name, keep := range map[string]time.Duration{"brief": time.Minute, "long": time.Hour} {
+		g.project(name, 0, 0)
+		g.keepVersions(name, keep)
+	}
+	c.write("brief/f", "old")
+	dirs := map[string]*wire.Reply{}
+	for _, name := range []string{"early", "late"} {
+		dirs[name] = c.create("brief/"+name, typeDir|0o777)
+		c.write("brief/"+name+"/gone", "gone")
+	}
+	then := g.env.Now
+	g.env.Now += int64(2 * time.Second)
+	c.overwrite("brief/f", "new")
+	c.ok(c.removeOf("brief/early/gone", false))
+	g.expireAfter(2 * time.Second)
+	c.ok(c.renameOf("brief/f", "long/f"))
+	g.expireAfter(2 * time.Minute)
+	c.ok(c.removeOf("brief/late/gone", false))
+	g.env.Now += int64(time.Second)
+	for name, dir := range dirs {
+		c.ok(c.removeOf("brief/"+name, true))
+		c.ok(c.restoreOf(dir, "long/"+name))
+	}
+	g.adoptAll()
+	g.expireAfter(2 * time.Minute)
+	g.projectUses("long", 3, 4)
+	for name, lacks := range map[string]int64{"early": then, "late": then + int64(2*time.Minute)} {
+		equal(t, "whether the history of "+name+" is whole", c.ok(&wire.HistoryQuery{Dir: c.ref("long/" + name)}).History.Since <= lacks, false)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
@@ -64,6 +65,21 @@ func testBadLinks(t *testing.T, w *world) {
 	}
 	ada.want(200, "GET /links", "")
 	ada.want(207, "PROPFIND /links", "", "Depth: 1")
+}
+
+func TestX601ADirectoryThatOnlyLooksEmptyIsNotDeleted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	ada, c := w.visit(t, gridtest.North, "ada"), w.ClientOf("ada", gridtest.North)
+	for _, dir := range []string{"/links", "/mixed"} {
+		ada.want(201, "MKCOL "+dir, "")
+		succeed(t, c.Symlink(t.Context(), "/only/on/a/mount", dir+"/link"))
+	}
+	ada.want(409, "DELETE /links", "")
+	ada.want(204, "DELETE /links/link", "")
+	ada.want(204, "DELETE /links", "")
+	ada.want(201, "PUT /mixed/seen", "x")
+	ada.want(204, "DELETE /mixed", "")
 }
 
 func testHoles(t *testing.T, w *world) {

@@ -168,6 +168,9 @@ func (x *exchange) remove() error {
 	case err != nil:
 		return err
 	case info.IsDir():
+		if err := x.refuseIfFalselyEmpty(); err != nil {
+			return err
+		}
 		if err = x.onTree(func() error { return x.grid.RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {
 			return refuse(http.StatusConflict, "someone else moved or replaced that directory meanwhile, so no more of it was deleted")
 		}
@@ -176,6 +179,31 @@ func (x *exchange) remove() error {
 	}
 	x.w.WriteHeader(http.StatusNoContent)
 	return err
+}
+
+// refuseIfFalselyEmpty keeps a directory that has only what listings leave out. WebDAV has no rmdir,
+// so programs that mean to remove an empty directory list it, and then delete it with all that is in it.
+func (x *exchange) refuseIfFalselyEmpty() (refusal error) {
+	dir, err := x.subject.Dir(x.ctx)
+	if errors.Is(err, wire.AccessDenied) {
+		return nil // nobody was shown a listing
+	} else if err != nil {
+		return err
+	}
+	for info, err := range dir.ReadDir(x.ctx, ".") {
+		if errors.Is(err, wire.AccessDenied) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if shown, err := x.shownAs(dir, info); shown != nil || err != nil {
+			return err
+		}
+		if refusal == nil {
+			refusal = refuse(http.StatusConflict, fmt.Sprintf("the directory looks empty, but has links or special files that cannot be listed, such as %q; delete those first", info.Name()))
+		}
+	}
+	return refusal
 }
 
 // removeFile holds a deletion to a version. One that brings none may be the end of a move.

@@ -199,20 +199,28 @@ func (x *exchange) gather(l *listing) error {
 		if x.account.entries.Add(1) > userEntries {
 			return wire.Errorf(wire.OverLimit, "one user may be listing %d entries at once", userEntries)
 		}
-		name := info.Name()
-		if info.Type() == fs.ModeSymlink {
-			info, err = dir.Stat(x.ctx, name)
-			if leadsNowhere(err) {
-				continue
-			} else if err != nil {
-				return err
-			}
-		}
-		if info.IsDir() || info.Mode().IsRegular() {
-			l.entries = append(l.entries, entry{name, info})
+		if shown, err := x.shownAs(dir, info); err != nil {
+			return err
+		} else if shown != nil {
+			l.entries = append(l.entries, entry{info.Name(), shown})
 		}
 	}
 	return nil
+}
+
+// shownAs returns what a listing has for one of a directory's entries, or nil if it is left out.
+func (x *exchange) shownAs(dir *client.Dir, info *client.Info) (_ *client.Info, err error) {
+	if info.Type() == fs.ModeSymlink {
+		if info, err = dir.Stat(x.ctx, info.Name()); leadsNowhere(err) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if info.IsDir() || info.Mode().IsRegular() {
+		return info, nil
+	}
+	return nil, nil
 }
 
 // leadsNowhere reports whether a failure to follow a link is the link's own. Anyone who

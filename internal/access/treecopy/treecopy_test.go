@@ -165,3 +165,17 @@ func TestACopyThatLeftOutItsFirstFileIsStillContinued(t *testing.T) {
 	must(t, New(nil, Options{Recursive: true}).Copy(t.Context(), []string{"src"}, "dst"))
 	wantSame(t, "src", "dst")
 }
+
+func TestX602AFileReplacesADirectoryUnlessThatHasExcludedFiles(t *testing.T) {
+	o := Options{Recursive: true, Delete: true, Exclude: []string{"*.tmp"}}
+	plant(t, "src/x", "dst/x/a", "dst/x/b/c")
+	syncChanges(t, o)
+	wantSame(t, "src", "dst")
+
+	plant(t, "src/x", "dst/x/a", "dst/x/b/c.tmp")
+	if err := New(nil, o).Sync(t.Context(), "src", "dst"); err == nil {
+		t.Error("it succeeded, with an excluded file in the way")
+	}
+	_, err := os.Stat("dst/x/b/c.tmp")
+	must(t, err)
+}

@@ -1,6 +1,7 @@
 package treecopy
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -123,7 +124,43 @@ func (j *Job) makeWay(ctx context.Context, from entry, to *entry) error {
 	}
 	old := *to
 	to.info = nil
-	return j.remove(ctx, old)
+	kept, err := j.removeUnlessExcluded(ctx, old)
+	if kept && err == nil {
+		err = fmt.Errorf("%s is in the way of %s, and has files that are excluded; remove it", old.path, from.path)
+	}
+	return err
+}
+
+// removeUnlessExcluded is prune for a caller that holds a worker, and so must not wait for others.
+func (j *Job) removeUnlessExcluded(ctx context.Context, e entry) (kept bool, err error) {
+	if e.isDir() && len(j.excluded) > 0 {
+		if kept, err = j.removeBelow(ctx, e); kept || err != nil {
+			return kept, err
+		}
+	}
+	return false, j.remove(ctx, e)
+}
+
+func (j *Job) removeBelow(ctx context.Context, e entry) (keptAny bool, err error) {
+	f, d, err := enter(ctx, e)
+	if err != nil {
+		return false, err
+	}
+	f.close()
+	defer d.close()
+	for i, err := range d.list(ctx) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return false, err
+		}
+		child, kept := e.child(d, i.name, i), true
+		if !j.excluded.match(child.below, i) {
+			if kept, err = j.removeUnlessExcluded(ctx, child); err != nil {
+				return false, err
+			}
+		}
+		keptAny = keptAny || kept
+	}
+	return keptAny, nil
 }
 
 func (j *Job) remove(ctx context.Context, e entry) error {

@@ -86,6 +86,27 @@ func TestX528APromotionKeepsTheContentsOfWhatItsOwnSiteHasForgotten(t *testing.T
 	wantPhrases(t, g.Run("status"), "twinfs node release northgate", "twinfs node release southmere")
 }
 
+// The promoted server knows that its site was dropped, and nobody who is left knows that it rejoined.
+func TestX581APromotionKeepsTheContentsOfARejoinThatTheVotersHaveForgotten(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.Run("mode", "single-site", gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	time.Sleep(2 * time.Second) // for Southmere to hear of it; otherwise this is X528's case
+	g.Kill("southmere-meta1")
+	g.Run("mode", "two-site")
+	g.WaitFor("two-site mode", inMode(status.TwoSite))
+	g.must(g.north.WriteFile(g.ctx, "both", noise(1<<20), 0o644))
+	g.Kill(gridtest.North)
+	g.Wipe("southmere-meta2", "witness")
+	g.Start("southmere-meta1", "southmere-meta2", "witness")
+	time.Sleep(2 * time.Second) // for them to hear from each other; otherwise this is M4's case
+	g.promote(gridtest.South, gridtest.North)
+	g.Start(gridtest.North)
+	g.WaitHealthy()
+	wantPhrases(t, g.Run("status"), "twinfs node release northgate", "twinfs node release southmere")
+}
+
 func (g *copyGrid) promote(site, lose string) {
 	gridtest.Eventually(g.t, "the promotion", func() error {
 		_, err := g.Try("promote", site, "--lose", lose)

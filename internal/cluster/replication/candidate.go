@@ -124,7 +124,9 @@ func (r *Replica) bid(now time.Duration, latest *wire.Membership, forced bool) *
 func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	conflict, site := r.voter.Conflict(), r.ID.Site()
 	// The site's stores may have the contents of records that a server of its has lost with its disk, or is silent about.
-	hasAll := r.voter.Heard(now, r.ID.Neighbour()) && !membership.Set(next.InSync).Sites().Has(site) && r.last().GetSeq()+1 >= next.Parted
+	// The membership tells of those only if no voter has forgotten a later one.
+	informed := r.voter.Heard(now, r.ID.Neighbour()) && r.voter.Gossip(r.ID.Neighbour()).GetJournal().GetWhole() && !r.candidacy.forcedBlind
+	hasAll := informed && !membership.Set(next.InSync).Sites().Has(site) && r.last().GetSeq()+1 >= next.Parted
 	epoch := (max(next.Epoch, conflict.GetThroughEpoch())/forcedEpochs + 2) * forcedEpochs
 	membership.BeginEpoch(next, epoch, r.Boot)
 	next.InSync = uint32(membership.Set(0).With(r.ID))

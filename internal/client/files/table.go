@@ -145,7 +145,7 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 	var holds, spare []*wire.Hold
 	for ino, f := range t.byInode() {
 		for i, u := range slices.SortedFunc(maps.Values(f.users), writersFirst) {
-			hold := &wire.Hold{Ino: ino, Signature: f.signature, Version: f.version, Until: f.until, Uid: u.uid, OnlyReads: !u.wrote}
+			hold := &wire.Hold{Ino: ino, Signature: f.signature, Version: f.version, Until: f.until, Uid: u.uid, OnlyReads: !u.wrote, Pinned: f.pinned}
 			if i == 0 {
 				holds = append(holds, hold)
 			} else {
@@ -165,6 +165,7 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 // An openFile sums up the vnodes of one inode.
 type openFile struct {
 	signature, version, until uint64 // as in a Hold
+	pinned                    bool
 	users                     map[uint32]user
 }
 
@@ -178,6 +179,7 @@ func (t *vnodeTable) byInode() map[uint64]*openFile {
 			files[v.ino] = f
 		}
 		f.version, f.until = min(f.version, v.base.held), max(f.until, v.base.seen+1)
+		f.pinned = f.pinned || v.private
 		f.signature = cmp.Or(f.signature, v.base.attr.GetSignature())
 		users := v.users
 		if len(users) == 0 { // it is being opened

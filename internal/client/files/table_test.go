@@ -54,3 +54,15 @@ func TestX131FilesThatManyUsersHaveOpenAreAllReported(t *testing.T) {
 		t.Errorf("there are %d holds, which name the writers of %d files", len(holds), len(written))
 	}
 }
+
+func TestX580AHoldSaysIfAHandleStaysAtItsGeneration(t *testing.T) {
+	table := newVnodeTable(func(ino uint64, private bool) *vnode { return &vnode{ino: ino, private: private} })
+	table.acquire(1, false)
+	table.acquire(2, false)
+	table.acquire(2, true)
+	for _, h := range table.openFiles() {
+		if h.Pinned != (h.Ino == 2) {
+			t.Errorf("a hold is %v", h)
+		}
+	}
+}

@@ -101,6 +101,8 @@ func (r forRepair) Retains(ctx context.Context, store uint32, d catalog.Dead) bo
 	return r.sessions.Retains(ctx, store, d)
 }
 
+func (r forRepair) Pins(d catalog.Dead) bool { return r.sessions.Pins(d) }
+
 func (r forRepair) Unreported() time.Duration { return r.sessions.Unreported() }
 
 func (r forRepair) Changes() (uint64, time.Duration) {

@@ -116,7 +116,8 @@ func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) e
 }
 
 // checkUnread fails with NotEmpty while a reader may need contents on a store that no file has any more.
-// Draining does not move those, since nothing could tell the reader where they had gone.
+// Draining does not move those, since nothing could tell the reader where they had gone. A reader that stays
+// at its generation is no safer if they have been moved: the file may be overwritten before it asks.
 func (r *Repairer) checkUnread(ctx context.Context, store *wire.StoreInfo) error {
 	for span := (catalog.Span{Through: math.MaxUint64}); ; {
 		var page []catalog.Candidate
@@ -132,8 +133,8 @@ func (r *Repairer) checkUnread(ctx context.Context, store *wire.StoreInfo) error
 			return err
 		}
 		for _, c := range page {
-			if !c.Orphan && len(c.Others) == 0 && r.primary.Retains(ctx, store.Id, c.Dead) {
-				return wire.Errorf(wire.NotEmpty, "%s has overwritten contents that a program may still be reading", store.Name)
+			if !c.Orphan && (len(c.Others) == 0 || r.primary.Pins(c.Dead)) && r.primary.Retains(ctx, store.Id, c.Dead) {
+				return wire.Errorf(wire.NotEmpty, "%s has contents that a program may still be reading", store.Name)
 			}
 		}
 		span.After = page[len(page)-1].Place

@@ -55,6 +55,8 @@ type Primary interface {
 	Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error
 	// Retains reports whether a dead copy is to stay for a client that has its file open.
 	Retains(ctx context.Context, store uint32, d catalog.Dead) bool
+	// Pins reports whether such a client may be one that stays at its generation.
+	Pins(d catalog.Dead) bool
 	// Unreported returns how far back the opens go that clients may have yet to report.
 	Unreported() time.Duration
 	// Changes returns how many clients' changes have been answered, and how long

@@ -357,6 +357,22 @@ func TestX555AStoreRegistersThoughAnotherHistoryGaveItTheSameIncarnation(t *test
 	})
 }
 
+// If the file were then overwritten, nothing could tell the reader where its generation had been moved.
+func TestX580AStoreStaysWhileAReaderKnowsOnlyOfItsCopy(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "old", north1, south1)
+		g.locked(func() { g.holds[file], g.pinned = 0, true })
+		_, err := g.repairer.obey(g.Context(), &wire.ChangeStore{Name: identity(north1).Name, Action: wire.ChangeStore_DRAIN})
+		g.must(err)
+		time.Sleep(aWhile)
+		if err := g.remove(north1, false); !errors.Is(err, wire.NotEmpty) {
+			g.Fatalf("with the file open: %v", err)
+		}
+		g.locked(func() { g.pinned = false }) // as on a mount, which goes on to the newest generation
+		g.must(g.remove(north1, false))
+	})
+}
+
 // The catalog forgets the copies of a store that it has given up, so that one looks drained.
 func TestAStoreThatMayHaveALastCopyIsRemovedOnlyByForce(t *testing.T) {
 	withRig(t, func(g *rig) {

@@ -58,6 +58,7 @@ type rig struct {
 	deposed    bool // nothing commits until the next promotion
 	sites      wire.Sites
 	holds      map[uint64]uint64
+	pinned     bool // all of those
 	files      map[uint64]*catalog.Contents
 	disks      map[uint32]*disk
 	number     uint64
@@ -210,6 +211,12 @@ func (g *rig) Retains(_ context.Context, _ uint32, d catalog.Dead) bool {
 	version, held := g.Held(d.Ino)
 	return held && (version < d.Version || d.Orphan && d.ID.Session == session)
 }
+
+func (g *rig) Pins(catalog.Dead) (pinned bool) {
+	g.locked(func() { pinned = g.pinned })
+	return pinned
+}
+
 func (g *rig) Close() error { return nil }
 
 func (g *rig) Pick(_ context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {

@@ -92,6 +92,7 @@ type hold struct {
 	version uint64 // the oldest layout in use
 	until   uint64 // the first that has not been seen
 	users   []user
+	pinned  bool // as in a wire.Hold
 }
 
 // A user has a file open through a session.
@@ -239,9 +240,9 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 	if !slices.EqualFunc(s.holds, holds, (*wire.Hold).EqualVT) {
 		oldest := make(map[uint64]hold, len(holds))
 		for _, h := range holds {
-			merged := hold{version: h.GetVersion(), until: cmp.Or(h.GetUntil(), math.MaxUint64)}
+			merged := hold{version: h.GetVersion(), until: cmp.Or(h.GetUntil(), math.MaxUint64), pinned: h.GetPinned()}
 			if other, ok := oldest[h.GetIno()]; ok {
-				merged = hold{min(merged.version, other.version), max(merged.until, other.until), other.users}
+				merged = hold{min(merged.version, other.version), max(merged.until, other.until), other.users, merged.pinned || other.pinned}
 			}
 			merged.add(user{h.GetUid(), !h.GetOnlyReads()})
 			oldest[h.GetIno()] = merged

@@ -108,6 +108,18 @@ func (m *Manager) Retains(ctx context.Context, store uint32, d catalog.Dead) boo
 	return false
 }
 
+// Pins reports whether a dead copy may be in the layout of a handle that stays at its generation.
+func (m *Manager) Pins(d catalog.Dead) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, h := range m.holdsOn(d.Ino) {
+		if h.pinned && h.covers(d) {
+			return true
+		}
+	}
+	return !m.surveyed || m.silent > 0
+}
+
 // purposes lists those who want a copy, unless some have yet to say what they hold.
 func (m *Manager) purposes(d catalog.Dead) (purposes []purpose, known bool) {
 	m.mu.Lock()

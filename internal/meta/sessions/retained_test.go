@@ -139,3 +139,16 @@ func TestAReaderIsNotChargedForGenerationsThatItNeverSaw(t *testing.T) {
 	r.offer(later, 1, 1)
 	r.offer(seen, 1, 1)
 }
+
+func TestX580OnlyAPinnedHoldPinsTheCopiesOfItsLayout(t *testing.T) {
+	r := newQuotaRig(t)
+	r.Keep(7, []*wire.Hold{
+		{Ino: r.hers, Version: 5, Uid: ada, Pinned: true}, {Ino: r.hers, Version: 5, Uid: mallory}, {Ino: r.mallorys, Version: 5},
+	})
+	pins := func(ino, version uint64) bool {
+		return r.Pins(catalog.Dead{BlobName: catalog.BlobName{Ino: ino}, Version: version})
+	}
+	if listed, older, unpinned := pins(r.hers, 6), pins(r.hers, 5), pins(r.mallorys, 6); !listed || older || unpinned {
+		t.Errorf("pinned are a copy in the layout: %v; an older one: %v; another file's: %v", listed, older, unpinned)
+	}
+}

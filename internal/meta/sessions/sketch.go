@@ -26,6 +26,7 @@ func sketchOf(holds []*wire.Hold) *sketch {
 			continue // it failed its check
 		}
 		s.version, s.until = min(s.version, h.Version), max(s.until, cmp.Or(h.Until, math.MaxUint64))
+		s.pinned = s.pinned || h.Pinned
 		s.add(user{h.Uid, !h.OnlyReads})
 		word, bit := placeInSketch(h.Ino)
 		s.inodes[word] |= bit

@@ -2846,6 +2846,7 @@ type Hold struct {
 	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`                               // as in a Caller: whom the old generations and uncommitted uploads count against
 	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`                           // the first version that the client has not seen; zero is no limit
 	OnlyReads     bool                   `protobuf:"varint,60,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"` // no upload counts against this user; a file has a hold for each who has it open
+	Pinned        bool                   `protobuf:"varint,61,opt,name=pinned,proto3" json:"pinned,omitempty"`                        // a handle stays at its generation, and once that is replaced cannot ask where it has moved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2918,6 +2919,13 @@ func (x *Hold) GetUntil() uint64 {
 func (x *Hold) GetOnlyReads() bool {
 	if x != nil {
 		return x.OnlyReads
+	}
+	return false
+}
+
+func (x *Hold) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
 	}
 	return false
 }
@@ -5063,7 +5071,7 @@ const file_meta_proto_rawDesc = "" +
 	"\fCloseSession\"^\n" +
 	"\tKeepAlive\x12%\n" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\x12*\n" +
-	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\"\x97\x01\n" +
+	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\"\xaf\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -5071,7 +5079,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x1d\n" +
 	"\n" +
-	"only_reads\x18< \x01(\bR\tonlyReads\"\xe3\x04\n" +
+	"only_reads\x18< \x01(\bR\tonlyReads\x12\x16\n" +
+	"\x06pinned\x18= \x01(\bR\x06pinned\"\xe3\x04\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +

@@ -1064,6 +1064,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.Uid = m.Uid
 	r.Until = m.Until
 	r.OnlyReads = m.OnlyReads
+	r.Pinned = m.Pinned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3876,6 +3877,9 @@ func (this *Hold) EqualVT(that *Hold) bool {
 		return false
 	}
 	if this.OnlyReads != that.OnlyReads {
+		return false
+	}
+	if this.Pinned != that.Pinned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7956,6 +7960,18 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pinned {
+		i--
+		if m.Pinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.OnlyReads {
 		i--
 		if m.OnlyReads {
@@ -11172,6 +11188,9 @@ func (m *Hold) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Until))
 	}
 	if m.OnlyReads {
+		n += 3
+	}
+	if m.Pinned {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18543,6 +18562,26 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyReads = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,7 +14,8 @@ import "time"
 //   - A rename can set aside what is in its way, a change can depend on an extended attribute,
 //     and an access key can accept stale listings.
 //   - Receipts have a sealed digest, a store's boot number says so, and Verify can ask for one.
-//   - A client reports a hold for each user of an open file, and says who only reads.
+//   - A client reports a hold for each user of an open file, and says who only reads,
+//     and whether a handle stays at its generation.
 //   - An open can ask for a whole layout (Open.whole). A store says that its copying advances
 //     (StoreHeartbeat.fetched), and the primary tells a change that waits for that (Reply.awaits_copy).
 //   - A client lists the changes whose callers have left, in Requests.Withdrawn.

@@ -63,8 +63,12 @@ func (p *person) ask(expression string) string {
 // click waits for a link or button with this text or label, in the dialog if one is open.
 func (p *person) click(label string) {
 	p.Helper()
+	p.do(chromedp.MouseClickXY(p.find(label)))
+}
+
+func (p *person) find(label string) (x, y float64) {
+	p.Helper()
 	find := fmt.Sprintf(`[...(document.querySelector("dialog[open]") ?? document).querySelectorAll("a, button")].find(e => e.innerText.trim() === %[1]q || e.ariaLabel === %[1]q)`, label)
-	var x, y float64
 	gridtest.Eventually(p.T, "a way to "+label, func() error {
 		_, err := fmt.Sscan(p.ask(`(e => (e.scrollIntoView({block: "nearest"}), e = e.getBoundingClientRect(), [e.x + 12, e.y + e.height / 2].join(" ")))(`+find+`)`), &x, &y)
 		if err != nil {
@@ -72,7 +76,7 @@ func (p *person) click(label string) {
 		}
 		return nil
 	})
-	p.do(chromedp.MouseClickXY(x, y))
+	return x, y
 }
 
 func (p *person) until(what string, holds func(page string) bool) {
@@ -179,6 +183,53 @@ func TestAResearcherInABrowser(t *testing.T) {
 	outlivesACut(p, w, south)
 	p.click("Sign out")
 	p.sees("Sign in through")
+}
+
+// holdAnswer has the page load again, and keeps the answer to one action from it until window.answer is called.
+const holdAnswer = `((action, plain) => {
+	window.answer = null;
+	window.fetch = async (address, options) => {
+		const response = await plain(address, options);
+		if (!String(address).includes("do=" + action) || !response.ok) return response;
+		window.fetch = plain;
+		const value = await response.json();
+		response.json = () => new Promise(resolve => window.answer = () => resolve(value));
+		return response;
+	};
+	dispatchEvent(new PopStateEvent("popstate"));
+})(%q, fetch)`
+
+func TestX647AClickOutlastsARedrawing(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.Need(t, "chromium")
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	grid := w.Config()
+	grid.Issuers[0].Scopes = []string{"storage.read:/ada", "storage.modify:/ada"}
+	succeed(t, grid.Save())
+	files := w.ClientOf("ada", gridtest.North)
+	succeed(t, files.MkdirAll(t.Context(), "/ada", 0o755))
+	succeed(t, files.WriteFile(t.Context(), "/ada/f", []byte("text"), 0o644))
+	p := newPerson(t)
+	p.signsIn(w, w.visit(t, gridtest.South, "ada").url)
+	p.click("/ada")
+	for _, action := range []string{"list", "describe"} {
+		p.sees("1 file", "Both sites")
+		p.ask(fmt.Sprintf(holdAnswer, action))
+		p.until("the answer to "+action, func(string) bool { return p.ask("!!window.answer") == "true" })
+		x, y := p.find("Actions for f")
+		p.mouse(input.DispatchMouseEventTypeMousePressed, x, y)
+		p.ask("window.answer()")
+		p.mouse(input.DispatchMouseEventTypeMouseReleased, x, y)
+		p.sees("Rename")
+		p.click("Close")
+		p.seesNo("Rename")
+	}
+}
+
+func (p *person) mouse(event input.DispatchMouseEventType, x, y float64) {
+	_, err := chromedp.Call(p.ctx, input.DispatchMouseEvent, input.DispatchMouseEventParams{Type: event, X: x, Y: y, Button: "left", ClickCount: 1})
+	succeed(p.T, err)
 }
 
 func managesFiles(p *person, _ *world, south *visitor) {

@@ -37,11 +37,13 @@ async function load() {
   try {
     if (!login.me) await withLogin(() => askWhoIAm(path));
     const answer = await ask(path, "list", { stale: "accept" });
+    await betweenClicks();
     if (turn !== view.turn) return;
     view.folder = answer.self.dir ? new Folder(path, answer, view.folder) : null;
     shown = [answer.stale && staleNotice(), view.folder?.nodes ?? fileCard(path, { ...answer.self, described: true })].flat();
   } catch (error) {
     shown = error.status === 401 ? await signInCard(error) : failureCard(error);
+    await betweenClicks();
     if (turn !== view.turn) return;
     view.folder = null;
   }
@@ -156,6 +158,7 @@ class Folder {
     for (let first = 0; first < rows.length; first += rowsAtOnce) {
       const some = rows.slice(first, first + rowsAtOnce);
       const answers = await post(this.path, "describe", {}, JSON.stringify(some.map(row => row.name))).then(answer => answer.json(), () => []);
+      await betweenClicks();
       some.forEach((row, i) => answers[i] && this.drawRow(Object.assign(row, { stale: false, described: true }, answers[i])));
     }
   }

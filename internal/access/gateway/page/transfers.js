@@ -72,7 +72,8 @@ function startTransfers() {
 function drawTransfers() {
   if (transfers.drawing) return;
   transfers.drawing = true;
-  setTimeout(() => {
+  setTimeout(async () => {
+    await betweenClicks();
     transfers.drawing = false;
     const inState = state => transfers.all.filter(t => t.state === state);
     const left = transfers.all.filter(t => t.active).length, failed = inState("failed").length;

@@ -16,6 +16,11 @@ function fill(node, ...children) {
   return node;
 }
 
+// A click is lost if what was pressed is replaced before it is released. So whatever redraws unasked waits for this.
+async function betweenClicks() {
+  while (document.querySelector("a:active, button:active")) await new Promise(resolve => setTimeout(resolve, 20));
+}
+
 function icon(name) {
   const space = "http://www.w3.org/2000/svg";
   const svg = document.createElementNS(space, "svg");

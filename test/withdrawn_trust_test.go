@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -81,6 +82,39 @@ func TestX231ARevocationOutlastsARestore(t *testing.T) {
 	g.revokeAda()
 	g.startAgainFrom(file)
 	wantRefusal(t, g.Grid, "revoked", "--credential=ada", "mkdir", "/after")
+}
+
+func TestX640ASyncsRevocationsOutlastARestore(t *testing.T) {
+	gridtest.Long(t)
+	g, dir := startCopyGrid(t, "--stores=2"), t.TempDir()
+	sync := func(users string) {
+		g.must(os.WriteFile(dir+"/passwd", []byte(users), 0o600))
+		g.must(os.WriteFile(dir+"/group", []byte("staff:x:2000:\n"), 0o600))
+		g.Run("user", "sync", "hr", "--passwd", dir+"/passwd", "--group", dir+"/group", "--allow-removals=2")
+	}
+	sync("ada:x:1001:2000::/:/bin/sh\nbob:x:1002:2000::/:/bin/sh\n")
+	g.Run("credential", "issue", "user/ada")
+	g.Run("credential", "issue", "user/bob")
+	g.Run("backup", dir+"/backup")
+	sync("ada:x:1003:2000::/:/bin/sh\nrobert:x:1002:2000::/:/bin/sh\n")
+	g.Run("credential", "issue", "user/ada", "--out", dir+"/namesake.pem")
+	g.startAgainFrom(dir + "/backup")
+	for _, credential := range []string{"ada", "bob", dir + "/namesake.pem"} {
+		wantRefusal(t, g.Grid, "revoked", "--credential="+credential, "mkdir", "/after")
+	}
+}
+
+func TestX641AStoreThatWasRevokedCanBeReplaced(t *testing.T) {
+	gridtest.Long(t)
+	const victim = "northgate-store1"
+	g := startCopyGrid(t, "--stores=2")
+	g.Kill(victim)
+	g.Run("credential", "revoke", "store/"+victim)
+	g.replace(victim)
+	id, err := auth.Inspect(g.Config().Credential(victim))
+	g.must(err)
+	wantPhrases(t, g.Run("credential", "list"), id.Serial)
+	g.WaitHealthy()
 }
 
 func TestX361ARevokedAccessKeyStaysSoAfterARestore(t *testing.T) {

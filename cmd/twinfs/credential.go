@@ -72,10 +72,7 @@ func issueCommand(a *app, replace bool, cmd *cobra.Command) *cobra.Command {
 	offline := cmd.Flags().Bool("offline", false,
 		"do not tell the grid, which then accepts it unless all its holder's credentials were ever revoked")
 	online := a.registryCommand(cmd, func(r *registry, args []string) error {
-		return i.run(r.out, r.grid, args[0], func(id auth.Identity) error {
-			op := &wire.AccountChange_Issue{Holder: id.Holder(), Serial: id.Serial, Expires: id.Expires.UnixNano()}
-			return r.change(&wire.AccountChange{Op: &wire.AccountChange_Issue_{Issue: op}})
-		})
+		return i.run(r.out, r.grid, args[0], r.record)
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !*offline {
@@ -88,6 +85,12 @@ func issueCommand(a *app, replace bool, cmd *cobra.Command) *cobra.Command {
 		return i.run(cmd.OutOrStdout(), grid, args[0], func(auth.Identity) error { return nil })
 	}
 	return cmd
+}
+
+// record tells the grid of a credential that has been issued.
+func (r *registry) record(id auth.Identity) error {
+	op := &wire.AccountChange_Issue{Holder: id.Holder(), Serial: id.Serial, Expires: id.Expires.UnixNano()}
+	return r.change(&wire.AccountChange{Op: &wire.AccountChange_Issue_{Issue: op}})
 }
 
 func (i issuance) run(out io.Writer, grid *config.Grid, holder string, record func(auth.Identity) error) error {

@@ -84,8 +84,15 @@ func userSyncCommand(a *app) *cobra.Command {
 		if err := s.checkRemovals(plan); err != nil || s.dryRun {
 			return err
 		}
-		if err := plan.Apply(r.ctx, r.router); err != nil {
-			return fmt.Errorf("stopped part-way, and can be run again: %w", err)
+		stopped, unlisted := plan.Apply(r.ctx, r.router), error(nil)
+		if !s.MapOnly {
+			unlisted = r.listRevoked()
+		}
+		if stopped != nil {
+			return fmt.Errorf("stopped part-way, and can be run again: %w", stopped)
+		}
+		if unlisted != nil {
+			return fmt.Errorf("that is done, but a restore or a forced promotion would undo its revocations, as they could not be listed (%w); put that right, and run it again", unlisted)
 		}
 		_, err = fmt.Fprintln(r.out, "done")
 		return err

@@ -129,9 +129,7 @@ func addStore(r *registry, node config.Node) error {
 	if err != nil && !errors.Is(err, wire.NotFound) {
 		return err
 	}
-	id := credential.Identity()
-	issue := &wire.AccountChange_Issue{Holder: id.Holder(), Serial: id.Serial, Expires: id.Expires.UnixNano()}
-	if err := r.change(&wire.AccountChange{Op: &wire.AccountChange_Issue_{Issue: issue}}); err != nil {
+	if err := r.record(credential.Identity()); err != nil {
 		return err
 	}
 	if err := errors.Join(credential.Save(path), grid.Save()); err != nil {

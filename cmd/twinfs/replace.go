@@ -2,12 +2,19 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/admin/provision"
+	"github.com/twinfs/twinfs/internal/admin/revocations"
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func nodeReplaceCommand(a *app) *cobra.Command {
@@ -54,6 +61,12 @@ Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
 		if err := provision.Replace(grid, node); err != nil {
 			return err
 		}
+		router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
+		defer router.Close()
+		if err := admitSuccessor(cmd.Context(), grid, router, node); err != nil {
+			cmd.PrintErrf("warning: the grid has not heard of the new credential (%v). If all of %s's were ever revoked, run `twinfs credential renew %s/%[2]s` once it takes changes, and copy the file again.\n",
+				err, node.Name, node.Role)
+		}
 		run := node.Role + " " + node.Name
 		if node.Role == config.RoleWitness {
 			run = node.Role
@@ -63,4 +76,26 @@ Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
 		return err
 	}
 	return cmd
+}
+
+// admitSuccessor records a new machine's credential if its node's have all been revoked, as the grid then
+// refuses any that it has no record of. It does not wait long, since a replacement must work with no primary.
+func admitSuccessor(ctx context.Context, grid *config.Grid, router *metaclient.Router, node config.Node) error {
+	id, err := auth.Inspect(grid.Credential(node.Name))
+	if err != nil {
+		return err
+	}
+	// The list only spares a grid that is slow from being taken for one that is down.
+	patience := 3 * time.Second
+	if list, _ := revocations.Load(grid); slices.ContainsFunc(list, func(e revocations.Entry) bool { return e.Holder == id.Holder() }) {
+		patience = time.Minute
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	r := &registry{ctx: ctx, grid: grid, router: router}
+	table, err := r.table(wire.AccountQuery_HOLDERS, "")
+	if err != nil || !holderIn(table, id.Holder()).GetUnlistedRevoked() {
+		return err
+	}
+	return r.record(id)
 }

@@ -34,6 +34,20 @@ func (r *registry) revoke(change *wire.AccountChange, holder, serial string) err
 	return nil
 }
 
+// listRevoked lists every holder whose credentials have all been revoked. It goes by the grid's
+// records and not by what a command did, so that it makes up for one that was interrupted.
+func (r *registry) listRevoked() error {
+	table, err := r.table(wire.AccountQuery_HOLDERS, "")
+	if err != nil {
+		return err
+	}
+	list, err := revocations.Load(r.grid)
+	if err != nil {
+		return err
+	}
+	return revocations.Add(r.grid, revocations.Unlisted(list, table.Holders)...)
+}
+
 // revokeAgain makes those of the listed revocations that the grid has lost. It waits a while
 // for changes to be taken, since a server that has just been promoted needs another to catch up.
 func (r *registry) revokeAgain(list []revocations.Entry) error {

@@ -33,13 +33,22 @@ type Entry struct {
 // Path returns where a grid's list is.
 func Path(grid *config.Grid) string { return filepath.Join(grid.Dir, "revocations") }
 
-// Add puts a revocation on the list.
-func Add(grid *config.Grid, e Entry) error {
+// Add puts revocations on the list.
+func Add(grid *config.Grid, entries ...Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	var lines bytes.Buffer
+	for _, e := range entries {
+		if err := json.NewEncoder(&lines).Encode(e); err != nil {
+			return err
+		}
+	}
 	file, err := os.OpenFile(Path(grid), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
-	err = json.NewEncoder(file).Encode(e)
+	_, err = lines.WriteTo(file)
 	return cmp.Or(err, file.Sync(), file.Close(), durable.SyncDir(grid.Dir))
 }
 
@@ -57,6 +66,20 @@ func Load(grid *config.Grid) (list []Entry, err error) {
 		list = append(list, e)
 	}
 	return list, err
+}
+
+// Unlisted returns what a list lacks of the times that all of a holder's credentials were last revoked.
+func Unlisted(list []Entry, holders []*wire.Holder) (missing []Entry) {
+	listed := make(map[Entry]bool, len(list))
+	for _, e := range list {
+		listed[e] = true
+	}
+	for _, h := range holders {
+		if e := (Entry{Holder: h.Name, Time: h.TokensRevoked}); h.UnlistedRevoked && !listed[e] {
+			missing = append(missing, e)
+		}
+	}
+	return missing
 }
 
 // In reports whether the grid's record of the holder, which may be nil, has the revocation.

@@ -150,3 +150,24 @@ func TestX109ARollbackRemovesANewFileThatWasMadeOutsideAnyProject(t *testing.T) 
 		t.Errorf("the rollback (%v, %q) did not leave a file that is older than that time", err, output)
 	}
 }
+
+func TestX642ARollbackOfANameBringsBackTheDirectoryThatHadIt(t *testing.T) {
+	t.Parallel()
+	g, _, edit, read := startHistoryGrid(t)
+	g.Run("mkdir", "/p", "/p/results", "/p/staging")
+	g.Run("versions", "on", "/p")
+	edit("/p/results/f", "results")
+	edit("/p/staging/f", "a draft")
+	time.Sleep(1500 * time.Millisecond) // a history begins at a whole second
+	then := time.Now().Format(time.RFC3339Nano)
+	edit("/p/staging/f", "staged")
+	g.Run("mv", "/p/results", "/p/old")
+	g.Run("mv", "/p/staging", "/p/results")
+	output, err := g.Try("versions", "rollback", "/p/results", "--to", then)
+	if got := read("/p/results/f"); got != "results" {
+		t.Errorf("the file has %q", got)
+	}
+	if err == nil || !strings.Contains(output+err.Error(), "/p/results.aside-") {
+		t.Errorf("the rollback (%v, %q) does not say what it left", err, output)
+	}
+}

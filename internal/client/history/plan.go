@@ -55,8 +55,8 @@ type plan struct {
 }
 
 // start surveys what has a name in a directory, or with no name the directory itself.
-// A directory that is old enough is put back where it is, even if it has been renamed.
-// So is one whose parent has no history, as only its own can then say how far back that goes.
+// A directory that is old enough is put back where it is, even if it has been renamed, unless another had
+// its name then. So is one whose parent has no history, as only its own can then say how far back that goes.
 func (r *rollback) start(ctx context.Context, top spot) error {
 	if r.at > time.Now().UnixNano() {
 		return wire.Errorf(wire.Invalid, "that time has yet to come")
@@ -66,7 +66,7 @@ func (r *rollback) start(ctx context.Context, top spot) error {
 		return err
 	}
 	if top.name != "" && len(d.Entries) > 0 {
-		if e := d.Entries[0]; e.Until == 0 && isDir(e.Attr) && (e.Born <= r.at || d.Since == 0) {
+		if e := d.Entries[0]; e.Until == 0 && isDir(e.Attr) && (e.Born <= r.at || d.Since == 0) && !d.hadAnother(e.Attr.Ino, r.at) {
 			return r.start(ctx, spot{dir: e.Attr.Ref(), path: top.path})
 		}
 	}
@@ -87,6 +87,12 @@ func (r *rollback) start(ctx context.Context, top spot) error {
 	}
 	below.Wait()
 	return nil
+}
+
+// hadAnother reports whether, in the history of one name, it may have belonged to another file at a time.
+func (d *Directory) hadAnother(ino uint64, t int64) bool {
+	then, withheld := d.At(t)
+	return withheld > 0 || len(then) > 0 && then[0].Entry.Attr.GetIno() != ino
 }
 
 // survey adds the differences below a directory that existed at the time.

@@ -76,6 +76,10 @@ var errBehind = errors.New("it is behind the primary; try again, choose another 
 
 // Take copies a server's state, as of the given record or a later one, or any if that is nil, to path. It replaces what was there only if it succeeds.
 func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, record *wire.Position, path string) (*Summary, error) {
+	// A rename would put the backup in the place of a FIFO, a device or /dev/stdout, and not into it.
+	if old, err := os.Lstat(path); err == nil && !old.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file; name one, or a new one", path)
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), durable.TempPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("cannot write %s: %w; name a file in a folder that you may write to", path, cmp.Or(errors.Unwrap(err), err))

@@ -1,8 +1,14 @@
 package backup
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -26,6 +32,20 @@ func TestX422AStateOfAnotherHistoryIsNoBackup(t *testing.T) {
 		}
 		if !reaches(head, nil) {
 			t.Errorf("%s: refused, though no record was asked for", c.name)
+		}
+	}
+}
+
+func TestX644ABackupReplacesOnlyARegularFile(t *testing.T) {
+	dir := t.TempDir()
+	fifo, link := filepath.Join(dir, "fifo"), filepath.Join(dir, "link")
+	if err := errors.Join(syscall.Mkfifo(fifo, 0o600), os.Symlink(fifo, link)); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{fifo, link, dir} {
+		// It has no dialer, and must not come to need one.
+		if _, err := Take(t.Context(), nil, config.Node{}, nil, path); err == nil || !strings.Contains(err.Error(), "not a regular file") {
+			t.Errorf("%s: %v", path, err)
 		}
 	}
 }

@@ -29,6 +29,7 @@ const (
 	maxLabel       = 32 << 10
 	maxMeantFor    = 1024 // as an S3 key
 	multipartsPage = 128
+	maxFollowed    = 4096 // bytes of symbolic links on the way there
 )
 
 var errNoMultipart = wire.Errorf(wire.Gone, "you have no such unfinished upload")
@@ -116,27 +117,58 @@ func (c *call) mayContinue(n *inode) error {
 	if at.dir == nil || !at.reachable {
 		return wire.AccessDenied
 	}
-	dir, names := at.dir, bytes.Split(n.name, []byte("/"))
-	for _, name := range names[:len(names)-1] {
-		value, ok := c.r.Get(entryKey(dir.ino, name))
-		if !ok || !c.permits(dir, mayExec) {
-			break
-		}
-		ino, kind, err := decodeEntry(value)
-		if err == nil && kind != typeDir {
-			break
-		} else if err == nil {
-			dir, err = loadInode(c.r, ino)
-		}
-		if err != nil {
-			return err
-		}
+	names := bytes.Split(n.name, []byte("/"))
+	dir, err := c.deepestOn(at.dir, names[:len(names)-1])
+	if err != nil {
+		return err
 	}
 	if err := c.require(dir, mayWrite|mayExec); err != nil {
 		return err
 	}
 	n.project = dir.project
 	return nil
+}
+
+// deepestOn returns the last directory that the caller can reach on a path. It follows symbolic links, as a client does.
+func (c *call) deepestOn(dir *inode, names [][]byte) (*inode, error) {
+	for followed := 0; len(names) > 0 && c.permits(dir, mayExec); {
+		name, ino := names[0], dir.ino
+		names = names[1:]
+		switch string(name) {
+		case "", ".":
+			continue
+		case "..":
+			if dir.ino != wire.RootIno {
+				ino = dir.parent
+			}
+		default:
+			value, ok := c.r.Get(entryKey(dir.ino, name))
+			if !ok {
+				return dir, nil
+			}
+			var err error
+			if ino, _, err = decodeEntry(value); err != nil {
+				return nil, err
+			}
+		}
+		next, err := loadInode(c.r, ino)
+		switch {
+		case err != nil:
+			return nil, err
+		case next.isDir():
+			dir = next
+			continue
+		case next.kind() != typeSymlink || followed > maxFollowed:
+			return dir, nil
+		}
+		followed, names = followed+1+len(next.target), append(bytes.Split(next.target, []byte("/")), names...)
+		if bytes.HasPrefix(next.target, []byte("/")) {
+			if dir, err = loadInode(c.r, wire.RootIno); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return dir, nil
 }
 
 func checkMeantFor(path []byte) error {

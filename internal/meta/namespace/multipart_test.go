@@ -333,3 +333,25 @@ func TestX233AnUploadGoesOnOnlyWhileItsMakerCouldBeginIt(t *testing.T) {
 	g.must(ada.addPart(upload, "x"))
 	g.check()
 }
+
+func TestX645AnUploadFollowsALinkThatIsLeftForItsDirectory(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 100, 10)
+	ada := g.root.as(1, 10)
+	ada.create("p/own", typeDir|0o700)
+	g.root.ok(g.root.chmodOf("p", 0o755))
+	g.root.create("p/new", typeDir|0o755)
+	upload := ada.beginUpload("p/own", "below/f")
+	g.root.ok(g.root.renameOf("p/own", "p/new/own"))
+	linkTo := func(target string) error {
+		g.root.ok(&wire.Create{Dir: g.root.ref("p"), Name: []byte("own"), Mode: typeSymlink | 0o777, Target: []byte(target)})
+		defer g.root.ok(g.root.removeOf("p/own", false))
+		return ada.addPart(upload, "x")
+	}
+	g.must(linkTo("new/own"))
+	g.must(linkTo("/../p/./new/../new//own/"))
+	failsWith(t, linkTo("own"), wire.AccessDenied)
+	g.root.ok(g.root.chmodOf("p/new", 0o700))
+	failsWith(t, linkTo("/p/new/own"), wire.AccessDenied)
+	g.check()
+}

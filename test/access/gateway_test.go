@@ -295,6 +295,27 @@ func TestX114AMoveOutOfACutOffGatewayDeletesNothingThatItDidNotGet(t *testing.T)
 	south.eventually(204, "DELETE /f")
 }
 
+func TestX646AMoveOfAFileDeletesNoDirectoryThatHasTakenItsName(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	north.want(201, "PUT /f", "old")
+	w.Cut(gridtest.South, gridtest.North)
+	w.Cut(gridtest.South, gridtest.Witness)
+	north.eventually(204, "PUT /f") // South has then been dropped
+	equal(t, "the flag", south.eventually(200, "GET /f").Header.Get("Twinfs-Stale"), "1")
+	w.Heal()
+	w.WaitHealthy()
+	north.want(204, "DELETE /f", "")
+	north.want(201, "MKCOL /f", "")
+	north.want(201, "PUT /f/inside", "new")
+	south.eventually(412, "DELETE /f")
+	equal(t, "/f/inside", south.eventually(200, "GET /f/inside", "Twinfs-Stale: refuse").body, "new")
+	south.eventually(207, "PROPFIND /f", "Depth: 1", "Twinfs-Stale: refuse")
+	south.eventually(204, "DELETE /f")
+}
+
 // `rclone moveto` fetches nothing if its destination has what it is told of.
 func TestX460AMoveThatOnlyLooksDeletesNothingNewer(t *testing.T) {
 	gridtest.Long(t)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/stalereads"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -167,6 +168,8 @@ func (x *exchange) remove() error {
 	switch {
 	case err != nil:
 		return err
+	case info.IsDir() && version == (client.Version{}) && x.staleReads.WasFile(x.account.name, x.path):
+		return stalereads.ErrUnseen
 	case info.IsDir():
 		if err := x.refuseIfFalselyEmpty(); err != nil {
 			return err

@@ -79,7 +79,10 @@ func (x *exchange) serve(f *client.File) error {
 // noteShown records what the user is told of a file, as a DELETE may follow on the strength of it.
 func (x *exchange) noteShown(info *client.Info) {
 	switch {
-	case !info.Mode().IsRegular(), x.link != nil, x.URL.Query().Has("do"):
+	case x.link != nil:
+	case info.IsDir() && !info.Stale():
+		x.staleReads.Forget(x.account.name, x.path)
+	case !info.Mode().IsRegular(), x.URL.Query().Has("do"):
 	case x.Method == http.MethodGet:
 		wanted := x.Header.Get("Range")
 		x.staleReads.Note(x.account.name, x.path, info, wanted == "" || strings.HasPrefix(wanted, "bytes=0-"))

@@ -124,6 +124,16 @@ func (l *Log) Doubts(who, path string) bool {
 	return doubted
 }
 
+// WasFile reports whether a path is known to have been shown to a user, flagged, as a file.
+func (l *Log) WasFile(who, path string) (known bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if u := l.find(who); u != nil {
+		_, known = u.given[maphash.String(seed, path)]
+	}
+	return known
+}
+
 func (l *Log) given(who, path string) (s state, doubted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -143,7 +153,7 @@ func (l *Log) Allow(who, path string, now *client.Info) error {
 	return nil
 }
 
-// Forget is for a path that the user has replaced or deleted.
+// Forget is for a path that the user has replaced or deleted, or has seen to be a directory now.
 func (l *Log) Forget(who, path string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

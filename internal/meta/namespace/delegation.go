@@ -124,7 +124,7 @@ func (c *call) changeInOrder(req *wire.Request) (result, error) {
 	}
 	res, err := c.change(req)
 	if err == nil && res.file != nil && req.GetSave() == nil {
-		c.reply.Vacate = !c.hasRoom(res.file.charge())
+		c.reply.Vacate = c.reply.Vacate || !c.hasRoom(res.file.charge())
 	}
 	if err == nil && c.behind && c.reply.Vacate {
 		err = c.countWarning()
@@ -152,11 +152,11 @@ func (c *call) countWarning() error {
 	return err
 }
 
-// hasRoom reports whether the quotas leave room for all the files that a holder may make before it
+// hasRoom reports whether the quotas leave room for all the files and renames that a holder may make before it
 // can hear otherwise. So by itself it never passes a limit. The overdraft is for when others use that room.
 func (c *call) hasRoom(like quota.Charge) bool {
 	like.Usage = quota.Usage{Files: wire.MaxBehind + 1}
-	return like.FitsWithoutGrace(c.r.Get) == nil
+	return like.FitsWithoutGrace(c.r.Get) == nil && like.HasSpareRecords(c.r.Get) == nil
 }
 
 func (c *call) delegate(op *wire.Delegate) error {

@@ -175,7 +175,9 @@ func (c *call) keepEntry(p place, why ending) error {
 		return nil
 	case until-from < spacing(project):
 		if allowed := n.kept.spend(c.env.Now, spacing(project), quickReplacements); !allowed {
-			return nil
+			if err := c.admitQuickName(n, p.dir.project); err != nil {
+				return err
+			}
 		}
 	}
 	key := formerKey(p.dir.ino, p.name, until, n.ino)
@@ -184,6 +186,20 @@ func (c *call) keepEntry(p place, why ending) error {
 		e.add(c.tx, key, e.encode())
 	}
 	return nil
+}
+
+// admitQuickName bounds the former entries of a file that loses names faster than its bucket allows. They cannot
+// be sampled as its contents are: it would have had no name at some times, and a rollback would not miss it.
+func (c *call) admitQuickName(n *inode, project uint64) error {
+	if c.shadow != nil {
+		return nil
+	}
+	err := quota.Charge{UID: n.uid, GID: n.gid, Project: project}.HasSpareRecords(c.r.Get)
+	if wire.KindOf(err) == wire.OverQuota && c.tx.Overdraft > 0 { // it has been answered already
+		c.reply.Vacate = true
+		return nil
+	}
+	return err
 }
 
 // A Due is a record whose time is up.

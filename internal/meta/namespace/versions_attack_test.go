@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -150,4 +151,36 @@ func TestALoopOfMakingDeletingAndDiscardingIsStopped(t *testing.T) {
 	g.env.Now += int64(2 * time.Hour)
 	g.expireHistory()
 	c.create("p/f", typeFIFO|0o644)
+}
+
+func TestX643EveryNameOfABusyFileIsKeptOrItsRenameRefused(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 3)
+	g.keepVersions("p", time.Hour)
+	c.create("p/0", typeFIFO|0o644)
+	const renames = quickReplacements + 30
+	name := func(i int) string { return fmt.Sprint("p/", i) }
+	for i := range renames {
+		g.env.Now += int64(time.Millisecond)
+		c.ok(c.renameOf(name(i), name(i+1)))
+		if len(c.historyOf(name(i))) != 1 {
+			t.Fatalf("%s is forgotten", name(i))
+		}
+	}
+
+	project := quota.Charge{Project: c.ref("p").Ino}
+	half := project
+	half.Records = (3*16 + 1<<16) / 2 // as if the loop had been running
+	move := func(from, to quota.Charge) {
+		g.finish(func(tx kv.Txn) (bool, error) {
+			return true, quota.Transact(tx, func(tx *quota.Txn) error { tx.Move(from, to); return nil })
+		})
+	}
+	move(project, half)
+	defer move(half, project)
+	c.refused(wire.OverQuota, c.renameOf(name(renames), "p/last"))
+	c.create("p/another", typeFIFO|0o644)
+	g.env.Now += int64(time.Minute)
+	c.ok(c.renameOf(name(renames), "p/last"))
 }

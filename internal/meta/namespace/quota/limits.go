@@ -109,9 +109,32 @@ func (a *Account) admit(s Subject, l Limits, more Usage, now int64) error {
 // admitWithRecords refuses more files to one whose history is full. A file adds records at a bounded rate
 // and they expire, so this bounds them all without ever refusing a removal or forgetting the past.
 func (l Limit) admitWithRecords(s Subject, records, moreFiles int64) error {
-	files := l.hardened().Hard
-	if moreFiles > 0 && files > 0 && (records-spareRecords)/recordsPerFile >= files {
+	if moreFiles > 0 && l.isFullWith(records) {
 		return wire.Errorf(wire.OverQuota, "%v has %d earlier versions and former names, and may have no more files until some expire", s, records)
+	}
+	return nil
+}
+
+func (l Limit) isFullWith(records int64) bool {
+	files := l.hardened().Hard
+	return files > 0 && (records-spareRecords)/recordsPerFile >= files
+}
+
+// HasSpareRecords fails if any of the charge's subjects has used half of its history. That is as
+// much as a loop of renames may take, so that it does not keep others from making files.
+func (c Charge) HasSpareRecords(get func([]byte) ([]byte, bool)) error {
+	for s := range c.subjects {
+		a, err := Load(get, s)
+		if err != nil {
+			return err
+		}
+		limits, err := a.Limits(get, s)
+		if err != nil {
+			return err
+		}
+		if limits.Files.isFullWith(2 * a.Records) {
+			return wire.Errorf(wire.OverQuota, "%v has %d earlier versions and former names, so a file cannot be renamed this often", s, a.Records)
+		}
 	}
 	return nil
 }

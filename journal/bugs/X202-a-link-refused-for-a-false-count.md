@@ -7,4 +7,4 @@ but any message that corrects the size or drops pages ([L7](L7-the-kernels-size-
 Until the kernel has lowered that, other replies about the file are voided, or it would lower a count that was lower already.
 **Test.** `TestX202...`, in `test/posix`.
 **Cost.** Such a removal searches the opener's descriptors, and may start a process or two.
-**Left.** The removal goes ahead regardless after 2 s, or if it is in the mount's root and the opener's files cannot be seen. Nor is a link counted that another machine makes during the removal.
+**Left.** The removal goes ahead regardless after 2 s. Nor is a link counted that another machine makes during the removal.

@@ -5,4 +5,5 @@
 **Why it cannot be fixed.** On Linux 7.3, the mount's log shows the same request for a `write` of 4,096 bytes as for the start of a `writev` of 300 parts of 16. With `O_DSYNC` the first must be saved before it is answered, and so must the second be.
 Holding other appenders off afterwards would not do: nothing says for how long, and if the mount then died, half a record would stay. Refusing would refuse every append of 256 bytes or more.
 The page cache is no help, as `fuse_fill_write_pages` cuts at any page that it lacks. The limit of 256 is the whole machine's (`fs.fuse.max_pages_limit`).
+Nor would taking requests by `splice` show how many parts one has: `fuse_copy_folio` copies a caller's pages into new ones.
 **Test.** `TestX341...`, in `test/posix`, expected to fail.

@@ -3,5 +3,6 @@
 - **Seen:** what is left of X401. A client loses the primary, and over 15 s later opens a newer file through another server. That file is deleted or replaced while a site is short of room, and reads then fail. So they do if one owner's files that are kept for silent clients pass that owner's quota by 512 MiB.
 - **Cause:** an open tells the primary nothing, so such a client looks exactly like a dead one.
 - **Tried:** waiting for every session, which is O9: one dead mount lets a user fill the grid from within a small quota. And keeping all that is older than the silence, which is X401's fix. The primary must either keep what comes and goes for a client that may be dead, or not.
+- **Tried too:** keeping newer files as well, as far as their owners' allowances go. `TestX402...` then passed, but O9 came back in its own test: 15 of 47 saves within a quota of 16 MiB found the site full, and so did another user's. An allowance can be more than the room that is left.
 - **Left to try:** have a client that cannot report refuse to open newer files, or have the other servers pass its opens on. The first ends reads at a cut-off site, and the second needs a link that may be down.
 - **Test:** `TestX402AFullSiteKeepsWhatAClientOpenedAfterItLostThePrimary`, expected to fail.

@@ -2,7 +2,12 @@ package posix
 
 import (
 	"os"
+	"runtime"
+	"strings"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -22,4 +27,62 @@ func TestX526SendfileFollowsAnotherMountsAppends(t *testing.T) {
 	if got, err := bySendfile(int(reader.Fd()), 0); string(got) != "first, more" {
 		t.Errorf("it sent %q, %v", got, err)
 	}
+}
+
+// readByAIO reads a page, or less.
+func readByAIO(t *testing.T, f *os.File, offset int) string {
+	page, err := unix.Mmap(-1, 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	defer unix.Munmap(page)
+	var aio uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aio)), 0); errno != 0 {
+		t.Fatal(errno)
+	}
+	defer unix.Syscall(unix.SYS_IO_DESTROY, aio, 0, 0)
+	iocb := &[8]uint64{2: uint64(f.Fd()) << 32, 3: uint64(uintptr(unsafe.Pointer(&page[0]))), 4: uint64(len(page)), 5: uint64(offset)}
+	var pinned runtime.Pinner
+	pinned.Pin(iocb)
+	defer pinned.Unpin()
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aio, 1, uintptr(unsafe.Pointer(&iocb))); errno != 0 {
+		t.Fatal(errno)
+	}
+	var event [4]int64
+	for errno := unix.EINTR; errno == unix.EINTR; {
+		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aio, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	}
+	if event[2] < 0 {
+		t.Fatal(unix.Errno(-event[2]))
+	}
+	return string(page[:event[2]])
+}
+
+func followByAIO(t *testing.T, flags int) {
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t).join("log")
+	save(t, file.there, "")
+	reader, writer := open(t, file.here, flags), open(t, file.there, os.O_WRONLY|os.O_APPEND)
+	for i, letter := range []string{"a", "b", "c"} {
+		block := strings.Repeat(letter, 4096)
+		write(t, writer, block)
+		must(t, writer.Sync())
+		if got := readByAIO(t, reader, i*len(block)); got != block {
+			t.Fatalf("of block %d it read %d bytes: %.10q", i, len(got), got)
+		}
+	}
+	must(t, writer.Truncate(2))
+	must(t, writer.Sync())
+	if got := readByAIO(t, reader, 0); got != "aa" {
+		t.Errorf("after a truncation it read %d bytes: %.10q", len(got), got)
+	}
+}
+
+func TestX603ADirectReadByAIOSeesAnotherMountsAppends(t *testing.T) {
+	t.Parallel()
+	followByAIO(t, os.O_RDONLY|unix.O_DIRECT)
+}
+
+func TestX526SoDoesOneThroughADescriptorThatCanWrite(t *testing.T) {
+	knownbug.Open(t, "X526")
+	t.Parallel()
+	followByAIO(t, os.O_RDWR|unix.O_DIRECT)
 }

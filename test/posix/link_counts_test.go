@@ -4,6 +4,8 @@ import (
 	"os"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -15,7 +17,21 @@ func TestX202AGrowingFileThatHasLostAnotherNameCanBeLinked(t *testing.T) {
 	linkAGrowingFile(t, twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t))
 }
 
-func linkAGrowingFile(t *testing.T, dir twins) {
+// X202's fix needs a look-up in the root, which the removal of a name there has locked. So has a rename out of it.
+func TestX443AGrowingFileInTheRootOfAMountThatCannotSeeItsCallersCanBeLinked(t *testing.T) {
+	t.Parallel()
+	root := startWithBlindMount(t)
+	linkAGrowingFile(t, root)
+	other := root.join("other").here
+	linkAfterLosingNames(t, root.fresh(t).fresh(t), func(name string) error {
+		save(t, other, "another file")
+		return unix.Rename(other, name)
+	})
+}
+
+func linkAGrowingFile(t *testing.T, dir twins) { linkAfterLosingNames(t, dir, os.Remove) }
+
+func linkAfterLosingNames(t *testing.T, dir twins, takeName func(string) error) {
 	file := dir.join("file")
 	save(t, file.there, "first")
 	reader, writer := open(t, file.here, os.O_RDONLY), open(t, file.there, os.O_WRONLY|os.O_APPEND)
@@ -33,7 +49,7 @@ func linkAGrowingFile(t *testing.T, dir twins) {
 	must(t, os.Link(file.there, dir.join("third").there))
 	for _, name := range []string{"second", "third"} {
 		grow()
-		must(t, os.Remove(dir.join(name).here))
+		must(t, takeName(dir.join(name).here))
 	}
 	grow()
 	must(t, os.Link(file.here, dir.join("fourth").here))

@@ -12,10 +12,3 @@ func TestX341AWritevThatTheMountCannotSeeIsNotTorn(t *testing.T) {
 	t.Parallel()
 	appendInParts(t, startWithBlindMount(t).fresh(t).join("log"), 300)
 }
-
-// X202's fix needs a look-up in the root, which the removal of a name there has locked.
-func TestX443AGrowingFileInTheRootOfAMountThatCannotSeeItsCallersCanBeLinked(t *testing.T) {
-	knownbug.Open(t, "X443")
-	t.Parallel()
-	linkAGrowingFile(t, startWithBlindMount(t))
-}

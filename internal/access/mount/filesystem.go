@@ -60,7 +60,8 @@ type fileSystem struct {
 	dropping sync.WaitGroup // see dropWritten and startStat
 	statters children       // see startStat
 	finders  children       // see findByChild
-	drops    chan struct{}  // has one for each of maxDrops that is under way
+	leaving  atomic.Pointer[leavingName]
+	drops    chan struct{} // has one for each of maxDrops that is under way
 }
 
 func newFileSystem(o Options, threads Threads) *fileSystem {

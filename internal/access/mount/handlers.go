@@ -22,7 +22,11 @@ func (h handlers) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string,
 	if isPast(in.NodeId) {
 		return h.past.lookup(cancel, in, name, out)
 	}
-	if n := h.findersNode(in, name); n != nil {
+	if h.finders.has(in.Pid) {
+		n := h.findersNode(in, name)
+		if n == nil { // it must open nothing else
+			return fuse.ENOENT
+		}
 		out.NodeId = n.id
 		h.showToFinder(n, &out.Attr)
 		return fuse.OK

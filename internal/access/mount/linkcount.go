@@ -52,7 +52,11 @@ func (c *call) countLinks(dir *node, name string, locked ...*node) (answered fun
 			return false
 		}
 		inode := c.fs.findAmong(f.opener, n)
-		if inode == nil && !rootLocked {
+		switch {
+		case inode != nil:
+		case rootLocked:
+			inode = c.fs.findLeaving(dir, name, n, findWithin)
+		default:
 			inode = c.fs.findByChild(n, findWithin)
 		}
 		if inode == nil {

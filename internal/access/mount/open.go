@@ -105,7 +105,9 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 	out.Fh, out.OpenFlags = fs.files.add(f), fuse.FOPEN_KEEP_CACHE
 	// Through the page cache, an append would be cut at page boundaries and kept at
 	// an offset that is only the kernel's guess. And fcntl can make an appender of any writer.
-	if f.appends || fs.direct && (f.writable || c.systemCall().opens()) { // see storeIfMapped
+	// A reader with O_DIRECT passes the cache anyway. Without the flag, the kernel asks for
+	// the size before it reads beyond its own, and so AIO does not stop at an old end.
+	if f.appends || fs.direct && (f.writable || kernelFlags&unix.O_DIRECT == 0 && c.systemCall().opens()) { // see storeIfMapped
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return f

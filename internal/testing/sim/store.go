@@ -64,7 +64,7 @@ func (s *store) room() catalog.Room {
 }
 
 func (s *store) registration() *wire.RegisterStore {
-	return &wire.RegisterStore{Boot: s.boot, Address: "store:1", LastSerial: s.last, Stamp: s.stamp, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
+	return &wire.RegisterStore{Boot: s.boot, Address: s.name() + ":1", LastSerial: s.last, Stamp: s.stamp, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
 }
 
 // restart has the store register for a new life.

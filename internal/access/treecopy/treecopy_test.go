@@ -179,3 +179,13 @@ func TestX602AFileReplacesADirectoryUnlessThatHasExcludedFiles(t *testing.T) {
 	_, err := os.Stat("dst/x/b/c.tmp")
 	must(t, err)
 }
+
+func TestX700AFileDoesNotReplaceAnExcludedDirectory(t *testing.T) {
+	plant(t, "src/build", "dst/build/result")
+	o := Options{Recursive: true, Delete: true, Exclude: []string{"build/"}}
+	if err := New(nil, o).Sync(t.Context(), "src", "dst"); err == nil {
+		t.Error("it succeeded, with an excluded directory in the way")
+	}
+	_, err := os.Stat("dst/build/result")
+	must(t, err)
+}

@@ -122,6 +122,9 @@ func (j *Job) makeWay(ctx context.Context, from entry, to *entry) error {
 	if err := to.sure(); err != nil || !to.isDir() && !from.isDir() {
 		return err
 	}
+	if to.below != "" && j.excluded.match(to.below, to.info) { // a pattern for directories has not matched the source
+		return fmt.Errorf("%s is in the way of %s, and is excluded; remove it, or exclude both", to.path, from.path)
+	}
 	old := *to
 	to.info = nil
 	kept, err := j.removeUnlessExcluded(ctx, old)

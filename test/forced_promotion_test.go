@@ -79,3 +79,41 @@ func TestX553NothingThatAPromotionGaveUpIsShownOrVouchedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestX623NoOtherDescriptorVouchesForWhatAPromotionGaveUp(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--rtt=2ms", "--stores=2", "--mounts=1")
+	mount := g.Mount(gridtest.South) + "/"
+	open := func(name string) *os.File {
+		f, err := os.OpenFile(mount+name, os.O_RDWR, 0)
+		g.must(err)
+		t.Cleanup(func() { f.Close() })
+		return f
+	}
+	names := []string{"beside", "later", "closed"}
+	for _, name := range names {
+		g.must(g.north.WriteFile(g.ctx, name, []byte("kept"), 0o644))
+	}
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site", inMode(status.SingleSite))
+	beside, writers := open("beside"), map[string]*os.File{}
+	for _, name := range names {
+		writers[name] = open(name)
+		_, err := writers[name].WriteAt([]byte("given up"), 0)
+		g.must(err)
+	}
+	g.must(exec.Command("true").Run()) // which closes copies of the descriptors, and so saves
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	g.promote(gridtest.North, gridtest.South)
+	g.Start(gridtest.South)
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to write", func() error { return os.WriteFile(mount+"probe", nil, 0o644) })
+
+	_ = writers["closed"].Close() // as at an exit, where nobody hears
+	for name, f := range map[string]*os.File{"beside": beside, "later": open("later"), "closed": open("closed")} {
+		if f.Sync() == nil {
+			t.Errorf("the fsync of %q succeeded", name)
+		}
+	}
+}

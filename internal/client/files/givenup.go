@@ -28,21 +28,26 @@ func (h *Handle) noteSaved() {
 	}
 }
 
-// checkHistory ends a close or an fsync. It counts as lost whatever was saved before a leap, and since the last fsync.
+// noteGivenUp counts as lost whatever an open handle saved before a leap, and since its last fsync.
+// The caller holds the vnode's lock.
+func (v *vnode) noteGivenUp() {
+	for _, h := range v.writers {
+		if h.savedIn != 0 && v.engine.leaptSince(h.savedIn) {
+			h.savedIn = 0
+			v.engine.losses.add(v.ino, errGivenUp)
+		}
+	}
+}
+
+// checkHistory ends a close or an fsync, which vouch for the other handles' work too.
 func (h *Handle) checkHistory(synced bool) error {
 	v := h.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	lost := h.savedIn != 0 && v.engine.leaptSince(h.savedIn)
-	if lost || synced {
-		h.savedIn = 0
+	v.noteGivenUp()
+	if !synced || v.private {
+		return h.loss()
 	}
-	if !lost {
-		return nil
-	}
-	v.engine.losses.add(v.ino, errGivenUp)
-	if synced {
-		return v.engine.losses.report(v.ino, &h.losses)
-	}
-	return h.loss()
+	h.savedIn = 0
+	return v.engine.losses.report(v.ino, &h.losses)
 }

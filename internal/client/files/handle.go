@@ -140,11 +140,12 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 		return nil, err
 	}
 	readable := opened.Grant.GetRead() || opened.Grant != nil && opened.Grant.Ino == 0 // a session's grant covers what it makes
-	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, readable), flags: f, created: opened.Created, losses: v.engine.LossMark()}
+	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, readable), flags: f, created: opened.Created}
 	h.access.version = f.Version
 	h.access.bind(opened)
 	v.mu.Lock()
-	h.doubts = v.doubts
+	v.noteGivenUp() // first, as that happened before this handle was open
+	h.doubts, h.losses = v.doubts, v.engine.LossMark()
 	v.addUser(h)
 	v.mu.Unlock()
 	err := h.moveTo(ctx, openReplyOf(opened, 0).askedAt(asked))
@@ -268,6 +269,7 @@ func (h *Handle) Discard() {
 	h.closed = true
 	if !closed {
 		v.dropUser(h)
+		v.noteGivenUp() // a close that failed for another reason may not have
 	}
 	v.writers = slices.DeleteFunc(v.writers, func(w *Handle) bool { return w == h })
 	v.mu.Unlock()

@@ -3,8 +3,12 @@ package test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"runtime"
+	"syscall"
 	"testing"
 	"unsafe"
 
@@ -15,9 +19,9 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// writeByAIO writes a page at the start of a file, from memory with the given protection.
-func writeByAIO(t *testing.T, f *os.File, protection int) error {
-	page, err := unix.Mmap(-1, 0, 4096, protection, unix.MAP_PRIVATE|unix.MAP_ANON)
+// writeByAIO writes at the start of a file, from memory with the given protection.
+func writeByAIO(t *testing.T, f *os.File, size, protection int) error {
+	page, err := unix.Mmap(-1, 0, size, protection, unix.MAP_PRIVATE|unix.MAP_ANON)
 	succeed(t, err)
 	defer unix.Munmap(page)
 	var aio uintptr
@@ -54,7 +58,7 @@ func failAIOBesideAnotherWriter(t *testing.T, other *client.Client, mount string
 	succeed(t, err)
 	_, err = theirs.Write(saved)
 	succeed(t, errors.Join(err, theirs.Close()))
-	if writeByAIO(t, f, protection) == nil {
+	if writeByAIO(t, f, 4096, protection) == nil {
 		t.Fatal("the write succeeded")
 	}
 	_ = f.Close()
@@ -76,4 +80,96 @@ func TestX552AnUnseenWriteFromABadBufferCutsNothingOff(t *testing.T) {
 	t.Parallel()
 	_, north, mount := startWithMountInContainer(t)
 	failAIOBesideAnotherWriter(t, north, mount, unix.PROT_NONE)
+}
+
+// saveAt has another client save some bytes.
+func saveAt(t *testing.T, other *client.Client, name string, offset int64) error {
+	f, err := other.OpenFile(t.Context(), name, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt([]byte("theirs"), offset)
+	return errors.Join(err, f.Close())
+}
+
+// The mount sees only the first part of such a write, and that ends within the kernel's size.
+func TestX620ALargeUnseenWriteThatFailsCutsNothingOff(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const far = 64 << 20
+	g, north, _ := startWithMountInContainer(t)
+	spool := t.TempDir()
+	mount := g.AddMountWith(&syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South, "--spool", spool)
+	succeed(t, os.RemoveAll(spool))
+	succeed(t, north.WriteFile(t.Context(), "shared", noise(8<<20), 0o644))
+	f, err := os.OpenFile(mount+"/shared", os.O_WRONLY, 0)
+	succeed(t, err)
+	defer f.Close()
+	succeed(t, saveAt(t, north, "shared", far))
+	gridtest.Eventually(t, "a write to need the spool", func() error {
+		if writeByAIO(t, f, far/2, unix.PROT_READ) == nil {
+			return errors.New("some of it was taken")
+		}
+		return nil
+	})
+	_ = f.Close()
+	info, err := north.Stat(t.Context(), "shared")
+	succeed(t, err)
+	if info.Size() < far {
+		t.Errorf("the file was cut to %d bytes", info.Size())
+	}
+}
+
+func TestX621ACutOffSiteDoesNotPretendToTruncate(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, north, mount := startWithMountInContainer(t)
+	succeed(t, north.WriteFile(t.Context(), "shared", nil, 0o644))
+	f, err := os.OpenFile(mount+"/shared", os.O_WRONLY, 0)
+	succeed(t, err)
+	defer f.Close()
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	defer g.Heal()
+	gridtest.Eventually(t, "a save at the other site", func() error { return saveAt(t, north, "shared", 0) })
+	gridtest.Eventually(t, "the mount to refuse changes", func() error {
+		if err := os.Mkdir(mount+"/probe", 0o755); !errors.Is(err, unix.EROFS) {
+			return fmt.Errorf("mkdir gives %v", err)
+		}
+		return nil
+	})
+	if _, err := f.WriteString("mine"); err == nil {
+		t.Fatal("the write succeeded")
+	}
+	if f.Truncate(0) == nil {
+		t.Error("the truncation succeeded")
+	}
+}
+
+// Where the machine sends core files elsewhere, or allows none, there is nothing to judge.
+func TestX622AProgramThatIsKilledInAWriteLeavesItsCore(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	cmd := exec.Command("sh", "-c", `cd "$0" && ulimit -c "$(ulimit -Hc)" && while :; do echo more; done`, g.Mount(gridtest.South))
+	out, err := cmd.StdoutPipe()
+	succeed(t, err)
+	succeed(t, cmd.Start())
+	defer cmd.Process.Kill()
+	_, err = out.Read(make([]byte, 1))
+	succeed(t, err)
+	gridtest.Eventually(t, "the pipe to fill", func() error {
+		if stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", cmd.Process.Pid)); !bytes.Contains(stat, []byte(") S ")) {
+			return fmt.Errorf("%s, %v", stat, err)
+		}
+		return nil
+	})
+	succeed(t, cmd.Process.Signal(unix.SIGABRT))
+	_ = cmd.Wait()
+	cores, _ := filepath.Glob(g.Mount(gridtest.South) + "/core*")
+	for _, core := range cores {
+		if data, err := os.ReadFile(core); len(data) == 0 {
+			t.Errorf("the core file is empty, %v", err)
+		}
+	}
 }

@@ -116,10 +116,10 @@ func (k *kernelCache) covers(size uint64) bool {
 	return k.floor >= size
 }
 
-func (k *kernelCache) mayBe(size uint64) bool {
+func (k *kernelCache) bounds() sizeBounds {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.floor <= size && size <= k.ceiling
+	return sizeBounds{k.floor, k.ceiling}
 }
 
 func (k *kernelCache) mayExceed(size uint64) bool {

@@ -149,6 +149,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	defer c.end()
 	f := fs.files.get(in.Fh)
 	defer f.clock.Since(stages.Write, time.Now())
+	sizes := f.node.cache.bounds()
 	var err error
 	if pages := f.node.pages.Load(); pages != nil && in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		pages.WorkUnder(fs.locksOverStores(f.node))
@@ -156,8 +157,10 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	} else if err = f.write(c, in, data); err != nil && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		c.dropRefused(f.node, in.Offset, uint64(len(data)))
 	}
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		f.noteWrite(sizes, err)
+	}
 	if err != nil {
-		f.refusedTo.Store(max(f.refusedTo.Load(), in.Offset+uint64(len(data))))
 		return 0, fs.status(err)
 	}
 	return uint32(len(data)), fuse.OK

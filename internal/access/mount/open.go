@@ -26,10 +26,10 @@ type openFile struct {
 	maker    atomic.Uint32 // the thread whose open made the file, if one did
 	losses   metaclient.LossMark
 
-	atEnd      atomic.Bool              // the last read found nothing
-	refusedTo  atomic.Uint64            // the end of the writes that have failed since its last truncation
-	locked     atomic.Bool              // a lock has been asked for through it
-	lockFile   atomic.Pointer[lockFile] // the last exclusive one of the whole file
+	atEnd      atomic.Bool                // the last read found nothing
+	refused    atomic.Pointer[sizeBounds] // of the kernel's size, if its last write failed and no truncation has followed
+	locked     atomic.Bool                // a lock has been asked for through it
+	lockFile   atomic.Pointer[lockFile]   // the last exclusive one of the whole file
 	lastWriter atomic.Pointer[writerSeen]
 	releasing  atomic.Bool                    // the kernel has let go of it
 	released   chan struct{}                  // closed once its locks have gone too

@@ -11,27 +11,54 @@ import (
 // See journal/bugs/X551-a-failed-write-truncates.md.
 
 // errNoUndo is ignored by the kernel, if it was the kernel that asked.
-var errNoUndo = wire.Errorf(wire.Unknown, "the file has changed size elsewhere, and this truncation may only be the kernel's, after a failed write")
+var errNoUndo = wire.Errorf(wire.Unknown, "the file may have changed size elsewhere, and this truncation may only be the kernel's, after a failed write")
+
+// sizeBounds are the least and the most that the kernel's size may be.
+type sizeBounds struct{ floor, ceiling uint64 }
+
+func (b sizeBounds) or(other sizeBounds) sizeBounds {
+	return sizeBounds{min(b.floor, other.floor), max(b.ceiling, other.ceiling)}
+}
+
+func (b sizeBounds) has(size uint64) bool { return b.floor <= size && size <= b.ceiling }
+
+// noteWrite ends a write that began with the given bounds. Where it ends is no guide, since it may be only the
+// first part of the caller's. The kernel keeps other writes out until it has tidied up, so one ends the suspicion.
+func (f *openFile) noteWrite(before sizeBounds, err error) {
+	if err == nil {
+		f.refused.Store(nil)
+		return
+	}
+	f.refused.Store(new(before.or(f.node.cache.bounds())))
+}
+
+// followsRefusal reports, once, whether the last write failed and the kernel may have had the size since
+// that began. Another caller's stat can change it while the truncation is on its way.
+func (f *openFile) followsRefusal(size uint64) bool {
+	then := f.refused.Swap(nil)
+	return then != nil && then.or(f.node.cache.bounds()).has(size)
+}
 
 // mayUndoWrite reports whether a plain truncation through the file may be of that kind.
 func (f *openFile) mayUndoWrite(c *call, size uint64) bool {
-	refusedTo := f.refusedTo.Swap(0)
+	suspect := f.followsRefusal(size)
 	if in := c.systemCall(); in != unknownCall {
 		return in.writes()
 	}
-	return refusedTo > size && f.node.cache.mayBe(size)
+	return suspect
 }
 
-// answerUndo changes nothing. It succeeds if there is nothing to change, since a program may have asked after all.
+// answerUndo changes nothing. It succeeds if there is surely nothing to change, since the truncation may be
+// real after all: an unseen program's, or that of the core file of one that was killed in a write.
 func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
-	if c.systemCall().writes() {
-		return errNoUndo
+	if err := c.fs.router.Writable(); err != nil {
+		return err
 	}
 	if err := f.Refresh(c); err != nil {
 		return err
 	}
 	attr := f.Attr()
-	if attr.Size != size {
+	if attr.Size != size || f.Stale() {
 		return errNoUndo
 	}
 	c.fs.convertAttr(&out.Attr, c.impose(f.node, attr))

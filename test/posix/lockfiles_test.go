@@ -124,12 +124,27 @@ with open("result", "w") as f: f.write("late")'`},
 	})
 }
 
+// The process that took the lock has gone, and the mount cannot see that the shell has its descriptor.
+func TestX560ALostLockStopsAJobWhoseDescriptorsAreHidden(t *testing.T) {
+	mount := func(g *gridtest.Grid) string { return g.AddMountThatCannotTrace(gridtest.South) }
+	finds := func(other twins) error { // this process is as hidden as the job, and so can save nothing there
+		err := os.WriteFile(other.there, nil, 0o644)
+		return errors.Join(err, unix.Access(other.here, unix.R_OK))
+	}
+	loseLocksOn(t, mount, finds, []lockedJob{{name: "a subshell", script: `cd "$1"; (flock 9; ` + pause + `echo late >result) 9<lock`}})
+}
+
 // loseLocks has each job take a lock, and lose it in a cut. Another is given it, and saves a result, which must stay.
 func loseLocks(t *testing.T, jobs []lockedJob) {
+	saves := func(other twins) error { return os.WriteFile(other.here, []byte("x"), 0o644) }
+	loseLocksOn(t, func(g *gridtest.Grid) string { return g.Mount(gridtest.South) }, saves, jobs)
+}
+
+func loseLocksOn(t *testing.T, mount func(*gridtest.Grid) string, serves func(other twins) error, jobs []lockedJob) {
 	gridtest.Long(t)
 	gridtest.Need(t, "flock")
 	g := gridtest.Start(t, "--rtt=2ms", "--set=session_timeout=4s")
-	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	mounts := twins{mount(g), g.Mount(gridtest.North)}
 	for i := range jobs {
 		job := &jobs[i]
 		job.dir = mounts.fresh(t)
@@ -158,7 +173,7 @@ func loseLocks(t *testing.T, jobs []lockedJob) {
 	}
 	g.Heal()
 	g.WaitHealthy()
-	gridtest.Eventually(t, "the mount to save for others", func() error { return os.WriteFile(mounts.join("other").here, []byte("x"), 0o644) })
+	gridtest.Eventually(t, "the mount to serve others", func() error { return serves(mounts.join("other")) })
 
 	for _, job := range jobs {
 		t.Run(job.name, func(t *testing.T) {

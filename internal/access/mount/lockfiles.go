@@ -109,11 +109,10 @@ func (c *call) locksOver(wanted func(*files.Guard) bool) (over files.Guards) {
 		return nil
 	}
 	lineage := c.lineage()
+	// Such a caller may have any lock's descriptor, so all that its user holds count.
+	hidden := c.from.Pid == 0 || c.fs.mapped.device != "" && !c.thread().showsDescriptors()
 	for _, l := range locks {
-		works := slices.ContainsFunc(lineage, func(p *ancestor) bool { return p.id == l.taker })
-		if c.from.Pid == 0 { // processes cannot be told apart
-			works = c.from.Uid == l.uid
-		}
+		works := hidden && c.from.Uid == l.uid || slices.ContainsFunc(lineage, func(p *ancestor) bool { return p.id == l.taker })
 		if works || slices.ContainsFunc(lineage, l.isOpenIn) {
 			over = append(over, l.Guard)
 		}

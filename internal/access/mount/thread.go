@@ -81,6 +81,12 @@ func (t thread) started() string {
 	return ""
 }
 
+// showsDescriptors reports whether openInodes can be believed. Reading any of a thread's links needs the same right.
+func (t thread) showsDescriptors() bool {
+	_, err := os.Readlink(t.path("root"))
+	return err == nil && unix.Faccessat(unix.AT_FDCWD, t.path("fd"), unix.R_OK, unix.AT_EACCESS) == nil
+}
+
 // openInodes returns those on a device for which the thread has a descriptor. That asks no file system anything.
 func (t thread) openInodes(device string) map[uint64]bool {
 	open := map[uint64]bool{}

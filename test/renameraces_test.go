@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -51,5 +54,81 @@ func TestX521OnlyOneOfTwoMountsWinsARename(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// wantOneNode has one thread look at "old" in a mount's root, and go on once that is "new". The kernel
+// must then give it the inode that it had before: a FIFO's bytes, and a directory's lock, are that inode's.
+func wantOneNode(t *testing.T, mount string, mode uint32, move func() error, goOn func() (name string)) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if mode == unix.S_IFDIR {
+		succeed(t, unix.Mkdir(mount+"/old", 0o755))
+	} else {
+		succeed(t, unix.Mkfifo(mount+"/old", 0o644))
+	}
+	lock := func(name string) error {
+		fd, err := unix.Open(mount+"/"+name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		succeed(t, err)
+		t.Cleanup(func() { unix.Close(fd) })
+		return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB)
+	}
+	succeed(t, lock("old"))
+	succeed(t, move())
+	if err := lock(goOn()); !errors.Is(err, unix.EWOULDBLOCK) {
+		t.Errorf("a second lock on the same mount gave %v", err)
+	}
+}
+
+func TestX561ALookUpAfterAnothersRenameGivesTheSameNode(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, north, unseeing := startWithMountInContainer(t)
+	seeing, untracing, ctx := g.AddMount(gridtest.North), g.AddMountThatCannotTrace(gridtest.North), t.Context()
+	open := func() string { return "new" }
+	t.Run("moved by another machine, and then by the thread", func(t *testing.T) {
+		wantOneNode(t, seeing, unix.S_IFDIR, func() error { return north.Rename(ctx, "old", "new") }, func() string {
+			succeed(t, unix.Rename(seeing+"/new", seeing+"/done"))
+			return "done"
+		})
+	})
+	t.Run("moved by another process", func(t *testing.T) {
+		wantOneNode(t, untracing, unix.S_IFDIR, exec.Command("mv", untracing+"/old", untracing+"/new").Run, open)
+	})
+	t.Run("linked by another machine", func(t *testing.T) {
+		wantOneNode(t, unseeing, unix.S_IFIFO, func() error { return north.Link(ctx, "old", "link") }, func() string { return "link" })
+	})
+}
+
+func TestX563AnUnseenLookUpAfterAnotherMachinesRenameGivesTheSameNode(t *testing.T) {
+	knownbug.Open(t, "X563")
+	gridtest.Long(t)
+	t.Parallel()
+	_, north, mount := startWithMountInContainer(t)
+	wantOneNode(t, mount, unix.S_IFDIR, func() error { return north.Rename(t.Context(), "old", "new") }, func() string { return "new" })
+}
+
+// The kernel asks twice about a target that it knew, and the other rename may fall between those.
+func TestX562ARenameThatIsOvertakenBetweenTwoLookUpsOfItsTargetFails(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.NeedFUSE(t)
+	g := gridtest.Start(t, "--mounts=0")
+	north, mount, ctx := g.Client(gridtest.North), g.AddMount(gridtest.South), t.Context()
+	for i := range 100 {
+		from, to := fmt.Sprint(i, ".new"), fmt.Sprint(i, ".taken")
+		succeed(t, errors.Join(north.WriteFile(ctx, from, nil, 0o644), north.WriteFile(ctx, to, nil, 0o644)))
+		_, err := os.Stat(mount + "/" + to)
+		succeed(t, errors.Join(err, north.Remove(ctx, to)))
+		var rivals error
+		var rival sync.WaitGroup
+		rival.Go(func() {
+			time.Sleep(time.Duration(i) * 300 * time.Microsecond)
+			rivals = north.Rename(ctx, from, to)
+		})
+		err = unix.Rename(mount+"/"+from, mount+"/"+to)
+		if rival.Wait(); err == nil && rivals == nil {
+			t.Errorf("two renames of %s both succeeded", from)
+		}
 	}
 }

@@ -7,4 +7,4 @@
 - **Not chosen:** `ESTALE`, after which there is only one more try; and "no such name", which would make an exchange fail.
 - **Test:** `TestX521OnlyOneOfTwoMountsWinsARename`.
 - **Cost:** two uses of a map for each look-up, not measured. A caller whose system call cannot be seen may open such a spare node, whose mappings are then as if on another machine.
-- **Left:** see [X190](X190-unseen-rename-does-nothing.md).
+- **Left:** see [X190](X190-unseen-rename-does-nothing.md) and [X563](X563-a-second-node-for-an-unseen-caller.md).

@@ -15,7 +15,7 @@ import (
 
 // doomedAt returns the directory that the kernel has just found at a name which the call takes away, or nil.
 func (c *call) doomedAt(dir *node, name string) (n *node) {
-	if last := c.fs.sightings.of(c.thread()); last.dir == dir.ino && last.name == name {
+	if last := c.fs.sightings.of(c.thread()).last; last.isAt(dir, name) {
 		n = c.fs.nodes.get(last.node)
 	} else {
 		n = c.fs.places.at(dir, name)

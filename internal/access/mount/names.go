@@ -18,6 +18,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	defer c.beginLookup(name)()
 	toLink := c.linkBehind(dir, name)
 	sought := fs.retries.seeks(in.Pid, name) // now, since a failover can outlast the record of the try
+	seen := sighting{dir: dir, name: name, removals: dir.removals.Load()}
 	attr, stale, err := c.lookup(dir, name)
 	if status := c.revalidateToLook(dir); !status.Ok() {
 		return status
@@ -32,7 +33,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	if err != nil {
 		if errors.Is(err, wire.NotFound) {
-			fs.sightings.set(c, sighting{dir: dir.ino, name: name})
+			fs.sightings.add(c, seen)
 		}
 		return fs.dirStatus(err)
 	}
@@ -40,7 +41,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	n := c.rememberFound(dir, name, attr, stale)
+	n := c.rememberFound(seen, attr, stale)
 	if n.paged.Load() && !n.cache.covers(attr.Size) { // the kernel may have made up pages beyond its end
 		_ = c.catchUpToShow(n, attr, false) // whoever reads will meet the failure
 	}
@@ -152,6 +153,7 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 		return fs.dirStatus(err)
 	}
 	defer c.countLinks(dir, string(remove.Name))()
+	defer dir.removals.Add(1)
 	remove.Dir = dir.ref()
 	request := &wire.Request{Op: &wire.Request_Remove{Remove: remove}}
 	var doomed *node
@@ -177,7 +179,8 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	if !exchange {
 		doomed = c.doomedAt(toDir, to)
 	}
-	fs.sightings.set(c, sighting{})
+	defer fromDir.removals.Add(1)
+	defer toDir.removals.Add(1)
 	if status := c.revalidateBothPaths(fromDir, toDir); !status.Ok() {
 		return status
 	}

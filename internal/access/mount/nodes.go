@@ -24,8 +24,9 @@ type node struct {
 	losingNames atomic.Int32            // removals for which the kernel may have yet to lower its count; see countLinks
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
 	plantedFor userSet
-	linked     linkedNames // of a directory
-	dead       atomic.Bool // the kernel takes it for a directory that has been removed
+	linked     linkedNames   // of a directory
+	dead       atomic.Bool   // the kernel takes it for a directory that has been removed
+	removals   atomic.Uint64 // of a directory: the kernel's calls that may have taken a name from it
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 	foundAt uint64 // the table's count of nodes made, when it was last found; guarded likewise

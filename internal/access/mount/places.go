@@ -50,12 +50,11 @@ func (fs *fileSystem) inoOf(id uint64) uint64 {
 
 // remember counts one more reference by the kernel to what it has found at a name.
 func (fs *fileSystem) remember(dir *node, name string, a *wire.Attr, stale bool) *node {
-	n, _ := fs.rememberApart(0, dir, name, a, stale)
-	return n
+	return fs.rememberApart(0, dir, name, a, stale)
 }
 
-// rememberApart is remember, but if that would give the node that is to be avoided, it gives a spare one, and says so.
-func (fs *fileSystem) rememberApart(avoided uint64, dir *node, name string, a *wire.Attr, stale bool) (_ *node, apart bool) {
+// rememberApart is remember, but if that would give the node that is to be avoided, it gives a spare one.
+func (fs *fileSystem) rememberApart(avoided uint64, dir *node, name string, a *wire.Attr, stale bool) *node {
 	if a.Mode&unix.S_IFMT != unix.S_IFDIR {
 		return fs.rememberFile(avoided, dir, a, stale)
 	}
@@ -68,22 +67,22 @@ func (fs *fileSystem) rememberApart(avoided uint64, dir *node, name string, a *w
 	} else if n := fs.nodes.get(id); n != nil && (n.place.dir != dir.id || n.dead.Load()) {
 		id = fs.spareID()
 	}
-	if apart = id == avoided; apart {
+	if id == avoided {
 		id = fs.spareID()
 	}
 	n := fs.nodes.remember(id, a, dir)
 	t.put(n, at)
-	return n, apart
+	return n
 }
 
-func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stale bool) (_ *node, apart bool) {
+func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stale bool) *node {
 	// Two nodes' mappings would be as if on two machines, so one that could have any that are stored to is kept.
 	outgrown := func(n *node) bool {
 		return n != nil && !stale && n.flagged() && n.pages.Load() == nil
 	}
 	t := &fs.places
 	if avoided == 0 && !t.someFiles.Load() && !outgrown(fs.nodes.get(a.Ino)) {
-		return fs.nodes.remember(a.Ino, a, dir), false
+		return fs.nodes.remember(a.Ino, a, dir)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -94,7 +93,8 @@ func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stal
 	if outgrown(fs.nodes.get(id)) {
 		id = fs.spareID()
 	}
-	if apart = id == avoided; apart {
+	apart := id == avoided
+	if apart {
 		id = fs.spareID()
 	}
 	n := fs.nodes.remember(id, a, dir)
@@ -110,7 +110,7 @@ func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stal
 		}
 		t.someFiles.Store(true)
 	}
-	return n, apart
+	return n
 }
 
 // sistersOf returns the other nodes of a regular file.

@@ -10,6 +10,8 @@ func (c systemCall) modern() systemCall {
 		return systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: c.args[1]}}
 	case unix.SYS_CREAT:
 		return systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC}}
+	case unix.SYS_RENAME:
+		return systemCall{number: unix.SYS_RENAMEAT, args: [6]uint64{1: c.args[0], 3: c.args[1]}}
 	case unix.SYS_ACCESS:
 		// A 32-bit mount(2) has the same number, and an address in place of the mask.
 		if c.args[1] > unix.R_OK|unix.W_OK|unix.X_OK {
@@ -25,7 +27,7 @@ func (c systemCall) modern() systemCall {
 var replacedBy = map[int]int{
 	unix.SYS_STAT: unix.SYS_NEWFSTATAT, unix.SYS_LSTAT: unix.SYS_NEWFSTATAT, unix.SYS_ACCESS: unix.SYS_FACCESSAT,
 	unix.SYS_READLINK: unix.SYS_READLINKAT, unix.SYS_MKDIR: unix.SYS_MKDIRAT, unix.SYS_MKNOD: unix.SYS_MKNODAT,
-	unix.SYS_RMDIR: unix.SYS_UNLINKAT, unix.SYS_UNLINK: unix.SYS_UNLINKAT, unix.SYS_RENAME: unix.SYS_RENAMEAT,
+	unix.SYS_RMDIR: unix.SYS_UNLINKAT, unix.SYS_UNLINK: unix.SYS_UNLINKAT,
 	unix.SYS_LINK: unix.SYS_LINKAT, unix.SYS_SYMLINK: unix.SYS_SYMLINKAT, unix.SYS_CHMOD: unix.SYS_FCHMODAT,
 	unix.SYS_CHOWN: unix.SYS_FCHOWNAT, unix.SYS_LCHOWN: unix.SYS_FCHOWNAT,
 	// A 32-bit program's rename, renameat and renameat2. No 64-bit call with one of these numbers follows a path.

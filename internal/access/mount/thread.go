@@ -113,6 +113,23 @@ func (t thread) copyMemory(into []byte, from ...ranges.Range) bool {
 	return err == nil && n == len(into)
 }
 
+// pathAt returns a system call's argument, if it can be read.
+func (t thread) pathAt(address uint64) (_ string, ok bool) {
+	const step = 256 // which divides a page, since the next may not be mapped
+	var text []byte
+	for address != 0 && len(text) < unix.PathMax {
+		part := make([]byte, step-address%step)
+		if !t.copyMemory(part, ranges.Of(address, uint64(len(part)))) {
+			break
+		}
+		last, _, ends := bytes.Cut(part, []byte{0})
+		if text, address = append(text, last...), address+uint64(len(part)); ends {
+			return string(text), true
+		}
+	}
+	return "", false
+}
+
 // vector returns the parts of a readv or a writev, or nothing.
 func (t thread) vector(address, count uint64) (parts []ranges.Range) {
 	const iovec, mostParts = 16, 1024

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"maps"
+	"path"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -12,59 +13,98 @@ import (
 // The kernel looks up a rename's two names in turn, and ends the call by itself, with success, if both give one
 // node. They also do if another machine moves the file from the first to the second in between. So the second
 // look-up is then given a node of its own, and the kernel asks. See journal/bugs/X521-two-renames-both-win.md.
+//
+// No other look-up should be, since two nodes do not share mapped pages, a FIFO's buffer or a directory's locks.
 
-// A sighting is what a thread's last look-up found.
+// A sighting is what a look-up found.
 type sighting struct {
-	node, ino uint64
-	dir       uint64 // its inode's number
-	name      string
+	dir      *node
+	name     string
+	removals uint64 // the directory's, when the look-up began
+
+	node, ino uint64 // zero if the name was free
 	ctime     int64
 }
+
+func (s sighting) isAt(dir *node, name string) bool {
+	return s.dir != nil && s.dir.ino == dir.ino && s.name == name
+}
+
+// A trail is a thread's last two sightings. The kernel asks twice about a name that it knew for
+// another node, so either may be of a rename's first name.
+type trail struct{ earlier, last sighting }
 
 // sightings holds each thread's.
 type sightings [64]struct {
 	mu       sync.Mutex
-	byThread map[thread]sighting
+	byThread map[thread]trail
 	pruned   int // how many were left by the last pruning
 }
 
-func (all *sightings) of(t thread) sighting {
+func (all *sightings) of(t thread) trail {
 	s := &all[int(t)%len(all)]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.byThread[t]
 }
 
-func (all *sightings) set(c *call, next sighting) {
+func (all *sightings) add(c *call, next sighting) {
 	s := &all[int(c.thread())%len(all)]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byThread == nil {
-		s.byThread = map[thread]sighting{}
+		s.byThread = map[thread]trail{}
 	}
-	s.byThread[c.thread()] = next
+	s.byThread[c.thread()] = trail{s.byThread[c.thread()].last, next}
 	if len(s.byThread) > 2*s.pruned+16 {
-		maps.DeleteFunc(s.byThread, func(t thread, _ sighting) bool { return c.fs.threads.ThreadEnded(uint32(t)) })
+		maps.DeleteFunc(s.byThread, func(t thread, _ trail) bool { return c.fs.threads.ThreadEnded(uint32(t)) })
 		s.pruned = len(s.byThread)
 	}
 }
 
-// rememberFound is remember for a look-up.
-func (c *call) rememberFound(dir *node, name string, a *wire.Attr, stale bool) *node {
-	last := c.fs.sightings.of(c.thread())
+// rememberFound is remember for a look-up, whose sighting it completes.
+func (c *call) rememberFound(now sighting, a *wire.Attr, stale bool) *node {
+	trail := c.fs.sightings.of(c.thread())
+	first := trail.last
+	if first.isAt(now.dir, now.name) {
+		first = trail.earlier
+	}
 	var avoided uint64
-	if last.mayHaveMovedTo(dir, name, a, stale) && c.systemCall().mayRename() {
-		avoided = last.node
+	if first.ino == a.Ino && c.mayBeRenaming(first, now) && (stale || !c.hasBothNames(first, a)) {
+		avoided = first.node
 	}
-	n, apart := c.fs.rememberApart(avoided, dir, name, a, stale)
-	if !apart { // or else it is still needed: the kernel asks again if it knew the name for another node
-		c.fs.sightings.set(c, sighting{node: n.id, ino: a.Ino, dir: dir.ino, name: name, ctime: a.Ctime})
-	}
+	n := c.fs.rememberApart(avoided, now.dir, now.name, a, stale)
+	now.node, now.ino, now.ctime = n.id, a.Ino, a.Ctime
+	c.fs.sightings.add(c, now)
 	return n
 }
 
-// mayHaveMovedTo is false for two names that are known to have been the file's at one moment.
-func (s sighting) mayHaveMovedTo(dir *node, name string, a *wire.Attr, stale bool) bool {
-	hasBoth := a.Mode&unix.S_IFMT != unix.S_IFDIR && a.Nlink > 1 && a.Ctime == s.ctime && !stale
-	return s.ino == a.Ino && (s.dir != dir.ino || s.name != name) && !hasBoth
+// mayBeRenaming reports whether two look-ups may be those of one rename's names.
+func (c *call) mayBeRenaming(from, to sighting) bool {
+	// A rename has the directory locked from before its look-ups, so this mount can have taken no name from it since.
+	if from.isAt(to.dir, to.name) || from.removals != from.dir.removals.Load() {
+		return false
+	}
+	in := c.systemCall()
+	if !in.mayRename() {
+		return false
+	}
+	mayEndIn := func(address uint64, name string) bool {
+		c.stepAside() // the memory may have to be paged in
+		whole, ok := c.thread().pathAt(address)
+		return !ok || path.Base(whole) == name
+	}
+	return mayEndIn(in.args[1], from.name) && mayEndIn(in.args[3], to.name)
+}
+
+// hasBothNames reports whether a file that has just been found is known to have had an earlier sighting's name at that moment too.
+func (c *call) hasBothNames(first sighting, a *wire.Attr) bool {
+	if a.Mode&unix.S_IFMT == unix.S_IFDIR || a.Nlink < 2 {
+		return false
+	}
+	if a.Ctime == first.ctime {
+		return true
+	}
+	again, stale, err := c.lookup(first.dir, first.name)
+	return err == nil && !stale && again.Ino == a.Ino && again.Ctime == a.Ctime
 }

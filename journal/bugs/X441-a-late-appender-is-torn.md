@@ -6,4 +6,4 @@
 - **Fix:** Only a descriptor that cannot write uses the page cache for that reason.
 - **Test:** `TestX441...`, in `test/posix`.
 - **Cost:** Such a caller's read through a descriptor that can write pins its buffer again, as in release 0.1.0: [X30](X30-pins-that-the-mount-cannot-see.md).
-- **Left:** Before Linux 6.6 every descriptor that is opened without `O_APPEND` uses the page cache.
+- **Left:** Before Linux 6.6 every descriptor that is opened without `O_APPEND` uses the page cache: [X564](X564-an-append-through-the-page-cache.md).

@@ -59,8 +59,19 @@ func TestX203AMountThatCannotSeeItsCallersIsStillRight(t *testing.T) {
 func TestX441ADescriptorThatIsMadeToAppendDoesNotTearRecords(t *testing.T) {
 	t.Parallel()
 	gridtest.Long(t)
+	appendAfterFcntl(t, startWithBlindMount(t))
+}
+
+func TestX564AnAppendThroughThePageCacheDoesNotTearRecords(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	appendAfterFcntl(t, twins{g.AddMount(gridtest.South, "--old-kernel"), g.Mount(gridtest.North)})
+}
+
+func appendAfterFcntl(t *testing.T, mounts twins) {
 	const size, records = 3000, 120
-	file := startWithBlindMount(t).fresh(t).join("log")
+	file := mounts.fresh(t).join("log")
 	save(t, file.here, "")
 	var writers errgroup.Group
 	for i, path := range file.both() {

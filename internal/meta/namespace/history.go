@@ -174,7 +174,8 @@ func (c *call) keepEntry(p place, why ending) error {
 	case project.VersionsSince == 0:
 		return nil
 	case until-from < spacing(project):
-		if allowed := n.kept.spend(c.env.Now, spacing(project), quickReplacements); !allowed {
+		// Versions spend from the same bucket, so one that was kept under this name has paid for it too.
+		if allowed := n.kept.spend(c.env.Now, spacing(project), quickReplacements); !allowed && n.kept.newest <= from {
 			if err := c.admitQuickName(n, p.dir.project); err != nil {
 				return err
 			}

@@ -184,3 +184,29 @@ func TestX643EveryNameOfABusyFileIsKeptOrItsRenameRefused(t *testing.T) {
 	g.env.Now += int64(time.Minute)
 	c.ok(c.renameOf(name(renames), "p/last"))
 }
+
+func TestX701AFileThatIsOftenRewrittenCanBeRenamedWithTheHistoryHalfFull(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 3)
+	g.keepVersions("p", time.Hour)
+	c.write("p/status", "begun")
+	for i := range quickReplacements + 10 {
+		g.env.Now += int64(time.Millisecond)
+		c.overwrite("p/status", fmt.Sprint("step ", i))
+	}
+
+	project := quota.Charge{Project: c.ref("p").Ino}
+	half := project
+	half.Records = (3*16 + 1<<16) / 2
+	move := func(from, to quota.Charge) {
+		g.finish(func(tx kv.Txn) (bool, error) {
+			return true, quota.Transact(tx, func(tx *quota.Txn) error { tx.Move(from, to); return nil })
+		})
+	}
+	move(project, half)
+	defer move(half, project)
+	c.ok(c.renameOf("p/status", "p/done"))
+	equal(t, "the former entries", g.count(formerTable), 1)
+	c.refused(wire.OverQuota, c.renameOf("p/done", "p/again")) // or a loop would have no bound
+}

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -33,6 +35,38 @@ func heirOf(r kv.Reader, ino uint64, keptFrom, now int64) (uint64, error) {
 		ino = dir.parent
 	}
 	return 0, nil
+}
+
+// heirOfVersion is heirOf for one of a file's versions. A file that has been renamed since may have been put in any
+// project. So that pays only if a split or a dissolution could have brought the file there, and only within its limit.
+func heirOfVersion(r kv.Reader, n *inode, v record, now int64) (uint64, error) {
+	heir, err := heirOf(r, n.parent, v.keptFrom, now)
+	if heir == 0 || n.stamps.named <= v.keptFrom {
+		return heir, err
+	}
+	split, splitErr := liesWithin(r, heir, v.project)
+	dissolved, dissolvedErr := liesWithin(r, v.project, heir)
+	if !split && !dissolved {
+		return 0, cmp.Or(splitErr, dissolvedErr)
+	}
+	err = quota.Charge{Project: heir, Usage: quota.Usage{Bytes: v.bytes}}.FitsWithoutGrace(r.Get)
+	if wire.KindOf(err) == wire.OverQuota {
+		return 0, nil
+	}
+	return heir, err
+}
+
+func liesWithin(r kv.Reader, ino, top uint64) (bool, error) {
+	for climbed := 0; ino != top && ino != wire.RootIno && climbed < maxClimbed; climbed++ {
+		dir, err := loadInode(r, ino)
+		if err == wire.Gone {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		ino = dir.parent
+	}
+	return ino == top, nil
 }
 
 // passTo gives a record to another project. The caller stores it.

@@ -93,3 +93,45 @@ func TestX600WhatIsPutInAnotherProjectBringsItNoPast(t *testing.T) {
 		equal(t, "whether the history of "+name+" is whole", c.ok(&wire.HistoryQuery{Dir: c.ref("long/" + name)}).History.Since <= lacks, false)
 	}
 }
+
+func TestX702ARenameDoesNotShortenTheStayOfAFilesVersions(t *testing.T) {
+	for _, how := range []string{"split", "dissolved", "full"} {
+		t.Run(how, func(t *testing.T) {
+			g := newGrid(t)
+			c := g.root
+			g.project("p", 0, 0)
+			g.keepVersions("p", time.Minute)
+			if how == "dissolved" {
+				g.project("p/sub", 0, 0)
+			} else {
+				c.create("p/sub", typeDir|0o777)
+			}
+			c.write("p/sub/notes", "old")
+			g.env.Now += int64(2 * time.Second)
+			c.overwrite("p/sub/notes", "new")
+			want := "old"
+			switch how {
+			case "dissolved":
+				change := c.projectOf("p/sub")
+				change.Dissolve = true
+				c.ok(change)
+				g.keepVersions("p", time.Hour)
+			case "full": // the file might have been moved in, to get round the limit
+				change := c.projectOf("p/sub")
+				change.MaxBytes = new(int64(4))
+				c.ok(change)
+				want = ""
+				fallthrough
+			default:
+				g.keepVersions("p/sub", time.Hour)
+			}
+			g.env.Now += int64(2 * time.Second)
+			c.ok(c.renameOf("p/sub/notes", "p/sub/renamed"))
+
+			g.expireAfter(30 * time.Minute)
+			equal(t, "the versions", c.versionsOf("p/sub/renamed"), want)
+			g.expireAfter(31 * time.Minute)
+			equal(t, "what is left", g.count(versionTable)+g.count(expiryTable), 0)
+		})
+	}
+}

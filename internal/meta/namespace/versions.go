@@ -335,8 +335,8 @@ func expireVersion(tx *quota.Txn, key, value []byte, now int64, isDue func(recor
 	if err != nil {
 		return err
 	}
-	if !n.reclaiming && !n.isOrphan() && n.stamps.named <= v.keptFrom { // one that was moved since may have been put in any project
-		if heir, err := heirOf(tx, n.parent, v.keptFrom, now); err != nil {
+	if !n.reclaiming && !n.isOrphan() {
+		if heir, err := heirOfVersion(tx, n, v.record, now); err != nil {
 			return err
 		} else if heir != 0 {
 			v.passTo(tx, key, heir)

@@ -187,9 +187,7 @@ func (r *Replica) unfit(now time.Duration) string {
 	return ""
 }
 
-// awaited returns the voters that may alone know of a later membership, and have yet to tell. A site's
-// time alone is on record only there and at the witness, so that is needed once both its servers have
-// restarted. If every server has, any of them may have rejoined since the others' disks were backed up.
+// awaited returns the voters that may alone know of a later membership, and have yet to tell.
 func (r *Replica) awaited(now time.Duration) membership.Set {
 	var vouched, told membership.Set
 	for member := range membership.ID(membership.Voters) {
@@ -204,14 +202,22 @@ func (r *Replica) awaited(now time.Duration) membership.Set {
 	return mustTell(membership.InSync(r.voter.Latest()), vouched&membership.Servers) &^ told
 }
 
+// mustTell returns the voters that must be heard before an election. A vouched server may have been dropped
+// unawares, by a majority that has since restarted on old disks or is away. So unless the vouched servers are a
+// majority, the witness is needed, and while one site is listed that is enough: no membership follows without it.
+// With both listed, a lone vouched server needs its neighbour too, since the other site's disks may be from a
+// backup. If no server is vouched for, any of them may have rejoined since the others' disks were backed up.
 func mustTell(inSync, vouched membership.Set) (voters membership.Set) {
-	if vouched.Sites() != wire.BothSites {
+	if !vouched.IsMajority() {
 		voters = voters.With(membership.Witness)
 	}
-	if vouched == 0 && inSync.Sites() == wire.BothSites {
-		voters |= membership.Servers
+	if inSync.Sites() != wire.BothSites || vouched.Count() > 1 {
+		return voters
 	}
-	return voters
+	for lone := range vouched.All() {
+		return voters.With(lone.Neighbour())
+	}
+	return voters | membership.Servers
 }
 
 // compareJournals names an in-sync server with a newer journal, if one is known.

@@ -28,7 +28,7 @@
 //   - A server that has restarted may have an old disk. It becomes primary only
 //     if its journal is the newest among the in-sync servers that it can reach,
 //     and those are all of them, or include one that has not restarted.
-//   - Once both of a site's servers have restarted, nobody is elected before the witness is heard.
+//   - Unless three servers are vouched for, nobody is elected before the witness is heard.
 //   - A follower refuses older epochs, and cuts only records that conflict.
 //   - A journal with commits that the primary lacks is never cut or overwritten. It is
 //     set aside if an operator has given it up, and until then it stops the grid.

@@ -330,9 +330,13 @@ func TestReadLeasesEndWithTheWriteLease(t *testing.T) {
 
 func TestARestartedVoterWaitsOutItsPromise(t *testing.T) {
 	tell(t, func(s story) {
+		// Two servers must run on, or nobody could be elected without N1. So their promises
+		// are made to end early, and N1's lease rests on those of the two that restart.
+		s.Cut(Northgate.Without(N2), membership.Set(0).With(N2).With(S1))
+		s.Run(membership.Lease / 2)
 		s.Pause(N1)
-		// These are a majority. N2 runs on, or nobody could be elected without N1's journal.
-		for _, member := range []membership.ID{S1, S2, W} {
+		s.Heal()
+		for _, member := range []membership.ID{S2, W} {
 			s.Kill(member)
 			s.Start(member)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -127,11 +128,33 @@ with open("result", "w") as f: f.write("late")'`},
 // The process that took the lock has gone, and the mount cannot see that the shell has its descriptor.
 func TestX560ALostLockStopsAJobWhoseDescriptorsAreHidden(t *testing.T) {
 	mount := func(g *gridtest.Grid) string { return g.AddMountThatCannotTrace(gridtest.South) }
-	finds := func(other twins) error { // this process is as hidden as the job, and so can save nothing there
-		err := os.WriteFile(other.there, nil, 0o644)
-		return errors.Join(err, unix.Access(other.here, unix.R_OK))
-	}
 	loseLocksOn(t, mount, finds, []lockedJob{{name: "a subshell", script: `cd "$1"; (flock 9; ` + pause + `echo late >result) 9<lock`}})
+}
+
+// finds saves nothing on the mount, as this process is as hidden from it as the job.
+func finds(other twins) error {
+	err := os.WriteFile(other.there, nil, 0o644)
+	return errors.Join(err, unix.Access(other.here, unix.R_OK))
+}
+
+func loseLockAsAnotherUser(t *testing.T, mount func(*gridtest.Grid) string) {
+	gridtest.Need(t, "setpriv")
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "it needs root, to become another user")
+	}
+	job := `setpriv --reuid=1234 sh -c 'echo late >result'; true`
+	loseLocksOn(t, mount, finds, []lockedJob{{name: "a subshell", script: `cd "$1"; chmod a+rwX . result; (flock 9; ` + pause + job + `) 9<lock`}})
+}
+
+func TestX720ALostLockStopsAHiddenJobThatBecomesAnotherUser(t *testing.T) {
+	loseLockAsAnotherUser(t, func(g *gridtest.Grid) string { return g.AddMountThatCannotTrace(gridtest.South) })
+}
+
+func TestX721SoDoesOneOnAMountThatCannotSeeItsCallers(t *testing.T) {
+	knownbug.Open(t, "X721")
+	loseLockAsAnotherUser(t, func(g *gridtest.Grid) string {
+		return g.AddMountWith(&unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South)
+	})
 }
 
 // loseLocks has each job take a lock, and lose it in a cut. Another is given it, and saves a result, which must stay.

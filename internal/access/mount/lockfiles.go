@@ -24,11 +24,12 @@ const (
 // A lockFile is an exclusive lock on a whole file, and who took it.
 type lockFile struct {
 	*files.Guard
-	owner uint64
-	flock bool
-	ino   uint64
-	uid   uint32
-	taker uint32 // the process; zero if it could not be seen
+	owner  uint64
+	flock  bool
+	ino    uint64
+	uid    uint32
+	taker  uint32 // the process; zero if it could not be seen
+	parent uint32 // the taker's, from which it may have had the descriptor
 
 	mu       sync.Mutex
 	searched map[process]bool // whether each had the file open
@@ -60,8 +61,8 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 		return // it has asked again for what it has
 	}
 	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
-		taker, _ := c.fs.processOf(c.from.Pid)
-		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, ino: f.node.ino, uid: c.from.Uid, taker: taker})
+		taker, parent := c.fs.processOf(c.from.Pid)
+		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, ino: f.node.ino, uid: c.from.Uid, taker: taker, parent: parent})
 		c.fs.lockFilesTaken.Add(1)
 	}
 }
@@ -109,10 +110,14 @@ func (c *call) locksOver(wanted func(*files.Guard) bool) (over files.Guards) {
 		return nil
 	}
 	lineage := c.lineage()
-	// Such a caller may have any lock's descriptor, so all that its user holds count.
+	descendsFrom := func(id uint32) bool {
+		return slices.ContainsFunc(lineage, func(p *ancestor) bool { return p.id == id })
+	}
+	// Such a caller may have any lock's descriptor, so all that its user holds count. It may have
+	// changed its user since, and so do those that a child of one of its ancestors took.
 	hidden := c.from.Pid == 0 || c.fs.mapped.device != "" && !c.thread().showsDescriptors()
 	for _, l := range locks {
-		works := hidden && c.from.Uid == l.uid || slices.ContainsFunc(lineage, func(p *ancestor) bool { return p.id == l.taker })
+		works := descendsFrom(l.taker) || hidden && (c.from.Uid == l.uid || descendsFrom(l.parent))
 		if works || slices.ContainsFunc(lineage, l.isOpenIn) {
 			over = append(over, l.Guard)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -105,6 +106,30 @@ func TestX581APromotionKeepsTheContentsOfARejoinThatTheVotersHaveForgotten(t *te
 	g.Start(gridtest.North)
 	g.WaitHealthy()
 	wantPhrases(t, g.Run("status"), "twinfs node release northgate", "twinfs node release southmere")
+}
+
+// As X581, but the neighbour and the witness come back on backups from before the rejoin.
+func TestX740APromotionKeepsTheContentsOfARejoinThatBackupsHaveUndone(t *testing.T) {
+	knownbug.Open(t, "X740")
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.Run("mode", "single-site", gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	time.Sleep(2 * time.Second) // for Southmere to hear of it; otherwise this is X528's case
+	g.Kill("southmere-meta1")
+	g.SaveDisk("southmere-meta2", "dropped")
+	g.SaveDisk("witness", "dropped")
+	g.Run("mode", "two-site")
+	g.WaitFor("two-site mode", inMode(status.TwoSite))
+	g.must(g.north.WriteFile(g.ctx, "both", noise(1<<20), 0o644))
+	g.Kill(gridtest.North)
+	g.Rollback("southmere-meta2", "dropped")
+	g.Rollback("witness", "dropped")
+	g.Start("southmere-meta1", "southmere-meta2", "witness")
+	time.Sleep(2 * time.Second) // for them to hear from each other; otherwise this is M4's case
+	g.promote(gridtest.South, gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	wantPhrases(t, g.Run("status"), "twinfs node release southmere")
 }
 
 func (g *copyGrid) promote(site, lose string) {

@@ -104,6 +104,33 @@ func TestX640ASyncsRevocationsOutlastARestore(t *testing.T) {
 	}
 }
 
+func TestX741ANamesakeDoesNotGetADepartedUsersAccountAfterARestore(t *testing.T) {
+	knownbug.Open(t, "X741")
+	gridtest.Long(t)
+	g, dir := startCopyGrid(t, "--stores=2"), t.TempDir()
+	sync := func(users string) {
+		g.must(os.WriteFile(dir+"/passwd", []byte(users), 0o600))
+		g.must(os.WriteFile(dir+"/group", []byte("staff:x:2000:\n"), 0o600))
+		g.Run("user", "sync", "hr", "--passwd", dir+"/passwd", "--group", dir+"/group", "--allow-removals=1")
+	}
+	sync("ada:x:1001:2000::/:/bin/sh\n")
+	g.Run("credential", "issue", "user/ada")
+	g.must(os.WriteFile(dir+"/diary", []byte("private"), 0o600))
+	g.Run("--credential=ada", "cp", dir+"/diary", "twinfs:/diary")
+	g.Run("backup", dir+"/backup")
+	sync("ada:x:1003:2000::/:/bin/sh\n")
+	g.Run("credential", "issue", "user/ada", "--out", dir+"/before.pem")
+	wantRefusal(t, g.Grid, "permission denied", "--credential="+dir+"/before.pem", "cat", "/diary")
+
+	g.startAgainFrom(dir + "/backup")
+	if _, err := g.Try("credential", "issue", "user/ada", "--out", dir+"/after.pem"); err != nil {
+		return // to refuse until the next sync would be right too
+	}
+	if text, err := g.Try("--credential="+dir+"/after.pem", "cat", "/diary"); err == nil {
+		t.Errorf("the namesake read %q", text)
+	}
+}
+
 func TestX641AStoreThatWasRevokedCanBeReplaced(t *testing.T) {
 	gridtest.Long(t)
 	const victim = "northgate-store1"

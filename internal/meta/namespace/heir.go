@@ -11,49 +11,58 @@ import (
 // Adoption follows names, so it leaves a tree's trash and history with the project of their time. Each part
 // of those is adopted only when it is due there, and only if the project that has the tree now keeps it longer.
 
-// heirOf returns the project that takes over what has been kept of a directory since a time, or zero if none does.
-// A directory that has come out of the trash since may have been put in any project, which is not to pay for its past.
-func heirOf(r kv.Reader, ino uint64, keptFrom, now int64) (uint64, error) {
-	for range maxClimbed {
-		dir, err := loadInode(r, ino)
-		switch {
-		case err == wire.Gone:
-			return 0, nil
-		case err != nil:
-			return 0, err
-		case dir.stamps.born > keptFrom:
-			return 0, nil
-		case dir.isTop():
-			account, err := quota.Load(r.Get, quota.Project(ino))
-			if err != nil || !account.Trash || keptFrom < now-account.Retention {
-				return 0, err
-			}
-			return ino, nil
-		case ino == wire.RootIno:
-			return 0, nil
-		}
-		ino = dir.parent
-	}
-	return 0, nil
+// A legacy is something that a project has kept of a directory, and that is due there.
+type legacy struct {
+	dir, project uint64
+	keptFrom     int64
+	usage        quota.Usage
+	moved        bool // it has been renamed since
 }
 
-// heirOfVersion is heirOf for one of a file's versions. A file that has been renamed since may have been put in any
-// project. So that pays only if a split or a dissolution could have brought the file there, and only within its limit.
-func heirOfVersion(r kv.Reader, n *inode, v record, now int64) (uint64, error) {
-	heir, err := heirOf(r, n.parent, v.keptFrom, now)
-	if heir == 0 || n.stamps.named <= v.keptFrom {
-		return heir, err
+// heirOf returns the project that takes over a legacy, or zero if none does. What has been renamed since, or is below
+// a directory that was made or came out of the trash since, may have been put in any project. So that pays
+// only if a split or a dissolution could have brought it there, and only within its limit.
+func heirOf(r kv.Reader, l legacy, now int64) (uint64, error) {
+	heir, born, err := projectAbove(r, l.dir)
+	if heir == 0 {
+		return 0, err
 	}
-	split, splitErr := liesWithin(r, heir, v.project)
-	dissolved, dissolvedErr := liesWithin(r, v.project, heir)
+	account, err := quota.Load(r.Get, quota.Project(heir))
+	if err != nil || !account.Trash || l.keptFrom < now-account.Retention {
+		return 0, err
+	}
+	if !l.moved && born <= l.keptFrom {
+		return heir, nil
+	}
+	split, splitErr := liesWithin(r, heir, l.project)
+	dissolved, dissolvedErr := liesWithin(r, l.project, heir)
 	if !split && !dissolved {
 		return 0, cmp.Or(splitErr, dissolvedErr)
 	}
-	err = quota.Charge{Project: heir, Usage: quota.Usage{Bytes: v.bytes}}.FitsWithoutGrace(r.Get)
+	err = quota.Charge{Project: heir, Usage: l.usage}.FitsWithoutGrace(r.Get)
 	if wire.KindOf(err) == wire.OverQuota {
 		return 0, nil
 	}
 	return heir, err
+}
+
+// projectAbove returns the project that has a directory now, or zero, and the latest birth on the way to it.
+func projectAbove(r kv.Reader, ino uint64) (project uint64, born int64, err error) {
+	for range maxClimbed {
+		dir, err := loadInode(r, ino)
+		if err == wire.Gone {
+			break
+		} else if err != nil {
+			return 0, 0, err
+		}
+		if born = max(born, dir.stamps.born); dir.isTop() {
+			return ino, born, nil
+		} else if ino == wire.RootIno {
+			break
+		}
+		ino = dir.parent
+	}
+	return 0, 0, nil
 }
 
 func liesWithin(r kv.Reader, ino, top uint64) (bool, error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func (g *grid) expireAfter(d time.Duration) {
@@ -134,4 +135,53 @@ func TestX702ARenameDoesNotShortenTheStayOfAFilesVersions(t *testing.T) {
 			equal(t, "what is left", g.count(versionTable)+g.count(expiryTable), 0)
 		})
 	}
+}
+
+func TestX742ARenamedFileKeepsItsVersionsInANewProjectThatIsFull(t *testing.T) {
+	knownbug.Open(t, "X742")
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepVersions("p", time.Minute)
+	c.create("p/sub", typeDir|0o777)
+	for _, name := range []string{"p/sub/unmoved", "p/sub/notes"} {
+		c.write(name, "old")
+		g.env.Now += int64(2 * time.Second)
+		c.overwrite(name, "new")
+	}
+	change := c.projectOf("p/sub")
+	change.MaxBytes = new(int64(7))
+	c.ok(change)
+	g.keepVersions("p/sub", time.Hour)
+	g.env.Now += int64(2 * time.Second)
+	c.ok(c.renameOf("p/sub/notes", "p/sub/renamed"))
+
+	g.expireAfter(30 * time.Minute)
+	equal(t, "the versions of the file that kept its name", c.versionsOf("p/sub/unmoved"), "old")
+	equal(t, "the versions of the renamed file", c.versionsOf("p/sub/renamed"), "old")
+}
+
+func TestX743AMoveIntoANewDirectoryDoesNotShortenWhatIsKept(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepVersions("p", time.Minute)
+	c.create("p/sub", typeDir|0o777)
+	c.create("p/sub/dir", typeDir|0o777)
+	c.write("p/sub/notes", "old")
+	gone := c.create("p/sub/dir/gone", typeDir|0o777)
+	g.env.Now += int64(2 * time.Second)
+	c.overwrite("p/sub/notes", "new")
+	c.ok(c.removeOf("p/sub/dir/gone", true))
+	g.keepVersions("p/sub", time.Hour)
+	g.env.Now += int64(2 * time.Second)
+	c.create("p/sub/new", typeDir|0o777)
+	c.ok(c.renameOf("p/sub/notes", "p/sub/new/notes"))
+	c.ok(c.renameOf("p/sub/dir", "p/sub/new/dir"))
+
+	g.expireAfter(30 * time.Minute)
+	equal(t, "the versions", c.versionsOf("p/sub/new/notes"), "old")
+	c.ok(c.restoreOf(gone, "p/sub/back"))
+	g.expireAfter(31 * time.Minute)
+	equal(t, "what is left", g.count(versionTable)+g.count(expiryTable), 0)
 }

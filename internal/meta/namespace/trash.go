@@ -115,7 +115,7 @@ func Expire(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 		if err != nil || !n.trashed() || n.deleted >= env.Now-project.Retention {
 			return err
 		}
-		heir, err := heirOf(tx, n.parent, n.deleted, env.Now)
+		heir, err := heirOf(tx, legacy{dir: n.parent, project: n.project, keptFrom: n.deleted, usage: n.charge().Usage}, env.Now)
 		switch {
 		case err != nil:
 			return err

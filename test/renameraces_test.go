@@ -132,3 +132,30 @@ func TestX562ARenameThatIsOvertakenBetweenTwoLookUpsOfItsTargetFails(t *testing.
 		}
 	}
 }
+
+// Which rename must begin first for that depends on the machine, so this gives each a range of leads.
+func TestX562OnlyOneOfTwoMountsWinsARenameToANameThatOneKnew(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.NeedFUSE(t)
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	here, there := g.Mount(gridtest.South), g.Mount(gridtest.North)
+	for i := range 200 {
+		from, to := fmt.Sprint("/", i, ".new"), fmt.Sprint("/", i, ".taken")
+		succeed(t, errors.Join(os.WriteFile(there+from, nil, 0o644), os.WriteFile(there+to, nil, 0o644)))
+		_, err := os.Stat(here + to)
+		succeed(t, errors.Join(err, os.Remove(there+to)))
+		lead := time.Duration(i-80) * 50 * time.Microsecond
+		var rivals error
+		var rival sync.WaitGroup
+		rival.Go(func() {
+			time.Sleep(-lead)
+			rivals = unix.Rename(there+from, there+to)
+		})
+		time.Sleep(lead)
+		err = unix.Rename(here+from, here+to)
+		if rival.Wait(); err == nil && rivals == nil {
+			t.Errorf("two renames of %s both succeeded", from)
+		}
+	}
+}

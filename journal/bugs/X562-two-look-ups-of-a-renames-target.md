@@ -4,5 +4,5 @@
 - **Showed:** both got 0 in 2 or 3 of 100 races for a name that had been another file's.
 - **Cause:** the kernel checks what it knew of the target, and then looks it up afresh. The first of those made the mount forget the source.
 - **Fix:** the mount keeps each thread's last two look-ups.
-- **Test:** `TestX562ARenameThatIsOvertakenBetweenTwoLookUpsOfItsTargetFails`.
+- **Test:** `TestX562...`. The one with two mounts meets the race far more often.
 - **Cost:** none.

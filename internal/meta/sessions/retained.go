@@ -108,7 +108,8 @@ func (m *Manager) Retains(ctx context.Context, store uint32, d catalog.Dead) boo
 	return false
 }
 
-// Pins reports whether a dead copy may be in the layout of a handle that stays at its generation.
+// Pins reports whether a dead copy may be in the layout of a handle that stays at its generation. A session
+// that has not reported since a failover does not count, or any command that was killed would pin everything.
 func (m *Manager) Pins(d catalog.Dead) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -117,7 +118,7 @@ func (m *Manager) Pins(d catalog.Dead) bool {
 			return true
 		}
 	}
-	return !m.surveyed || m.silent > 0
+	return !m.surveyed
 }
 
 // purposes lists those who want a copy, unless some have yet to say what they hold.

@@ -13,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 const (
@@ -150,5 +151,27 @@ func TestX580OnlyAPinnedHoldPinsTheCopiesOfItsLayout(t *testing.T) {
 	}
 	if listed, older, unpinned := pins(r.hers, 6), pins(r.hers, 5), pins(r.mallorys, 6); !listed || older || unpinned {
 		t.Errorf("pinned are a copy in the layout: %v; an older one: %v; another file's: %v", listed, older, unpinned)
+	}
+}
+
+func pinnedWithASessionUnreported(t *testing.T) bool {
+	r := newQuotaRig(t)
+	r.mu.Lock()
+	r.silent++
+	r.mu.Unlock()
+	return r.Pins(catalog.Dead{BlobName: catalog.BlobName{Ino: r.hers}, Version: 6})
+}
+
+func TestX557ASessionThatHasNotReportedPinsNothing(t *testing.T) {
+	if pinnedWithASessionUnreported(t) {
+		t.Error("a command that was killed before a failover keeps every store from being removed")
+	}
+}
+
+// The two cannot be told apart, so a fix must record pinned holds where a failover keeps them.
+func TestX558AReaderThatIsSilentThroughAFailoverPinsItsCopies(t *testing.T) {
+	knownbug.Open(t, "X558")
+	if !pinnedWithASessionUnreported(t) {
+		t.Error("the store may be removed from under it")
 	}
 }

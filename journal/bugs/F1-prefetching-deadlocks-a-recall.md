@@ -1,5 +1,7 @@
 # F1. A mapper that prefetches deadlocked the whole mount
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** With dirty mapped pages, a write from another mount and a loop of `posix_fadvise(WILLNEED)`, the program hung for good, and so did every other reader of pages.
 **Cause.** Page reads waited for the recalled lease to end. Reading ahead filled the kernel's 1,024 background requests, and the lease could end only after a write-back, which needs one.
 **Fix.** Only 256 reads, over all files, wait that long. The others are served under the old lease once taking its pages back has lasted 50 ms, and a further round takes those back too.

@@ -1,5 +1,7 @@
 # F11. Bytes that were read into a shared mapping vanished
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** Workers filled a mapped file by `read(input, mapping)`. Every call succeeded, and whole pages stayed zero.
 **Cause.** A direct read pins its buffer before the mount hears of it. `invalidate_inode_pages2` takes pages out of a file whether or not they are pinned, and the reply then went to pages that nothing writes back.
 **Fix.** Before it answers such a read, the mount looks in `/proc` for where the buffer lies. What is bound for a mapping of its own files it writes and saves there itself (`mount/pinned.go`).

@@ -1,5 +1,6 @@
 # F2. Dropped bytes were forgotten, and a later fsync succeeded
 
+- **Found by** the review of 0f0cbb5.
 - **Showed:** A PostgreSQL backend exited during a cut. The checkpointer's `fsync` succeeded afterwards, and 18,120 of 20,000 committed rows were gone. A rename also published an empty file after a child's close had used up the report.
 - **Cause:** A loss was kept only in the writer's handle, and any close counted as its report.
 - **Fix:** `files/losses.go` keeps losses by inode, beyond the vnode's life, as Linux's `errseq_t` does. Only an `fsync` marks one as seen. A rename or link fails while a failed writer is open.

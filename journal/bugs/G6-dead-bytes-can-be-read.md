@@ -1,5 +1,6 @@
 # G6 = S11: bytes that were cut off or overwritten stay readable
 
+- **Found by** the review of 0f0cbb5.
 - **Seen:** a modified client read a secret that had been removed before its file was made public.
 - **Cause:** a grant covered the whole of each of a file's blobs, and a layout brought an inline blob whole.
 - **Fix:** a grant lists the ranges that were unused when the file was opened, stores refuse them, and inline ones are blanked. A renewal hides no more than the grant that it renews, so a reader of an older generation goes on. A blob that is wholly unused needs its checksum, as with versions.

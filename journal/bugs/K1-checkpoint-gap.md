@@ -1,5 +1,7 @@
 # K1 = P2. After more than 16 absences a flagged read undid a save made in sync
 
+**Found by** earlier reviews, and reproduced by that of 0f0cbb5.
+
 **Showed.** A cut-off site gave a file as it was before a save that had been confirmed at both sites.
 
 **Cause.** The search for an older generation stepped over a missing checkpoint: one dropped as the 17th or as damaged, or one that could not be made.

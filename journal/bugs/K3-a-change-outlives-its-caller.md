@@ -1,5 +1,6 @@
 # K3. A change whose caller had gone overwrote a later save
 
+- **Found by** earlier reviews, and reproduced by that of 0f0cbb5.
 - **Showed.** A job hung in `> file` behind a cut, was killed, and was run again at the other site. When the link healed, the file was emptied. A Go program whose context ended did the same.
 - **Cause.** The client went on vouching for the change: it renewed its echo, and sent it again on a new stream. Saves and creations ran in the background, and never heard that their callers had left.
 - **Fix.** A change whose context ends is *withdrawn*. Every batch lists the withdrawn ids beside its echo, so the primary learns of them before any echo could revive them.

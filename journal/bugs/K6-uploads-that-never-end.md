@@ -1,5 +1,6 @@
 # K6: uploads that never ended counted nowhere
 
+- **Found by** earlier reviews, and reproduced by that of 0f0cbb5.
 - **Seen:** a user with a quota of 1 MiB and no file filled a site.
 - **Cause:** only uploads that said that they were growing were counted.
 - **Fix:** whole uploads count too, against a limit of the same size. At the limit one of a person's goes on, so that any blob can be saved, and the others wait for it. A second hop never waits: it is refused, and fetched afterwards.

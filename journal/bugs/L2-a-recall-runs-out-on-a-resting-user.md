@@ -1,5 +1,6 @@
 # L2, L3. A recall ran out while its holder's changes were waiting at the primary
 
+- **Found by** the review of 0f0cbb5.
 - **Showed.** A user had just had costly saves. A colleague's look then lost their written-behind `rename` and `mkdir`, and made the same directory (L2). On a strict mount an open file was not found, and `O_EXCL` took its name (L3).
 - **Cause.** The fair queue rested the user's lane, with the holder's changes in it, and the recall's time ran on.
 - **Fix.** The recall of a hold or a delegation does not run out while the primary is keeping its holder waiting: in the queue, for a commit, or by not reading its stream.

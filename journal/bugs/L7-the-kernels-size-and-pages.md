@@ -1,5 +1,7 @@
 # L7, F5, F14. The kernel's size and pages gave wrong answers
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** Zeros beyond the end of a file that had shrunk (L7), zeros in place of appended bytes (F5), and an empty `sendfile` after another site's close (F14).
 
 **Cause.** The mount counted on its replies. In Linux's `fs/fuse` (read at 6.12, and `notify.c` of a later version; tried on 7.3):

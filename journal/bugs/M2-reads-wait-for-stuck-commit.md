@@ -1,5 +1,7 @@
 # M2. Closed files could not be read while a change could not be committed
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** At a sole site whose standby hung, or died while the other site was catching up, reads waited 16 s and gave `EIO`.
 
 **Cause.** The primary kept its lease, so clients never asked for flagged answers, and a current one waits for any pending record that it depends on.

@@ -1,5 +1,7 @@
 # M3. A site on old disks was elected
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** With the other site down and both of a site's metadata disks from a backup, the grid served old files unflagged, and took writes.
 
 **Cause.** A restarted server was content to compare journals with its neighbour, from the same backup. The only other guard, the newest commit that the voters pass round, was in memory alone.

@@ -1,5 +1,7 @@
 # M4. A promotion destroyed files that the promoted site had
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** The order went to a server that had been out of sync, whose neighbour started a moment later and voted for it. The neighbour's newer journal was set aside, and the stores deleted the bytes.
 
 **Cause.** A forced bid looked for a newer journal only at the other site, and only when the order came.

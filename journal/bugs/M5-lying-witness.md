@@ -1,5 +1,7 @@
 # M5. One lie from the witness stopped the grid for good
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** After the witness had told of the last term, every server crashed at each election. After a conflict through the last epoch, no promotion could end it.
 
 **Cause.** Terms, epochs and conflicts were taken from any voter unchecked, saved and passed on, and then wrapped round.

@@ -1,5 +1,7 @@
 # O1. A burst of small files on a full link dropped the far site
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** With nothing cut, most closes of a burst succeeded with the file at one site.
 
 **Cause.** A follower was "too slow" 8 s after a record was numbered, though it was acknowledging all the while. The journal's window can hold more than 8 s of a narrow link.

@@ -1,5 +1,7 @@
 # O12. A site's return made a slow but working grid read-only
 
+**Found by** the review of 0f0cbb5.
+
 **Showed.** With a second for each sync at the lease holder, nearly every change gave `EROFS` from when the other site came back.
 
 **Cause.** The membership was saved under the lock that gossip needs, so the primary fell silent and lost its lease. The two servers then outbid each other for ever.

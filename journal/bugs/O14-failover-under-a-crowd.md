@@ -1,5 +1,7 @@
 # O14. One failover under a caching crowd causes more (open)
 
+**Found by** the review of 0f0cbb5.
+
 **Shows.** With 990 clients that each cache 1,024 directories, and servers with a quarter of a processor, one kill moves the epoch on about ten times.
 
 **Cause.** Each new epoch empties every cache, and the refill shares Go's run queue with the voter.

@@ -1,5 +1,6 @@
 # O4 = O15: busy metadata servers were taken for dead ones
 
+- **Found by** the review of 0f0cbb5.
 - **Showed:** a new client got `EIO` after 4 s and `EROFS` after 5 s from servers that were only slow to come to its connection. CI met that too, and `EROFS` during a slow restore or election.
 - **Cause:** only a whole message counted as a sign of life. The servers' own limiter keeps a client waiting for 3 s and then turns it away, and the client came straight back.
 - **Fix:** the transport reports a refusal and an accepted connection (`transport.Pulse`), and a client that is turned away backs off for up to 4 s.

@@ -1,5 +1,6 @@
 # O5 = P6: stores that were only slow gave EIO
 
+- **Found by** the review of 0f0cbb5.
 - **Showed:** 901 of 1,000 new clients failed to read a file from busy stores that were listed as up. Saves failed after 15 s.
 - **Cause:** a store is given up after 1.5 s of silence, and every such try used up a read's 4 s or a save's 15. Only a refusal of the handshake counted as life, and only for reads.
 - **Fix:** tries cost none of that patience while a store that matters is only slow (`storeclient/slow.go`): it takes connections, and has lately turned the client away, or answered after being given up,

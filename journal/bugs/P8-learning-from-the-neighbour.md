@@ -1,5 +1,7 @@
 # P8. A restarted server learned nothing from its neighbour
 
+**Found by** the audit of 0f0cbb5.
+
 **Showed.** At a cut-off site a server came back and ran beside its neighbour, which had everything. When that died, files confirmed at both sites were old or absent, flagged.
 
 **Cause.** Only a primary sent records.

@@ -1,5 +1,6 @@
 # S10. A close that waited for a copy succeeded when it gave up
 
+- **Found by** the review of 0f0cbb5.
 - **Showed:** A file that was synced during an outage was closed after it. The close waited for the copy, lost its primary or its patience, and returned 0 with the file at one site.
 - **Cause:** `reconfirm` turned every error but `NeedsRepair` into success, and asked nothing of a primary that it could not reach.
 - **Fix:** `files/vouch.go`, with S6 and F4. A close or `fsync` succeeds on a primary's fresh word, and on one other proof only: with no primary in reach, a server shows that the sites are parted and that this generation had reached both.

@@ -1,5 +1,6 @@
 # S6. An fsync through a new descriptor vouched for a single-site file
 
+- **Found by** the review of 0f0cbb5.
 - **Showed:** `sync FILE` succeeded in 3 ms with both sites up, and the file was then lost with its one site.
 - **Cause:** Only a handle that had itself written asked the primary, and the primary checked only for a writer.
 - **Fix:** The confirmation belongs to the vnode. Every `fsync`, and every close of a descriptor that can write, saves all of the vnode's work and asks unless a save of bytes has just been confirmed. The primary checks for readers too. The client asks in single-site mode as well, since its news of the mode may be old.

@@ -1,5 +1,6 @@
 # T1. `twinfs rm -r results` on a mount removed `/results`
 
+- **Found by** the review of 0f0cbb5.
 - **Showed:** inside a mount, `rm`, `mv` and `find` acted on a tree at the top of the grid.
 - **Cause:** `gridPath` put a slash before any relative path.
 - **Fix:** commands that take the grid's paths refuse a relative one on a mount, and an absolute one that is another file there, and say what to write (`checkGridPaths`).

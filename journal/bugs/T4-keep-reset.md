@@ -1,5 +1,6 @@
 # T4. `trash on` or `versions on` cut the keeping time to seven days
 
+- **Found by** the review of 0f0cbb5.
 - **Showed:** a trash of 90 days began to expire after 7.
 - **Cause:** the flag's default was always sent.
 - **Fix:** without `--keep`, `QuotaChange.keep_time` has the primary leave a time that the project has, had while its trash was on, or inherits.

@@ -1,5 +1,6 @@
 # X106, X107. A longer keeping time made a gap in a history pass for sampling
 
+- **Found by** a tester of the first fixes.
 - **Showed:** a file that was edited outside its project was rolled back to a draft, once the keeping time had been raised.
 - **Cause:** T8 judged gaps by the present spacing, a thousandth of that time.
 - **Tried first:** a file is sampled only once it has 20 versions, so a gap before that is a true one. That left later gaps, which were X107.

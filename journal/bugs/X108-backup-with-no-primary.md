@@ -1,5 +1,6 @@
 # X108. A backup that was taken with no primary could lose a compacted file
 
+- **Found by** a tester of the first fixes.
 - **Showed:** `backup --from` of a read-only grid succeeded. The grid came back and compacted a file, and after a restore that gave `EIO`. A `--from` server that was behind had the same effect, with no warning.
 - **Cause:** T10's note is a change, which such a grid cannot take, and `--from` did not wait for it.
 - **Fix:** `twinfs backup` succeeds only with a state that has the note. Otherwise it writes nothing, unless the operator accepts the risk by name, with `--unguarded`.

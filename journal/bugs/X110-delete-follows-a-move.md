@@ -1,5 +1,6 @@
 # X110. A DELETE of a tree went on under its new name
 
+- **Found by** a tester of the first fixes.
 - **Showed.** A MOVE of the tree got 201, and a later PUT there 204. The DELETE then removed that file, and got 204 too.
 - **Cause.** The top's inode was checked once, and the tree was then emptied by its inodes.
 - **Fix.** Each removal depends, at the primary, on the top's still having its name. Renaming the tree to a spare name first would make it one step, but the trash would then have it under that name.

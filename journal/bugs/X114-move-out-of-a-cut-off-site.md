@@ -1,5 +1,6 @@
 # X114. A move out of a cut-off site gets an old file, and deletes the new one (fixed for one gateway)
 
+- **Found by** a tester of the first fixes.
 - **Showed.** The requests of `aws s3 mv s3://bucket/key .`: a flagged GET during a cut, and a DELETE once it has healed.
 - **Cause.** Stock tools neither see the flag nor put a condition on their DELETE.
 - **Fix.** Each gateway remembers which state of a file it gave a user flagged (`access/stalereads`). That user's DELETE is held to that state, and gets 412 for any other, until they have read the file afresh or replaced it.

@@ -1,5 +1,7 @@
 # X123. A sole site could resume on backups that lacked its last second of changes
 
+**Found by** a tester of the first fixes.
+
 **Showed.** A site was alone. Both its metadata disks were backed up, a file was saved, and within a second or two the site and the witness all lost power. On the backups the site
 resumed, and did not flag its answers. X360 has the same cause: while the site that was left out still voted, the lease outlived the witness, and single-site saves went on.
 

@@ -1,5 +1,7 @@
 # X125. A restarted server did not learn the last save before a cut
 
+**Found by** a fault test.
+
 **Showed.** P8's test failed on a busy machine: a file that had been confirmed at both sites was absent, flagged.
 
 **Cause.** The cut came after the neighbour's acknowledgement and before the news of the commit. Only committed state was fetched.

@@ -1,5 +1,6 @@
 # X134: one machine under two names counted as two
 
+- **Found by** a tester of the first fixes.
 - **Seen:** by a host's name and its address, which `wire.MachineOf` tells apart. Both copies of a single-site save could then go to that machine.
 - **Cause:** a machine is known only by the host in a node's address (see K2).
 - **Fix:** a node claims its machine under that name as it starts (`Grid.ClaimMachine`). It refuses to run if one of the same site and role runs there under another, and says what to change.

@@ -1,5 +1,6 @@
 # X141. A job that had lost its lock still wrote to a file that was opened before it
 
+- **Found by** a tester of the first fixes.
 - **Showed:** `flock LOCK job >>result` added to the next holder's result. The shell opens that file before the lock is taken.
 - **Cause:** X21 bound a file to locks only at its open.
 - **Fix:** A write binds it to the locks that the writer works under, and is refused if one is lost.

@@ -1,5 +1,6 @@
 # X146. The Go client's close refused scattered writes that it had taken
 
+- **Found by** a tester of the first fixes.
 - **Showed:** 30,000 writes all over a file of 1.5 million extents succeeded, and `Close` gave `EFBIG`. The file stayed as it was.
 - **Cause:** The save must be atomic, and the primary rewrites only 10 MiB of pages in one. K4's bound of 3,000 writes was not applied to such a handle.
 - **Fix:** It is now, unless the handle knows that the file has at most 65,536 extents. The write beyond it is refused, so the program can `Sync` and go on with nothing dropped.

@@ -1,5 +1,6 @@
 # X162, X164. A holder's backlog is waited for too briefly, and too long (fixed in part)
 
+- **Found by** a tester of the first fixes.
 - **Showed.** X162: answered work was lost if it was queued for over a minute while another client wanted the directory, or for over 5 s while a quota or an account was changed. A burst of saves on a narrow path was enough.
   X164, which came with the fix of [L2](L2-a-recall-runs-out-on-a-resting-user.md): a modified client that sends a change a second keeps others from a directory that it holds for that minute.
 - **Cause.** Answered work shared one stream with up to 48 MiB of saves, and one bound on a recall serves both the honest and the false.

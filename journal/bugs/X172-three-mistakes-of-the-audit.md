@@ -1,5 +1,6 @@
 # X172, X173, X174: three mistakes of the audit's own
 
+- **Found by** the audit.
 - **X172 showed** as PR27 with seed 3005: a flagged history lacked a version. The client listed the versions and then read the file. An old listing
   and a new file, either side of a heal, are both right, yet lack what the file held at the cut. That this is what happened is inferred.
   It now reads the file first, and the checker also judges that answer alone.

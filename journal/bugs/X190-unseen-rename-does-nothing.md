@@ -1,5 +1,6 @@
 # X190: a rename that the mount cannot see can succeed, and do nothing (open)
 
+- **Found by** a tester of the first fixes.
 - **Shows:** at a cut-off site `rename` returns 0 and moves nothing, if its names led to one file before the cut and no longer do. The caller uses io_uring,
   is outside the mount's process namespace, or cannot be traced. (32-bit programs on x86-64 are [fixed](X342-a-32-bit-rename-does-nothing.md).)
 - **Cause:** as in [R3](R3-rename-does-nothing.md), the kernel ends such a rename by itself. That fix needs to see the caller's system call.

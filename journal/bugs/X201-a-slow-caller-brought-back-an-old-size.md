@@ -1,5 +1,7 @@
 # X201. A slow chmod or link brought back an old size
 
+**Found by** a tester of the first fixes.
+
 **Showed.** Beside a `chmod` or `link` whose thread was short of processor time, `sendfile` after an open sent 200 bytes of a file that had been closed with 300.
 **Cause.** [L7](L7-the-kernels-size-and-pages.md) voids replies that are on their way. But the kernel takes the size of these, and of a truncating open, without that check, when the caller next runs.
 The mount also counted on that size before the kernel had it.

@@ -1,5 +1,7 @@
 # X202. A link failed with ENOENT, though the file had a name
 
+**Found by** a tester of the first fixes.
+
 **Showed.** A file was open and growing elsewhere, and one of its other names had just been removed. A new link to it failed.
 **Cause.** The kernel lowers its own count of links at each unlink, and refuses to link a file for which that is zero, without asking. The look-ups would put the count right,
 but any message that corrects the size or drops pages ([L7](L7-the-kernels-size-and-pages.md)) voids all of their attributes.

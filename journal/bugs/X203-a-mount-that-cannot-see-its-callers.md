@@ -1,5 +1,7 @@
 # X203. F11 and F13 remained for callers that the mount cannot see
 
+**Found by** a tester of the first fixes.
+
 **Showed.** With the mount in a process namespace of its own, bytes read into a mapping were lost, and an appender's offset was false.
 **Cause.** The fixes of [F11](F11-reads-into-mappings.md) and [F13](F13-an-appenders-offset.md) learn from `/proc` what FUSE withholds. The first needs the right to trace the caller, which Yama denies to a mount that is not root's.
 **Fix.** A file whose open for reading alone is not seen as one is read through the page cache, as before Linux 6.6, which pins nothing. That is safe from [L7](L7-the-kernels-size-and-pages.md) only if the mount can reach the kernel's inode,

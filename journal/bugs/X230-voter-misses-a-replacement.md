@@ -1,5 +1,6 @@
 # X230: a machine that missed the new `cluster.toml` still trusted a replaced voter
 
+- **Found by** a tester of the first fixes.
 - **Seen:** a metadata server was replaced, and the witness was started with the old file. It went on accepting the old machine's credential, though every other voter knew better. Two processes could so vote as one member.
 - **Cause:** a replacement was recorded only in `cluster.toml` ([why](../029-replacing-a-voter.md)).
 - **Fix:** the new machine's certificate, and its renewals, give the time of the replacement. Whoever sees one refuses that node's earlier certificates. Voters pass them on to one another, to stores and to clients,

@@ -1,5 +1,6 @@
 # X231: a restore or a forced promotion undid later revocations
 
+- **Found by** a tester of the first fixes.
 - **Seen:** a revoked user could make changes again after a restore from an earlier backup, and after a promotion that gave up the site which had recorded the revocation, even once that site was back.
 - **Cause:** revocations are rows of the metadata, and went back with it.
 - **Fix:** `credential revoke`, `user remove` and `centre remove` also add a line to the file `revocations` beside `cluster.toml`. A restore makes the missing ones in its first record, and `twinfs promote` as soon as it has a primary.

@@ -1,5 +1,6 @@
 # X243: X240 remains for release 0.1.0's Go client (the wrong answer is fixed)
 
+- **Found by** a tester of the first fixes.
 - **Showed:** a file is open, a version is restored, the file saves, and another client overwrites the restored bytes. Reads of them are refused. By reading, inline ones could be shown as zeros.
 - **Cause:** it came with G6's fix. That client ignores the amended grant of [X240](X240-restored-bytes-stay-hidden.md), and so kept a layout that its grant's renewals blanked.
 - **Fix:** such a layout is marked as withheld, which that client does not keep. It asks again, at once after a lock and at its next read after a save, and gets a layout with its grant. Newer clients see `Layout.with_grant`, and go on as before.

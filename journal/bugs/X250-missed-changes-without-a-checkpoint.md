@@ -1,5 +1,7 @@
 # X250. A server took changes that its site had missed from its neighbour, and kept no checkpoint
 
+**Found by** a developer, while working on related bugs.
+
 **Showed.** By reading, and then in the protocol simulation. A site was cut off again just as one server began to catch up, before it had marked anything as committed.
 Its neighbour took those records as a `Tail` (X125). With no checkpoint, it would give `EIO` for files that it could have served, once the first server had failed.
 

@@ -1,5 +1,6 @@
 # X260. A crowd that kept redialling left busy servers no time to answer it
 
+- **Found by** CI.
 - **Showed:** `TestO15AJobThatStartsOnBusyMetadataServersIsOnlySlow` failed in CI, and in 2 of 7 runs beside other grids: 1 and 442 of 1,000 first reads gave `EIO`. The runs that passed took up to 6 minutes.
 - **Cause:** on one processor the handshake limiter's turn was never found taken, so the crowd waited in Go's run queue, for over 5 s. Clients left after 5 s and came back, and the servers worked for those that had left.
   A client could so go 30 s without a word. A starved client also timed out its own dials, or had not yet made them, and took that for a cut.

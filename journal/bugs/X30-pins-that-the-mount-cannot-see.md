@@ -1,5 +1,7 @@
 # X30. What is put into a pinned page of a mapping can vanish (open)
 
+**Found by** a developer, while working on related bugs.
+
 **Shows.** A device, AIO, `io_uring` or a direct read that the mount cannot see fills a shared mapping. If the pages are dropped meanwhile, `msync` and `close` succeed, and the bytes are lost.
 **Cause.** As in [F11](F11-reads-into-mappings.md). `invalidate_inode_pages2` takes no notice of pins, and dirtying a page that has left its file does nothing. FUSE tells of no pin.
 **Tried.** Opening the mapped file without `FOPEN_DIRECT_IO`, as `--old-kernel` does, since `fuse_file_mmap` drops every page of a direct file. On Linux 7.3 that saves the bytes if the file is only mapped again.

@@ -1,5 +1,7 @@
 # X341. An append by a writev that the mount cannot see can be torn (open)
 
+**Found by** a developer, while working on related bugs.
+
 **Shows.** As [F8](F8-appends-by-writev.md), with the mount in a process namespace of its own, or with no right to trace the caller. Before Linux 6.6, also as [X564](X564-an-append-through-the-page-cache.md).
 **Cause.** `fuse_direct_io` cuts a write after 256 pages, of which each part takes one, and sends the next request only when the last is answered. F8's fix reads the rest from the caller's memory.
 **Why it cannot be fixed.** On Linux 7.3, the mount's log shows the same request for a `write` of 4,096 bytes as for the start of a `writev` of 300 parts of 16. With `O_DSYNC` the first must be saved before it is answered, and so must the second be.

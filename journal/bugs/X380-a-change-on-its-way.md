@@ -1,5 +1,6 @@
 # X380, X381. A change that was on its way began after its caller had gone (X381 is open)
 
+- **Found by** a developer, while working on related bugs.
 - **Showed.** What was left of [K3](K3-a-change-outlives-its-caller.md). A save was held up on its path for two seconds. Its caller gave up and saved again from elsewhere, and the first save then replaced that.
 - **Cause.** A withdrawal cannot overtake its change, which may begin until its echo ends, 4 s later.
 - **Fix (X380).** The caller is kept until the change has its outcome, or can no longer begin (`Router.OutlastAbandoned`). The Go client's call returns only then. A mount answers a killed program only then, and the kernel does not let that end sooner.

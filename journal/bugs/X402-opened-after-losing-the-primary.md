@@ -1,5 +1,6 @@
 # X402: a full site can take a new file from a client that cannot report it (open)
 
+- **Found by** a developer, while working on related bugs.
 - **Seen:** what is left of X401. A client loses the primary, and over 15 s later opens a newer file through another server. That file is deleted or replaced while a site is short of room, and reads then fail. So they do if one owner's files that are kept for silent clients pass that owner's quota by 512 MiB.
 - **Cause:** an open tells the primary nothing, so such a client looks exactly like a dead one.
 - **Tried:** waiting for every session, which is O9: one dead mount lets a user fill the grid from within a small quota. And keeping all that is older than the silence, which is X401's fix. The primary must either keep what comes and goes for a client that may be dead, or not.

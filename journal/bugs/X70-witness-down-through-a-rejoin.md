@@ -1,5 +1,7 @@
 # X70. A witness that was down all through a rejoin vouched for old disks
 
+**Found by** a developer, while working on related bugs.
+
 **Showed.** A site was alone, and the witness stopped. The site's two metadata disks were backed up. The other site rejoined, and files were saved. Both disks were then
 put back, the other site was out of reach, and the witness started. The three took writes and gave old answers, unflagged.
 

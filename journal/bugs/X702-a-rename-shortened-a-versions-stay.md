@@ -6,4 +6,4 @@
 - **Fix:** it passes if one project's directory is within the other's, and it fits the new one's limit on bytes.
 - **Test:** `TestX702...` in `meta/namespace`.
 - **Cost:** a file that is moved between such projects brings its versions too, when they are due, if they fit.
-- **Not covered:** a version that does not fit. An inode does not say where it was renamed from, so anybody could use that to pass a limit. See [X742](X742-a-moved-files-past-needs-room.md).
+- **Later:** for a version that does not fit, see [X742](X742-a-moved-files-past-needs-room.md).

@@ -13,6 +13,7 @@ import (
 
 // A legacy is something that a project has kept of a directory, and that is due there.
 type legacy struct {
+	ino          uint64 // the file or directory that it moves with
 	dir, project uint64
 	keptFrom     int64
 	usage        quota.Usage
@@ -21,7 +22,8 @@ type legacy struct {
 
 // heirOf returns the project that takes over a legacy, or zero if none does. What has been renamed since, or is below
 // a directory that was made or came out of the trash since, may have been put in any project. So that pays
-// only if a split or a dissolution could have brought it there, and only within its limit.
+// only if a split or a dissolution could have brought it there, and if it is known to have been
+// brought from another project, only within its limit.
 func heirOf(r kv.Reader, l legacy, now int64) (uint64, error) {
 	heir, born, err := projectAbove(r, l.dir)
 	if heir == 0 {
@@ -39,11 +41,57 @@ func heirOf(r kv.Reader, l legacy, now int64) (uint64, error) {
 	if !split && !dissolved {
 		return 0, cmp.Or(splitErr, dissolvedErr)
 	}
+	if crossed, err := lastCrossing(r, l.ino); err != nil || crossed < l.keptFrom {
+		return heir, err
+	}
 	err = quota.Charge{Project: heir, Usage: l.usage}.FitsWithoutGrace(r.Get)
 	if wire.KindOf(err) == wire.OverQuota {
 		return 0, nil
 	}
 	return heir, err
+}
+
+func crossingKey(ino uint64) []byte { return key(crossingTable, ino, nil) }
+
+// mayHavePast reports whether anything that is kept could move with the inode.
+func (n *inode) mayHavePast() bool { return n.isDir() || n.kept != keptVersions{} }
+
+// noteCrossing records that an inode is being put in another project. That has a key of its
+// own, since release 0.1.0 takes an inode with a further field for damage.
+func (c *call) noteCrossing(n *inode) {
+	if n.mayHavePast() {
+		storeNumber(c.tx, crossingKey(n.ino), uint64(c.keptFrom()))
+	}
+}
+
+// noteRestored is noteCrossing for an inode that is about to leave the trash, if it is going to another
+// project or has been taken to one since it was deleted.
+func (c *call) noteRestored(n, to *inode) error {
+	was, _, wasErr := projectAbove(c.r, n.parent)
+	will, _, willErr := projectAbove(c.r, to.ino)
+	crossed, err := lastCrossing(c.r, n.ino)
+	if was != will || crossed >= n.deleted {
+		c.noteCrossing(n)
+	}
+	return cmp.Or(wasErr, willErr, err)
+}
+
+// lastCrossing returns when an inode was last put in another project, or zero. What is in the trash goes with its directory.
+func lastCrossing(r kv.Reader, ino uint64) (last int64, err error) {
+	for range maxClimbed {
+		n, err := loadInode(r, ino)
+		if err == wire.Gone {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		crossed, err := loadNumber(r, crossingKey(ino))
+		if last = max(last, int64(crossed)); err != nil || n.links > 0 {
+			return last, err
+		}
+		ino = n.parent
+	}
+	return last, nil
 }
 
 // projectAbove returns the project that has a directory now, or zero, and the latest birth on the way to it.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func (g *grid) expireAfter(d time.Duration) {
@@ -117,7 +116,8 @@ func TestX702ARenameDoesNotShortenTheStayOfAFilesVersions(t *testing.T) {
 				change.Dissolve = true
 				c.ok(change)
 				g.keepVersions("p", time.Hour)
-			case "full": // the file might have been moved in, to get round the limit
+			case "full": // the file is moved in, to get round the limit
+				c.ok(c.renameOf("p/sub/notes", "p/notes"))
 				change := c.projectOf("p/sub")
 				change.MaxBytes = new(int64(4))
 				c.ok(change)
@@ -127,7 +127,11 @@ func TestX702ARenameDoesNotShortenTheStayOfAFilesVersions(t *testing.T) {
 				g.keepVersions("p/sub", time.Hour)
 			}
 			g.env.Now += int64(2 * time.Second)
-			c.ok(c.renameOf("p/sub/notes", "p/sub/renamed"))
+			from := "p/sub/notes"
+			if how == "full" {
+				from = "p/notes"
+			}
+			c.ok(c.renameOf(from, "p/sub/renamed"))
 
 			g.expireAfter(30 * time.Minute)
 			equal(t, "the versions", c.versionsOf("p/sub/renamed"), want)
@@ -138,7 +142,6 @@ func TestX702ARenameDoesNotShortenTheStayOfAFilesVersions(t *testing.T) {
 }
 
 func TestX742ARenamedFileKeepsItsVersionsInANewProjectThatIsFull(t *testing.T) {
-	knownbug.Open(t, "X742")
 	g := newGrid(t)
 	c := g.root
 	g.project("p", 0, 0)
@@ -184,4 +187,50 @@ func TestX743AMoveIntoANewDirectoryDoesNotShortenWhatIsKept(t *testing.T) {
 	c.ok(c.restoreOf(gone, "p/sub/back"))
 	g.expireAfter(31 * time.Minute)
 	equal(t, "what is left", g.count(versionTable)+g.count(expiryTable), 0)
+}
+
+func TestX742OnlyTrashThatIsBroughtFromAnotherProjectNeedsRoom(t *testing.T) {
+	for how, want := range map[string]int{"moved": 1, "restored": 1, "brought": 0, "brought with its parent": 0} {
+		t.Run(how, func(t *testing.T) {
+			g := newGrid(t)
+			c := g.root
+			g.project("p", 0, 0)
+			g.keepVersions("p", time.Minute)
+			c.create("p/sub", typeDir|0o777)
+			c.write("p/sub/filler", "full")
+			outer := map[bool]string{true: "p/sub/outer", false: "p/outer"}[want > 0]
+			parent, dir := c.create(outer, typeDir|0o777), c.create(outer+"/dir", typeDir|0o777)
+			c.write(outer+"/dir/gone", "gone")
+			g.env.Now += int64(2 * time.Second)
+			c.ok(c.removeOf(outer+"/dir/gone", false))
+			change := c.projectOf("p/sub")
+			change.MaxBytes = new(int64(5))
+			c.ok(change)
+			g.keepVersions("p/sub", time.Hour)
+			g.adoptAll()
+
+			g.env.Now += int64(2 * time.Second)
+			c.create("p/sub/new", typeDir|0o777)
+			if how == "moved" {
+				c.ok(c.renameOf(outer+"/dir", "p/sub/new/dir"))
+			} else {
+				c.ok(c.removeOf(outer+"/dir", true))
+				if how == "brought with its parent" {
+					c.ok(c.removeOf(outer, true))
+					c.ok(c.restoreOf(parent, "p/sub/outer"))
+				}
+				c.ok(c.restoreOf(dir, "p/sub/new/dir"))
+			}
+			g.adoptAll()
+			g.expireAfter(30 * time.Minute)
+			equal(t, "the files in the trash", g.count(trashTable), want)
+
+			c.ok(c.removeOf("p/sub/new/dir", true))
+			if how == "brought with its parent" {
+				c.ok(c.removeOf("p/sub/outer", true))
+			}
+			g.expireAfter(2 * time.Hour)
+			equal(t, "what is left", g.count(trashTable)+g.count(crossingTable), 0)
+		})
+	}
 }

@@ -242,7 +242,7 @@ func ExpireHistory(tx kv.Txn, env catalog.Env, due Due) (done bool, err error) {
 		if due, err := isDue(e.record); !due {
 			return err
 		}
-		heir, err := heirOf(tx, legacy{dir: idOf(key), project: e.project, keptFrom: e.keptFrom}, env.Now)
+		heir, err := heirOf(tx, legacy{ino: idOf(key), dir: idOf(key), project: e.project, keptFrom: e.keptFrom}, env.Now)
 		if err != nil {
 			return err
 		} else if heir != 0 {

@@ -18,6 +18,7 @@ const (
 	expiryTable    = 'p' // project, time, the key of a former entry or a version: when that is due
 	multipartTable = 'm' // user, ino: an unfinished multipart upload
 	adoptionTable  = 'w' // project, directory: the last of its entries to have been adopted
+	crossingTable  = '>' // ino: when it last brought a past from one project to another; see heir.go
 	notedTable     = '@' // ino: its name or attributes changed in sync with a site that was catching up; see stale.go
 
 	counterTable    = 'c' // the last number of a session, or of a range of inodes

@@ -101,6 +101,11 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	if n.hasXattrs {
 		tx.Delete(key(xattrTable, ino, nil))
 	}
+	if n.mayHavePast() {
+		if _, crossed := tx.Get(crossingKey(ino)); crossed {
+			tx.Delete(crossingKey(ino))
+		}
+	}
 	if isNoted(tx, ino) {
 		tx.Delete(key(notedTable, ino, nil))
 	}

@@ -204,7 +204,7 @@ func (c *call) projectAround(dir *inode) (uint64, error) {
 
 // mayCross decides whether n, which has a name in the directory from, may get one in
 // to. Another project can take only what can be counted and judged on the spot: a
-// file that is left with no other name.
+// file that is left with no other name. If it may, that is noted.
 func (c *call) mayCross(n *inode, from uint64, to *inode, moves bool) error {
 	if !n.misplacedIn(to) {
 		return nil
@@ -224,6 +224,7 @@ func (c *call) mayCross(n *inode, from uint64, to *inode, moves bool) error {
 	if escapes { // mv then copies it, and the original goes to the trash
 		return wire.CrossProject
 	}
+	c.noteCrossing(n)
 	return err
 }
 

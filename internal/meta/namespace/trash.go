@@ -115,7 +115,7 @@ func Expire(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 		if err != nil || !n.trashed() || n.deleted >= env.Now-project.Retention {
 			return err
 		}
-		heir, err := heirOf(tx, legacy{dir: n.parent, project: n.project, keptFrom: n.deleted, usage: n.charge().Usage}, env.Now)
+		heir, err := heirOf(tx, legacy{ino: n.ino, dir: n.parent, project: n.project, keptFrom: n.deleted, usage: n.charge().Usage}, env.Now)
 		switch {
 		case err != nil:
 			return err
@@ -185,6 +185,9 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 		if err := n.noteHistoryBegins(c.r, c.env.Now); err != nil {
 			return result{}, err
 		}
+	}
+	if err := c.noteRestored(n, to.dir); err != nil {
+		return result{}, err
 	}
 	n.leaveTrash(c.tx)
 	n.stamps.born = c.stamp(n)

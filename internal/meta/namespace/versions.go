@@ -336,7 +336,10 @@ func expireVersion(tx *quota.Txn, key, value []byte, now int64, isDue func(recor
 		return err
 	}
 	if !n.reclaiming && !n.isOrphan() {
-		l := legacy{dir: n.parent, project: v.project, keptFrom: v.keptFrom, usage: quota.Usage{Bytes: v.bytes}, moved: n.stamps.named > v.keptFrom}
+		l := legacy{
+			ino: n.ino, dir: n.parent, project: v.project, keptFrom: v.keptFrom,
+			usage: quota.Usage{Bytes: v.bytes}, moved: n.stamps.named > v.keptFrom,
+		}
 		if heir, err := heirOf(tx, l, now); err != nil {
 			return err
 		} else if heir != 0 {

@@ -24,6 +24,7 @@ import "time"
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
 //   - Servers pass on the certificates of machines that have replaced others.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.
+//   - A key says when an inode was last put in another project.
 //   - A grant can hide parts of blobs, and a layout can depend on an amended one (Layout.with_grant).
 const (
 	OldestProtocol = 4

@@ -4,12 +4,12 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// The seed shows it only while the code is as it was then, so a pass does not show that it is fixed.
+// The seed shows it only while the code is as it was then, so package metaclient has a test of the cause.
 func TestX559AStatEndsInAMinuteThoughTheLinkFlaps(t *testing.T) {
-	knownbug.Open(t, "X559")
+	gridtest.Long(t)
 	replay := exec.CommandContext(t.Context(), "go", "run", "./cmd/twinfs-sim", "-seed", "179922012511767")
 	replay.Dir = ".."
 	if output, err := replay.CombinedOutput(); err != nil {

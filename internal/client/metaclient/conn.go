@@ -45,6 +45,7 @@ type conn struct {
 	availability *wire.Availability // nil until the present stream has brought one
 
 	heard         time.Time // when it last spoke
+	trusted       time.Time // when it was last taken to be live, which an idle client does on an old word
 	asked         time.Time // when the unanswered ping, or connecting, began
 	declared      time.Time // when this stream last said that the client is at work
 	echoed        time.Time // when a ping last put off the deadline of the changes in flight

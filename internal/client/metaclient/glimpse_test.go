@@ -50,3 +50,38 @@ func TestAPrimaryThatComesBackLateIsUsedIfItStays(t *testing.T) {
 		g.wantApplied(t, "a")
 	})
 }
+
+// The client's own servers hang, and the others are in reach for a moment now and then. One system call makes
+// several reads in turn, so a long wait after each glimpse would add up.
+func TestX559AGlimpseOfOneServerDoesNotRenewTheWaitForAnother(t *testing.T) {
+	far := []int{north1, north2}
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.stand(stale(1), far...)
+		setPulse(r, scriptedPulse{accepted: true}, south1, south2)
+		g.pause(south1, south2)
+		g.kill(far...)
+		fails := func() {
+			_, err := r.Do(t.Context(), read())
+			wantKind(t, err, wire.Unreachable)
+		}
+		within(t, crowdedFor, crowdedFor+2*suspectAfter, fails)
+		for range 3 {
+			g.each(far, func(s *scriptedServer) { s.down = false })
+			answerer(t, r)
+			g.kill(far...)
+			within(t, 0, silentAfter+tick, fails)
+		}
+	})
+}
+
+// An idle client hears only from the primary, so the others' long silence says nothing against them.
+func TestAServerThatHasJustFallenSilentIsWaitedForHoweverLongAgoItSpoke(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		time.Sleep(time.Hour)
+		setPulse(r, scriptedPulse{accepted: true}, south1)
+		g.pause(south1)
+		g.kill(north1, north2, south2)
+		time.AfterFunc(crowdedFor*2/3, func() { g.resume(south1) })
+		answerer(t, r)
+	})
+}

@@ -53,20 +53,23 @@ func (s *serverSet) noteOutages(now time.Time) {
 	s.newest.note(s.choose(func(l *conn) bool {
 		return l.role() >= wire.Availability_FOLLOWER || l == best && !l.availability.Lagging
 	}), now)
-	s.allowForSlowness()
+	s.allowForSlowness(now)
 }
 
 // allowForSlowness puts off the end of the callers' wait, for as long as there are signs that servers are
 // busy and not gone. See journal/bugs/O4-busy-metadata-servers.md.
-func (s *serverSet) allowForSlowness() {
+func (s *serverSet) allowForSlowness(now time.Time) {
 	var answering int
 	var accepted, queued, restoring, stale bool
-	alive := s.started
+	alive, hoped := s.started, s.started // of all that are not live, and of those that may only be busy
 	for _, l := range s.conns {
 		if !l.live() && l.pulse.Accepted() {
 			accepted, queued = true, queued || l.heard.IsZero()
+			hoped = later(hoped, later(l.trusted, l.lastSignOfLife()))
 		}
-		if !l.live() {
+		if l.live() {
+			l.trusted = now
+		} else {
 			alive = later(alive, l.lastSignOfLife())
 		}
 		if l.live() && l.diskHung() == 0 {
@@ -81,7 +84,11 @@ func (s *serverSet) allowForSlowness() {
 	s.current.grace = s.lastNotice(transport.Current).Add(noticeLasts)
 	s.readable.grace = crowded.Add(crowdedFor)
 	// One that has only taken the connection may hang. But the alternative is an error.
+	// A glimpse of another, which has since gone out of reach, is no reason to wait for it again.
 	if accepted {
+		if hoped.Before(alive) {
+			alive = hoped
+		}
 		s.readable.grace = later(alive, crowded).Add(crowdedFor)
 		if !s.readable.since.IsZero() {
 			s.crowded = alive

@@ -105,7 +105,6 @@ func TestX640ASyncsRevocationsOutlastARestore(t *testing.T) {
 }
 
 func TestX741ANamesakeDoesNotGetADepartedUsersAccountAfterARestore(t *testing.T) {
-	knownbug.Open(t, "X741")
 	gridtest.Long(t)
 	g, dir := startCopyGrid(t, "--stores=2"), t.TempDir()
 	sync := func(users string) {
@@ -145,7 +144,6 @@ func TestX641AStoreThatWasRevokedCanBeReplaced(t *testing.T) {
 }
 
 func TestX361ARevokedAccessKeyStaysSoAfterARestore(t *testing.T) {
-	knownbug.Open(t, "X361")
 	g := startGridWithAda(t)
 	var key struct{ ID string }
 	g.must(json.Unmarshal([]byte(g.Run("--credential=ada", "s3", "key", "create", "--json")), &key))
@@ -155,6 +153,44 @@ func TestX361ARevokedAccessKeyStaysSoAfterARestore(t *testing.T) {
 	g.startAgainFrom(file)
 	if keys := g.Run("--credential=ada", "s3", "key", "list"); strings.Contains(keys, key.ID) {
 		t.Errorf("the key is back:\n%s", keys)
+	}
+}
+
+func TestX741AForcedPromotionTakesNamesFromTheirFormerAccounts(t *testing.T) {
+	g, dir := startGridWithAda(t), t.TempDir()
+	sync := func(users string) {
+		g.must(os.WriteFile(dir+"/passwd", []byte(users), 0o600))
+		g.must(os.WriteFile(dir+"/group", []byte("staff:x:2000:\n"), 0o600))
+		g.Run("user", "sync", "hr", "--passwd", dir+"/passwd", "--group", dir+"/group", "--allow-removals=1")
+	}
+	sync("bob:x:1002:2000::/:/bin/sh\n")
+	g.Run("user", "add", "carol")
+	g.WaitHealthy()
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.revokeAda()
+	g.Run("user", "remove", "ada")
+	g.Run("credential", "revoke", "user/carol")
+	sync("bob:x:1003:2000::/:/bin/sh\n")
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	g.promote(gridtest.North, gridtest.South)
+	for _, name := range []string{"ada", "bob"} {
+		wantRefusal(t, g.Grid, "no user named", "credential", "issue", "user/"+name, "--out", dir+"/namesake.pem")
+	}
+	wantPhrases(t, g.Run("user", "list"), "carol")
+}
+
+func TestX840ARevocationFromAnotherFolderOutlastsARestore(t *testing.T) {
+	knownbug.Open(t, "X840")
+	g := startGridWithAda(t)
+	file := filepath.Join(t.TempDir(), "backup")
+	g.Run("backup", file)
+	g.revokeAda()
+	g.must(os.Remove(revocations.Path(g.Config())))
+	g.startAgainFrom(file)
+	if _, err := g.Try("--credential=ada", "mkdir", "/after"); err == nil {
+		t.Error("the credential works again")
 	}
 }
 

@@ -130,7 +130,7 @@ has the details.`,
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the metadata of %s.\n"+
 				"Start all four metadata servers and the witness. Then `twinfs fsck` lists the files whose contents are gone.\n"+
 				"No store deletes anything until `twinfs node release SITE`.\n"+
-				"Access keys that were revoked since then work again, and so do credentials that %s does not list; revoke them again.\n",
+				"Every access key is revoked; users must make new ones. Credentials that were revoked since then work again if %s does not list them; revoke them again.\n",
 				args[1], summary.Time.Format(time.RFC3339), revocations.Path(grid))
 			return err
 		},

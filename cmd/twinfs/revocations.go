@@ -25,7 +25,7 @@ func (r *registry) revoke(change *wire.AccountChange, holder, serial string) err
 		entry.Time = holderIn(table, holder).GetTokensRevoked()
 	}
 	if err == nil {
-		err = revocations.Add(r.grid, entry)
+		err = r.list(entry)
 	}
 	if err != nil {
 		return fmt.Errorf("that is done, but a restore or a forced promotion would undo it, as it could not be listed (%w); put that right, and run `twinfs credential revoke %s`",
@@ -45,7 +45,32 @@ func (r *registry) listRevoked() error {
 	if err != nil {
 		return err
 	}
-	return revocations.Add(r.grid, revocations.Unlisted(list, table.Holders)...)
+	return r.list(revocations.Unlisted(list, table.Holders)...)
+}
+
+func (r *registry) list(entries ...revocations.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	users, err := r.usersByName()
+	if err != nil {
+		return err
+	}
+	for i := range entries {
+		if entries[i].Serial == "" {
+			entries[i].NoteAccount(users)
+		}
+	}
+	return revocations.Add(r.grid, entries...)
+}
+
+func (r *registry) usersByName() (revocations.Users, error) {
+	table, err := r.table(wire.AccountQuery_USERS, "")
+	users := map[string]*wire.User{}
+	for _, user := range table.GetUsers() {
+		users[user.Name] = user
+	}
+	return func(name string) *wire.User { return users[name] }, err
 }
 
 // revokeAgain makes those of the listed revocations that the grid has lost. It waits a while
@@ -67,17 +92,22 @@ func (r *registry) revokeMissing(list []revocations.Entry) error {
 	if err != nil {
 		return err
 	}
-	for _, entry := range list {
-		if entry.In(holderIn(table, entry.Holder)) {
-			continue
-		}
-		if failure := r.change(entry.Change()); failure != nil {
+	users, err := r.usersByName()
+	if err != nil {
+		return err
+	}
+	for _, step := range revocations.Lost(list, func(name string) *wire.Holder { return holderIn(table, name) }, users) {
+		if failure := r.change(step.Change); failure != nil {
 			if err = failure; !errors.Is(err, wire.Invalid) { // as when it is the caller's own, which need not stop the rest
 				return err
 			}
 			continue
 		}
-		fmt.Fprintf(r.out, "revoked again: %s\n", strings.TrimSpace(entry.Holder+" "+entry.Serial))
+		if step.Change.GetRevoke() == nil {
+			fmt.Fprintf(r.out, "removed again: %s\n", step.Holder)
+		} else {
+			fmt.Fprintf(r.out, "revoked again: %s\n", strings.TrimSpace(step.Holder+" "+step.Serial))
+		}
 	}
 	return err
 }

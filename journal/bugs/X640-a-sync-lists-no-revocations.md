@@ -6,4 +6,4 @@
 - **Fix:** every sync lists each holder whose credentials have all been revoked, if the list lacks that. It goes by the grid's records, so it also makes up for a sync that was interrupted.
 - **Test:** `TestX640ASyncsRevocationsOutlastARestore`.
 - **Cost:** a sync reads the table of holders, and fails, with its changes made, if it has something to list and cannot write beside `cluster.toml`.
-- **Left:** the list has no accounts. Until the next sync the name leads to the old one, for a new login or credential; see [X741](X741-a-restore-gives-a-namesake-the-old-account.md).
+- **Later:** the name still led to the old account; see [X741](X741-a-restore-gives-a-namesake-the-old-account.md).

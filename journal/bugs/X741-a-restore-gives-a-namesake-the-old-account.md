@@ -1,8 +1,9 @@
-# X741. After a restore, a name that a sync gave to a new user leads to the old account (open)
+# X741. After a restore, a name that a sync gave to a new user led to the old account
 
 - **Found by** [X640](X640-a-sync-lists-no-revocations.md)'s fixer, by reading.
-- **Shows:** a sync removes a user and adds a namesake, and an earlier backup is restored. A credential that is then issued to the name, before the next sync, reads the departed user's private files.
-  A forced promotion can undo the sync in the same way.
-- **Cause:** the administrator's list of revocations has credentials, and no accounts.
-- **Why it stays:** the list would need a new kind of entry, by which a restore removes an account. That was not tried.
-- **Test:** `TestX741...`, expected to fail.
+- **Showed:** a sync removed a user and added a namesake, and an earlier backup was restored. A credential that was then issued to the name read the departed user's private files.
+  So it was after a forced promotion, and after `user remove`.
+- **Cause:** the administrator's list of revocations had credentials, and no accounts.
+- **Fix:** an entry says whom the name led to afterwards. If the entry was lost and the name leads to another, that account is removed.
+- **Tests:** `TestX741...`.
+- **Cost:** one more field in the list, and a command that adds to it reads the table of users. Somebody who was only renamed in LDAP is removed too. The next sync gives them their number and files again, but not memberships or mappings that were made by hand.

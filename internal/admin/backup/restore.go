@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,6 +145,7 @@ func unpack(ctx context.Context, r *reader, dir string, seen uint64) (epoch, seq
 //
 // It also ends the backup's sessions. A client that outlived the restore would believe in
 // locks that the backup lacks, and the primary would free nothing while it awaited the rest.
+// And it revokes the access keys, as nothing says which of them their users have revoked since.
 func markRestored(dir string, epoch, seq uint64, age time.Duration, revoked []revocations.Entry, log *slog.Logger) error {
 	l, err := metadb.Open(vfs.Default, dir, metadb.Options{CacheBytes: 64 << 20, Log: log})
 	if err != nil {
@@ -154,7 +156,7 @@ func markRestored(dir string, epoch, seq uint64, age time.Duration, revoked []re
 	skipNumbers(tx, age)
 	catalog.KeepOrphans(tx, 0)
 	catalog.KeepOrphans(tx, 1)
-	if err = errors.Join(namespace.EndAllSessions(tx), revokeAgain(tx, revoked), view.Close()); err == nil {
+	if err = errors.Join(namespace.EndAllSessions(tx), accounts.RevokeAllKeys(tx), revokeAgain(tx, revoked), view.Close()); err == nil {
 		l.Append([]*wire.Record{{Epoch: epoch, Seq: seq + 1, Changes: tx.Changes()}})
 		l.Commit(seq + 1)
 	}
@@ -163,16 +165,24 @@ func markRestored(dir string, epoch, seq uint64, age time.Duration, revoked []re
 
 // revokeAgain makes the revocations that came after the backup.
 func revokeAgain(tx kv.Txn, revoked []revocations.Entry) error {
-	for _, entry := range revoked {
-		holder, err := accounts.LoadHolder(tx, entry.Holder)
-		if err == nil && !entry.In(holder) {
-			err = accounts.Change(tx, auth.Identity{Role: auth.RoleAdmin}, max(entry.Time, time.Now().UnixNano()), entry.Change())
-		}
+	var failure error
+	holder := func(name string) *wire.Holder {
+		h, err := accounts.LoadHolder(tx, name)
+		failure = cmp.Or(failure, err)
+		return h
+	}
+	user := func(name string) *wire.User {
+		u, err := accounts.LoadUser(tx, name)
+		failure = cmp.Or(failure, err)
+		return u
+	}
+	for _, step := range revocations.Lost(revoked, holder, user) {
+		err := accounts.Change(tx, auth.Identity{Role: auth.RoleAdmin}, max(step.Time, time.Now().UnixNano()), step.Change)
 		if err != nil {
-			return fmt.Errorf("revoking %s again: %w", entry.Holder, err)
+			return fmt.Errorf("revoking %s again: %w", step.Holder, err)
 		}
 	}
-	return nil
+	return failure
 }
 
 func skipNumbers(tx kv.Txn, age time.Duration) {

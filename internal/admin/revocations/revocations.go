@@ -16,9 +16,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -28,6 +30,8 @@ type Entry struct {
 	Serial string `json:"serial,omitempty"`
 	// Time is for one with no serial, which covers all that the holder had. It is the grid's own record of when.
 	Time int64 `json:"time,omitempty"`
+	// Account is for such a one of a user's: whom the name led to afterwards, or Nobody.
+	Account uint32 `json:"account,omitempty"`
 }
 
 // Path returns where a grid's list is.
@@ -72,6 +76,7 @@ func Load(grid *config.Grid) (list []Entry, err error) {
 func Unlisted(list []Entry, holders []*wire.Holder) (missing []Entry) {
 	listed := make(map[Entry]bool, len(list))
 	for _, e := range list {
+		e.Account = 0
 		listed[e] = true
 	}
 	for _, h := range holders {
@@ -91,7 +96,38 @@ func (e Entry) In(holder *wire.Holder) bool {
 	return i >= 0 && holder.Certificates[i].Revoked || i < 0 && holder.GetUnlistedRevoked()
 }
 
-// Change returns the change that makes the revocation.
-func (e Entry) Change() *wire.AccountChange {
-	return &wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: &wire.AccountChange_Revoke{Holder: e.Holder, Serial: e.Serial}}}
+// Users finds the user who has a name, or nil.
+type Users func(name string) *wire.User
+
+// NoteAccount records whom the holder's name leads to, if it is a user's.
+func (e *Entry) NoteAccount(users Users) {
+	if name, isUser := strings.CutPrefix(e.Holder, "user/"); isUser {
+		e.Account = cmp.Or(users(name).GetUid(), accounts.Nobody)
+	}
+}
+
+// A Step is a change that makes an entry again.
+type Step struct {
+	Entry
+	Change *wire.AccountChange
+}
+
+// Lost returns the steps that make what a grid lacks of a list. Those that remove a user who had lost their name come
+// first: once a holder has been revoked again, nothing shows that its other entries were lost too.
+func Lost(list []Entry, holders func(name string) *wire.Holder, users Users) []Step {
+	var names, credentials []Step
+	vacated := map[string]bool{}
+	for _, e := range list {
+		if e.In(holders(e.Holder)) {
+			continue
+		}
+		name := strings.TrimPrefix(e.Holder, "user/")
+		if user := users(name); e.Account != 0 && user != nil && user.Uid != e.Account && !vacated[name] {
+			remove := &wire.AccountChange{Op: &wire.AccountChange_RemoveUser{RemoveUser: name}}
+			names, vacated[name] = append(names, Step{e, remove}), true
+		}
+		revoke := &wire.AccountChange_Revoke{Holder: e.Holder, Serial: e.Serial}
+		credentials = append(credentials, Step{e, &wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: revoke}}})
+	}
+	return append(names, credentials...)
 }

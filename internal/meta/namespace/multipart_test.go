@@ -355,3 +355,17 @@ func TestX645AnUploadFollowsALinkThatIsLeftForItsDirectory(t *testing.T) {
 	failsWith(t, linkTo("/p/new/own"), wire.AccessDenied)
 	g.check()
 }
+
+func TestX361AForcedPromotionRevokesEveryAccessKey(t *testing.T) {
+	g := newGrid(t)
+	g.addUsers("ada")
+	for _, id := range []string{"AAAAAAAAAAAAAAAA", "BBBBBBBBBBBBBBBB"} {
+		ada := g.connect(auth.RoleUser, "ada")
+		equal(t, "the keys that are listed", len(ada.ok(&wire.KeyQuery{}).Keys), 0)
+		ada.ok(&wire.KeyChange{Add: &wire.AccessKey{Id: id, Secret: id + id, Root: "/"}})
+		_, who, err := Key(g.keys, id)
+		g.must(err)
+		g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
+		equal(t, "the answer to the key", wire.KindOf(Admit(g.keys, who)), wire.Unauthorized)
+	}
+}

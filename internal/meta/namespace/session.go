@@ -225,6 +225,7 @@ func (c *call) leastGeneration(n *inode) (uint64, error) {
 // sessions, and so inodes, and have stored copies that may yet be salvaged.
 //
 // Every session ends. Its client may believe in locks, leases and numbers that only those histories gave it.
+// So does every access key, as they may have revoked it.
 func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) error {
 	if promotions == 0 {
 		return nil
@@ -237,7 +238,7 @@ func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) error {
 	if promotions > 1 {
 		catalog.KeepOrphans(tx, 1-lostSite)
 	}
-	return EndAllSessions(tx)
+	return cmp.Or(EndAllSessions(tx), accounts.RevokeAllKeys(tx))
 }
 
 // Sessions visits, in order, the sessions that EndSession has not finished with.

@@ -25,6 +25,7 @@ import "time"
 //   - Servers pass on the certificates of machines that have replaced others.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.
 //   - A key says when an inode was last put in another project.
+//   - An access key has an era, which a restore or a forced promotion ends.
 //   - A grant can hide parts of blobs, and a layout can depend on an amended one (Layout.with_grant).
 const (
 	OldestProtocol = 4

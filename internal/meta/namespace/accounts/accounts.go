@@ -17,7 +17,8 @@
 //	d table source 0 id        the number that a departed directory entry had
 //	h role/name                a holder's certificates
 //	k id                       an access key
-//	K role/name 0 id           an access key, by its owner
+//	K role/name 0 id           an access key, by its owner; its era, unless that is the first
+//	e                          the present era of access keys
 //	n                          the next number to choose
 package accounts
 
@@ -211,6 +212,14 @@ func putNumber(tx kv.Txn, key []byte, id uint32) { tx.Put(key, codec.NewWriter(6
 func userNamed(r kv.Reader, name string) (*wire.User, error) {
 	user := new(wire.User)
 	return user, named(r, userNameTable, userTable, "user", name, user)
+}
+
+// LoadUser returns the user who has a name, or nil.
+func LoadUser(r kv.Reader, name string) (*wire.User, error) {
+	if _, found := r.Get(nameKey(userNameTable, name)); !found {
+		return nil, nil
+	}
+	return userNamed(r, name)
 }
 
 func groupNamed(r kv.Reader, name string) (*wire.Group, error) {

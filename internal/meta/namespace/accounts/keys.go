@@ -20,6 +20,7 @@ import (
 const (
 	keyTable      = 'k'
 	keyOwnerTable = 'K'
+	keyEraTable   = 'e'
 
 	// MaxKeys is how many access keys one user may have.
 	MaxKeys     = 32
@@ -31,13 +32,39 @@ var validKeyID = regexp.MustCompile(`^[A-Z0-9]{16,64}$`)
 
 func ownersKeys(owner string) []byte { return append(nameKey(keyOwnerTable, owner), 0) }
 
-func keyIDs(r kv.Reader, owner string) (ids []string) {
-	prefix := ownersKeys(owner)
-	r.Scan(prefix, kv.PrefixEnd(prefix), func(key, _ []byte) bool {
-		ids = append(ids, string(bytes.TrimPrefix(key, prefix)))
+// RevokeAllKeys is for a history that goes on without its newest changes, any of which may have revoked a key.
+// It only begins a new era, since a deletion for each key might not fit in a record.
+func RevokeAllKeys(tx kv.Txn) error {
+	era, _, err := getNumber(tx, nameKey(keyEraTable, ""))
+	if err == nil {
+		putNumber(tx, nameKey(keyEraTable, ""), era+1)
+	}
+	return err
+}
+
+// keyEra returns what the owners' index has for a key that is valid.
+func keyEra(r kv.Reader) []byte {
+	era, _ := r.Get(nameKey(keyEraTable, ""))
+	return bytes.Clone(era)
+}
+
+// keyIDs returns an owner's keys of this era, and those of earlier ones.
+func keyIDs(r kv.Reader, owner string) (ids, void []string) {
+	prefix, present := ownersKeys(owner), keyEra(r)
+	r.Scan(prefix, kv.PrefixEnd(prefix), func(key, era []byte) bool {
+		if id := string(bytes.TrimPrefix(key, prefix)); bytes.Equal(era, present) {
+			ids = append(ids, id)
+		} else {
+			void = append(void, id)
+		}
 		return true
 	})
-	return ids
+	return ids, void
+}
+
+func isVoid(r kv.Reader, key *wire.AccessKey) bool {
+	era, _ := r.Get(append(ownersKeys(key.Owner), key.Id...))
+	return !bytes.Equal(era, keyEra(r))
 }
 
 // Key returns an access key that has not been revoked, and whom it stands for. Whether it
@@ -50,6 +77,8 @@ func Key(r kv.Reader, id string) (*wire.AccessKey, auth.Identity, error) {
 		return nil, auth.Identity{}, err
 	case !found:
 		return nil, auth.Identity{}, wire.Errorf(wire.Unauthorized, "there is no access key %.64q; it may have been revoked", id)
+	case isVoid(r, key):
+		return nil, auth.Identity{}, wire.Errorf(wire.Unauthorized, "access key %s was revoked by a restore or a forced promotion; make a new key", id)
 	case makerRevoked(r, key):
 		return nil, auth.Identity{}, wire.Errorf(wire.Unauthorized, "the credential that made access key %s is revoked; make a new key", id)
 	}
@@ -105,7 +134,8 @@ func keyOwner(r kv.Reader, peer auth.Identity, who Principal, user string) (stri
 // keysOf returns the keys that a peer may see and revoke. Several people's tokens can stand
 // for one account, so a token has only those made with tokens of its subject.
 func keysOf(r kv.Reader, peer auth.Identity, owner string) (keys []*wire.AccessKey, err error) {
-	for _, id := range keyIDs(r, owner) {
+	ids, _ := keyIDs(r, owner)
+	for _, id := range ids {
 		key := new(wire.AccessKey)
 		if _, err := get(r, nameKey(keyTable, id), key); err != nil {
 			return nil, err
@@ -171,7 +201,11 @@ func (e editor) addKey(owner string, asked *wire.AccessKey) error {
 	if _, taken := e.tx.Get(nameKey(keyTable, asked.Id)); taken {
 		return wire.Errorf(wire.Exists, "the id %s is taken", asked.Id)
 	}
-	if len(keyIDs(e.tx, owner)) >= MaxKeys {
+	ids, void := keyIDs(e.tx, owner)
+	for _, id := range void {
+		e.deleteKey(owner, id)
+	}
+	if len(ids) >= MaxKeys {
 		return wire.Errorf(wire.OverLimit, "%s has %d access keys; revoke one first", owner, MaxKeys)
 	}
 	holder, err := LoadHolder(e.tx, owner)
@@ -188,7 +222,7 @@ func (e editor) addKey(owner string, asked *wire.AccessKey) error {
 			maker.Scopes = append(maker.Scopes, &wire.KeyScope{Path: p, Access: uint32(paths[p])})
 		}
 	}
-	e.tx.Put(append(ownersKeys(owner), asked.Id...), nil)
+	e.tx.Put(append(ownersKeys(owner), asked.Id...), keyEra(e.tx))
 	return put(e.tx, nameKey(keyTable, asked.Id), &wire.AccessKey{
 		Id: asked.Id, Secret: asked.Secret, Root: asked.Root, Note: asked.Note, Expires: asked.Expires, AcceptsStale: asked.AcceptsStale,
 		Owner: owner, Created: max(e.now, holder.TokensRevoked+1), Maker: maker,
@@ -201,7 +235,7 @@ func (e editor) deleteKey(owner, id string) {
 }
 
 func (e editor) revokeKeys(owner string) {
-	for _, id := range keyIDs(e.tx, owner) {
+	for _, id := range slices.Concat(keyIDs(e.tx, owner)) {
 		e.deleteKey(owner, id)
 	}
 }

@@ -242,9 +242,12 @@ func (s *save) concludeLease(reply *wire.Reply, err error) {
 // commit brings the buffers to the stores and the edits to the primary. A round
 // that ends in one of the errors handled here has changed nothing.
 func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
+	var doubt metaclient.Doubt
+	defer func() { err = doubt.Outcome(err) }()
 	for round := range maxRounds {
 		var uploads []*upload
 		reply, uploads, err = s.round(ctx)
+		doubt.Note(err)
 		switch {
 		case errors.Is(err, wire.SessionExpired), errors.Is(err, wire.LocksExpired):
 		case errors.Is(err, wire.NeedsCopy) && s.hurried:

@@ -24,9 +24,10 @@ type Call struct {
 
 	// Guarded by dispatcher.mu, and constant once done is closed.
 	id           uint64
-	at           *conn // where an attempt is in flight
-	inDoubt      bool  // an earlier attempt may have taken effect
-	withdrawn    bool  // its caller has left, so it is not to begin
+	at           *conn  // where an attempt is in flight
+	inDoubt      bool   // an earlier attempt may have taken effect
+	epoch        uint64 // of the primary that was sent the first such attempt
+	withdrawn    bool   // its caller has left, so it is not to begin
 	finished     bool
 	reply        *wire.Reply
 	err          error

@@ -150,6 +150,9 @@ func (d *dispatcher) advanceChanges(now time.Time) {
 	for ; sent < len(q.unsent) && q.unsent[sent].id < q.lowWater+wire.MaxOutcomes; sent++ {
 		c := q.unsent[sent]
 		if !c.finished {
+			if !c.inDoubt {
+				c.epoch = primary.availability.Epoch
+			}
 			req := c.attempt()
 			req.LowWater, req.Provisional = q.lowWater, provisional
 			primary.send(c, req, now)
@@ -194,7 +197,7 @@ func (d *dispatcher) changeAnswered(c *Call, reply *wire.Reply, now time.Time) {
 		// A server refuses a credential before it looks for the outcome of an earlier attempt.
 		d.finish(c, reply, wire.Errorf(wire.Unknown, "a change in flight could not be sent again: %v", err))
 	default:
-		d.finish(c, reply, err)
+		d.finish(c, reply, d.markIfShown(c, l.availability.GetEpoch(), err))
 	}
 }
 

@@ -88,7 +88,7 @@ func (d *dispatcher) fallBack(c *Call, now time.Time) (*conn, error) {
 	if err := d.servers.rejection(); err != nil {
 		return nil, err
 	}
-	if !d.servers.current.overdue(now) && !d.servers.leftOut(now) {
+	if !d.servers.settlesForStale(now) {
 		return nil, nil
 	}
 	best := d.servers.bestStale()

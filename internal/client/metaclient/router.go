@@ -209,9 +209,17 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	if err := r.holds.commitNoticed(ctx, req); err != nil {
 		return nil, err
 	}
+	var doubt Doubt
+	reply, err := r.persist(ctx, req, &doubt)
+	return reply, doubt.handOver(req, err)
+}
+
+// persist sends a request until it has an answer that is for its caller.
+func (r *Router) persist(ctx context.Context, req *wire.Request, doubt *Doubt) (*wire.Reply, error) {
 	mayMoveOn, held, waited := req.Session == 0, heldCounts{}, time.Duration(0)
 	for {
 		reply, err := r.attempt(ctx, req)
+		doubt.Note(err)
 		switch {
 		case mayMoveOn && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)):
 			mayMoveOn = false

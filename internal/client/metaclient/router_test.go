@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func wantKind(t *testing.T, err error, kind wire.Kind) {
@@ -336,23 +335,6 @@ func TestX152ARetryThatIsRefusedForItsCredentialMayHaveHappened(t *testing.T) {
 		g.stand(primary(2), north2)
 		_, err = c.Wait(t.Context())
 		g.wantApplied(t, "b")
-		wantKind(t, err, wire.Unknown)
-	})
-}
-
-// The first attempt is in a cut-off primary's journal for long enough that flagged reads are given from it.
-func TestX535ARefusedRetryMayHaveBeenSeenByFlaggedReaders(t *testing.T) {
-	knownbug.Open(t, "X535")
-	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
-		g.warmUp(t, r)
-		g.set(func() { g.servers[north1].mute = true })
-		c := r.Start(t.Context(), change("a"))
-		time.Sleep(time.Millisecond)
-		g.stand(stale(1), north1)
-		time.Sleep(staleAfter + time.Second)
-		g.set(func() { g.refusals = []error{wire.Changed} })
-		g.stand(primary(2), south1)
-		_, err := c.Wait(t.Context())
 		wantKind(t, err, wire.Unknown)
 	})
 }

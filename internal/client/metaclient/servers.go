@@ -21,6 +21,7 @@ type serverSet struct {
 	turn          int  // rotates reads among equally good servers
 	started       time.Time
 	crowded       time.Time // when a server that was too busy to answer last gave a sign of life
+	flagged       time.Time // when reads last had done with waiting for a current server
 
 	current  outage // of servers whose answers are current
 	readable outage // of servers that answer at all
@@ -46,6 +47,9 @@ func newServerSet(conns []*conn, now time.Time) serverSet {
 
 // noteOutages begins and ends outages, as the servers stand now.
 func (s *serverSet) noteOutages(now time.Time) {
+	if !s.current.since.IsZero() && s.settlesForStale(now) {
+		s.flagged = now
+	}
 	s.writable.note(s.writablePrimary(), now)
 	s.current.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_FOLLOWER }), now)
 	s.readable.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_STALE }), now)
@@ -197,6 +201,11 @@ func checkpointsOf(a *wire.Availability) []uint64 {
 		return []uint64{a.Checkpoint} // all that release 0.1.0 tells
 	}
 	return a.Checkpoints
+}
+
+// settlesForStale reports, while no server is current, whether reads have done with waiting for one.
+func (s *serverSet) settlesForStale(now time.Time) bool {
+	return s.current.overdue(now) || s.leftOut(now)
 }
 
 // leftOut reports whether the grid has gone on without every server in reach,

@@ -1,0 +1,47 @@
+package metaclient
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// errShown marks the refusal of a change whose earlier attempt may have been in a journal that flagged
+// reads were answered from. The grid's history lacks that attempt, so the change can be tried again. But
+// its caller must not be told that nothing happened. See journal/bugs/X535-a-refused-change-was-seen.md.
+var errShown = errors.New("a site that was cut off may have shown an earlier attempt")
+
+// markIfShown is for a change that a primary has refused. Within one epoch no record is cut,
+// and no flagged read shows a lock.
+func (d *dispatcher) markIfShown(c *Call, epoch uint64, refusal error) error {
+	if refusal == nil || !c.mayHaveHappened() || c.req.GetSetLock() != nil || epoch == c.epoch || d.servers.flagged.Before(c.started) {
+		return refusal
+	}
+	return fmt.Errorf("%w; %w", refusal, errShown)
+}
+
+// A Doubt follows one change through the requests that are made for it. The zero Doubt is ready for use.
+type Doubt struct{ shown bool }
+
+// Note takes the error of each request.
+func (d *Doubt) Note(err error) { d.shown = d.shown || errors.Is(err, errShown) }
+
+// Outcome returns what to report of a change that is not to be tried again.
+func (d *Doubt) Outcome(err error) error {
+	if err == nil || !d.shown || errors.Is(err, wire.Unknown) {
+		return err
+	}
+	return wire.Errorf(wire.Unknown, "a change in flight may have been seen at a cut-off site, and was then refused: %v", err)
+}
+
+// handOver is Outcome, unless the caller will amend its save and keep a Doubt of its own.
+func (d *Doubt) handOver(req *wire.Request, err error) error {
+	if err != nil && d.shown && req.Session != 0 && wire.SaveIn(req) != nil {
+		switch wire.KindOf(err) {
+		case wire.NeedsCopy, wire.NeedsRepair, wire.LocksExpired, wire.SessionExpired:
+			return fmt.Errorf("%w; %w", err, errShown)
+		}
+	}
+	return d.Outcome(err)
+}

@@ -6,4 +6,4 @@
 - **Fix:** a hold says if a handle stays at its generation, as those of the Go package, the commands and the gateways do. The removal waits for those. A mount's descriptors go on to the newest generation, and need no wait.
 - **Tests:** `TestX580...` in `meta/repair`, `meta/sessions` and `client/files`.
 - **Cost:** `node remove` waits until such handles that were opened before the drain are closed. One more field in protocol 5.
-- **Not covered:** clients of release 0.1.0, which do not send it; and [X558](X558-remove-under-a-silent-reader.md).
+- **Not covered:** clients of release 0.1.0, which do not send it. See also [X558](X558-remove-under-a-silent-reader.md).

@@ -13,7 +13,7 @@
 // since, or is overdue while a site runs short of room (silent.go).
 // See journal/099-freeing-waits-for-reports.md.
 //
-// None of this knowledge is durable. A new primary starts every clock afresh, and
+// None of this knowledge is durable, but for pins.go. A new primary starts every clock afresh, and
 // counts every file as held until each session has reported or ended. So a
 // failover can only make a session, a lock or a file last longer.
 //
@@ -76,6 +76,7 @@ type Manager struct {
 	sessions  map[uint64]*session
 	holds     map[uint64]map[uint64]hold // by inode, then session
 	sketches  map[uint64]*sketch         // by session, of lists that could not be kept
+	inherited map[uint64][]uint64        // by session, the pins that were recorded when the epoch began
 	silent    int                        // sessions that have not reported in this epoch
 	covered   time.Time                  // the earliest of the sessions', at the last survey
 	space     spaceWatch
@@ -134,7 +135,8 @@ type session struct {
 	met     time.Time // when this primary first knew of it
 	heard   time.Time
 	report  report
-	excused int // reasons not to expect to hear from it
+	pins    []uint64 // see pinsOf
+	excused int      // reasons not to expect to hear from it
 	// Whatever it opened before covered, and still has open, is among its holds. That
 	// will be true of nextCovered after its next report.
 	covered, nextCovered time.Time
@@ -264,13 +266,14 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 		})
 		s.holds = holds
 	}
+	pins := pinsOf(holds)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.sketches, id)
 	if s.report == unreported {
 		m.silent--
 	}
-	s.report, s.waived = holdsNothing, false
+	s.report, s.waived, s.pins = holdsNothing, false, pins
 	if len(holds) > 0 {
 		s.report = holdsFiles
 	}
@@ -328,6 +331,7 @@ func (m *Manager) Run(ctx context.Context) {
 	chores.Go(func() { m.every(ctx, multipartPoll, "deleting abandoned uploads", m.expireMultiparts) })
 	chores.Go(func() { m.every(ctx, adoptionPoll, "counting new projects", m.adopt) })
 	chores.Go(func() { m.every(ctx, m.askedEvery(), "counting retained copies", m.reviewRetained) })
+	chores.Go(func() { m.every(ctx, m.tuning.SessionTimeout/10, "recording pinned files", m.recordPins) })
 	chores.Wait()
 }
 
@@ -364,6 +368,7 @@ func (m *Manager) expire(ctx context.Context) error {
 	open := map[uint64]bool{}
 	var ending, unlocking []uint64
 	err := m.primary.View(ctx, func(r kv.Reader) error {
+		m.inheritPins(r)
 		namespace.Sessions(r, func(id uint64, state namespace.SessionState) bool {
 			open[id] = true
 			switch p := m.penalty(id, began); {

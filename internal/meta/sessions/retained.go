@@ -108,19 +108,6 @@ func (m *Manager) Retains(ctx context.Context, store uint32, d catalog.Dead) boo
 	return false
 }
 
-// Pins reports whether a dead copy may be in the layout of a handle that stays at its generation. A session
-// that has not reported since a failover does not count, or any command that was killed would pin everything.
-func (m *Manager) Pins(d catalog.Dead) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, h := range m.holdsOn(d.Ino) {
-		if h.pinned && h.covers(d) {
-			return true
-		}
-	}
-	return !m.surveyed
-}
-
 // purposes lists those who want a copy, unless some have yet to say what they hold.
 func (m *Manager) purposes(d catalog.Dead) (purposes []purpose, known bool) {
 	m.mu.Lock()

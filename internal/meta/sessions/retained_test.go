@@ -2,6 +2,7 @@ package sessions
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,6 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 const (
@@ -154,24 +154,63 @@ func TestX580OnlyAPinnedHoldPinsTheCopiesOfItsLayout(t *testing.T) {
 	}
 }
 
-func pinnedWithASessionUnreported(t *testing.T) bool {
+func TestX557ASessionThatHasNotReportedPinsNothing(t *testing.T) {
 	r := newQuotaRig(t)
 	r.mu.Lock()
 	r.silent++
 	r.mu.Unlock()
-	return r.Pins(catalog.Dead{BlobName: catalog.BlobName{Ino: r.hers}, Version: 6})
-}
-
-func TestX557ASessionThatHasNotReportedPinsNothing(t *testing.T) {
-	if pinnedWithASessionUnreported(t) {
+	if r.Pins(catalog.Dead{BlobName: catalog.BlobName{Ino: r.hers}, Version: 6}) {
 		t.Error("a command that was killed before a failover keeps every store from being removed")
 	}
 }
 
-// The two cannot be told apart, so a fix must record pinned holds where a failover keeps them.
-func TestX558AReaderThatIsSilentThroughAFailoverPinsItsCopies(t *testing.T) {
-	knownbug.Open(t, "X558")
-	if !pinnedWithASessionUnreported(t) {
-		t.Error("the store may be removed from under it")
+// doChores is one round of what Run does for sessions.
+func (r *quotaRig) doChores() {
+	if err := errors.Join(r.expire(r.Context()), r.recordPins(r.Context())); err != nil {
+		r.Fatal(err)
 	}
+}
+
+func (r *quotaRig) failOver() {
+	r.doChores()
+	r.Manager = New(r, r.tuning, r.log)
+	r.doChores()
+}
+
+func TestX558AReaderThatIsSilentThroughAFailoverPinsItsCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newQuotaRig(t)
+		want := func(when string, hers, mallorys bool) {
+			t.Helper()
+			if a, b := r.Pins(replaced(r.hers)), r.Pins(replaced(r.mallorys)); a != hers || b != mallorys {
+				t.Errorf("%s, the files are pinned: %v and %v; want %v and %v", when, a, b, hers, mallorys)
+			}
+		}
+		reading := []*wire.Hold{{Ino: r.hers, Pinned: true}, {Ino: r.mallorys}}
+		r.Keep(r.session, reading)
+		r.failOver()
+		want("after a failover", true, false)
+		r.failOver()
+		want("after another", true, false)
+
+		r.Keep(r.session, nil)
+		want("once it has closed them", false, false)
+		r.failOver()
+		want("after a failover with none open", false, false)
+
+		for i := range uint64(maxPins) {
+			reading = append(reading, &wire.Hold{Ino: 100 + i, Pinned: true})
+		}
+		r.Keep(r.session, reading)
+		r.failOver()
+		want("with too many to list", true, true)
+
+		time.Sleep(r.tuning.SessionAutoclose + time.Second)
+		r.doChores()
+		r.doChores()
+		want("once its session has ended", false, false)
+		if left, _ := namespace.LoadPins(&r.keys); len(left) > 0 {
+			t.Errorf("the record still has %v", left)
+		}
+	})
 }

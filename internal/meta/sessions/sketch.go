@@ -52,13 +52,13 @@ func (m *Manager) KeepSketch(id uint64, holds []*wire.Hold) {
 // keepSketch counts as a report, so that the session is not ended for want of one. It vouches for
 // no time, so Unreported stays long. The caller holds s.reporting.
 func (m *Manager) keepSketch(id uint64, s *session, holds []*wire.Hold) {
-	sketch := sketchOf(holds)
+	sketch, pins := sketchOf(holds), pinsOf(holds)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if s.report == unreported {
 		m.silent--
 	}
-	m.sketches[id], s.report = sketch, holdsFiles
+	m.sketches[id], s.report, s.pins = sketch, holdsFiles, pins
 }
 
 // holdsOn yields what each session holds of an inode, or may. The caller holds m.mu.

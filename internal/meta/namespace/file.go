@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/namespace/locks"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -166,6 +167,9 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 		if err := c.saveContents(n, op); err != nil {
 			c.reply.Attr = &wire.Attr{Ino: n.ino}
 			return err
+		}
+		if !slices.ContainsFunc(op.Edits, func(e *wire.Edit) bool { return e.GetKind() == wire.Edit_APPEND }) {
+			c.tx.Resize = quota.Resize{Ino: n.ino, Session: c.session, From: int64(stored), To: int64(n.contents.Stored)}
 		}
 		if n.isOrphan() && !n.inUse && n.contents.Stored > stored {
 			n.setOrphan(c.tx, true)

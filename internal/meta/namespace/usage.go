@@ -114,12 +114,13 @@ func (c *call) checkRoom(n *inode, bytes uint64) error {
 	if n.isDir() {
 		more = c.chargeIn(n)
 	}
-	more.Usage = quota.Usage{Bytes: int64(min(bytes, math.MaxInt64)) - more.Bytes}
+	by := quota.Resize{Ino: n.ino, Session: c.session, From: more.Bytes, To: int64(min(bytes, math.MaxInt64))}
+	more.Usage = quota.Usage{Bytes: by.To - by.From}
 	// Peek may be out of date, so a refusal is confirmed.
-	if more.Fits(c.r.Peek, c.env.Now) == nil {
+	if more.Fits(c.r.Peek, by, c.env.Now) == nil {
 		return nil
 	}
-	return more.Fits(c.r.Get, c.env.Now)
+	return more.Fits(c.r.Get, by, c.env.Now)
 }
 
 func (c *call) quotaChange(op *wire.QuotaChange) error {

@@ -163,15 +163,15 @@ func (v *version) narrow(n *inode) uint32 {
 // saveContents edits a file's contents, and keeps what they were if its project wants that.
 func (c *call) saveContents(n *inode, op *wire.Save) error {
 	kept, project, sampled := n.kept, uint64(0), false
-	if n.project != 0 && !n.isOrphan() && n.contents.Generation > 0 {
-		account, err := quota.Load(c.r.Get, quota.Project(n.project))
+	if !n.isOrphan() && n.contents.Generation > 0 {
+		k, err := c.keeperOf(n)
 		if err != nil {
 			return err
 		}
-		if wanted := c.wantsVersion(n, &kept, account, op.Edits); wanted {
-			project = n.project
+		if c.wantsVersion(n, &kept, k, op.Edits) {
+			project = k.project
 		} else {
-			sampled = account.VersionsSince != 0
+			sampled = k.project != 0
 		}
 	}
 	var written uint64
@@ -219,12 +219,12 @@ func (v *version) sampledUntil(r kv.Reader) int64 {
 }
 
 // wantsVersion decides whether a save is to keep what it replaces, and spends from the bucket if need be.
-func (c *call) wantsVersion(n *inode, kept *keptVersions, project quota.Account, edits []*wire.Edit) bool {
+func (c *call) wantsVersion(n *inode, kept *keptVersions, k keeper, edits []*wire.Edit) bool {
 	now := c.env.Now
 	switch {
-	case project.VersionsSince == 0, n.contents.Size == 0 && now-n.stamps.saved < briefestEmpty:
+	case k.project == 0, n.contents.Size == 0 && now-n.stamps.saved < briefestEmpty:
 		return false
-	case kept.count == 0, now-kept.newest >= spacing(project):
+	case kept.count == 0, now-kept.newest >= k.spacing:
 		return true
 	}
 	depth := int64(quickEdits)
@@ -233,7 +233,7 @@ func (c *call) wantsVersion(n *inode, kept *keptVersions, project quota.Account,
 			depth = quickReplacements
 		}
 	}
-	return kept.spend(now, spacing(project), depth)
+	return kept.spend(now, k.spacing, depth)
 }
 
 // nextGeneration runs a change that puts so many bytes into a file's contents. Unless project is zero,
@@ -424,7 +424,11 @@ func (c *call) versionChange(op *wire.VersionChange) (result, error) {
 // revert puts back a version, or with zero the empty file that was made. Unlike other writes it
 // is open to an owner who has made the file read-only, and it passes the quotas that count the version already.
 func (c *call) revert(n *inode, until int64) (err error) {
-	v := &version{record: record{uid: n.uid, gid: n.gid, project: n.project}, mode: n.mode, access: n.access, mtime: c.env.Now}
+	k, err := c.keeperOf(n)
+	if err != nil {
+		return err
+	}
+	v := &version{record: record{uid: n.uid, gid: n.gid, project: cmp.Or(k.project, n.project)}, mode: n.mode, access: n.access, mtime: c.env.Now}
 	if until != 0 {
 		v, err = c.readableVersion(n, until, 0)
 	}
@@ -439,13 +443,9 @@ func (c *call) revert(n *inode, until int64) (err error) {
 		return wire.Errorf(wire.OverLimit, "the file has so many versions that only its owner may restore one; copy it instead")
 	}
 	// What is replaced is always kept: in the version's own project, if the file's keeps none.
-	account, err := quota.Load(c.r.Get, quota.Project(n.project))
-	project := n.project
-	if account.VersionsSince == 0 {
-		project = v.project
-	}
-	if until == 0 && account.VersionsSince == 0 {
-		err = cmp.Or(err, errNoVersion)
+	project := cmp.Or(k.project, v.project)
+	if until == 0 && k.project == 0 {
+		err = errNoVersion
 	}
 	leases := writers.Load(c.r, n.ino)
 	if err := cmp.Or(err, c.makeWay(leases, n, writers.Whole())); err != nil {
@@ -454,7 +454,7 @@ func (c *call) revert(n *inode, until int64) (err error) {
 	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {
 		return err
 	}
-	c.tx.Lenient = v.uid == n.uid && v.gid == n.gid && v.project == n.project
+	c.tx.Lenient = v.uid == n.uid && v.gid == n.gid && v.project == cmp.Or(k.project, n.project)
 	size, emptied := n.contents.Size, []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}
 	err = c.nextGeneration(n, n.kept, project, v.contents.Stored, func(env catalog.Env) error {
 		if until == 0 {

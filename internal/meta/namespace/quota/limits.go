@@ -26,8 +26,19 @@ const (
 type Soft struct {
 	Bytes, Files int64
 	Grace        int64
-	// When each was passed, or zero if it is not.
+	// When each was passed, or zero if it is not. For the defaults, when each was last lowered.
 	BytesSince, FilesSince int64
+}
+
+// noteLowered is for the defaults. An idle account is not told when they change, so it may
+// have been back within them since its grace time began.
+func (s *Soft) noteLowered(before Soft, now int64) {
+	if s.Bytes > 0 && (before.Bytes <= 0 || s.Bytes < before.Bytes) {
+		s.BytesSince = now
+	}
+	if s.Files > 0 && (before.Files <= 0 || s.Files < before.Files) {
+		s.FilesSince = now
+	}
 }
 
 // Limits are those that are in force for an account: its own, or else the defaults.
@@ -40,13 +51,14 @@ type Limits struct {
 type Limit struct {
 	Hard, Soft int64
 	isDefault  bool
+	lowered    int64 // when a default soft limit last was; no earlier grace time counts
 }
 
 // limitOf combines a subject's own settings with the defaults. One that has been given a
 // hard limit of its own is not held to a soft limit that was meant to go with another.
-func limitOf(hard, soft, defaultHard, defaultSoft int64) Limit {
+func limitOf(hard, soft, defaultHard, defaultSoft, lowered int64) Limit {
 	if hard == 0 && soft == 0 {
-		return Limit{max(defaultHard, 0), max(defaultSoft, 0), defaultHard > 0 || defaultSoft > 0}
+		return Limit{max(defaultHard, 0), max(defaultSoft, 0), defaultHard > 0 || defaultSoft > 0, lowered}
 	}
 	return Limit{Hard: max(cmp.Or(hard, defaultHard), 0), Soft: max(soft, 0)}
 }
@@ -58,8 +70,8 @@ func (a *Account) Limits(get func([]byte) ([]byte, bool), s Subject) (l Limits, 
 		d, err = load(get, defaultsKeys[s.Kind])
 	}
 	return Limits{
-		Bytes: limitOf(a.MaxBytes, a.Soft.Bytes, d.MaxBytes, d.Soft.Bytes),
-		Files: limitOf(a.MaxFiles, a.Soft.Files, d.MaxFiles, d.Soft.Files),
+		Bytes: limitOf(a.MaxBytes, a.Soft.Bytes, d.MaxBytes, d.Soft.Bytes, d.Soft.BytesSince),
+		Files: limitOf(a.MaxFiles, a.Soft.Files, d.MaxFiles, d.Soft.Files, d.Soft.FilesSince),
 		grace: cmp.Or(a.Soft.Grace, d.Soft.Grace, usualGrace),
 	}, err
 }
@@ -80,7 +92,7 @@ func (l Limit) hardened() Limit {
 
 // graceEnds returns when the soft limit becomes hard, or zero if no grace time is running.
 func (l Limit) graceEnds(used, since, grace int64) int64 {
-	if since == 0 || !l.isPassed(used) {
+	if since == 0 || since < l.lowered || !l.isPassed(used) {
 		return 0
 	}
 	return since + grace
@@ -141,14 +153,18 @@ func (c Charge) HasSpareRecords(get func([]byte) ([]byte, bool)) error {
 
 // keepTime starts the grace time of each soft limit that is passed, and forgets that of any other.
 func (a *Account) keepTime(l Limits, now int64) {
-	since := func(passed bool, was int64) int64 {
-		if !passed {
-			return 0
-		}
-		return cmp.Or(was, now)
+	a.Soft.BytesSince = l.Bytes.passedSince(a.Bytes, a.Soft.BytesSince, now)
+	a.Soft.FilesSince = l.Files.passedSince(a.Files, a.Soft.FilesSince, now)
+}
+
+func (l Limit) passedSince(used, was, now int64) int64 {
+	switch {
+	case !l.isPassed(used):
+		return 0
+	case was == 0, was < l.lowered && now != 0:
+		return now
 	}
-	a.Soft.BytesSince = since(l.Bytes.isPassed(a.Bytes), a.Soft.BytesSince)
-	a.Soft.FilesSince = since(l.Files.isPassed(a.Files), a.Soft.FilesSince)
+	return was
 }
 
 // SetLimits makes the part of a change that is about limits.

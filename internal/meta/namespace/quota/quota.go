@@ -7,7 +7,7 @@
 //
 // Keys are a letter, a kind (1 byte) and a number (8):
 //
-//	q   an account, or under the number wire.DefaultQuota, the default limits
+//	q   an account, or under the number wire.DefaultQuota, the default limits; with cutsKind, see overwrite.go
 //
 // Why it is built this way:
 //   - journal/040-quotas-and-trash.md
@@ -171,24 +171,24 @@ func (c Charge) subjects(yield func(Subject) bool) {
 	}
 }
 
-// Fits fails with wire.OverQuota if the charge could not be added.
-func (c Charge) Fits(get func([]byte) ([]byte, bool), now int64) error {
-	return c.fits(get, now, func(l Limits) Limits { return l })
+// Fits fails with wire.OverQuota if the charge could not be added by that save.
+func (c Charge) Fits(get func([]byte) ([]byte, bool), by Resize, now int64) error {
+	return c.fits(get, by, now, func(l Limits) Limits { return l })
 }
 
 // FitsWithoutGrace is Fits with soft limits taken for hard ones, so the answer holds at any time.
 func (c Charge) FitsWithoutGrace(get func([]byte) ([]byte, bool)) error {
-	return c.fits(get, 0, func(l Limits) Limits { return Limits{Bytes: l.Bytes.hardened(), Files: l.Files.hardened()} })
+	return c.fits(get, Resize{}, 0, func(l Limits) Limits { return Limits{Bytes: l.Bytes.hardened(), Files: l.Files.hardened()} })
 }
 
-func (c Charge) fits(get func([]byte) ([]byte, bool), now int64, heed func(Limits) Limits) error {
+func (c Charge) fits(get func([]byte) ([]byte, bool), by Resize, now int64, heed func(Limits) Limits) error {
 	for s := range c.subjects {
 		a, err := Load(get, s)
 		if err != nil {
 			return err
 		}
 		limits, err := a.Limits(get, s)
-		if err := cmp.Or(err, a.admit(s, heed(limits), c.Usage, now)); err != nil {
+		if err := cmp.Or(err, by.admit(get, &a, s, heed(limits), c.Usage, now)); err != nil {
 			return err
 		}
 	}

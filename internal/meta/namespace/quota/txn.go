@@ -15,6 +15,8 @@ type Txn struct {
 	Overdraft int64
 	// Now is the time, for soft limits. Without it no grace time starts or ends.
 	Now int64
+	// Resize is set by a save that may be one half of an overwrite.
+	Resize Resize
 
 	entries []entry
 	usual   [3]entry // room for one inode's subjects
@@ -98,10 +100,20 @@ func (e *entry) balance(r kv.Reader, b *Txn) (err error) {
 		drawn := e.after
 		drawn.Files -= b.Overdraft
 		drawn.Records -= b.Overdraft * recordsPerFile
-		err = drawn.admit(e.Subject, limits, e.change, b.Now)
+		err = b.Resize.admit(r.Get, &drawn, e.Subject, limits, e.change, b.Now)
+	}
+	if err == nil && e.change.Bytes < 0 {
+		err = b.Resize.note(b, e.Subject, limits.Bytes, e.after.Bytes, b.Now)
 	}
 	if err != nil {
 		return err
+	}
+	if e.Kind != wire.Quota_PROJECT && e.ID == wire.DefaultQuota && e.adjust != nil {
+		before := e.after.Soft
+		e.adjust(&e.after)
+		e.after.Soft.noteLowered(before, b.Now)
+		e.after.add(e.change, +1)
+		return nil
 	}
 	e.after.keepTime(limits, b.Now) // the defaults may have changed since it was stored
 	e.after.add(e.change, +1)
@@ -123,6 +135,9 @@ func (e *entry) post(tx kv.Txn) {
 		return
 	case e.after == Account{}:
 		tx.Delete(e.key)
+		if _, ok := tx.Get(e.cutsKey()); ok {
+			tx.Delete(e.cutsKey())
+		}
 	default:
 		tx.Put(e.key, e.after.encode())
 	}

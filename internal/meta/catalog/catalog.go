@@ -43,6 +43,7 @@
 //	N                      the totals, and the last place given out
 //	T                      which stores are troubled
 //	K site                 nothing may be deleted at this site
+//	O                      the latest absence of a site in which anything was saved inline
 //	L                      the operator's policy for the link
 //	P                      the last place that had been given out when a backup was last begun, and that record
 //

@@ -168,10 +168,10 @@ func (f *file) tidy(env Env, b *Blob, answered Answered) {
 }
 
 // destaged reports whether an inline blob is on enough stores to do without its
-// bytes. One that was saved at both sites stays inline while either is away:
+// bytes. One that has been at both sites stays inline while either is away:
 // the site that returns would otherwise lose it by catching up.
 func (f *file) destaged(env Env, b *Blob, answered Answered) bool {
-	return b.Inline != 0 && f.covers(b, b.Inline|env.Sites, func(c Copy) bool { return f.available(c) && answered(c) })
+	return b.Inline != 0 && f.covers(b, f.inlineAt(env, b), func(c Copy) bool { return f.available(c) && answered(c) })
 }
 
 // trusted reports whether a copy is available, sound, and will stay.

@@ -183,6 +183,29 @@ func TestWhatWasSavedAtBothSitesIsNotMovedToOne(t *testing.T) {
 	}
 }
 
+func TestX903InlineBytesThatASiteHasCaughtUpOnAreNotMovedToTheOther(t *testing.T) {
+	w := newWorld(t)
+	w.env.Sites, w.env.Parted = northOnly, 10
+	shared := w.write("in the first absence")
+	w.env.Parted = 20 // the other site has been back
+	destage := func(u *wire.Upload) {
+		w.addCopy(north1, nameOf(u), u.Inline)
+		w.addCopy(north2, nameOf(u), u.Inline)
+	}
+	destage(shared)
+	destage(w.write("in the second"))
+	w.update(func(tx kv.Txn) error {
+		return Tidy(tx, w.env, []BlobName{nameOf(shared)}, func(Copy) bool { return true })
+	})
+	if left := w.queued(Undestaged); len(left) != 1 || left[0].BlobName != nameOf(shared) {
+		t.Errorf("these are still inline: %v", left)
+	}
+	w.env.Sites, w.env.Parted = wire.BothSites, 0
+	if w.addCopy(south1, nameOf(shared), shared.Inline); len(w.queued(Undestaged)) != 0 {
+		t.Error("it stays inline when the site is back")
+	}
+}
+
 func (w *world) compactFully() (rewritten uint64) {
 	for more := true; more; {
 		more = false

@@ -307,6 +307,9 @@ func (s *saving) commit(uploads []*wire.Upload) {
 			if !first { // most files have no other generation, and are spared the bytes
 				b.born = s.version
 			}
+			if b.Inline != 0 {
+				s.noteAbsence(s.env)
+			}
 			s.add(b, uploads[i].Inline)
 			if digest := s.digests[b.ID]; digest != nil {
 				s.putPedigree(b, pedigree{digest: string(digest)})

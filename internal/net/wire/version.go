@@ -27,6 +27,7 @@ import "time"
 //   - A key says when an inode was last put in another project.
 //   - An access key has an era, which a restore or a forced promotion ends.
 //   - A key lists the files of which a session has handles that stay at their generation.
+//   - A key says which inline blobs were saved in a site's present absence.
 //   - A key has the recent truncations of a user, group or project that is over a limit.
 //   - A grant can hide parts of blobs, and a layout can depend on an amended one (Layout.with_grant).
 const (

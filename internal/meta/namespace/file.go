@@ -82,7 +82,6 @@ func (c *call) uncover(n *inode, g *wire.Grant) error {
 		return err
 	}
 	g = g.CloneVT()
-	g.Hidden, g.HiddenSeal = nil, nil
 	g.Hide(hidden)
 	c.env.Seal.SealGrant(g)
 	c.reply.Grant, c.reply.Layout.Withheld, c.reply.Layout.WithGrant = g, true, true

@@ -15,27 +15,40 @@ func (r BlobRange) in(blob *BlobID) bool {
 	return r.Session == blob.GetSession() && r.Number == blob.GetNumber()
 }
 
-// Hide adds to what a grant hides. It must then be sealed.
+// maxHidden bounds Grant.Hidden. A grant goes with every request to a store, and those of
+// release 0.1.0 too refuse one that has over 4 KiB besides its contents.
+const maxHidden = 3 << 10
+
+// Hide sets what a grant hides, to as many of the ranges as it has room for. It must then be sealed.
 func (g *Grant) Hide(ranges []BlobRange) {
+	g.Hidden, g.HiddenSeal = nil, nil
+	var last BlobRange
 	for _, r := range ranges {
-		for _, n := range [...]uint64{r.Session, r.Number, r.From, r.To} {
-			g.Hidden = binary.AppendUvarint(g.Hidden, n)
+		longer := g.Hidden
+		for _, n := range [...]uint64{r.Session - last.Session, r.Number - last.Number, r.From - last.To, r.To - r.From} {
+			longer = binary.AppendVarint(longer, int64(n))
 		}
+		if len(longer) > maxHidden {
+			return
+		}
+		g.Hidden, last = longer, r
 	}
 }
 
 // HiddenRanges returns what a grant hides.
 func (g *Grant) HiddenRanges() (ranges []BlobRange) {
+	var r BlobRange
 	for rest := g.GetHidden(); len(rest) > 0; {
 		var n [4]uint64
 		for i := range n {
-			var size int
-			if n[i], size = binary.Uvarint(rest); size <= 0 {
+			difference, size := binary.Varint(rest)
+			if size <= 0 {
 				return ranges // no server sealed this
 			}
-			rest = rest[size:]
+			n[i], rest = uint64(difference), rest[size:]
 		}
-		ranges = append(ranges, BlobRange{n[0], n[1], n[2], n[3]})
+		r = BlobRange{r.Session + n[0], r.Number + n[1], r.To + n[2], r.To + n[2] + n[3]}
+		ranges = append(ranges, r)
 	}
 	return ranges
 }

@@ -1065,7 +1065,7 @@ type Grant struct {
 	// checksum, which only a layout tells, as well as its name, which could be guessed.
 	Versioned bool `protobuf:"varint,20,opt,name=versioned,proto3" json:"versioned,omitempty"`
 	// Parts of the inode's blobs that were gone from the file when it was opened, and so may not be read.
-	// Each is a BlobRange, as four varints. They have a seal of their own, which older stores ignore.
+	// Each is a BlobRange, as four differences: see Grant.Hide. They have a seal of their own, which older stores ignore.
 	Hidden        []byte `protobuf:"bytes,210,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	HiddenSeal    []byte `protobuf:"bytes,211,opt,name=hidden_seal,json=hiddenSeal,proto3" json:"hidden_seal,omitempty"`
 	Dated         int64  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"` // when it was made, in seconds since 1970 by its server's time of day

@@ -10,12 +10,12 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -75,11 +75,36 @@ func TestX551AFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
 }
 
 func TestX552AnUnseenWriteFromABadBufferCutsNothingOff(t *testing.T) {
-	knownbug.Open(t, "X552")
 	gridtest.Long(t)
 	t.Parallel()
 	_, north, mount := startWithMountInContainer(t)
 	failAIOBesideAnotherWriter(t, north, mount, unix.PROT_NONE)
+}
+
+func TestX552AnUnseenProgramCanStillTruncate(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	_, north, mount := startWithMountInContainer(t)
+	f, err := os.Create(mount + "/shared")
+	succeed(t, err)
+	defer f.Close()
+	truncate := func(size int64) {
+		t.Helper()
+		succeed(t, f.Truncate(size))
+		info, err := f.Stat()
+		if succeed(t, err); info.Size() != size || info.ModTime().Unix() == 1 {
+			t.Errorf("a truncation to %d left %d bytes, of %v", size, info.Size(), info.ModTime())
+		}
+	}
+	for _, size := range []int64{0, 1000, 500, 500, 0, 0} {
+		truncate(size)
+		succeed(t, os.Chtimes(f.Name(), time.Unix(1, 0), time.Unix(1, 0)))
+	}
+	succeed(t, saveAt(t, north, "shared", 0))
+	succeed(t, unix.Flock(int(f.Fd()), unix.LOCK_EX))
+	truncate(0)
+	succeed(t, unix.Fallocate(int(f.Fd()), 0, 0, 1000))
+	truncate(500)
 }
 
 // saveAt has another client save some bytes.

@@ -7,4 +7,4 @@
   if the size may be the kernel's. It then changes nothing, and fails unless the file has that size (`mount/undo.go`).
 - **Test:** `TestX551AFailedAsynchronousWriteCutsNothingOff`. For unseen callers, see [X620](X620-an-unseen-undo-passes-for-real.md).
 - **Cost:** each `ftruncate` reads its caller's system call. A real one that is so suspected gives `EIO` once.
-- **Left:** [X552](X552-an-unseen-bad-buffer-truncates.md).
+- **See also:** [X552](X552-an-unseen-bad-buffer-truncates.md).

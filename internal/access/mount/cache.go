@@ -37,6 +37,8 @@ type kernelCache struct {
 	lately         uint64 // the largest that it has been given since it was last measured
 	growing        uint64 // what a Grow that is under way gives it
 	imposed        *imposedSize
+	// undoable spans what likely has been since the last write, resize or sign of a real truncation. See mayUndoTo.
+	undoable sizeBounds
 
 	view   files.View // which every page is of, unless it is zero
 	padded bool       // some page may be filled out with zeros,
@@ -58,14 +60,19 @@ type correction struct {
 // toldLocked notes a size that the kernel may take from a reply.
 func (k *kernelCache) toldLocked(size uint64) {
 	if !k.sized {
-		k.floor, k.sized = math.MaxUint64, true
+		k.floor, k.sized, k.undoable = math.MaxUint64, true, exactly(size)
 	}
 	k.floor, k.unvoided = min(k.floor, size), max(k.unvoided, size)
 	k.raise(size)
 }
 
 func (k *kernelCache) raise(size uint64) {
-	k.ceiling, k.lately, k.likely = max(k.ceiling, size), max(k.lately, size), max(k.likely, size)
+	k.ceiling, k.lately = max(k.ceiling, size), max(k.lately, size)
+	k.setLikely(max(k.likely, size))
+}
+
+func (k *kernelCache) setLikely(size uint64) {
+	k.likely, k.undoable = size, k.undoable.or(exactly(size))
 }
 
 // show returns the attributes for a reply. They are either noted before a correction
@@ -84,13 +91,14 @@ func (k *kernelCache) reaches(end uint64) {
 	defer k.mu.Unlock()
 	k.floor = max(k.floor, end)
 	k.raise(end)
+	k.undoable = exactly(k.likely)
 }
 
 // truncated notes the size after a change of attributes or a truncating open, which it will take, but has yet to.
 func (k *kernelCache) truncated(size uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.floor, k.likely = min(k.floor, size), size
+	k.floor, k.likely, k.undoable = min(k.floor, size), size, exactly(size)
 }
 
 // pad notes a short read of pages, and reports true, if the kernel's size cannot be beyond its end or that is to be risked.
@@ -284,7 +292,7 @@ func (c *call) showSafely(n *node, a *wire.Attr) (shown *wire.Attr) {
 			}
 			shown = newest
 			if k.toldLocked(shown.Size); !c.corrected {
-				k.likely = shown.Size
+				k.setLikely(shown.Size)
 			}
 			return correction{}
 		})

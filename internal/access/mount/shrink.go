@@ -237,7 +237,7 @@ func (c *call) answerOwnStat(n *node, out *fuse.Attr) (status fuse.Status, own b
 		return fuse.EAGAIN, true
 	}
 	n.cache.toldLocked(attr.Size)
-	n.cache.likely = attr.Size
+	n.cache.setLikely(attr.Size)
 	c.fs.convertAttr(out, attr)
 	return fuse.OK, true
 }

@@ -1,8 +1,11 @@
 package mount
 
 import (
+	"errors"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,6 +18,8 @@ var errNoUndo = wire.Errorf(wire.Unknown, "the file may have changed size elsewh
 
 // sizeBounds are the least and the most that the kernel's size may be.
 type sizeBounds struct{ floor, ceiling uint64 }
+
+func exactly(size uint64) sizeBounds { return sizeBounds{size, size} }
 
 func (b sizeBounds) or(other sizeBounds) sizeBounds {
 	return sizeBounds{min(b.floor, other.floor), max(b.ceiling, other.ceiling)}
@@ -39,16 +44,32 @@ func (f *openFile) followsRefusal(size uint64) bool {
 	return then != nil && then.or(f.node.cache.bounds()).has(size)
 }
 
+// mayUndoTo reports whether the kernel may have had a size when a write failed of which the mount never heard,
+// as one from a bad buffer does. That is its size now, or one that a stat has replaced since.
+func (k *kernelCache) mayUndoTo(size uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.undoable.has(size)
+}
+
+// expectTruncation clears the earlier sizes of suspicion. The kernel asks for a file's capabilities
+// before a program's truncation, and not before its own.
+func (k *kernelCache) expectTruncation() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.undoable = exactly(k.likely)
+}
+
 // mayUndoWrite reports whether a plain truncation through the file may be of that kind.
 func (f *openFile) mayUndoWrite(c *call, size uint64) bool {
 	suspect := f.followsRefusal(size)
 	if in := c.systemCall(); in != unknownCall {
 		return in.writes()
 	}
-	return suspect
+	return suspect || f.node.cache.mayUndoTo(size)
 }
 
-// answerUndo changes nothing. It succeeds if there is surely nothing to change, since the truncation may be
+// answerUndo changes no byte. It succeeds if there is surely nothing to change, since the truncation may be
 // real after all: an unseen program's, or that of the core file of one that was killed in a write.
 func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 	if err := c.fs.router.Writable(); err != nil {
@@ -57,11 +78,27 @@ func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 	if err := f.Refresh(c); err != nil {
 		return err
 	}
-	attr := f.Attr()
-	if attr.Size != size || f.Stale() {
+	if f.Attr().Size != size || f.Stale() {
 		return errNoUndo
 	}
-	c.fs.convertAttr(&out.Attr, c.impose(f.node, attr))
+	if c.systemCall() == unknownCall {
+		if err := f.touch(c); err != nil {
+			return err
+		}
+	}
+	c.fs.convertAttr(&out.Attr, c.impose(f.node, f.Attr()))
 	f.node.cache.truncated(out.Size)
 	return nil
+}
+
+// touch sets the time of modification, as even a truncation to the same size does.
+func (f *openFile) touch(c *call) error {
+	if err := f.guardWriter(c); err != nil {
+		return err
+	}
+	_, err := c.fs.engine.SetAttr(c, c.caller(), f.node.ref(), files.AttrUpdate{Change: &wire.AttrChange{MtimeNow: true}})
+	if errors.Is(err, wire.NotPermitted) { // the descriptor has outlived the caller's right to write
+		return nil
+	}
+	return err
 }

@@ -21,3 +21,19 @@ func TestX620AStatDoesNotEndTheSuspicionOfATruncation(t *testing.T) {
 		t.Error("a truncation is suspected after a write that succeeded")
 	}
 }
+
+func TestX552AStatDoesNotHideTheSizeThatAnUndoMayHave(t *testing.T) {
+	var k kernelCache
+	k.toldLocked(100)
+	if k.mayUndoTo(0) || !k.mayUndoTo(100) {
+		t.Error("just the kernel's size should be suspected")
+	}
+	k.toldLocked(200)
+	if !k.mayUndoTo(100) {
+		t.Error("a truncation that a stat has overtaken passes for real")
+	}
+	k.expectTruncation()
+	if k.mayUndoTo(100) {
+		t.Error("a program's truncation after a stat is suspected")
+	}
+}

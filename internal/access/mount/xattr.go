@@ -28,6 +28,7 @@ const capabilityXattr = "security.capability"
 
 func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if name == capabilityXattr {
+		fs.nodes.get(in.NodeId).cache.expectTruncation()
 		return 0, fuse.ENODATA
 	}
 	if name == agent.SocketXattr {

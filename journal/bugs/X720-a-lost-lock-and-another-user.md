@@ -6,4 +6,4 @@
 - **Fix:** It is also held to a lock if it descends from the parent of the process that took that.
 - **Test:** `TestX720ALostLockStopsAHiddenJobThatBecomesAnotherUser`.
 - **Cost:** That parent's other hidden descendants get `EIO` too, until the lost lock is let go.
-- **Left:** [X721](X721-a-lost-lock-and-another-unseen-user.md).
+- **Replaced** by the wider fix of [X721](X721-a-lost-lock-and-another-unseen-user.md).

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -151,7 +150,6 @@ func TestX720ALostLockStopsAHiddenJobThatBecomesAnotherUser(t *testing.T) {
 }
 
 func TestX721SoDoesOneOnAMountThatCannotSeeItsCallers(t *testing.T) {
-	knownbug.Open(t, "X721")
 	loseLockAsAnotherUser(t, func(g *gridtest.Grid) string {
 		return g.AddMountWith(&unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South)
 	})

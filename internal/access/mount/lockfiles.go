@@ -24,12 +24,11 @@ const (
 // A lockFile is an exclusive lock on a whole file, and who took it.
 type lockFile struct {
 	*files.Guard
-	owner  uint64
-	flock  bool
-	ino    uint64
-	uid    uint32
-	taker  uint32 // the process; zero if it could not be seen
-	parent uint32 // the taker's, from which it may have had the descriptor
+	owner uint64
+	flock bool
+	ino   uint64
+	uid   uint32
+	taker uint32 // the process; zero if it could not be seen
 
 	mu       sync.Mutex
 	searched map[process]bool // whether each had the file open
@@ -61,8 +60,8 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 		return // it has asked again for what it has
 	}
 	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
-		taker, parent := c.fs.processOf(c.from.Pid)
-		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, ino: f.node.ino, uid: c.from.Uid, taker: taker, parent: parent})
+		taker, _ := c.fs.processOf(c.from.Pid)
+		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, ino: f.node.ino, uid: c.from.Uid, taker: taker})
 		c.fs.lockFilesTaken.Add(1)
 	}
 }
@@ -85,7 +84,7 @@ func (c *call) refuseStores(locked *node) {
 			continue
 		}
 		for _, f := range c.fs.writable.list() {
-			if f.mappable && f.uid == l.uid {
+			if l.mayCoverStores(f) {
 				c.dropPages(f.node)
 			}
 		}
@@ -113,12 +112,10 @@ func (c *call) locksOver(wanted func(*files.Guard) bool) (over files.Guards) {
 	descendsFrom := func(id uint32) bool {
 		return slices.ContainsFunc(lineage, func(p *ancestor) bool { return p.id == id })
 	}
-	// Such a caller may have any lock's descriptor, so all that its user holds count. It may have
-	// changed its user since, and so do those that a child of one of its ancestors took.
+	// Such a caller may have any lock's descriptor, and may have changed its user since that was taken.
 	hidden := c.from.Pid == 0 || c.fs.mapped.device != "" && !c.thread().showsDescriptors()
 	for _, l := range locks {
-		works := descendsFrom(l.taker) || hidden && (c.from.Uid == l.uid || descendsFrom(l.parent))
-		if works || slices.ContainsFunc(lineage, l.isOpenIn) {
+		if hidden || descendsFrom(l.taker) || slices.ContainsFunc(lineage, l.isOpenIn) {
 			over = append(over, l.Guard)
 		}
 	}
@@ -129,11 +126,15 @@ func (c *call) locksOver(wanted func(*files.Guard) bool) (over files.Guards) {
 // names nobody when it writes a page back, so they are all those of the users who could have mapped it.
 func (fs *fileSystem) locksOverStores(n *node) (over files.Guards) {
 	for _, l := range fs.lockFiles((*files.Guard).Held) {
-		if slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.mappable && f.uid == l.uid }) {
+		if slices.ContainsFunc(n.open.list(), l.mayCoverStores) {
 			over = append(over, l.Guard)
 		}
 	}
 	return over
+}
+
+func (l *lockFile) mayCoverStores(f *openFile) bool {
+	return f.mappable && (f.uid == l.uid || f.opener == 0)
 }
 
 // An ancestor is a caller's process, or one that it descends from. Its functions read /proc when first called.

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -43,11 +42,39 @@ func TestX522ADirectoryThatEscapesARenameKeepsItsEntries(t *testing.T) {
 }
 
 func TestX527ADirectoryThatEscapesAnUnseenRenameKeepsItsEntries(t *testing.T) {
-	knownbug.Open(t, "X527")
 	gridtest.Long(t)
 	t.Parallel()
 	_, north, mount := startWithMountInContainer(t)
 	renameOverWhatMoves(t, north, mount)
+}
+
+func TestX527ADirectoryThatEscapesARemovalOnAMountThatWritesBehindKeepsItsEntries(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.NeedFUSE(t)
+	g := gridtest.Start(t, "--mounts=0")
+	north, mount, ctx := g.Client(gridtest.North), g.AddMount(gridtest.South, "--write-behind"), t.Context()
+	for i := range 40 {
+		parent := fmt.Sprint(i)
+		succeed(t, errors.Join(north.Mkdir(ctx, parent, 0o755), north.Mkdir(ctx, parent+"/current", 0o755), north.Mkdir(ctx, parent+"/next", 0o755),
+			north.WriteFile(ctx, parent+"/current/f", nil, 0o644)))
+		inUse, err := os.Open(mount + "/" + parent + "/current")
+		succeed(t, err)
+		var moved sync.WaitGroup
+		moved.Go(func() {
+			time.Sleep(time.Duration(i) * 400 * time.Microsecond)
+			if err := errors.Join(north.Rename(ctx, parent+"/current", parent+"/old"), north.Rename(ctx, parent+"/next", parent+"/current")); err != nil {
+				t.Error(err)
+			}
+		})
+		_ = unix.Rmdir(mount + "/" + parent + "/current") // any outcome is right, at some moment
+		moved.Wait()
+		entries, _ := inUse.Readdirnames(0)
+		inUse.Close()
+		if len(entries) != 1 {
+			t.Errorf("%s/old has %v by a descriptor", parent, entries)
+		}
+	}
 }
 
 func renameOverWhatMoves(t *testing.T, north *client.Client, mount string) {

@@ -6,4 +6,4 @@
 - **Fix:** such a directory gets a new node at its next look-up. And the change now depends on the name's still being that directory's, or else starts again (`mount/deaddirs.go`).
 - **Tests:** `TestX522...`.
 - **Cost:** a rename over a directory is not written behind.
-- **Left:** [X527](X527-a-directory-in-use-shown-empty.md).
+- **See also:** [X527](X527-a-directory-in-use-shown-empty.md).

@@ -20,18 +20,15 @@ func (c *call) doomedAt(dir *node, name string) (n *node) {
 	} else {
 		n = c.fs.places.at(dir, name)
 	}
-	if n == nil || n.attr.Load().Mode&unix.S_IFMT != unix.S_IFDIR {
+	if n == nil || n.dead.Load() || n.attr.Load().Mode&unix.S_IFMT != unix.S_IFDIR {
 		return nil
 	}
 	return n
 }
 
-// expecting makes a change depend on a doomed directory's still having its name, if the call can start again.
-func (c *call) expecting(doomed, dir *node, name string) *wire.Expect {
-	if doomed == nil || c.thread() == 0 {
-		return nil
-	}
-	if first, ok := c.fs.retries.of(c.from.Pid); ok && first == c.systemCall() {
+// expecting makes a change depend on a doomed directory's still having its name.
+func expecting(doomed, dir *node, name string) *wire.Expect {
+	if doomed == nil {
 		return nil
 	}
 	return &wire.Expect{Dir: dir.ref(), Name: []byte(name), Ino: doomed.ino}
@@ -45,6 +42,7 @@ func (c *call) bury(doomed *node, err error) fuse.Status {
 	case err == nil:
 		doomed.dead.Store(true)
 	case errors.Is(err, wire.Changed):
+		c.fs.places.leave(doomed) // or the next try might expect it too
 		return c.changeStatus(errPathChanged)
 	}
 	return c.fs.dirStatus(err)

@@ -155,15 +155,11 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 	defer c.countLinks(dir, string(remove.Name))()
 	defer dir.removals.Add(1)
 	remove.Dir = dir.ref()
-	request := &wire.Request{Op: &wire.Request_Remove{Remove: remove}}
 	var doomed *node
 	if remove.Directory {
 		doomed = c.doomedAt(dir, string(remove.Name))
 	}
-	if !fs.router.WritesBehind() { // a change with a condition cannot be written behind
-		request.Expect = c.expecting(doomed, dir, string(remove.Name))
-	}
-	_, err := c.ask(dir, request)
+	_, err := c.ask(dir, &wire.Request{Expect: expecting(doomed, dir, string(remove.Name)), Op: &wire.Request_Remove{Remove: remove}})
 	return c.bury(doomed, err)
 }
 
@@ -203,7 +199,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	if !exchange {
 		defer c.countLinks(toDir, to, fromDir)()
 	}
-	_, err = c.askWithGroups(&wire.Request{Expect: c.expecting(doomed, toDir, to), Op: &wire.Request_Rename{Rename: &wire.Rename{
+	_, err = c.askWithGroups(&wire.Request{Expect: expecting(doomed, toDir, to), Op: &wire.Request_Rename{Rename: &wire.Rename{
 		FromDir: fromDir.ref(), FromName: []byte(from),
 		ToDir: toDir.ref(), ToName: []byte(to),
 		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,

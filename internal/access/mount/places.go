@@ -201,6 +201,13 @@ func (t *placeTable) at(dir *node, name string) *node {
 	return t.nodes[place{dir.id, name}]
 }
 
+// leave notes that a directory is no longer at its place.
+func (t *placeTable) leave(n *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.vacate(n)
+}
+
 func (t *placeTable) put(n *node, at place) {
 	if t.nodes[at] == n {
 		return

@@ -167,6 +167,7 @@ func (d *delegation) setClock(sent, primary, received time.Time) {
 func (d *delegation) push(req *wire.Request, trial *namespace.Trial, lockEpoch uint64) {
 	c := &behindChange{req: req.With(&wire.Delegated{Id: d.id, Follows: d.answered(), Behind: true, AnsweredAt: d.stamp}), answered: time.Now()}
 	c.req.Session, c.req.LockEpoch = d.session.id, lockEpoch
+	c.req.Expect = nil // the shadow has checked it, and the delegation keeps it true
 	dir := req.Refs()[0].Ino
 	switch op := req.Op.(type) {
 	case *wire.Request_Create:

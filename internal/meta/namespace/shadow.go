@@ -344,7 +344,10 @@ func CanTry(req *wire.Request) bool {
 		c, plain := op.Create, bare(op.Create)
 		plain.RangeLease, plain.Hold = c.RangeLease, c.Hold
 		return c.Exclusive && c.EqualVT(plain) && req.Expect == nil
-	case *wire.Request_Remove, *wire.Request_Rename, *wire.Request_SetAttr, *wire.Request_SetXattr:
+	case *wire.Request_Remove: // a Shadow can check which directory has the name
+		r := op.Remove
+		return req.Expect == nil || r.Directory && req.Expect.EqualVT(&wire.Expect{Dir: r.Dir, Name: r.Name, Ino: req.Expect.Ino})
+	case *wire.Request_Rename, *wire.Request_SetAttr, *wire.Request_SetXattr:
 		return req.Expect == nil && req.GetRename().GetAside() == nil
 	}
 	return false

@@ -101,11 +101,41 @@ func TestX561ALookUpAfterAnothersRenameGivesTheSameNode(t *testing.T) {
 }
 
 func TestX563AnUnseenLookUpAfterAnotherMachinesRenameGivesTheSameNode(t *testing.T) {
-	knownbug.Open(t, "X563")
 	gridtest.Long(t)
 	t.Parallel()
 	_, north, mount := startWithMountInContainer(t)
 	wantOneNode(t, mount, unix.S_IFDIR, func() error { return north.Rename(t.Context(), "old", "new") }, func() string { return "new" })
+}
+
+func TestX563AnUnseenOpenAfterAnotherMachinesRenameSharesMappedPages(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	_, north, mount := startWithMountInContainer(t)
+	succeed(t, north.WriteFile(t.Context(), "old", []byte("0"), 0o644))
+	mapped := func(name string) []byte {
+		f, err := os.OpenFile(mount+"/"+name, os.O_RDWR, 0)
+		succeed(t, err)
+		defer f.Close()
+		page, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		succeed(t, err)
+		t.Cleanup(func() { unix.Munmap(page) })
+		return page
+	}
+	first := mapped("old")
+	succeed(t, north.Rename(t.Context(), "old", "new"))
+	second := mapped("new")
+	before := second[0]
+	if first[0] = '1'; second[0] != '1' {
+		t.Errorf("the second mapping had %q, and has %q after a store through the first", before, second[0])
+	}
+}
+
+func TestX820AnUnseenOpenAfterAnotherMachinesRenameGivesTheSameFIFO(t *testing.T) {
+	knownbug.Open(t, "X820")
+	gridtest.Long(t)
+	t.Parallel()
+	_, north, mount := startWithMountInContainer(t)
+	wantOneNode(t, mount, unix.S_IFIFO, func() error { return north.Rename(t.Context(), "old", "new") }, func() string { return "new" })
 }
 
 // The kernel asks twice about a target that it knew, and the other rename may fall between those.

@@ -7,4 +7,4 @@
 - **Fix:** they are not if this mount has taken a name from the first directory since, if the caller's paths end in other names, or if the file still has its first name.
 - **Test:** `TestX561ALookUpAfterAnothersRenameGivesTheSameNode`.
 - **Cost:** one more look-up, if a file with several names changes between look-ups of two of them.
-- **Left:** [X563](X563-a-second-node-for-an-unseen-caller.md).
+- **See also:** [X563](X563-a-second-node-for-an-unseen-caller.md).

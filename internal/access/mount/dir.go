@@ -44,6 +44,9 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	if status := c.refuseSecondNode(n); !status.Ok() {
+		return status
+	}
 	stale, status := c.revalidateToRead(n)
 	if !status.Ok() {
 		return status
@@ -54,13 +57,19 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 		stream.losses.Store(fs.router.Losses())
 		stream.note(stale || reply.Stale)
 		fs.untold.take(c.thread()) // the stream has it
+		n.streams.Add(1)
 		out.Fh = fs.streams.add(stream)
 	}
 	return fs.dirStatus(err)
 }
 
 func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
-	if stream := fs.streams.remove(in.Fh); stream != nil && stream.stale.Load() {
+	stream := fs.streams.remove(in.Fh)
+	if stream == nil {
+		return
+	}
+	stream.node.streams.Add(-1)
+	if stream.stale.Load() {
 		stream.node.staleOpens.Add(-1)
 	}
 }

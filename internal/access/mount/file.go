@@ -43,6 +43,9 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	began := time.Now()
 	flags = c.openFlags(in.Flags)
 	fs.retries.end(in.Pid)
+	if status := c.refuseSecondNode(n); !status.Ok() {
+		return status
+	}
 	if flags.Write && n.plantedFor.has(in.Uid) { // the kernel does not pass O_CREAT on
 		return fs.status(wire.AccessDenied)
 	}

@@ -24,15 +24,17 @@ type node struct {
 	losingNames atomic.Int32            // removals for which the kernel may have yet to lower its count; see countLinks
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
 	plantedFor userSet
-	linked     linkedNames   // of a directory
-	dead       atomic.Bool   // the kernel takes it for a directory that has been removed
-	removals   atomic.Uint64 // of a directory: the kernel's calls that may have taken a name from it
+	linked     linkedNames          // of a directory
+	dead       atomic.Bool          // the kernel takes it for a directory that has been removed
+	apartFrom  atomic.Pointer[node] // the usual one, if it was made for a rename and has not been opened
+	removals   atomic.Uint64        // of a directory: the kernel's calls that may have taken a name from it
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 	foundAt uint64 // the table's count of nodes made, when it was last found; guarded likewise
 
 	open       fileSet
 	lockers    atomic.Int32 // of those, how many have asked for a lock
+	streams    atomic.Int32 // of a directory: its opens
 	staleOpens atomic.Int32 // of a directory: opens that have had a possibly stale answer
 
 	paged atomic.Bool // the kernel may have pages of it

@@ -67,10 +67,14 @@ func (fs *fileSystem) rememberApart(avoided uint64, dir *node, name string, a *w
 	} else if n := fs.nodes.get(id); n != nil && (n.place.dir != dir.id || n.dead.Load()) {
 		id = fs.spareID()
 	}
+	var usual *node
 	if id == avoided {
-		id = fs.spareID()
+		usual, id = fs.nodes.get(id), fs.spareID()
 	}
 	n := fs.nodes.remember(id, a, dir)
+	if usual != nil {
+		n.apartFrom.Store(usual)
+	}
 	t.put(n, at)
 	return n
 }
@@ -98,6 +102,9 @@ func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stal
 		id = fs.spareID()
 	}
 	n := fs.nodes.remember(id, a, dir)
+	if apart {
+		n.apartFrom.Store(fs.nodes.get(avoided))
+	}
 	if isSpare(id) {
 		if t.files == nil {
 			t.files, t.sisters = map[uint64]*node{}, map[uint64][]*node{}
@@ -199,6 +206,15 @@ func (t *placeTable) at(dir *node, name string) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.nodes[place{dir.id, name}]
+}
+
+// replace has the next look-up of a directory's place find another of its nodes, unless that is under another parent.
+func (t *placeTable) replace(n, with *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.nodes[n.place] == n && with.place.dir == n.place.dir {
+		t.put(with, n.place)
+	}
 }
 
 // leave notes that a directory is no longer at its place.

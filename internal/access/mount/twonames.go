@@ -5,6 +5,7 @@ import (
 	"path"
 	"sync"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -62,6 +63,13 @@ func (all *sightings) add(c *call, next sighting) {
 	}
 }
 
+func (all *sightings) forget(t thread) {
+	s := &all[int(t)%len(all)]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.byThread, t)
+}
+
 // rememberFound is remember for a look-up, whose sighting it completes.
 func (c *call) rememberFound(now sighting, a *wire.Attr, stale bool) *node {
 	trail := c.fs.sightings.of(c.thread())
@@ -77,6 +85,24 @@ func (c *call) rememberFound(now sighting, a *wire.Attr, stale bool) *node {
 	now.node, now.ino, now.ctime = n.id, a.Ino, a.Ctime
 	c.fs.sightings.add(c, now)
 	return n
+}
+
+// refuseSecondNode has an open of a node that was meant for a rename start again, and find the usual one. It does so
+// only once, since a call that names a descriptor or a working directory cannot find another.
+func (c *call) refuseSecondNode(n *node) fuse.Status {
+	usual := n.apartFrom.Swap(nil)
+	if usual == nil {
+		return fuse.OK
+	}
+	if n.attr.Load().Mode&unix.S_IFMT == unix.S_IFDIR {
+		// Later look-ups find this one, which may be a working directory by now. So it stays if it can.
+		if usual.streams.Load() == 0 {
+			return fuse.OK
+		}
+		c.fs.places.replace(n, usual)
+	}
+	c.fs.sightings.forget(c.thread())
+	return c.lookStatus(errPathChanged)
 }
 
 // mayBeRenaming reports whether two look-ups may be those of one rename's names.

@@ -18,7 +18,7 @@ asks again with them. A wrong guess costs a request, never a wrong answer.
 **FIFOs and sockets** are opened by the kernel with no check and no request. The
 look-up is the only chance, so for those inodes the mount reads the caller's system
 call from `/proc` and asks a server. That is right for ordinary programs, but
-[is not a defence](../docs/posix.md#exceptions).
+[is not a defence](../docs/posix.md#what-fuse-withholds).
 
 **`ls -l`** looks every entry up several times, with each step of its path. Answering
 from `READDIRPLUS` needs a time-out above zero, which would also serve other

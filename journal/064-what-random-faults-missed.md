@@ -35,6 +35,6 @@ None lost a save inside the replicated core, which the simulation runs, and whic
 last answer, an operator and a server. **Every reader found something, the last ones too,** so more such bugs should be expected.
 
 One loss is left: two mounts that appended with `RWF_APPEND` both closed with success, and only one record survived. The mount is not told of
-that flag, so it is [an exception](../docs/posix.md#exceptions).
+that flag, so it is [an exception](../docs/posix.md#what-fuse-withholds).
 
 One fix broke something else, and a reader caught that too: the fence against late changes failed saves on slow links.

@@ -163,6 +163,7 @@ const (
 type renewal struct {
 	redeem  Redeemer
 	refused atomic.Bool // a server has turned the certificate down
+	denied  atomic.Bool // and the last attempt to replace it was refused too
 
 	mu    sync.Mutex
 	tried time.Time
@@ -214,6 +215,10 @@ func (c *Credential) Refused() {
 	}
 }
 
+// Denied reports whether a short-lived certificate has been turned down, and so has its proof. Its holder
+// sees only connections that fail, since TLS cannot say why.
+func (c *Credential) Denied() bool { return c.renewal != nil && c.renewal.denied.Load() }
+
 // renew leaves the old certificate in place if it gets no better one. One for another
 // user or other scopes will not do, since the session and handle signatures are the holder's.
 func (c *Credential) renew() {
@@ -227,6 +232,7 @@ func (c *Credential) renew() {
 	refused := r.refused.Swap(false)
 	next, err := c.redeemed(r.redeem)
 	r.tried = time.Now()
+	r.denied.Store((refused || r.denied.Load()) && errors.Is(err, wire.Unauthorized))
 	if err == nil && next.Identity().Holder() == old.Holder() && (refused || next.Identity().Expires.After(old.Expires)) {
 		c.held.Store(next.held.Load())
 	}

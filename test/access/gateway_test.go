@@ -4,12 +4,14 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/admin/provision/ports"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -314,6 +316,57 @@ func TestX646AMoveOfAFileDeletesNoDirectoryThatHasTakenItsName(t *testing.T) {
 	equal(t, "/f/inside", south.eventually(200, "GET /f/inside", "Twinfs-Stale: refuse").body, "new")
 	south.eventually(207, "PROPFIND /f", "Depth: 1", "Twinfs-Stale: refuse")
 	south.eventually(204, "DELETE /f")
+}
+
+func TestX841AMoveOfAFileDeletesNoLinkThatHasTakenItsName(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	ada := w.ClientOf("ada", gridtest.North)
+	for _, path := range []string{"/f", "/g", "/target"} {
+		north.want(201, "PUT "+path, "old")
+	}
+	succeed(t, ada.Symlink(t.Context(), "target", "/unchanged"))
+	w.Cut(gridtest.South, gridtest.North)
+	w.Cut(gridtest.South, gridtest.Witness)
+	north.eventually(204, "PUT /f") // South has then been dropped
+	for _, path := range []string{"/f", "/g", "/unchanged"} {
+		equal(t, "the flag", south.eventually(200, "GET "+path).Header.Get("Twinfs-Stale"), "1")
+	}
+	w.Heal()
+	w.WaitHealthy()
+	for path, target := range map[string]string{"/f": "target", "/g": "/only/on/a/mount"} {
+		north.want(204, "DELETE "+path, "")
+		succeed(t, ada.Symlink(t.Context(), target, path))
+		south.eventually(412, "DELETE "+path)
+	}
+	south.eventually(204, "DELETE /unchanged")
+	south.eventually(200, "GET /f", "Twinfs-Stale: refuse")
+	south.eventually(204, "DELETE /f")
+}
+
+// The gateway's certificate for Ada is from the server that is replaced, and cannot be renewed.
+func TestX843ARevokedUserIsRefusedAfterTheServerThatAdmittedThemIsReplaced(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const victim = gridtest.North + "-meta1"
+	w := newWorld(t, time.Hour)
+	ada, bob := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.North, "bob")
+	ada.want(201, "PUT /f", "secret")
+	bob.want(201, "PUT /g", "other")
+	w.Run("credential", "revoke", "user/ada")
+	w.Kill(victim)
+	var reserved ports.Set
+	t.Cleanup(reserved.Release)
+	address, err := reserved.Any()
+	succeed(t, err)
+	w.Run("node", "replace", victim, "--address", address, "--data", filepath.Join(w.Dir, "nodes", victim+"-new"))
+	w.Start(victim)
+	w.WaitHealthy()
+	bob.eventually(204, "PUT /g")
+	ada.eventually(401, "GET /f")
+	ada.eventually(401, "PUT /f")
 }
 
 // `rclone moveto` fetches nothing if its destination has what it is told of.

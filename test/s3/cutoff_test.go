@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -183,6 +184,32 @@ func TestX114AMoveOutOfACutOffSiteDeletesNothingThatItDidNotGet(t *testing.T) {
 			t.Fatal("the move could not be made again")
 		}
 	}
+}
+
+func TestX841AMoveOfAnObjectDeletesNoLinkThatHasTakenItsKey(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t)
+	ctx, north, south := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)
+	succeed(t, putObject(ctx, south, "result", "old"))
+	w.cutOffSouthmere()
+	succeed(t, putObject(ctx, north, "target", "new"))
+	gridtest.Eventually(t, "a flagged read", func() error {
+		if got := startOf(ctx, south, "result"); got != "old" {
+			return fmt.Errorf("it gave %s", got)
+		}
+		return nil
+	})
+	w.Heal()
+	w.WaitHealthy()
+	succeed(t, deleteObject(ctx, north, "result"))
+	succeed(t, w.ClientOf("ada", gridtest.North).Symlink(ctx, "target", "/ada/partly/result"))
+	gridtest.Eventually(t, "the DELETE to be refused", func() error {
+		if code := codeOf(deleteObject(ctx, south, "result")); code != "PreconditionFailed" {
+			return fmt.Errorf("it gave %s", code)
+		}
+		return nil
+	})
 }
 
 // `rclone moveto` fetches nothing if its destination has what a HEAD describes.

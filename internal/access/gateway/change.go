@@ -211,7 +211,7 @@ func (x *exchange) refuseIfFalselyEmpty() (refusal error) {
 
 // removeFile holds a deletion to a version. One that brings none may be the end of a move.
 func (x *exchange) removeFile(info *client.Info, version client.Version) error {
-	if who := x.account.name; version == (client.Version{}) && info.Mode().IsRegular() && x.staleReads.Doubts(who, x.path) {
+	if who := x.account.name; version == (client.Version{}) && x.staleReads.Doubts(who, x.path) {
 		if err := x.staleReads.Allow(who, x.path, info); err != nil {
 			return err
 		}

@@ -89,6 +89,11 @@ func (x *exchange) noteShown(info *client.Info) {
 	default:
 		x.staleReads.NoteLook(x.account.name, x.path, info)
 	}
+	if x.link == nil && info.Stale() && info.Mode().IsRegular() {
+		if entry, err := x.grid.Lstat(x.ctx, x.path); err == nil { // otherwise a link is taken for a newcomer
+			x.staleReads.NoteLink(x.account.name, x.path, entry)
+		}
+	}
 }
 
 // stat answers a HEAD for one who may see a file but not read it, such as an uploader.

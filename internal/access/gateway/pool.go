@@ -59,6 +59,7 @@ func newAccount(name string) *account {
 type pooledClient struct {
 	proof    string // a digest of it
 	identity auth.Identity
+	cred     *auth.Credential
 	account  *account
 	client   *client.Client
 
@@ -119,7 +120,9 @@ func (p *pool) claim(digest string) (*pooledClient, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	i := slices.IndexFunc(p.clients, func(v *pooledClient) bool { return v.proof == digest && now.Before(v.identity.Expires) })
+	i := slices.IndexFunc(p.clients, func(v *pooledClient) bool {
+		return v.proof == digest && now.Before(v.identity.Expires) && !v.cred.Denied() // or else the proof is judged afresh
+	})
 	if i < 0 {
 		return nil, nil
 	}
@@ -159,7 +162,7 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 	if proof.Link != "" {
 		name = "links of " + name // so that strangers cannot use up what the user may have
 	}
-	loser, err := p.member(&pooledClient{proof: digest, identity: id, account: newAccount(name), client: c, used: time.Now()})
+	loser, err := p.member(&pooledClient{proof: digest, identity: id, cred: dialer.Cred, account: newAccount(name), client: c, used: time.Now()})
 	if loser != nil {
 		loser.client.Close()
 	}

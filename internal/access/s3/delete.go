@@ -74,17 +74,15 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 	return err
 }
 
-// endMove deletes a file only if it is as the user was shown it. What a symbolic link leads to is not at stake.
+// endMove deletes a file only if it is as the user was shown it.
 func (x *exchange) endMove(bucket *client.Dir, key, where string) error {
 	info, err := bucket.Lstat(x.ctx, key)
 	if err != nil {
 		return err
 	}
 	x.note(info)
-	if info.Mode().IsRegular() {
-		if err := x.staleReads.Allow(x.user, where, info); err != nil {
-			return err
-		}
+	if err := x.staleReads.Allow(x.user, where, info); err != nil {
+		return err
 	}
 	return bucket.RemoveVersion(x.ctx, key, info.Version())
 }

@@ -56,6 +56,11 @@ func (x *exchange) open(bucketName, key string, conditions vgw.PreConditions) (*
 	if x.shows(o) {
 		x.staleReads.NoteLook(x.user, x.pathOf(bucketName, key), o.info)
 	}
+	if x.shows(o) && o.info.Stale() {
+		if entry, err := bucket.Lstat(x.ctx, key); err == nil { // otherwise a link is taken for a newcomer
+			x.staleReads.NoteLink(x.user, x.pathOf(bucketName, key), entry)
+		}
+	}
 	// HTTP's dates have whole seconds, and an object is unmodified since its own date.
 	if since := conditions.IfUnmodeSince; since != nil {
 		conditions.IfUnmodeSince = new(since.Add(time.Second))

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -64,6 +65,7 @@ type pooledClient struct {
 	scope
 	terms   *wire.KeyTerms
 	expires time.Time
+	cred    *auth.Credential
 	account *account
 	client  *client.Client
 
@@ -118,7 +120,7 @@ func (p *pool) signingKey(of scope) []byte {
 func (p *pool) current(of scope) *pooledClient {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if v := p.newest[of]; v != nil && time.Now().Before(v.expires) {
+	if v := p.newest[of]; v != nil && time.Now().Before(v.expires) && !v.cred.Denied() {
 		return v
 	}
 	return nil
@@ -236,7 +238,7 @@ func (p *pool) admit(ctx context.Context, of scope, dialer *transport.Dialer, te
 	}
 	id := dialer.Cred.Identity()
 	loser, err := p.add(&pooledClient{
-		scope: of, terms: terms, expires: id.Expires, client: c, used: time.Now(),
+		cred: dialer.Cred, scope: of, terms: terms, expires: id.Expires, client: c, used: time.Now(),
 		account: newAccount(id.Account()),
 	})
 	if loser != nil {

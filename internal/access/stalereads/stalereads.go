@@ -10,6 +10,7 @@ package stalereads
 
 import (
 	"hash/maphash"
+	"io/fs"
 	"maps"
 	"sync"
 	"time"
@@ -43,7 +44,8 @@ type user struct {
 // An answer is what a user was told of a file.
 type answer struct {
 	state
-	contents bool // and not only a description
+	contents bool   // and not only a description
+	link     uint64 // the inode of the symbolic link that led to it, if one did
 }
 
 // A state has a time as well, since the generation of a save that was never committed is used again.
@@ -62,7 +64,7 @@ var seed = maphash.MakeSeed()
 // Note is told of each read of a file's contents. One that is current, and from the start, ends the doubt.
 func (l *Log) Note(who, path string, info *client.Info, fromStart bool) {
 	if info.Stale() {
-		l.doubt(who, path, answer{stateOf(info), true})
+		l.doubt(who, path, answer{state: stateOf(info), contents: true})
 	} else if fromStart {
 		l.Forget(who, path)
 	}
@@ -78,6 +80,20 @@ func (l *Log) NoteLook(who, path string, info *client.Info) {
 	defer l.mu.Unlock()
 	if u, name := l.find(who), maphash.String(seed, path); u != nil && !u.given[name].contents {
 		delete(u.given, name)
+	}
+}
+
+// NoteLink follows the note of a flagged answer. It is told what has the name itself, which may be a symbolic link.
+func (l *Log) NoteLink(who, path string, entry *client.Info) {
+	if entry.Mode().Type() != fs.ModeSymlink || !entry.Stale() { // a current one may be newer than the answer
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if u, name := l.find(who), maphash.String(seed, path); u != nil && u.given[name].state != (state{}) {
+		given := u.given[name]
+		given.link = entry.Inode()
+		u.given[name] = given
 	}
 }
 
@@ -97,7 +113,7 @@ func (l *Log) doubt(who, path string, given answer) {
 	if known && before.state != given.state {
 		given.state = state{}
 	}
-	u.given[name] = answer{given.state, given.contents || before.contents}
+	u.given[name] = answer{given.state, given.contents || before.contents, before.link}
 }
 
 func (u *user) expired() bool { return time.Since(u.last) > keptFor }
@@ -134,20 +150,28 @@ func (l *Log) WasFile(who, path string) (known bool) {
 	return known
 }
 
-func (l *Log) given(who, path string) (s state, doubted bool) {
+func (l *Log) given(who, path string) (_ answer, doubted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	u := l.find(who)
 	if u == nil {
-		return state{}, false
+		return answer{}, false
 	}
 	given, doubted := u.given[maphash.String(seed, path)]
-	return given.state, doubted || u.overflowed
+	return given, doubted || u.overflowed
 }
 
 // Allow fails with ErrUnseen unless a file is as the user was given it. The deletion must then be held to that version.
+// A symbolic link need only be the same one, since what it leads to is not at stake.
 func (l *Log) Allow(who, path string, now *client.Info) error {
-	if s, doubted := l.given(who, path); doubted && s != stateOf(now) {
+	given, doubted := l.given(who, path)
+	switch {
+	case now.Mode().IsRegular():
+		if doubted && given.state != stateOf(now) {
+			return ErrUnseen
+		}
+	case now.IsDir(): // see WasFile
+	case l.WasFile(who, path) && given.link != now.Inode():
 		return ErrUnseen
 	}
 	return nil

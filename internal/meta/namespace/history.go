@@ -175,7 +175,11 @@ func (c *call) keepEntry(p place, why ending) error {
 		return nil
 	case until-from < spacing(project):
 		// Versions spend from the same bucket, so one that was kept under this name has paid for it too.
-		if allowed := n.kept.spend(c.env.Now, spacing(project), quickReplacements); !allowed && n.kept.newest <= from {
+		depth := int64(quickReplacements)
+		if c.conditional {
+			depth = quickUndoings
+		}
+		if allowed := n.kept.spend(c.env.Now, spacing(project), depth); !allowed && n.kept.newest <= from {
 			if err := c.admitQuickName(n, p.dir.project); err != nil {
 				return err
 			}

@@ -121,6 +121,7 @@ type call struct {
 	wholeLayout bool        // or as long as a reply can hold
 	renewed     *wire.Grant // the grant to read that an open came with
 	guessed     bool        // some decision turned on groups that the caller left out
+	conditional bool        // it is held to what a name has now
 	unlocking   bool        // the session is in the state SessionUnlocking
 
 	now         int64          // the time that it gives to inodes
@@ -145,7 +146,7 @@ func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 		}
 	}
 	c.ignoreHolds = req.GetIgnoreHolds() && req.Class() == wire.Read
-	c.now = env.Now
+	c.now, c.conditional = env.Now, req.GetExpect() != nil
 	if id := req.GetDelegated().GetId(); id != 0 && numbers(r, c.session, id) {
 		c.delegation = id
 	}

@@ -24,6 +24,8 @@ const (
 	spacingsPerRetention = 1000
 	quickEdits           = 20  // the bucket's depth for appends and writes in place
 	quickReplacements    = 100 // for truncations and renames, which edits must not starve
+	// quickUndoings is for conditional renames, so that a loop leaves a rollback enough to move its file aside and back.
+	quickUndoings = quickReplacements + 8
 	// maxVersions is beyond what the bucket allows. Restoring, which always keeps one, can reach it.
 	maxVersions = 4096
 	// Others than the owner stop restoring well short of that, so they cannot push the oldest out.
@@ -55,7 +57,7 @@ func readKept(r *codec.Reader, ctime int64) keptVersions {
 
 // spend takes a token, unless so many are missing already.
 func (k *keptVersions) spend(now, spacing, depth int64) (allowed bool) {
-	if k.fullAt-now > quickReplacements*spacing { // the clock has been set back, or the stay shortened
+	if k.fullAt-now > quickUndoings*spacing { // the clock has been set back, or the stay shortened
 		k.fullAt = now
 	}
 	fullAt := max(k.fullAt, now) + spacing

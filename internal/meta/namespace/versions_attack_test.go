@@ -210,3 +210,41 @@ func TestX701AFileThatIsOftenRewrittenCanBeRenamedWithTheHistoryHalfFull(t *test
 	equal(t, "the former entries", g.count(formerTable), 1)
 	c.refused(wire.OverQuota, c.renameOf("p/done", "p/again")) // or a loop would have no bound
 }
+
+func TestX842ARollbackCanMoveABusyFileBackWithTheHistoryHalfFull(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 3)
+	g.keepVersions("p", time.Hour)
+	ino := c.create("p/0", typeFIFO|0o644).Attr.Ino
+	project := quota.Charge{Project: c.ref("p").Ino}
+	half := project
+	half.Records = (3*16 + 1<<16) / 2
+	move := func(from, to quota.Charge) {
+		g.finish(func(tx kv.Txn) (bool, error) {
+			return true, quota.Transact(tx, func(tx *quota.Txn) error { tx.Move(from, to); return nil })
+		})
+	}
+	move(project, half)
+	defer move(half, project)
+
+	name := 0
+	renameUntilRefused := func(asARollback bool) (renames int) {
+		for ; renames < 2*quickUndoings; renames, name = renames+1, name+1 {
+			g.env.Now += int64(time.Millisecond)
+			rename := c.renameOf(fmt.Sprint("p/", name), fmt.Sprint("p/", name+1))
+			req := c.request(rename)
+			if asARollback {
+				req.Expect = &wire.Expect{Dir: rename.FromDir, Name: rename.FromName, Ino: ino}
+			}
+			if _, err := c.send(req); err != nil {
+				equal(t, "the refusal", wire.KindOf(err), wire.OverQuota)
+				break
+			}
+		}
+		return renames
+	}
+	equal(t, "a loop's renames", renameUntilRefused(false), quickReplacements)
+	equal(t, "a rollback's", renameUntilRefused(true), quickUndoings-quickReplacements)
+	equal(t, "the loop's after that", renameUntilRefused(false), 0)
+}

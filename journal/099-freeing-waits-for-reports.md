@@ -26,3 +26,5 @@ stores' space by up to 10 minutes, as it already did after a failover. Quotas ar
 A Go client or gateway that has reported no open file, opens one, and falls silent within 2 s keeps that file for `session_timeout` only.
 A client with no session, which is one in its first 2 s or one whose session has ended, has only `grace`. A mount reports as soon as it starts,
 since one that was paused in its first 2 s lost its session, and a removed file with it.
+
+**Later.** Such a client's first open [now waits for a report](bugs/X536-frozen-just-after-a-first-open.md).

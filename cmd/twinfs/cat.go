@@ -2,7 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +22,26 @@ func catCommand(a *app) *cobra.Command {
 		Example: "  twinfs cat /results/summary.txt\n  twinfs cat --stale=refuse /results/summary.txt",
 		Args:    argCount(1, -1),
 	}
-	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return deferBrokenPipe(a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		return printFiles(ctx, cmd.OutOrStdout(), c, args)
-	})
+	}))
+}
+
+// deferBrokenPipe lets a command end its session before it dies of SIGPIPE, as under "| head".
+// One that was left with a file open would hold up the freeing of space for ten minutes.
+func deferBrokenPipe(cmd *cobra.Command) *cobra.Command {
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		caught := make(chan os.Signal, 1)
+		signal.Notify(caught, syscall.SIGPIPE)
+		err := run(cmd, args)
+		signal.Stop(caught)
+		if errors.Is(err, syscall.EPIPE) {
+			_, _ = cmd.OutOrStdout().Write([]byte{0}) // which raises it again
+		}
+		return err
+	}
+	return cmd
 }
 
 func printFiles(ctx context.Context, out io.Writer, c *client.Client, paths []string) error {

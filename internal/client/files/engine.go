@@ -90,6 +90,8 @@ type Engine struct {
 	stores storelist.Copy
 	losses lossTable
 
+	rootIsOpen bool
+
 	workers    *workers
 	vnodes     *vnodeTable
 	space      *space
@@ -104,7 +106,7 @@ func New(o Options) *Engine {
 	if o.Spool == nil {
 		o.Spool = spool.In("")
 	}
-	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, workers: newWorkers()}
+	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: newWorkers()}
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
 	})

@@ -96,7 +96,16 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		e.vnodes.release(v)
 		return nil, err
 	}
-	return v.join(ctx, caller, reply, asked, f)
+	h, err := v.join(ctx, caller, reply, asked, f)
+	if err == nil && !e.rootIsOpen && f.Read && !reply.Stale && !isSelfContained(reply.Layout) {
+		e.router.AnnounceOpen(ctx)
+	}
+	return h, err
+}
+
+// isSelfContained reports whether a layout has all its file's bytes, so that no server need keep them.
+func isSelfContained(l *wire.Layout) bool {
+	return l.GetMoreFrom() == 0 && !slices.ContainsFunc(l.GetBlobs(), func(b *wire.Blob) bool { return len(b.Inline) == 0 })
 }
 
 // siteLacks reports whether a stale server's answer to an open shows that the file has not reached this site.

@@ -14,7 +14,10 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-const keepAliveEvery = 2 * time.Second
+const (
+	keepAliveEvery = 2 * time.Second
+	announceLimit  = time.Second // of an open's wait for a report, since reads must go on without a primary
+)
 
 // A doFunc sends a request and waits for its answer, as Router.Do does.
 type doFunc func(context.Context, *wire.Request) (*wire.Reply, error)
@@ -29,9 +32,11 @@ type sessionKeeper struct {
 	log      *slog.Logger
 	wake     wait.Notifier
 	reported atomic.Pointer[report] // nil unless the last KeepAlive was answered
+	failing  atomic.Bool            // the last round failed, or this one is slow
 
 	mu        sync.Mutex
 	openFiles func() []*wire.Hold
+	awaited   chan struct{} // to be closed after the next round; nil if nobody waits for that
 }
 
 func (k *sessionKeeper) setOpenFiles(list func() []*wire.Hold) {
@@ -70,16 +75,51 @@ func (k *sessionKeeper) keepAlive(ctx context.Context, idleRenewal time.Duration
 		// A little under the period, so that an idle primary needs no ping as well.
 		case <-time.After(wait.Coarse(keepAliveEvery - 3*tick - rand.N(4*tick))):
 		}
-		if !k.renewalDue(idleRenewal) {
-			continue
-		}
-		s, err := k.open(ctx)
-		if err == nil {
+		k.round(ctx, idleRenewal)
+	}
+}
+
+func (k *sessionKeeper) round(ctx context.Context, idleRenewal time.Duration) {
+	k.mu.Lock()
+	if k.awaited != nil {
+		defer close(k.awaited)
+		k.awaited = nil
+	}
+	k.mu.Unlock()
+	var err error
+	if k.renewalDue(idleRenewal) {
+		var s *Session
+		if s, err = k.open(ctx); err == nil {
 			err = k.renew(ctx, s)
 		}
-		if err != nil {
-			k.log.Debug("no keep-alive this round", "error", err)
-		}
+	}
+	k.failing.Store(err != nil)
+	if err != nil {
+		k.log.Debug("no keep-alive this round", "error", err)
+	}
+}
+
+// announce returns once the primary knows that the client has files open, or seems to be out of reach.
+// Which files need not be known: a session that has reported any is waited for.
+func (k *sessionKeeper) announce(ctx context.Context) {
+	if last := k.reported.Load(); last != nil && len(last.holds) > 0 && last.session == k.sessions.live() {
+		return
+	}
+	k.mu.Lock()
+	if k.awaited == nil {
+		k.awaited = make(chan struct{})
+	}
+	done := k.awaited
+	k.mu.Unlock()
+	k.wake.Notify()
+	if k.failing.Load() {
+		return
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(announceLimit):
+		k.failing.Store(true)
 	}
 }
 
@@ -103,7 +143,12 @@ func (k *sessionKeeper) renewalDue(idleRenewal time.Duration) bool {
 // renew sends a KeepAlive, which refreshes the session's grant or finds that it
 // has ended.
 func (k *sessionKeeper) renew(ctx context.Context, s *Session) error {
+	// An open that misses this list must not rely on the last, if an empty one is to replace it.
+	last := k.reported.Swap(nil)
 	said := &report{at: time.Now(), session: s, holds: k.listOpenFiles(), lost: k.lost()}
+	if len(said.holds) > 0 {
+		k.reported.CompareAndSwap(nil, last)
+	}
 	keep := &wire.KeepAlive{Holds: said.holds, Lost: said.lost}
 	reply, err := k.do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})
 	if err != nil {

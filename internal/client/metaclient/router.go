@@ -321,6 +321,14 @@ func (r *Router) Renew(ctx context.Context, s *Session) error { return r.keeper.
 // KeepAlive. A client with an open file keeps a session.
 func (r *Router) SetOpenFiles(list func() []*wire.Hold) { r.keeper.setOpenFiles(list) }
 
+// AnnounceOpen follows an open, so that the file is kept even if the client falls silent at once. If the
+// primary takes the client to have nothing open, it waits briefly for a report to get there.
+func (r *Router) AnnounceOpen(ctx context.Context) {
+	if r.Writable() == nil {
+		r.keeper.announce(ctx)
+	}
+}
+
 // Holds returns the client's holds on directories.
 func (r *Router) Holds() *Holds { return r.holds }
 

@@ -73,11 +73,12 @@ func TestARemovedFileWaitsForAClientThatWasPausedBeforeItCouldReportIt(t *testin
 	})
 }
 
+// A client's first open returns only after it has been reported.
 func TestX536ARemovedFileWaitsForAClientThatWasPausedJustAfterItsFirstOpen(t *testing.T) {
-	knownbug.Open(t, "X536")
 	synctest.Test(t, func(t *testing.T) {
 		r := newReclaimRig(t)
 		r.Keep(r.session, nil) // its last report, from before the open
+		r.report(r.hers)
 		r.pass(r.tuning.SessionAutoclose-time.Minute, func() {})
 		r.wantHerFile(true)
 	})

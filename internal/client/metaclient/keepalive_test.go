@@ -1,0 +1,73 @@
+package metaclient
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// withOneFile returns whether the client has that file open.
+func withOneFile(r *Router) (open *atomic.Bool) {
+	open = new(atomic.Bool)
+	r.SetOpenFiles(func() []*wire.Hold {
+		if open.Load() {
+			return []*wire.Hold{{Ino: 7}}
+		}
+		return nil
+	})
+	time.Sleep(tick)
+	return open
+}
+
+func TestX536AFirstOpenIsReportedBeforeItReturns(t *testing.T) {
+	scripted(t, Options{idleRenewal: time.Minute}, func(t *testing.T, g *grid, r *Router) {
+		const lag = 10 * time.Millisecond
+		g.each([]int{north1}, func(s *scriptedServer) { s.lag = lag })
+		open := withOneFile(r)
+		for _, when := range []string{"with no session", "after an empty report"} {
+			open.Store(true)
+			within(t, lag, 3*lag, func() { r.AnnounceOpen(t.Context()) })
+			g.set(func() {
+				if len(g.holds) != 1 {
+					t.Errorf("%s, the primary knows of holds %v", when, g.holds)
+				}
+			})
+			within(t, 0, 0, func() { r.AnnounceOpen(t.Context()) })
+			open.Store(false)
+			time.Sleep(2 * keepAliveEvery)
+		}
+	})
+}
+
+func TestX536AnOpenDoesNotRelyOnAReportThatIsBeingReplaced(t *testing.T) {
+	scripted(t, Options{idleRenewal: time.Minute}, func(t *testing.T, g *grid, r *Router) {
+		open := withOneFile(r)
+		open.Store(true)
+		r.AnnounceOpen(t.Context())
+		g.pause(north1)
+		open.Store(false)
+		time.Sleep(keepAliveEvery) // the empty report is on its way
+		open.Store(true)
+		time.AfterFunc(tick, func() { g.resume(north1) })
+		within(t, tick, 2*tick, func() { r.AnnounceOpen(t.Context()) })
+		g.set(func() {
+			if len(g.holds) != 1 {
+				t.Errorf("the primary knows of holds %v", g.holds)
+			}
+		})
+	})
+}
+
+func TestX536OpensWaitOnlyOnceForAPrimaryThatIsOutOfReach(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		withOneFile(r).Store(true)
+		g.pause(north1)
+		within(t, announceLimit, announceLimit, func() {
+			for range 3 {
+				r.AnnounceOpen(t.Context())
+			}
+		})
+	})
+}

@@ -39,6 +39,7 @@ type frontend struct {
 	rules      *rules.Runner
 	readers    *readers
 	stores     *storeReports
+	reports    *reports
 	administer func(call) (*wire.Reply, error)
 	limits     clientLimits
 	now        func() time.Duration

@@ -72,6 +72,9 @@ func (f *frontend) carryOut(c call) (*wire.Reply, error) {
 		return &wire.Reply{}, nil
 	}
 	p := f.driver.primary.Load()
+	if p == nil && c.GetKeepAlive().GetPassOn() {
+		return f.passOn(c)
+	}
 	if p == nil {
 		return nil, wire.WrongServer
 	}

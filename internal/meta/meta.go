@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
 
 	"github.com/twinfs/twinfs/internal/admin/salvage"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
@@ -194,6 +195,9 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 		successors: holder.Dialer.Cred.Successors,
 		readers:    &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, now: holder.Now, tasks: s.tasks},
 	}
+	f.reports = &reports{holder: holder, driver: s.driver, channels: map[membership.ID]*grpc.ClientConn{}}
+	s.tasks.start(f.reports.closeAfter)
+	wire.RegisterReportsServer(holder.Server, f.reports)
 	f.readers.start()
 	s.tasks.Go(func() { f.subscribers.run(s.tasks.ctx, holder.Now) })
 	wire.RegisterMetaServer(holder.Server, f)

@@ -175,6 +175,18 @@ func (d *dispatcher) askServer(ctx context.Context, server string, req *wire.Req
 	return nil, wire.Errorf(wire.Invalid, "the grid has no metadata server named %q", server)
 }
 
+// askFollower is askServer for any follower that is in reach.
+func (d *dispatcher) askFollower(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	var l *conn
+	d.withServers(func(s *serverSet) {
+		l = s.choose(func(l *conn) bool { return l.role() == wire.Availability_FOLLOWER })
+	})
+	if l == nil {
+		return nil, wire.Errorf(wire.Unreachable, "no follower is in reach")
+	}
+	return d.askServer(ctx, l.name, req)
+}
+
 // whileQueued calls f with the changes that have no outcome yet, and lets no other be queued meanwhile.
 func (d *dispatcher) whileQueued(f func(pending iter.Seq[*wire.Request])) {
 	d.mu.Lock()

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -25,14 +26,15 @@ type doFunc func(context.Context, *wire.Request) (*wire.Reply, error)
 // A sessionKeeper keeps the session alive and supplied with inode numbers, and tells the primary
 // which files are open.
 type sessionKeeper struct {
-	sessions *sessions
-	open     func(context.Context) (*Session, error)
-	do       doFunc
-	lost     func() []*wire.LostChange
-	log      *slog.Logger
-	wake     wait.Notifier
-	reported atomic.Pointer[report] // nil unless the last KeepAlive was answered
-	failing  atomic.Bool            // the last round failed, or this one is slow
+	sessions    *sessions
+	open        func(context.Context) (*Session, error)
+	do          doFunc
+	askFollower doFunc
+	lost        func() []*wire.LostChange
+	log         *slog.Logger
+	wake        wait.Notifier
+	reported    atomic.Pointer[report] // nil unless the last KeepAlive was answered
+	failing     atomic.Bool            // the last round failed, or this one is slow
 
 	mu        sync.Mutex
 	openFiles func() []*wire.Hold
@@ -96,6 +98,19 @@ func (k *sessionKeeper) round(ctx context.Context, idleRenewal time.Duration) {
 	k.failing.Store(err != nil)
 	if err != nil {
 		k.log.Debug("no keep-alive this round", "error", err)
+	}
+	if s := k.sessions.live(); s != nil && errors.Is(err, wire.ReadOnly) {
+		k.passOn(ctx, s)
+	}
+}
+
+// passOn reports through a follower, where a client that has lost the primary can go on opening new files.
+func (k *sessionKeeper) passOn(ctx context.Context, s *Session) {
+	ctx, cancel := context.WithTimeout(ctx, keepAliveEvery/2)
+	defer cancel()
+	keep := &wire.KeepAlive{Holds: k.listOpenFiles(), PassOn: true}
+	if _, err := k.askFollower(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}}); err != nil {
+		k.log.Debug("no follower has passed on the open files", "error", err)
 	}
 }
 

@@ -71,3 +71,19 @@ func TestX536OpensWaitOnlyOnceForAPrimaryThatIsOutOfReach(t *testing.T) {
 		})
 	})
 }
+
+func TestX861AClientThatHasLostThePrimaryReportsToAFollower(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		open := withOneFile(r)
+		g.kill(north1, north2)
+		time.Sleep(time.Minute)
+		open.Store(true)
+		time.Sleep(keepAliveEvery)
+		g.set(func() {
+			if len(g.holds) != 1 {
+				t.Errorf("the servers know of holds %v", g.holds)
+			}
+		})
+	})
+}

@@ -157,7 +157,7 @@ func start(o Options, conns []*conn) *Router {
 	}
 	r.reader = &reader{holds: r.holds, behind: r.behind, makeWay: r.MakeWay,
 		refuseStale: o.RefuseStale, ask: d.query, spawn: w.spawn, listings: make(chan struct{}, maxListings)}
-	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, lost: r.behind.lostLately, log: o.Log, wake: wait.NewNotifier()}
+	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.behind.lostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
 	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) {}
 	d.onBacklog = r.yieldToAnswered

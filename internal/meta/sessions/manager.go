@@ -147,6 +147,7 @@ type session struct {
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold
 	share     share
+	passed    *session // has the holds that a follower has passed on since its last report, if any
 	gone      bool
 }
 
@@ -223,12 +224,16 @@ func (m *Manager) KeepFor(who limits.Person, id uint64, holds []*wire.Hold) erro
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
 	if kept := holds[:min(len(holds), maxHolds)]; !s.gone {
+		if p := s.passed; p != nil {
+			p.share.resize(m.room, p.share.who, 0) // its room is for the list that takes its place
+		}
 		if !s.share.resize(m.room, who, len(kept)) {
 			m.Spare(kept)
 			m.keepSketch(id, s, kept)
 			return wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", who)
 		}
 		m.replaceHolds(id, s, kept)
+		m.dropPassed(id, s)
 	}
 	if len(holds) > maxHolds {
 		return wire.Errorf(wire.OverLimit, "a client may keep %d files open", maxHolds)
@@ -309,6 +314,7 @@ func (m *Manager) forget(id uint64, s *session) {
 	s.gone = true
 	s.share.resize(m.room, s.share.who, 0)
 	m.replaceHolds(id, s, nil)
+	m.dropPassed(id, s)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.sessions, id)

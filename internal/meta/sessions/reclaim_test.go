@@ -10,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
@@ -139,7 +140,43 @@ func TestX401AFullSiteKeepsWhatAClientMayHaveHadOpenWhenItWasCutOff(t *testing.T
 	})
 }
 
-// The client cannot reach the primary, but opens the file through another server.
+func TestX861AFullSiteKeepsWhatAClientReportsThroughAFollower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReclaimRig(t)
+		id, others := r.cutOff()
+		r.pass(time.Minute, others)
+		opened := r.makeAndRemove()
+		for _, step := range []struct {
+			holds []*wire.Hold
+			kept  bool
+		}{{[]*wire.Hold{{Ino: opened}}, true}, {nil, false}} {
+			if err := r.KeepPassed(limits.Person{}, id, step.holds); err != nil {
+				t.Fatal(err)
+			}
+			if r.penalty(id, time.Now()) != loseLocks {
+				t.Error("a report that was passed on counts as a sign of life")
+			}
+			r.pass(3*time.Minute, others)
+			if _, exists := namespace.Owner(&r.keys, opened); exists != step.kept {
+				t.Fatalf("with holds %v, the file exists: %v", step.holds, exists)
+			}
+		}
+	})
+}
+
+func TestAReportThatIsPassedOnLateOnlyAddsAndOnlyUntilTheNext(t *testing.T) {
+	r := newQuotaRig(t)
+	r.Keep(r.session, []*wire.Hold{{Ino: r.hers}})
+	r.KeepPassed(limits.Person{}, r.session, []*wire.Hold{{Ino: r.mallorys}})
+	if !r.held(r.hers) || !r.held(r.mallorys) {
+		t.Error("a file in one of the lists is not held")
+	}
+	if r.Keep(r.session, nil); r.held(r.mallorys) {
+		t.Error("the list that was passed on still stands")
+	}
+}
+
+// The client cannot reach the primary, opens the file through another server, and loses that too before it can report.
 func TestX402AFullSiteKeepsWhatAClientOpenedAfterItLostThePrimary(t *testing.T) {
 	knownbug.Open(t, "X402")
 	synctest.Test(t, func(t *testing.T) {

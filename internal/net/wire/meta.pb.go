@@ -124,7 +124,7 @@ func (x Create_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Create_Replace.Descriptor instead.
 func (Create_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 0}
+	return file_meta_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Edit_Kind int32
@@ -179,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37, 0}
+	return file_meta_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Lock_Kind int32
@@ -228,7 +228,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38, 0}
+	return file_meta_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with an Availability.
@@ -2787,8 +2787,10 @@ func (*CloseSession) Descriptor() ([]byte, []int) {
 type KeepAlive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every file that the client has had open for more than a moment.
-	Holds         []*Hold       `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
-	Lost          []*LostChange `protobuf:"bytes,160,rep,name=lost,proto3" json:"lost,omitempty"` // the latest, for the status
+	Holds []*Hold       `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	Lost  []*LostChange `protobuf:"bytes,160,rep,name=lost,proto3" json:"lost,omitempty"` // the latest, for the status
+	// The client cannot reach the primary, so a follower is to pass the holds on. That renews nothing.
+	PassOn        bool `protobuf:"varint,860,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2837,6 +2839,110 @@ func (x *KeepAlive) GetLost() []*LostChange {
 	return nil
 }
 
+func (x *KeepAlive) GetPassOn() bool {
+	if x != nil {
+		return x.PassOn
+	}
+	return false
+}
+
+// PassedReport has holds that the follower has checked.
+type PassedReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // of the client's credential
+	Holds         []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassedReport) Reset() {
+	*x = PassedReport{}
+	mi := &file_meta_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassedReport) ProtoMessage() {}
+
+func (x *PassedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassedReport.ProtoReflect.Descriptor instead.
+func (*PassedReport) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PassedReport) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *PassedReport) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *PassedReport) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+type ReportTaken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportTaken) Reset() {
+	*x = ReportTaken{}
+	mi := &file_meta_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportTaken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportTaken) ProtoMessage() {}
+
+func (x *ReportTaken) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportTaken.ProtoReflect.Descriptor instead.
+func (*ReportTaken) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{22}
+}
+
 // Hold keeps an inode, and the blobs of its layouts from version up to until, in being.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2853,7 +2959,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2971,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2984,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -2967,7 +3073,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3085,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3098,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -3135,7 +3241,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3253,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3266,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EndHold) GetDir() *Ref {
@@ -3190,7 +3296,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3308,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3321,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Reserve) GetDir() *Ref {
@@ -3252,7 +3358,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3370,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3383,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -3321,7 +3427,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3439,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3452,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Join) GetGeneration() uint64 {
@@ -3383,7 +3489,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3501,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3514,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -3449,7 +3555,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3567,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3580,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -3542,7 +3648,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3660,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3673,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -3631,7 +3737,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3749,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3762,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -3693,7 +3799,7 @@ type KeepDigests struct {
 
 func (x *KeepDigests) Reset() {
 	*x = KeepDigests{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3811,7 @@ func (x *KeepDigests) String() string {
 func (*KeepDigests) ProtoMessage() {}
 
 func (x *KeepDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3824,7 @@ func (x *KeepDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepDigests.ProtoReflect.Descriptor instead.
 func (*KeepDigests) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeepDigests) GetGeneration() uint64 {
@@ -3756,7 +3862,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3874,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3887,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -3851,7 +3957,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3969,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3982,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -3959,7 +4065,7 @@ type TakeRanges struct {
 
 func (x *TakeRanges) Reset() {
 	*x = TakeRanges{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4077,7 @@ func (x *TakeRanges) String() string {
 func (*TakeRanges) ProtoMessage() {}
 
 func (x *TakeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4090,7 @@ func (x *TakeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRanges.ProtoReflect.Descriptor instead.
 func (*TakeRanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TakeRanges) GetFile() *Ref {
@@ -4040,7 +4146,7 @@ type EndRangeLeases struct {
 
 func (x *EndRangeLeases) Reset() {
 	*x = EndRangeLeases{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4158,7 @@ func (x *EndRangeLeases) String() string {
 func (*EndRangeLeases) ProtoMessage() {}
 
 func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4171,7 @@ func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRangeLeases.ProtoReflect.Descriptor instead.
 func (*EndRangeLeases) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
@@ -4093,7 +4199,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4211,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4224,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -4179,7 +4285,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4297,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4310,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -4266,7 +4372,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4384,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4397,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -4354,7 +4460,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4472,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4485,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -4409,7 +4515,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4527,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4540,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -4469,7 +4575,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4587,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4600,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -4515,7 +4621,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4633,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4646,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -4560,7 +4666,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4678,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4691,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -4606,7 +4712,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4724,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4737,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -4650,7 +4756,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4662,7 +4768,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4675,7 +4781,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{47}
 }
 
 // Promote makes the server that is asked primary although the membership cannot
@@ -4689,7 +4795,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4701,7 +4807,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4714,7 +4820,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -4734,7 +4840,7 @@ type Join_Range struct {
 
 func (x *Join_Range) Reset() {
 	*x = Join_Range{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4852,7 @@ func (x *Join_Range) String() string {
 func (*Join_Range) ProtoMessage() {}
 
 func (x *Join_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4865,7 @@ func (x *Join_Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join_Range.ProtoReflect.Descriptor instead.
 func (*Join_Range) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26, 0}
+	return file_meta_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Join_Range) GetOffset() uint64 {
@@ -4786,7 +4892,7 @@ type Rename_Aside struct {
 
 func (x *Rename_Aside) Reset() {
 	*x = Rename_Aside{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4904,7 @@ func (x *Rename_Aside) String() string {
 func (*Rename_Aside) ProtoMessage() {}
 
 func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4917,7 @@ func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename_Aside.ProtoReflect.Descriptor instead.
 func (*Rename_Aside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28, 0}
+	return file_meta_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Rename_Aside) GetIno() uint64 {
@@ -5068,10 +5174,16 @@ const file_meta_proto_rawDesc = "" +
 	"\vOpenSession\"\f\n" +
 	"\n" +
 	"TakeInodes\"\x0e\n" +
-	"\fCloseSession\"^\n" +
+	"\fCloseSession\"x\n" +
 	"\tKeepAlive\x12%\n" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\x12*\n" +
-	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\"\xaf\x01\n" +
+	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\x12\x18\n" +
+	"\apass_on\x18\xdc\x06 \x01(\bR\x06passOn\"g\n" +
+	"\fPassedReport\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
+	"\x05holds\x18\x03 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"\r\n" +
+	"\vReportTaken\"\xaf\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -5256,7 +5368,9 @@ const file_meta_proto_rawDesc = "" +
 	"\aPromote\x12\x1b\n" +
 	"\tlose_site\x18\x01 \x01(\tR\bloseSite2<\n" +
 	"\x04Meta\x124\n" +
-	"\x05Calls\x12\x13.twinfs.v1.Requests\x1a\x12.twinfs.v1.Replies(\x010\x01B,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\x05Calls\x12\x13.twinfs.v1.Requests\x1a\x12.twinfs.v1.Replies(\x010\x012B\n" +
+	"\aReports\x127\n" +
+	"\x04Pass\x12\x17.twinfs.v1.PassedReport\x1a\x16.twinfs.v1.ReportTakenB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -5271,7 +5385,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),  // 0: twinfs.v1.Availability.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
@@ -5298,95 +5412,97 @@ var file_meta_proto_goTypes = []any{
 	(*TakeInodes)(nil),      // 22: twinfs.v1.TakeInodes
 	(*CloseSession)(nil),    // 23: twinfs.v1.CloseSession
 	(*KeepAlive)(nil),       // 24: twinfs.v1.KeepAlive
-	(*Hold)(nil),            // 25: twinfs.v1.Hold
-	(*Create)(nil),          // 26: twinfs.v1.Create
-	(*EndHold)(nil),         // 27: twinfs.v1.EndHold
-	(*Reserve)(nil),         // 28: twinfs.v1.Reserve
-	(*Link)(nil),            // 29: twinfs.v1.Link
-	(*Join)(nil),            // 30: twinfs.v1.Join
-	(*Remove)(nil),          // 31: twinfs.v1.Remove
-	(*Rename)(nil),          // 32: twinfs.v1.Rename
-	(*AttrChange)(nil),      // 33: twinfs.v1.AttrChange
-	(*SetAttr)(nil),         // 34: twinfs.v1.SetAttr
-	(*KeepDigests)(nil),     // 35: twinfs.v1.KeepDigests
-	(*SetXattr)(nil),        // 36: twinfs.v1.SetXattr
-	(*Save)(nil),            // 37: twinfs.v1.Save
-	(*TakeRanges)(nil),      // 38: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),  // 39: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),          // 40: twinfs.v1.Upload
-	(*Edit)(nil),            // 41: twinfs.v1.Edit
-	(*Lock)(nil),            // 42: twinfs.v1.Lock
-	(*TestLock)(nil),        // 43: twinfs.v1.TestLock
-	(*SetLock)(nil),         // 44: twinfs.v1.SetLock
-	(*AskHolder)(nil),       // 45: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),    // 46: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),      // 47: twinfs.v1.Switchover
-	(*ForceSingleSite)(nil), // 48: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),       // 49: twinfs.v1.GetStatus
-	(*Promote)(nil),         // 50: twinfs.v1.Promote
-	(*Join_Range)(nil),      // 51: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),    // 52: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),    // 53: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 54: twinfs.v1.Position
-	(*Receipt)(nil),         // 55: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 56: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 57: twinfs.v1.Caller
-	(*Delegated)(nil),       // 58: twinfs.v1.Delegated
-	(*AccountQuery)(nil),    // 59: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 60: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 61: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),        // 62: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),  // 63: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),    // 64: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),     // 65: twinfs.v1.OpenVersion
-	(*AccountChange)(nil),   // 66: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 67: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 68: twinfs.v1.TrashChange
-	(*VersionChange)(nil),   // 69: twinfs.v1.VersionChange
-	(*Delegate)(nil),        // 70: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 71: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),       // 72: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),  // 73: twinfs.v1.AbortMultipart
-	(*Upkeep)(nil),          // 74: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 75: twinfs.v1.Ref
-	(*Failure)(nil),         // 76: twinfs.v1.Failure
-	(*Attr)(nil),            // 77: twinfs.v1.Attr
-	(*Layout)(nil),          // 78: twinfs.v1.Layout
-	(*Grant)(nil),           // 79: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 80: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 81: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 82: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 83: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 84: twinfs.v1.TrashPage
-	(*AccessKey)(nil),       // 85: twinfs.v1.AccessKey
-	(*Multipart)(nil),       // 86: twinfs.v1.Multipart
-	(*HistoryPage)(nil),     // 87: twinfs.v1.HistoryPage
-	(*Status)(nil),          // 88: twinfs.v1.Status
-	(*Dependencies)(nil),    // 89: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 90: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 91: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 92: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 93: twinfs.v1.LostChange
-	(*Digest)(nil),          // 94: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 95: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 96: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 97: twinfs.v1.BlobID
+	(*PassedReport)(nil),    // 25: twinfs.v1.PassedReport
+	(*ReportTaken)(nil),     // 26: twinfs.v1.ReportTaken
+	(*Hold)(nil),            // 27: twinfs.v1.Hold
+	(*Create)(nil),          // 28: twinfs.v1.Create
+	(*EndHold)(nil),         // 29: twinfs.v1.EndHold
+	(*Reserve)(nil),         // 30: twinfs.v1.Reserve
+	(*Link)(nil),            // 31: twinfs.v1.Link
+	(*Join)(nil),            // 32: twinfs.v1.Join
+	(*Remove)(nil),          // 33: twinfs.v1.Remove
+	(*Rename)(nil),          // 34: twinfs.v1.Rename
+	(*AttrChange)(nil),      // 35: twinfs.v1.AttrChange
+	(*SetAttr)(nil),         // 36: twinfs.v1.SetAttr
+	(*KeepDigests)(nil),     // 37: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),        // 38: twinfs.v1.SetXattr
+	(*Save)(nil),            // 39: twinfs.v1.Save
+	(*TakeRanges)(nil),      // 40: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),  // 41: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),          // 42: twinfs.v1.Upload
+	(*Edit)(nil),            // 43: twinfs.v1.Edit
+	(*Lock)(nil),            // 44: twinfs.v1.Lock
+	(*TestLock)(nil),        // 45: twinfs.v1.TestLock
+	(*SetLock)(nil),         // 46: twinfs.v1.SetLock
+	(*AskHolder)(nil),       // 47: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),    // 48: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),      // 49: twinfs.v1.Switchover
+	(*ForceSingleSite)(nil), // 50: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),       // 51: twinfs.v1.GetStatus
+	(*Promote)(nil),         // 52: twinfs.v1.Promote
+	(*Join_Range)(nil),      // 53: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),    // 54: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),    // 55: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 56: twinfs.v1.Position
+	(*Receipt)(nil),         // 57: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 58: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 59: twinfs.v1.Caller
+	(*Delegated)(nil),       // 60: twinfs.v1.Delegated
+	(*AccountQuery)(nil),    // 61: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 62: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 63: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),        // 64: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),  // 65: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),    // 66: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),     // 67: twinfs.v1.OpenVersion
+	(*AccountChange)(nil),   // 68: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 69: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 70: twinfs.v1.TrashChange
+	(*VersionChange)(nil),   // 71: twinfs.v1.VersionChange
+	(*Delegate)(nil),        // 72: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 73: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),       // 74: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),  // 75: twinfs.v1.AbortMultipart
+	(*Upkeep)(nil),          // 76: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 77: twinfs.v1.Ref
+	(*Failure)(nil),         // 78: twinfs.v1.Failure
+	(*Attr)(nil),            // 79: twinfs.v1.Attr
+	(*Layout)(nil),          // 80: twinfs.v1.Layout
+	(*Grant)(nil),           // 81: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 82: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 83: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 84: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 85: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 86: twinfs.v1.TrashPage
+	(*AccessKey)(nil),       // 87: twinfs.v1.AccessKey
+	(*Multipart)(nil),       // 88: twinfs.v1.Multipart
+	(*HistoryPage)(nil),     // 89: twinfs.v1.HistoryPage
+	(*Status)(nil),          // 90: twinfs.v1.Status
+	(*Dependencies)(nil),    // 91: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 92: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 93: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 94: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 95: twinfs.v1.LostChange
+	(*Digest)(nil),          // 96: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 97: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 98: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 99: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	53,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	54,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	55,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	55,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	56,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	57,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
 	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	54,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	56,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	56,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	58,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	54,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
-	57,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	56,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	59,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	58,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	60,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
 	11,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	12,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
 	13,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
@@ -5395,133 +5511,136 @@ var file_meta_proto_depIdxs = []int32{
 	17,  // 19: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
 	18,  // 20: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
 	19,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	43,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	45,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	20,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	59,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	60,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	61,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	62,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	63,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	64,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	65,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	61,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	62,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	63,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	64,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	65,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	66,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	67,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
 	21,  // 31: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	23,  // 32: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	22,  // 33: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	26,  // 34: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	29,  // 35: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	31,  // 36: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	32,  // 37: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	34,  // 38: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	36,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	37,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	44,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	66,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	67,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	68,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	69,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
-	28,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	27,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	70,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	71,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	38,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	39,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	72,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	73,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	28,  // 34: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	31,  // 35: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	33,  // 36: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	34,  // 37: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	36,  // 38: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	38,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	39,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	46,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	68,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	69,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	70,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	71,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	30,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	29,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	72,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	73,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	40,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	41,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	74,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	75,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
 	24,  // 54: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	74,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	47,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	48,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	45,  // 58: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	49,  // 59: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	50,  // 60: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	46,  // 61: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	75,  // 62: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	76,  // 63: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	77,  // 64: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	78,  // 65: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	79,  // 66: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	76,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	49,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	50,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	47,  // 58: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	51,  // 59: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	52,  // 60: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	48,  // 61: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	77,  // 62: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	78,  // 63: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	79,  // 64: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	80,  // 65: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	81,  // 66: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
 	15,  // 67: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	42,  // 68: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	80,  // 69: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	81,  // 70: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	82,  // 71: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	83,  // 72: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	84,  // 73: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	85,  // 74: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	86,  // 75: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	87,  // 76: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	88,  // 77: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	89,  // 78: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	54,  // 79: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	44,  // 68: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	82,  // 69: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	83,  // 70: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	84,  // 71: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	85,  // 72: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	86,  // 73: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	87,  // 74: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	88,  // 75: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	89,  // 76: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	90,  // 77: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	91,  // 78: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	56,  // 79: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
 	10,  // 80: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	90,  // 81: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	71,  // 82: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	91,  // 83: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	92,  // 84: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	75,  // 85: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	75,  // 86: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	75,  // 87: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	33,  // 88: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	75,  // 89: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	79,  // 90: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	77,  // 91: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	78,  // 92: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	79,  // 93: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	75,  // 94: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	75,  // 95: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	79,  // 96: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	75,  // 97: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	75,  // 98: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25,  // 99: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	93,  // 100: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	75,  // 101: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	37,  // 102: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 103: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	33,  // 104: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	36,  // 105: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	94,  // 106: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	75,  // 107: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	75,  // 108: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	75,  // 109: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	75,  // 110: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	30,  // 111: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	51,  // 112: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	26,  // 113: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	75,  // 114: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	75,  // 115: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	75,  // 116: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	52,  // 117: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	75,  // 118: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	33,  // 119: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	35,  // 120: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	94,  // 121: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	75,  // 122: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	75,  // 123: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	79,  // 124: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	40,  // 125: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	41,  // 126: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	33,  // 127: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	95,  // 128: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	75,  // 129: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	79,  // 130: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	95,  // 131: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	96,  // 132: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	97,  // 133: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	55,  // 134: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 135: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 136: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	75,  // 137: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	42,  // 138: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	75,  // 139: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	42,  // 140: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	79,  // 141: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 142: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 143: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	143, // [143:144] is the sub-list for method output_type
-	142, // [142:143] is the sub-list for method input_type
-	142, // [142:142] is the sub-list for extension type_name
-	142, // [142:142] is the sub-list for extension extendee
-	0,   // [0:142] is the sub-list for field type_name
+	92,  // 81: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	73,  // 82: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	93,  // 83: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	94,  // 84: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	77,  // 85: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	77,  // 86: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	77,  // 87: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	35,  // 88: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	77,  // 89: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	81,  // 90: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	79,  // 91: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	80,  // 92: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	81,  // 93: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	77,  // 94: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	77,  // 95: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	81,  // 96: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	77,  // 97: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	77,  // 98: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	27,  // 99: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	95,  // 100: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	27,  // 101: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	77,  // 102: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	39,  // 103: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 104: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	35,  // 105: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	38,  // 106: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	96,  // 107: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	77,  // 108: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	77,  // 109: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	77,  // 110: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	77,  // 111: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	32,  // 112: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	53,  // 113: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	28,  // 114: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	77,  // 115: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	77,  // 116: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	77,  // 117: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	54,  // 118: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	77,  // 119: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	35,  // 120: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	37,  // 121: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	96,  // 122: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	77,  // 123: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	77,  // 124: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	81,  // 125: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	42,  // 126: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	43,  // 127: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	35,  // 128: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	97,  // 129: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	77,  // 130: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	81,  // 131: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	97,  // 132: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	98,  // 133: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	99,  // 134: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	57,  // 135: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 136: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 137: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	77,  // 138: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	44,  // 139: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	77,  // 140: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	44,  // 141: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	81,  // 142: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 143: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	25,  // 144: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	5,   // 145: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	26,  // 146: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	145, // [145:147] is the sub-list for method output_type
+	143, // [143:145] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5588,18 +5707,18 @@ func file_meta_proto_init() {
 		(*Request_Promote)(nil),
 		(*Request_AnswerHolder)(nil),
 	}
-	file_meta_proto_msgTypes[29].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[33].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[37].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[31].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[35].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_meta_proto_goTypes,
 		DependencyIndexes: file_meta_proto_depIdxs,

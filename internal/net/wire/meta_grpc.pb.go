@@ -121,3 +121,107 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "meta.proto",
 }
+
+const (
+	Reports_Pass_FullMethodName = "/twinfs.v1.Reports/Pass"
+)
+
+// ReportsClient is the client API for Reports service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Reports is how a follower passes a client's holds to the primary. Only metadata servers may call it.
+type ReportsClient interface {
+	Pass(ctx context.Context, in *PassedReport, opts ...grpc.CallOption) (*ReportTaken, error)
+}
+
+type reportsClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewReportsClient(cc grpc.ClientConnInterface) ReportsClient {
+	return &reportsClient{cc}
+}
+
+func (c *reportsClient) Pass(ctx context.Context, in *PassedReport, opts ...grpc.CallOption) (*ReportTaken, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportTaken)
+	err := c.cc.Invoke(ctx, Reports_Pass_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ReportsServer is the server API for Reports service.
+// All implementations should embed UnimplementedReportsServer
+// for forward compatibility.
+//
+// Reports is how a follower passes a client's holds to the primary. Only metadata servers may call it.
+type ReportsServer interface {
+	Pass(context.Context, *PassedReport) (*ReportTaken, error)
+}
+
+// UnimplementedReportsServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedReportsServer struct{}
+
+func (UnimplementedReportsServer) Pass(context.Context, *PassedReport) (*ReportTaken, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pass not implemented")
+}
+func (UnimplementedReportsServer) testEmbeddedByValue() {}
+
+// UnsafeReportsServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ReportsServer will
+// result in compilation errors.
+type UnsafeReportsServer interface {
+	mustEmbedUnimplementedReportsServer()
+}
+
+func RegisterReportsServer(s grpc.ServiceRegistrar, srv ReportsServer) {
+	// If the following call panics, it indicates UnimplementedReportsServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Reports_ServiceDesc, srv)
+}
+
+func _Reports_Pass_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PassedReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReportsServer).Pass(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reports_Pass_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReportsServer).Pass(ctx, req.(*PassedReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Reports_ServiceDesc is the grpc.ServiceDesc for Reports service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Reports_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "twinfs.v1.Reports",
+	HandlerType: (*ReportsServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Pass",
+			Handler:    _Reports_Pass_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "meta.proto",
+}

@@ -30,6 +30,7 @@ import "time"
 //   - A key says which inline blobs were saved in a site's present absence.
 //   - A key has the recent truncations of a user, group or project that is over a limit.
 //   - A grant can hide parts of blobs, and a layout can depend on an amended one (Layout.with_grant).
+//   - A follower passes on the open files of a client that cannot reach the primary (KeepAlive.pass_on, Reports).
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

@@ -45,6 +45,7 @@ func TestT14ACopyOfAFileThatIsRewrittenMeanwhileFailsOrIsWhole(t *testing.T) {
 }
 
 func TestT15ASyncThatSucceedsLeavesNothingOut(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
 	source := t.TempDir()
@@ -64,6 +65,7 @@ func TestT15ASyncThatSucceedsLeavesNothingOut(t *testing.T) {
 }
 
 func TestX51ATimeThatCannotBeKeptIsNotTurnedIntoAnother(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	far := time.Date(2400, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -103,10 +103,12 @@ func startAJobOnBusyServers(t *testing.T, role string, crowd int) {
 // Each of these takes minutes, so they are apart, and can run side by side.
 
 func TestO15ASmallJobThatStartsOnBusyServersIsOnlySlow(t *testing.T) {
+	gridtest.Long(t)
 	startAJobOnBusyServers(t, config.RoleMeta, 10)
 }
 
 func TestO15AJobThatStartsOnBusyMetadataServersIsOnlySlow(t *testing.T) {
+	gridtest.Long(t)
 	startAJobOnBusyServers(t, config.RoleMeta, 1000)
 }
 

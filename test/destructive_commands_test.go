@@ -45,6 +45,7 @@ func runIn(g *gridtest.Grid, dir string, args ...string) (string, error) {
 }
 
 func TestT1ARelativePathOnAMountNeverRemovesAnotherTree(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t)
 	putText(t, c, "/results/thesis", "precious")
@@ -63,6 +64,7 @@ func TestT1ARelativePathOnAMountNeverRemovesAnotherTree(t *testing.T) {
 }
 
 func TestT2AnEmptyPathOrADotIsNotTheWholeGrid(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	succeed(t, c.MkdirAll(t.Context(), "/p", 0o755))
@@ -88,6 +90,7 @@ func TestT2AnEmptyPathOrADotIsNotTheWholeGrid(t *testing.T) {
 }
 
 func TestT3MovingALinkOntoItsTargetKeepsTheContents(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	putText(t, c, "/store/data.h5", "precious")
@@ -108,6 +111,7 @@ func TestT3MovingALinkOntoItsTargetKeepsTheContents(t *testing.T) {
 }
 
 func TestT4TurningVersionsOnDoesNotShortenTheTrashUnasked(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	for project, command := range map[string][]string{
@@ -128,6 +132,7 @@ func TestT4TurningVersionsOnDoesNotShortenTheTrashUnasked(t *testing.T) {
 }
 
 func TestT5AClassOfCharactersProtectsWhatItMatches(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	for _, pattern := range []string{"run[0-9]", "run[[:digit:]]"} { // the first is the control
@@ -144,6 +149,7 @@ func TestT5AClassOfCharactersProtectsWhatItMatches(t *testing.T) {
 
 // Between two paths of the grid these commands are refused. One of the paths may be written as a mount's.
 func TestT6ACopyBetweenAMountAndItsGridIsNeverIntoItself(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t)
 	mount := g.Mount(gridtest.North)
@@ -181,6 +187,7 @@ func TestT6ACopyBetweenAMountAndItsGridIsNeverIntoItself(t *testing.T) {
 }
 
 func TestT1AnAmbiguousPathIsRefused(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t)
 	mount := g.Mount(gridtest.North)
@@ -202,6 +209,7 @@ func TestT1AnAmbiguousPathIsRefused(t *testing.T) {
 }
 
 func TestX50DotDotOnAMountMeansWhatItDoesToTheKernel(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t)
 	putText(t, c, "/p/deep/er/f", "")
@@ -218,6 +226,7 @@ func TestX50DotDotOnAMountMeansWhatItDoesToTheKernel(t *testing.T) {
 }
 
 func TestT4ATrashThatIsTurnedOnAgainKeepsItsTime(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	g.Run("mkdir", "/p", "/new")
@@ -232,6 +241,7 @@ func TestT4ATrashThatIsTurnedOnAgainKeepsItsTime(t *testing.T) {
 
 // A mount, like a working directory, stays with its directory when that is renamed from elsewhere.
 func TestX101APathOnAMountIsNotTakenForWhatNowHasItsOldName(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t)
 	g.Run("mkdir", "-p", "/p/run")

@@ -16,6 +16,7 @@ import (
 // size. It has room for those as soon as it deletes the old ones, which a store that is short of
 // space is meant to do (docs/limits.md).
 func TestS1ANearlyFullSiteCatchesUpWithFilesThatWereOverwrittenWhileItWasAway(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	const size, capacity = 8 << 20, "8704KiB"
 	for how, overwrite := range map[string]func(g *copyGrid, name string) error{
@@ -65,6 +66,7 @@ func sBytesOfLargeCopies(g *copyGrid, store string) (bytes int64) {
 // Something else on a store's machine takes the last byte of its disk. A full store "serves reads
 // and deletions" (docs/runbook.md), and removing a large copy needs no space.
 func TestS2AStoreWithNoByteFreeStillDeletesAfterAFailover(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	for how, failover := range map[string]bool{"control, with the same primary": false, "after a failover": true} {
 		t.Run(how, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 // The runbook: "Keep the disk until that succeeds: it refuses while any file has no known copy."
 func TestT11AStoreThatMayHoldTheLastCopyIsNotRemovedWithoutForce(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	givenUp := func(g *copyGrid, store string) {
 		g.WaitFor(store+" to be given up", func(r *status.Report) bool {
@@ -82,6 +83,7 @@ func TestT11AStoreThatMayHoldTheLastCopyIsNotRemovedWithoutForce(t *testing.T) {
 // disk. The runbook says to keep that disk until `twinfs node remove` succeeds, and that without
 // --force no command gives up data.
 func TestS9AStoreWithTheLastCopiesIsNotRemovedWithoutForceWhileTheOthersAreOutOfReach(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	for how, rebuilt := range map[string]bool{"control, with Southmere rebuilt": true, "with Southmere away": false} {
 		t.Run(how, func(t *testing.T) {

@@ -37,6 +37,7 @@ func within(limit time.Duration, step func() error) (err error) {
 
 // security.md shows `credential renew` followed by `credential revoke HOLDER SERIAL`, and says that neither needs a restart.
 func TestN1AMountOutlivesTheRevocationOfACredentialThatWasRenewed(t *testing.T) {
+	gridtest.Long(t)
 	gridtest.NeedFUSE(t)
 	for _, revoke := range []bool{false, true} {
 		t.Run(fmt.Sprint("revoke=", revoke), func(t *testing.T) {
@@ -67,6 +68,7 @@ func TestN1AMountOutlivesTheRevocationOfACredentialThatWasRenewed(t *testing.T) 
 }
 
 func TestN1StoresOutliveTheRevocationOfCredentialsThatWereRenewed(t *testing.T) {
+	gridtest.Long(t)
 	for _, revoke := range []bool{false, true} {
 		t.Run(fmt.Sprint("revoke=", revoke), func(t *testing.T) {
 			g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")

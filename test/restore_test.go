@@ -17,11 +17,13 @@ import (
 
 // No user changes anything after the backup, and no store is lost.
 func TestT10AFileThatNobodyTouchedSinceTheBackupIsRestored(t *testing.T) {
+	gridtest.Long(t)
 	restoreAfterCompaction(t, func(g *copyGrid, file string) { g.Run("backup", file) })
 }
 
 // Nothing can be noted while there is no primary, so the next one would compact files that the backup lists.
 func TestX108ABackupThatSucceedsRestoresEveryUntouchedFile(t *testing.T) {
+	gridtest.Long(t)
 	restoreAfterCompaction(t, func(g *copyGrid, file string) {
 		g.Kill("witness", "northgate-meta2")
 		g.WaitFor("the primary to step down", inMode(status.ReadOnly))

@@ -17,6 +17,7 @@ func startHistoryGrid(t *testing.T) (g *gridtest.Grid, c *client.Client, edit fu
 
 // A rollback that cannot know what a directory held must leave it, and fail.
 func TestT7ARollbackLeavesADissolvedProjectThatKeptNoHistory(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c, edit, read := startHistoryGrid(t)
 	for _, top := range []string{"/control", "/dissolved"} {
@@ -49,6 +50,7 @@ func TestT7ARollbackLeavesADissolvedProjectThatKeptNoHistory(t *testing.T) {
 
 // Contents that lasted for more than a thousandth of the keeping time were not "changing too fast".
 func TestT8AGapInAFilesHistoryIsNotFilledWithOlderContents(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, _, edit, read := startHistoryGrid(t)
 	g.Run("mkdir", "-p", "/p/tree", "/p/scratch", "/scratch")
@@ -71,6 +73,7 @@ func TestT8AGapInAFilesHistoryIsNotFilledWithOlderContents(t *testing.T) {
 }
 
 func TestT9OnlyItsOwnerCanDestroyAFilesVersions(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, root, _, _ := startHistoryGrid(t)
 	for _, line := range []string{
@@ -121,16 +124,19 @@ func rollBackIntoAGap(t *testing.T, drafts int) {
 }
 
 func TestX106AGapIsNotTakenForSamplingOnceTheKeepingTimeIsLonger(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	rollBackIntoAGap(t, 1)
 }
 
 func TestX107NorIsAGapInAFileThatHasManyVersions(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	rollBackIntoAGap(t, 30)
 }
 
 func TestX109ARollbackRemovesANewFileThatWasMadeOutsideAnyProject(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c, edit, read := startHistoryGrid(t)
 	g.Run("mkdir", "/p", "/scratch")
@@ -152,6 +158,7 @@ func TestX109ARollbackRemovesANewFileThatWasMadeOutsideAnyProject(t *testing.T) 
 }
 
 func TestX642ARollbackOfANameBringsBackTheDirectoryThatHadIt(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, _, edit, read := startHistoryGrid(t)
 	g.Run("mkdir", "/p", "/p/results", "/p/staging")

@@ -12,6 +12,7 @@ import (
 
 // docs/quotas.md: "Of each name it takes the file that was deleted last".
 func TestT12ARestoreTakesTheFileThatWasDeletedLast(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2", "--both-kinds")
 	c := g.Client(gridtest.North)
@@ -53,6 +54,7 @@ func TestT12ARestoreTakesTheFileThatWasDeletedLast(t *testing.T) {
 
 // A job has made an empty directory again since the tree was removed.
 func TestT13ARestoreBringsBackOrCountsEveryFile(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
 	c, ctx := g.Client(gridtest.North), t.Context()
@@ -82,6 +84,7 @@ func TestT13ARestoreBringsBackOrCountsEveryFile(t *testing.T) {
 }
 
 func TestT13ATreeGoesOnlyIntoADirectoryThatIsAsPrivate(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	g.Run("mkdir", "/p")
@@ -101,6 +104,7 @@ func TestT13ATreeGoesOnlyIntoADirectoryThatIsAsPrivate(t *testing.T) {
 }
 
 func TestX53ARestoreReachesFilesWithVeryLongPaths(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	g.Run("mkdir", "/p")
@@ -116,6 +120,7 @@ func TestX53ARestoreReachesFilesWithVeryLongPaths(t *testing.T) {
 
 // A job clears its directory, makes it again and fills it. Then some of the new files are removed by mistake.
 func TestX100ARestoreTakesTheLastFileOfADirectoryThatWasMadeAgain(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	g.Run("mkdir", "/p")
@@ -142,6 +147,7 @@ func TestX100ARestoreTakesTheLastFileOfADirectoryThatWasMadeAgain(t *testing.T) 
 
 // A mode of 0705 shuts out the directory's group, and so depends on which that is.
 func TestX104ATreeDoesNotGoWhereAGroupIsNoLongerShutOut(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	g.Run("mkdir", "/p")
@@ -155,6 +161,7 @@ func TestX104ATreeDoesNotGoWhereAGroupIsNoLongerShutOut(t *testing.T) {
 }
 
 func TestX105NoCommandOfTheTrashPassesOverAVeryLongPath(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
 	g.Run("mkdir", "/p")

@@ -29,6 +29,7 @@ func withFixedChecksum(text string) []byte {
 // A modified client sends each site its own bytes under one blob's name. Whoever checks the file at
 // one site must have checked what the other serves: either the save is refused, or the two agree.
 func TestS8OneGenerationHasTheSameBytesAtBothSites(t *testing.T) {
+	gridtest.Long(t)
 	t.Run("both in one save", func(t *testing.T) { sendTwoContents(t, false) })
 	t.Run("one left for repair to find", func(t *testing.T) { sendTwoContents(t, true) })
 }

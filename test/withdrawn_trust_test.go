@@ -76,6 +76,7 @@ func TestX230AVoterThatMissedTheNewConfigurationRefusesAReplacedOne(t *testing.T
 }
 
 func TestX231ARevocationOutlastsARestore(t *testing.T) {
+	gridtest.Long(t)
 	g := startGridWithAda(t)
 	file := filepath.Join(t.TempDir(), "backup")
 	g.Run("backup", file)
@@ -144,6 +145,7 @@ func TestX641AStoreThatWasRevokedCanBeReplaced(t *testing.T) {
 }
 
 func TestX361ARevokedAccessKeyStaysSoAfterARestore(t *testing.T) {
+	gridtest.Long(t)
 	g := startGridWithAda(t)
 	var key struct{ ID string }
 	g.must(json.Unmarshal([]byte(g.Run("--credential=ada", "s3", "key", "create", "--json")), &key))
@@ -157,6 +159,7 @@ func TestX361ARevokedAccessKeyStaysSoAfterARestore(t *testing.T) {
 }
 
 func TestX741AForcedPromotionTakesNamesFromTheirFormerAccounts(t *testing.T) {
+	gridtest.Long(t)
 	g, dir := startGridWithAda(t), t.TempDir()
 	sync := func(users string) {
 		g.must(os.WriteFile(dir+"/passwd", []byte(users), 0o600))
@@ -204,6 +207,7 @@ func (g *copyGrid) startAgainFrom(backup string) {
 
 // The site that knew of the revocation even comes back.
 func TestX231ARevocationOutlastsAForcedPromotion(t *testing.T) {
+	gridtest.Long(t)
 	g := startGridWithAda(t)
 	g.Kill(gridtest.North)
 	g.WaitFor("single-site mode", inMode(status.SingleSite))
@@ -221,6 +225,7 @@ func TestX231ARevocationOutlastsAForcedPromotion(t *testing.T) {
 
 // The command that promotes has no list, as if it had been stopped before it came to that.
 func TestX550APromotionThatIsRunAgainMakesItsRevocations(t *testing.T) {
+	gridtest.Long(t)
 	g := startGridWithAda(t)
 	g.Kill(gridtest.North)
 	g.WaitFor("single-site mode", inMode(status.SingleSite))

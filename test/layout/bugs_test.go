@@ -2,6 +2,7 @@ package layout
 
 import (
 	"maps"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,5 +28,27 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	if !maps.Equal(marked, listed) {
 		t.Errorf("the README's known issues are\n%v\nbut the tests that are marked with knownbug.Open show\n%v",
 			slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+	}
+}
+
+// CI runs each bug's test in a process of its own, so only `go test ./...` would notice
+// if together they passed Go's time limit for a package.
+func TestX880FewOfTheBugsWholeGridTestsAreShort(t *testing.T) {
+	const most = 12
+	var short []string
+	ofBug := regexp.MustCompile(`(?ms)^func (Test[A-Z][0-9]+[A-Z]\w*)\(.*?^}`)
+	marked := regexp.MustCompile(`gridtest\.Long\(|knownbug\.Open\(`)
+	for name, text := range files(t, "_test.go") {
+		if dir := path.Dir(name); dir != "test" && dir != "test/posix" {
+			continue
+		}
+		for _, test := range ofBug.FindAllStringSubmatch(text, -1) {
+			if !marked.MatchString(test[0]) {
+				short = append(short, test[1])
+			}
+		}
+	}
+	if len(short) > most {
+		t.Errorf("over %d bugs' tests run without TWINFS_TEST_LONG; start the slow ones with gridtest.Long(t):\n%v", most, short)
 	}
 }

@@ -77,6 +77,7 @@ func followByAIO(t *testing.T, flags int) {
 }
 
 func TestX603ADirectReadByAIOSeesAnotherMountsAppends(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	followByAIO(t, os.O_RDONLY|unix.O_DIRECT)
 }

@@ -65,6 +65,7 @@ func TestF2DroppedBytesAreReportedThoughNobodyHeardTheirClose(t *testing.T) {
 
 // The kernel tells only the first close of a failed write-back, whosever that is.
 func TestF3ACloseFailsIfItsStoresWereDroppedForAFullSpool(t *testing.T) {
+	gridtest.Long(t)
 	mounts := withFullSpool(t)
 
 	for name, meanwhile := range map[string]func(path string){
@@ -103,6 +104,7 @@ func withFullSpool(t *testing.T) twins {
 }
 
 func TestX20ADowngradeFailsIfWhatItPublishesWasDropped(t *testing.T) {
+	gridtest.Long(t)
 	file := withFullSpool(t).fresh(t).join("file")
 	save(t, file.here, "old contents")
 	f := open(t, file.here, os.O_RDWR)
@@ -115,6 +117,7 @@ func TestX20ADowngradeFailsIfWhatItPublishesWasDropped(t *testing.T) {
 
 // A read first saves what others on its mount have stored through mappings.
 func TestP4AReaderIsNotFailedByAnothersMappedPages(t *testing.T) {
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=2ms")
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	must(t, os.Mkdir(dir.join("project").here, 0o755))
@@ -138,6 +141,7 @@ func TestP4AReaderIsNotFailedByAnothersMappedPages(t *testing.T) {
 
 // A shell does not look at what close says.
 func TestX22AFileThatHasLostBytesDoesNotReplaceAnother(t *testing.T) {
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=2ms")
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("project")
 	must(t, os.Mkdir(dir.here, 0o755))
@@ -153,6 +157,7 @@ func TestX22AFileThatHasLostBytesDoesNotReplaceAnother(t *testing.T) {
 
 // The pages are written back at munmap. Here the file's release, which would save them, never comes.
 func TestX23AnUnmountSavesWhatWasUnmapped(t *testing.T) {
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=2ms")
 	extra := mountAgain(t, g)
 	file := twins{extra.dir, g.Mount(gridtest.North)}.fresh(t).join("file")
@@ -168,6 +173,7 @@ func TestX23AnUnmountSavesWhatWasUnmapped(t *testing.T) {
 
 // Scripts try again, and the file has lost its bytes no less the second time.
 func TestX140AFileThatHasLostBytesNeverReplacesAnotherUnheard(t *testing.T) {
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=2ms")
 	project := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("project")
 	must(t, os.Mkdir(project.here, 0o755))

@@ -12,6 +12,7 @@ import (
 // A correction of the kernel's size voids all of a look-up's attributes. The kernel lowers its own count
 // of links at an unlink, and refuses to link a file for which that is zero.
 func TestX202AGrowingFileThatHasLostAnotherNameCanBeLinked(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	linkAGrowingFile(t, twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t))
@@ -19,6 +20,7 @@ func TestX202AGrowingFileThatHasLostAnotherNameCanBeLinked(t *testing.T) {
 
 // X202's fix needs a look-up in the root, which the removal of a name there has locked. So has a rename out of it.
 func TestX443AGrowingFileInTheRootOfAMountThatCannotSeeItsCallersCanBeLinked(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	root := startWithBlindMount(t)
 	linkAGrowingFile(t, root)

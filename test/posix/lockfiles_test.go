@@ -23,6 +23,7 @@ type lockedJob struct {
 }
 
 func TestX21AJobThatHasLostItsLockChangesNoOtherFile(t *testing.T) {
+	gridtest.Long(t)
 	loseLocks(t, []lockedJob{
 		{name: "an overwrite", script: `cd "$1"; flock lock sh -c '` + pause + `echo late >result'`},
 		{name: "a rename", script: `cd "$1"; flock lock sh -c 'echo late >new; ` + pause + `mv new result'`},
@@ -34,6 +35,7 @@ func TestX21AJobThatHasLostItsLockChangesNoOtherFile(t *testing.T) {
 
 // The shell opens the file of "flock LOCK job >>FILE" before the lock is taken.
 func TestX141ALostLockStopsWritesToAFileThatWasOpenedBeforeIt(t *testing.T) {
+	gridtest.Long(t)
 	gridtest.Need(t, "python3")
 	loseLocks(t, []lockedJob{
 		{name: "a late write", script: `cd "$1"; flock lock sh -c '` + pause + `echo late >&3' 3>>result`},
@@ -43,6 +45,7 @@ func TestX141ALostLockStopsWritesToAFileThatWasOpenedBeforeIt(t *testing.T) {
 }
 
 func TestX222ALostLockStopsOtherChangesToAFileThatWasOpenedBeforeIt(t *testing.T) {
+	gridtest.Long(t)
 	gridtest.Need(t, "python3")
 	late := func(change string) string {
 		return `cd "$1"; flock lock python3 -c 'import os; print(flush=True); input(); ` + change + `' 3<>result`
@@ -54,6 +57,7 @@ func TestX222ALostLockStopsOtherChangesToAFileThatWasOpenedBeforeIt(t *testing.T
 }
 
 func TestX223ALostLockStopsStoresToAFileThatWasOpenedBeforeIt(t *testing.T) {
+	gridtest.Long(t)
 	gridtest.Need(t, "python3")
 	loseLocks(t, []lockedJob{
 		{name: "a mapping", script: `cd "$1"; flock lock python3 -c 'import mmap; print(flush=True); input()
@@ -65,6 +69,7 @@ m[:] = b"late"; m.flush()' 3<>result`},
 }
 
 func TestX440StoresUnderALostLockAreNotSavedOnceItIsLetGo(t *testing.T) {
+	gridtest.Long(t)
 	gridtest.Need(t, "python3")
 	job := func(letGo string) string {
 		return `cd "$1"; python3 -c 'import fcntl, mmap, os
@@ -84,12 +89,14 @@ m = mmap.mmap(result, 4); print(flush=True); input(); m[:] = b"late"; ` + letGo 
 }
 
 func TestX148ALostLockStopsAJobThatWasLeftInTheBackground(t *testing.T) {
+	gridtest.Long(t)
 	loseLocks(t, []lockedJob{
 		{name: "an orphan", script: `cd "$1"; exec 4<&0; (flock lock sh -c '(` + pause + `echo late >result) <&4 &'; true) | cat`},
 	})
 }
 
 func TestX221ALostLockStopsAnOrphanInAContainer(t *testing.T) {
+	gridtest.Long(t)
 	if err := script(`unshare -pf true`).Run(); err != nil {
 		t.Skipf("cannot make a namespace of processes: %v", err)
 	}
@@ -101,6 +108,7 @@ unshare -pf sh -c '(flock lock sh -c "$job"; true) | cat'`},
 
 // Each starts a job that opens the lock for itself, and keeps it in the background until the script ends.
 func TestX220ALostLockDoesNotStopWhatOnlyStartedItsJob(t *testing.T) {
+	gridtest.Long(t)
 	const (
 		start = `cd "$1"; `
 		job   = `flock lock sh -c "(while kill -0 $$; do sleep 1; done) >/dev/null 2>&1 &"; `
@@ -113,6 +121,7 @@ func TestX220ALostLockDoesNotStopWhatOnlyStartedItsJob(t *testing.T) {
 }
 
 func TestX145ALostLockStopsAHolderWithThreadsAndADaemon(t *testing.T) {
+	gridtest.Long(t)
 	gridtest.Need(t, "python3")
 	loseLocks(t, []lockedJob{
 		{name: "threads", script: `cd "$1"; python3 -c 'import fcntl, threading, time
@@ -126,6 +135,7 @@ with open("result", "w") as f: f.write("late")'`},
 
 // The process that took the lock has gone, and the mount cannot see that the shell has its descriptor.
 func TestX560ALostLockStopsAJobWhoseDescriptorsAreHidden(t *testing.T) {
+	gridtest.Long(t)
 	mount := func(g *gridtest.Grid) string { return g.AddMountThatCannotTrace(gridtest.South) }
 	loseLocksOn(t, mount, finds, []lockedJob{{name: "a subshell", script: `cd "$1"; (flock 9; ` + pause + `echo late >result) 9<lock`}})
 }
@@ -146,10 +156,12 @@ func loseLockAsAnotherUser(t *testing.T, mount func(*gridtest.Grid) string) {
 }
 
 func TestX720ALostLockStopsAHiddenJobThatBecomesAnotherUser(t *testing.T) {
+	gridtest.Long(t)
 	loseLockAsAnotherUser(t, func(g *gridtest.Grid) string { return g.AddMountThatCannotTrace(gridtest.South) })
 }
 
 func TestX721SoDoesOneOnAMountThatCannotSeeItsCallers(t *testing.T) {
+	gridtest.Long(t)
 	loseLockAsAnotherUser(t, func(g *gridtest.Grid) string {
 		return g.AddMountWith(&unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South)
 	})

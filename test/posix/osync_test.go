@@ -12,6 +12,7 @@ import (
 
 // In Linux an O_SYNC write is an fsync too, so what it has reported is not reported to a descriptor that is opened later.
 func TestX170AFailedSyncedWriteIsNotReportedAgain(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms")
 	must(t, os.Mkdir(g.Mount(gridtest.South)+"/project", 0o755))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"sync"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,8 @@ type registry struct {
 	grid   *config.Grid
 	router *metaclient.Router
 	out    io.Writer
+	// onStale is told of a table that may be old. Without it such a table is refused, as nothing may be decided by it.
+	onStale func()
 }
 
 // registryCommand gives cmd a body that runs with a connection to the grid.
@@ -34,7 +37,7 @@ func (a *app) registryCommand(cmd *cobra.Command, run func(r *registry, args []s
 		}
 		router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
 		defer router.Close()
-		err = run(&registry{cmd.Context(), dialer.Grid, router, cmd.OutOrStdout()}, args)
+		err = run(&registry{ctx: cmd.Context(), grid: dialer.Grid, router: router, out: cmd.OutOrStdout()}, args)
 		switch wire.KindOf(err) {
 		case wire.ReadOnly, wire.Unreachable:
 			err = fmt.Errorf("%w; `twinfs status` says why", err)
@@ -65,7 +68,20 @@ func (r *registry) change(change *wire.AccountChange) error {
 
 // table returns every page of a table.
 func (r *registry) table(table wire.AccountQuery_Table, centre string) (*wire.AccountReply, error) {
-	return readTable(r.ctx, r.router, &wire.AccountQuery{Table: table, Centre: centre})
+	return readTable(r.ctx, r, &wire.AccountQuery{Table: table, Centre: centre})
+}
+
+// Do is the router's, but lets no flagged answer pass unnoticed.
+func (r *registry) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	reply, err := r.router.Do(ctx, req)
+	switch {
+	case !reply.GetStale():
+	case r.onStale == nil:
+		return nil, wire.Errorf(wire.ReadOnly, "no lease holder is within reach, and the accounts here may be out of date")
+	default:
+		r.onStale()
+	}
+	return reply, err
 }
 
 func readTable(ctx context.Context, servers idmap.Asker, query *wire.AccountQuery) (*wire.AccountReply, error) {
@@ -91,6 +107,7 @@ type registryRow interface{ cells() string }
 func registryListing[Row registryRow](a *app, cmd *cobra.Command, heading string, list func(*registry, []string) ([]Row, error)) *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return a.registryCommand(cmd, func(r *registry, args []string) error {
+		r.onStale = sync.OnceFunc(func() { warnOfStale(cmd) })
 		rows, err := list(r, args)
 		if err != nil {
 			return err

@@ -87,6 +87,10 @@ func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, err
 	})
 }
 
+func warnOfStale(cmd *cobra.Command) {
+	cmd.PrintErrf("%s: warning: possibly stale, as no lease holder is within reach; see `twinfs status`\n", cmd.CommandPath())
+}
+
 // fileCommand completes a command that works through a client. It adds --stale,
 // warns of stale answers, and says what to do about a failure.
 func (a *app) fileCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
@@ -108,7 +112,7 @@ func (a *app) fileCommand(cmd *cobra.Command, run func(ctx context.Context, c *c
 			return advise(ctx, err)
 		}
 		if c.StaleAnswers() > 0 {
-			cmd.PrintErrf("%s: warning: possibly stale, as no lease holder is within reach; see `twinfs status`\n", cmd.CommandPath())
+			warnOfStale(cmd)
 		}
 		return nil
 	}

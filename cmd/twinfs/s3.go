@@ -238,6 +238,9 @@ func keyListCommand(a *app) *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return a.keyCommand(cmd, func(k keyring, _ []string) error {
 		reply, err := k.servers.Do(k.ctx, &wire.Request{Op: &wire.Request_KeyQuery{KeyQuery: &wire.KeyQuery{User: k.user}}})
+		if reply.GetStale() {
+			warnOfStale(cmd)
+		}
 		if err != nil {
 			return err
 		}

@@ -108,7 +108,7 @@ Without --lose, it only says what would be lost.`,
 		if err != nil {
 			return err
 		}
-		accounts := &registry{ctx, grid, router, cmd.OutOrStdout()}
+		accounts := &registry{ctx: ctx, grid: grid, router: router, out: cmd.OutOrStdout()}
 		plan, err := status.PlanPromotion(ctx, grid, router, args[0], *lose)
 		if errors.Is(err, status.ErrHoldsLease) && *lose != "" { // an earlier run may have been stopped before it had revoked
 			return errors.Join(err, accounts.revokeAgain(revoked))

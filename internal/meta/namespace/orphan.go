@@ -51,13 +51,13 @@ func amend(tx kv.Txn, ino uint64, do func(*quota.Txn, *inode) error) error {
 }
 
 // Orphans visits, in order, the inodes above after that have no name and are neither in
-// the trash nor unfinished uploads.
+// the trash, nor on the way to it, nor unfinished uploads.
 func Orphans(r kv.Reader, after uint64, visit func(ino uint64, inUse bool) bool) {
 	if after == math.MaxUint64 {
 		return
 	}
 	r.Scan(key(orphanTable, after+1, nil), []byte{orphanTable + 1}, func(key, value []byte) bool {
-		return marksUnfinished(value) || visit(idOf(key), len(value) > 0)
+		return marksUnfinished(value) || len(value) > 0 && leadsToTrash(r, idOf(key)) || visit(idOf(key), len(value) > 0)
 	})
 }
 
@@ -69,7 +69,7 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 		return true, nil
 	}
 	n, err := decodeInode(ino, value)
-	if err != nil || !n.isOrphan() || isUnfinished(tx, ino) {
+	if err != nil || !n.isOrphan() || isUnfinished(tx, ino) || n.isDir() && leadsToTrash(tx, ino) {
 		return err == nil, err
 	}
 	if n.inUse {
@@ -97,6 +97,7 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	}
 	if n.isDir() {
 		tx.Delete(key(activityTable, ino, nil))
+		n.leaveTrail(tx)
 	}
 	if n.hasXattrs {
 		tx.Delete(key(xattrTable, ino, nil))

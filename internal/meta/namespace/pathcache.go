@@ -18,8 +18,10 @@ const (
 type pathCache struct {
 	c     *call
 	below uint64
-	known map[uint64]location
-	work  int
+	// belowPath, unless it is empty, has removed directories of that path count as below.
+	belowPath string
+	known     map[uint64]location
+	work      int
 }
 
 type location struct {
@@ -31,6 +33,13 @@ type location struct {
 
 func (c *call) newPathCache(below uint64) *pathCache {
 	return &pathCache{c: c, below: below, known: map[uint64]location{}}
+}
+
+// includeNamesakes is for a directory that may have been removed, and made again.
+func (a *pathCache) includeNamesakes() {
+	if path := a.find(a.below).path; !strings.HasPrefix(path, lostPath) {
+		a.belowPath = path
+	}
 }
 
 // spent counts one more item for a page, and reports whether the page is full.
@@ -54,8 +63,9 @@ func (a *pathCache) climb(ino uint64, depth int) location {
 		at = location{dir: dir, path: "/", inside: ino == a.below, reachable: true}
 	default:
 		above := a.climb(dir.parent, depth-1)
+		path := above.join(dir.name)
 		at = location{
-			dir: dir, path: above.join(dir.name), inside: above.inside || ino == a.below,
+			dir: dir, path: path, inside: above.inside || ino == a.below || path == a.belowPath,
 			reachable: above.reachable && (above.dir == nil || a.c.permits(above.dir, mayExec)),
 		}
 	}

@@ -13,8 +13,7 @@ import (
 )
 
 // An inode in the trash is like an orphan, but nothing reclaims it. It remembers its
-// last name, and a tree is deleted from the leaves up and so expires in that order:
-// whatever is in the trash still leads to the root through its parents.
+// last name, and still leads to the root through its parents: see trail.go.
 
 const (
 	maxRetention = 10 * 366 * 24 * time.Hour
@@ -44,14 +43,18 @@ func (c *call) dispose(n *inode) error {
 	switch {
 	case err != nil:
 		return err
-	case project == 0:
+	case project == 0 && c.shadow != nil: // which cannot see the trash
 		n.setOrphan(c.tx, false)
+		return nil
+	case project == 0:
+		n.abandon(c.tx)
 		return nil
 	case project != n.project:
 		n.project, c.tx.Lenient = project, true
 	}
 	n.deleted, n.deletedBy = c.keptFrom(), c.who.UID
 	c.tx.Put(n.trashKey(), nil)
+	n.joinTrail(c.tx)
 	return nil
 }
 
@@ -83,13 +86,15 @@ func (c *call) keptFrom() int64 { return max(c.env.Now, c.env.Now+c.env.GrantSke
 
 func (n *inode) leaveTrash(tx kv.Txn) {
 	tx.Delete(n.trashKey())
+	tx.Delete(n.trailKey())
 	n.deleted, n.deletedBy = 0, 0
 }
 
 func (n *inode) discard(tx *quota.Txn) {
 	n.leaveTrash(tx)
-	n.setOrphan(tx, false)
+	n.abandon(tx)
 	n.store(tx)
+	releaseTrail(tx, n.parent)
 }
 
 // Expired visits the inodes that have been in the trash for long enough. It reads the
@@ -190,6 +195,7 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 		return result{}, err
 	}
 	n.leaveTrash(c.tx)
+	releaseTrail(c.tx, n.parent)
 	n.stamps.born = c.stamp(n)
 	if err := cmp.Or(c.touch(n), c.dropLinks(n), c.reattach(n, to.dir, to.name)); err != nil {
 		return result{}, err
@@ -205,19 +211,21 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 	}
 	c.reply.Trash = new(wire.TrashPage)
 	places := c.newPathCache(dir.ino)
-	above, err := c.ancestors(dir) // what was deleted here stays with the project of that time
+	places.includeNamesakes()
+	above, err := c.ancestors(dir)
 	if err != nil {
 		return err
 	}
-	isListed := func(project uint64) bool {
+	isNear := func(project uint64) bool {
 		return project == dir.project || above[project] || places.find(project).inside
 	}
 	// A cursor is a key without its table, so no other table can be read with one.
 	from := append([]byte{trashTable}, op.From...)
 	if len(op.From) == 0 || len(op.From) == recallCursorSize {
-		c.reply.Trash.Next, err = c.recallForTrash(op.From, places, isListed)
+		c.reply.Trash.Next, err = c.recallForTrash(op.From, places, isNear)
 		from = []byte{trashTable}
 	}
+	// What was deleted here stays with the project of that time, and the tree may since have gone anywhere.
 	for from != nil && err == nil && c.reply.Trash.Next == nil {
 		var first []byte
 		c.r.Scan(from, []byte{trashTable + 1}, func(key, _ []byte) bool { first = bytes.Clone(key); return false })
@@ -226,10 +234,9 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 		}
 		project := idOf(first)
 		from = key(trashTable, project+1, nil)
-		switch {
-		case places.spent():
+		if places.spent() {
 			c.reply.Trash.Next = first[1:]
-		case isListed(project):
+		} else {
 			err = c.listTrash(places, project, first)
 		}
 	}

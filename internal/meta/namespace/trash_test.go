@@ -219,3 +219,71 @@ func TestX103AnothersFileIsNotDestroyedThroughANameOutsideItsProject(t *testing.
 	ada.ok(ada.restoreOf(f, "p/f"))
 	equal(t, "the versions", ada.versionsOf("p/f"), "a draft")
 }
+
+func TestX906TheTrashOfATreeIsListedWhereverThatHasGone(t *testing.T) {
+	for _, dissolve := range []bool{false, true} {
+		g := newGrid(t)
+		c := g.root
+		g.project("p", 0, 0)
+		g.keepTrash("p", time.Hour)
+		c.create("p/sub", typeDir|0o755)
+		c.write("p/sub/f", "1")
+		c.ok(c.removeOf("p/sub/f", false))
+		change := c.projectOf("p/sub")
+		if dissolve {
+			change = c.projectOf("p")
+			change.Dissolve = true
+		}
+		c.ok(change)
+		g.adoptAll()
+		c.ok(c.renameOf("p/sub", "moved"))
+		equal(t, "the trash", c.trash("moved"), "/moved/f")
+	}
+}
+
+func TestX907ADirectoryWithNoTrashStaysWhileItLeadsToOne(t *testing.T) {
+	for _, turnOff := range []bool{false, true} {
+		g := newGrid(t)
+		ada, want := g.root.as(1000, 1000), "/home/w/x/p/f /home/w/x/p"
+		g.root.create("home", typeDir|0o777)
+		for _, p := range []string{"home/w", "home/w/x", "home/w/x/p"} {
+			ada.create(p, typeDir|0o755)
+		}
+		g.keepTrash("home/w/x/p", time.Hour)
+		g.adoptAll()
+		ada.write("home/w/x/p/f", "1")
+		ada.ok(ada.removeOf("home/w/x/p/f", false))
+		if turnOff {
+			g.keepTrash("home/w/x/p", 0)
+			want = "/home/w/x/p/f"
+		}
+		for _, p := range []string{"home/w/x/p", "home/w/x", "home/w"} {
+			ada.ok(ada.removeOf(p, true))
+		}
+		g.expireAfter(time.Minute)
+		equal(t, "the trash", ada.trash("home"), want)
+		for range 4 { // a level at a time
+			g.expireAfter(time.Hour)
+		}
+		equal(t, "the inodes that are left", g.count(inodeTable), 2)
+		equal(t, "the trails that are left", g.count(trailTable), 1) // the mark of home
+	}
+}
+
+func TestX908TheTrashOfADirectoryThatWasMadeAgainIsListedInIt(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepTrash("p", time.Hour)
+	dir, file := c.create("p/run", typeDir|0o755), c.write("p/run/f", "1")
+	c.ok(c.removeOf("p/run/f", false))
+	c.ok(c.removeOf("p/run", true))
+	c.create("p/run", typeDir|0o755)
+	equal(t, "the trash", c.trash("p/run"), "/p/run/f")
+
+	c.ok(&wire.TrashChange{Ino: dir.Attr.Ino, Discard: true})
+	g.reclaimAll()
+	equal(t, "the trash", c.trash("p/run"), "/p/run/f")
+	c.ok(&wire.TrashChange{Ino: file.Attr.Ino, Discard: true})
+	g.projectUses("p", 0, 2)
+}

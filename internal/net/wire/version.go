@@ -25,6 +25,7 @@ import "time"
 //   - Servers pass on the certificates of machines that have replaced others.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.
 //   - A key says when an inode was last put in another project.
+//   - A directory has keys for what was in it and is in the trash.
 //   - An access key has an era, which a restore or a forced promotion ends.
 //   - A key lists the files of which a session has handles that stay at their generation.
 //   - A key says which inline blobs were saved in a site's present absence.

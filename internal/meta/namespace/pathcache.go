@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -42,6 +43,18 @@ func (a *pathCache) includeNamesakes() {
 	}
 }
 
+// standsInFor reports whether the pathCache's directory, and each above it, has the owner of the removed one
+// of its path and lets in nobody new. Otherwise a restore by that path could hand a file to whoever made it.
+func (a *pathCache) standsInFor(was *inode) bool {
+	is := a.known[a.below].dir
+	for ; is != nil && was != nil && is.ino != was.ino; is, was = a.known[is.parent].dir, a.known[was.parent].dir {
+		if is.uid != was.uid || is.gid != was.gid || is.mode&^was.mode&0o777 != 0 || !slices.Equal(is.access, was.access) {
+			return false
+		}
+	}
+	return is != nil && was != nil
+}
+
 // spent counts one more item for a page, and reports whether the page is full.
 func (a *pathCache) spent() bool {
 	a.work++
@@ -65,7 +78,7 @@ func (a *pathCache) climb(ino uint64, depth int) location {
 		above := a.climb(dir.parent, depth-1)
 		path := above.join(dir.name)
 		at = location{
-			dir: dir, path: path, inside: above.inside || ino == a.below || path == a.belowPath,
+			dir: dir, path: path, inside: above.inside || ino == a.below || path == a.belowPath && a.standsInFor(dir),
 			reachable: above.reachable && (above.dir == nil || a.c.permits(above.dir, mayExec)),
 		}
 	}

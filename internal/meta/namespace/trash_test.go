@@ -278,7 +278,9 @@ func TestX908TheTrashOfADirectoryThatWasMadeAgainIsListedInIt(t *testing.T) {
 	dir, file := c.create("p/run", typeDir|0o755), c.write("p/run/f", "1")
 	c.ok(c.removeOf("p/run/f", false))
 	c.ok(c.removeOf("p/run", true))
-	c.create("p/run", typeDir|0o755)
+	c.create("p/run", typeDir|0o777)
+	equal(t, "the trash of one that lets in more", c.trash("p/run"), "")
+	c.ok(c.chmodOf("p/run", 0o755))
 	equal(t, "the trash", c.trash("p/run"), "/p/run/f")
 
 	c.ok(&wire.TrashChange{Ino: dir.Attr.Ino, Discard: true})

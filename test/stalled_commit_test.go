@@ -80,3 +80,30 @@ func TestM2ClosedFilesCanBeReadWhileCommitsWaitForASiteToCatchUp(t *testing.T) {
 			time.Since(began).Round(time.Second), data, err, g.Status().Summary)
 	}
 }
+
+func TestX909ALiveClientKeepsItsLocksWhileCommitsStandStill(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const timeout = 15 * time.Second
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2", "--set=session_timeout="+timeout.String())
+	path := filepath.Join(g.Mount(gridtest.North), "lock")
+	holder, err := os.Create(path)
+	succeed(t, err)
+	defer holder.Close()
+	succeed(t, syscall.Flock(int(holder.Fd()), syscall.LOCK_EX))
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site", inMode(status.SingleSite))
+
+	g.BreakDisk(faultfs.Hang, gridtest.Witness)
+	_, _ = g.Try("mkdir", "/stuck") // which cannot be committed
+	time.Sleep(timeout + timeout/5)
+	g.MendDisk(gridtest.Witness)
+	gridtest.Eventually(t, "a change", func() error { _, err := g.Try("mkdir", "-p", "/after"); return err })
+
+	other, err := os.Open(filepath.Join(g.AddMount(gridtest.North), "lock"))
+	succeed(t, err)
+	defer other.Close()
+	if err := syscall.Flock(int(other.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != syscall.EWOULDBLOCK {
+		t.Errorf("another mount's try at the lock gave %v", err)
+	}
+}

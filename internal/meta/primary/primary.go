@@ -133,6 +133,7 @@ func (p *Primary) Run() {
 	duties.Go(p.sequencer.announce)
 	duties.Go(p.sequencer.confirm)
 	duties.Go(p.regulate)
+	duties.Go(p.excuseSilence)
 	duties.Go(func() { p.sessions.Run(p.ctx) })
 	duties.Go(func() { p.repairer.Run(p.ctx) })
 	for member := range membership.Witness {
@@ -193,6 +194,15 @@ func (p *Primary) regulate() {
 			p.admission.Adjust(elapsed, admission.Conditions{
 				Undestaged: undestaged, CanDestage: p.repairer.CanDestage(p.lease.sites()), FullLinkRate: p.link.fullRate(),
 			})
+		}
+	}
+}
+
+// excuseSilence keeps sessions from being blamed for the time in which this server says that it is not current.
+func (p *Primary) excuseSilence() {
+	for wait.Sleep(p.ctx, admission.Tick) {
+		if !p.lease.replica.Availability().Current(p.clocks.Now()) {
+			p.sessions.Deaf()
 		}
 	}
 }

@@ -79,6 +79,7 @@ type Manager struct {
 	inherited map[uint64][]uint64        // by session, the pins that were recorded when the epoch began
 	silent    int                        // sessions that have not reported in this epoch
 	covered   time.Time                  // the earliest of the sessions', at the last survey
+	deaf      time.Time                  // when clients were last being turned away
 	space     spaceWatch
 	unawaited unawaited            // at the last survey
 	wanted    map[uint64]time.Time // for each orphan whose grace period runs, when it was last known to be
@@ -203,6 +204,19 @@ func (m *Manager) Excuse(id uint64) (end func()) {
 // Heard notes a sign of life from a session that does not say what it holds.
 func (m *Manager) Heard(id uint64) { m.heard(id) }
 
+// Deaf says that clients are not being told of a primary just now, and so send it nothing.
+// Their silence is counted afresh, as it would be by another.
+func (m *Manager) Deaf() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.deaf = time.Now()
+}
+
+// listened returns for how long since one time, and up to another, clients could have been heard.
+func (m *Manager) listened(since, at time.Time) time.Duration {
+	return min(at.Sub(since), at.Sub(m.deaf))
+}
+
 // HeardAgain is Heard for a session that may have ended.
 func (m *Manager) HeardAgain(id uint64) {
 	m.mu.Lock()
@@ -293,7 +307,11 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 func (m *Manager) Unreported() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return min(time.Since(m.covered), m.tuning.SessionAutoclose+2*m.tuning.SessionTimeout)
+	now, longest := time.Now(), m.tuning.SessionAutoclose+2*m.tuning.SessionTimeout
+	if m.listened(m.covered, now) > longest {
+		return longest
+	}
+	return now.Sub(m.covered)
 }
 
 // inSteps visits the holds' inodes with the lock held.
@@ -414,8 +432,8 @@ func (m *Manager) penalty(id uint64, at time.Time) penalty {
 		return noPenalty
 	}
 	autoclose := max(m.tuning.SessionAutoclose, m.tuning.SessionTimeout)
-	switch silence := at.Sub(s.heard); {
-	case s.report == unreported && at.Sub(s.met) > autoclose:
+	switch silence := m.listened(s.heard, at); {
+	case s.report == unreported && m.listened(s.met, at) > autoclose:
 		return loseSession // whatever else it says, since nothing is deleted until it reports
 	case silence <= m.tuning.SessionTimeout:
 		return noPenalty

@@ -54,5 +54,5 @@ func (m *Manager) reviewOverdue(at time.Time) {
 
 // overdue reports whether a session has gone without reporting for long enough to lose its locks.
 func (m *Manager) overdue(s *session, at time.Time) bool {
-	return s.excused == 0 && at.Sub(s.met) > m.tuning.SessionTimeout && at.Sub(s.nextCovered) > m.tuning.SessionTimeout
+	return s.excused == 0 && m.listened(s.met, at) > m.tuning.SessionTimeout && at.Sub(s.nextCovered) > m.tuning.SessionTimeout
 }

@@ -75,6 +75,23 @@ func TestG7APullOfASharedFolderFails(t *testing.T) {
 	ada.holds("/target", "precious")
 }
 
+func TestX910HeadersThatAreNotUnderstoodReplaceNothing(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	w.allowCopies(t)
+	ada, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	ada.want(201, "PUT /source", "new")
+	ada.want(201, "PUT /target", "precious")
+	ada.want(400, "COPY /source", "", "Destination: /target", "Overwrite: false")
+	ada.want(400, "COPY /target", "", "Source: "+south.url+"/source", "Overwrite: no")
+	ada.want(400, "COPY /source", "", "Destination: /target#1")
+	ada.want(400, "COPY /source", "", "Destination: "+south.url+"/target#1")
+	ada.copies("nothing was sent", "/source", "Destination: "+south.url+"/target", "Digest: adler32=00000001")
+	ada.want(400, "MOVE /source", "", "Destination: /target?v=2")
+	ada.holds("/target", "precious")
+}
+
 // A MOVE clears its way by name, so one that is late deletes what an earlier one has just moved there.
 // The wait for one of the user's four turns at a tree makes that likely.
 func TestG13RepeatedMovesNeverLoseTheirSource(t *testing.T) {

@@ -38,6 +38,8 @@ func (x *exchange) destination(source string) (to destination, err error) {
 	switch {
 	case err != nil || !path.IsAbs(u.Path):
 		return to, refuse(http.StatusBadRequest, "Destination must be a URL or an absolute path")
+	case strings.ContainsAny(x.Header.Get("Destination"), "?#"): // which would lead to the name before it
+		return to, refuse(http.StatusBadRequest, "in a Destination, write ? as %3F and # as %23")
 	case x.leadsElsewhere():
 		return to, refuse(http.StatusBadGateway, "Destination must be on this gateway")
 	}
@@ -47,11 +49,23 @@ func (x *exchange) destination(source string) (to destination, err error) {
 	if within(source, to.path) || within(to.path, source) {
 		return to, errOverlap
 	}
-	to.overwrite = !strings.EqualFold(x.Header.Get("Overwrite"), "F")
+	if to.overwrite, err = x.mayOverwrite(); err != nil {
+		return to, err
+	}
 	if to.old, err = x.look(x.grid.Lstat, to.path); to.old != nil && !to.overwrite {
 		return to, errPrecondition
 	}
 	return to, err
+}
+
+func (x *exchange) mayOverwrite() (bool, error) {
+	switch strings.ToUpper(strings.Join(x.Header.Values("Overwrite"), ",")) {
+	case "", "T":
+		return true, nil
+	case "F":
+		return false, nil
+	}
+	return false, refuse(http.StatusBadRequest, "send Overwrite: T or Overwrite: F")
 }
 
 // leadsElsewhere reports whether the Destination is on another server.

@@ -50,6 +50,9 @@ func (r *remotes) parse(address string) (*url.URL, error) {
 	if err != nil || u.Host == "" {
 		return nil, refuse(http.StatusBadRequest, "the other end of a copy must be an https:// address")
 	}
+	if strings.Contains(address, "#") { // which is not sent, and so would lead to the name before it
+		return nil, refuse(http.StatusBadRequest, "in an address, write # as %23")
+	}
 	if u.Scheme == "davs" {
 		u.Scheme = "https"
 	}

@@ -49,9 +49,13 @@ func (x *exchange) newTransfer(address string) (*transfer, error) {
 	if err != nil {
 		return nil, err
 	}
+	overwrite, err := x.mayOverwrite()
+	if err != nil {
+		return nil, err
+	}
 	t := &transfer{
 		exchange: x, remote: remote, forwarded: http.Header{"User-Agent": {"twinfs"}},
-		overwrite: !strings.EqualFold(x.Header.Get("Overwrite"), "F"), verify: strings.ToLower(x.Header.Get("RequireChecksumVerification")),
+		overwrite: overwrite, verify: strings.ToLower(x.Header.Get("RequireChecksumVerification")),
 	}
 	t.moved.Store(new(counter))
 	for name, values := range x.Header {
@@ -167,6 +171,10 @@ func (x *exchange) push() error {
 	if err != nil {
 		return err
 	}
+	claims, err := claimsIn(x.Header)
+	if err != nil {
+		return err
+	}
 	f, err := x.grid.Open(x.ctx, x.path)
 	if err != nil {
 		return err
@@ -182,7 +190,26 @@ func (x *exchange) push() error {
 	if _, err := x.pin(info); err != nil {
 		return err
 	}
-	return t.report(func(ctx context.Context) error { return t.send(ctx, f, info) })
+	return t.report(func(ctx context.Context) error {
+		if err := t.checkClaims(f, info, claims); err != nil {
+			return err
+		}
+		return t.send(ctx, f, info)
+	})
+}
+
+// checkClaims comes before anything is sent, since the other end may keep what it is given.
+func (t *transfer) checkClaims(f *client.File, info *client.Info, claims []claim) error {
+	for _, c := range claims {
+		sum, err := t.sum(f, info, c.algorithm())
+		if err != nil {
+			return err
+		}
+		if sum == nil || !c.matches(sum) {
+			return fmt.Errorf("nothing was sent: the file's %s is not known to be as in %s", c.name, c.header)
+		}
+	}
+	return nil
 }
 
 func (t *transfer) send(ctx context.Context, f *client.File, info *client.Info) (err error) {

@@ -1,7 +1,9 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -59,6 +61,9 @@ func reportOf(s *catalog.Store) *wire.StoreReport {
 
 func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.StoreReport, error) {
 	before, err := view(ctx, r, func(rd kv.Reader) (*wire.StoreReport, error) { return inspect(rd, req.GetName()) })
+	if errors.Is(err, wire.NotFound) && req.GetAction() == wire.ChangeStore_REMOVE && !req.Force {
+		err = cmp.Or(r.checkStranger(ctx, req.Name), err)
+	}
 	if err != nil || req.GetAction() == wire.ChangeStore_SHOW {
 		return before, err
 	}
@@ -113,6 +118,17 @@ func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) e
 		return r.checkUnread(ctx, store.Info)
 	}
 	return nil
+}
+
+// checkStranger is checkNeedless for a store that the catalog does not know. It may have
+// joined all the same, in a history that a restore or a promotion gave up.
+func (r *Repairer) checkStranger(ctx context.Context, name string) error {
+	backlog, err := view(ctx, r, catalog.Backlog)
+	if err == nil && (backlog.UnreachableFiles > 0 || backlog.KeptSites != 0) {
+		return wire.Errorf(wire.Invalid, "%s may have joined before a promotion or a restore, and its disk may hold last copies; "+
+			"start it and see `twinfs status`, or give them up with --force", name)
+	}
+	return err
 }
 
 // checkUnread fails with NotEmpty while a reader may need contents on a store that no file has any more.

@@ -403,6 +403,21 @@ func TestAStoreWhoseOrphansAreKeptIsRemovedOnlyByForce(t *testing.T) {
 	})
 }
 
+func TestX911AStoreThatARestoreHasForgottenIsRemovedOnlyByForce(t *testing.T) {
+	withRig(t, func(g *rig) {
+		remove := func(force bool, want wire.Kind) {
+			_, err := g.repairer.obey(g.Context(), &wire.ChangeStore{Name: "added-later", Action: wire.ChangeStore_REMOVE, Force: force})
+			if !errors.Is(err, want) {
+				g.Errorf("it gave %v, want %v", err, want)
+			}
+		}
+		remove(false, wire.NotFound) // which the command takes for one that never joined
+		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { catalog.KeepOrphans(tx, 1); return nil }))
+		remove(false, wire.Invalid)
+		remove(true, wire.NotFound)
+	})
+}
+
 func TestAppendsAreCompactedWhileTheyGoOn(t *testing.T) {
 	withRig(t, func(g *rig) {
 		var want strings.Builder

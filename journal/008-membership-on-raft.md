@@ -44,4 +44,5 @@ that, the restarted server hears only two voters. The grid stays read-only until
 returns or an operator promotes by force. It cannot know that its disk is not old.
 
 **Later.** An empty witness no longer counts toward a sole site's recovery, and voters notice when old disks have
-made two histories all the same: see [entry 69](069-split-brain.md).
+made two histories all the same: see [entry 69](069-split-brain.md). The three voters that a restarted one hears from must
+[have caught up themselves](bugs/X681-dropped-unawares-with-old-disks-at-both-sites.md).

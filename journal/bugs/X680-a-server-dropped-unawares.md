@@ -6,7 +6,7 @@ the backups were put back, the standby woke and the witness started. They took w
 **Cause.** [X530](X530-old-disks-at-both-sites.md) took one server that had not restarted for proof of the membership, and one at each site for proof without the witness.
 But those need not have been in the majority that last changed it.
 
-**Fix.** Unless three servers are vouched for, the witness must be heard before an election. If only one is, and both sites are listed, so must its neighbour. [X681](X681-dropped-unawares-with-old-disks-at-both-sites.md) is what is left.
+**Fix.** Unless three servers are vouched for, the witness must be heard before an election. If only one is, and both sites are listed, so must its neighbour. [X681](X681-dropped-unawares-with-old-disks-at-both-sites.md) closed what was left.
 
 **Test.** `TestX680AServerThatWasDroppedUnawaresDoesNotVouchForOldDisks`.
 

@@ -15,7 +15,8 @@
 //     the time that a new epoch is committed, the old lease is over.
 //   - A voter cannot tell whether its disk is old. After every start it is
 //     recovering: it neither votes, acknowledges nor grants until it has heard
-//     from voters enough to relearn all that it may have helped to commit.
+//     from voters enough to relearn all that it may have helped to commit. Two that
+//     are both recovering cannot vouch for each other.
 //   - While the membership is single-site, the other site has one voice at most. So
 //     every commit is on two of the home site's servers and the witness, and those
 //     three can recover one another with the other site gone, unless the witness's

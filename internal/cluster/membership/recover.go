@@ -9,7 +9,7 @@ import (
 // recover ends the recovery once the voter has learned, from peers who know
 // that it has restarted, everything that it may have promised before.
 func (v *Voter) recover(now time.Duration) {
-	var told, blank Set
+	var told, recovering, blank Set
 	forced := v.forcing
 	for member := range everyone.Without(v.ID).All() {
 		g := v.peers[member].gossip
@@ -20,12 +20,15 @@ func (v *Voter) recover(now time.Duration) {
 			return // its log is on the way
 		}
 		told = told.With(member)
+		if g.Recovering {
+			recovering = recovering.With(member)
+		}
 		if g.Blank {
 			blank = blank.With(member)
 		}
 		forced = forced || g.Forcing
 	}
-	if !v.enough(told, blank) && !(forced && told.Count() >= majority-1) {
+	if !v.enough(told, recovering, blank) && !(forced && told.Count() >= majority-1) {
 		return
 	}
 	// It may have voted in this term, and cannot know for whom.
@@ -41,32 +44,46 @@ func (v *Voter) recover(now time.Duration) {
 
 // enough reports whether every commit that this voter took part in must be known
 // to one of those who have told it their state.
-func (v *Voter) enough(told, blank Set) bool {
-	// A commit is on two other voters, so on one of any three. If all four have
-	// answered, there is nobody left to ask.
-	if (told&^blank).Count() >= majority || told.With(v.ID) == everyone {
+func (v *Voter) enough(told, recovering, blank Set) bool {
+	// A commit is on two other voters, so on one of any three. But one that is recovering too may have
+	// as old a disk. If all four have answered, there is nobody left to ask.
+	caughtUp := told &^ recovering
+	if caughtUp.IsMajority() || told.With(v.ID) == everyone {
+		return true
+	}
+	trio := v.soleSite()
+	if trio == 0 {
+		return false
+	}
+	// No membership follows a single-site one without the witness, so the others need only tell of votes.
+	if caughtUp.Has(Witness) && (told &^ blank).IsMajority() {
 		return true
 	}
 	if v.Blank() {
 		blank = blank.With(v.ID)
 	}
-	return v.soleSiteSuffices(told.With(v.ID), blank)
+	return v.soleSiteSuffices(trio, told.With(v.ID), blank)
 }
 
-// soleSiteSuffices reports whether a site that is on record as the only one in sync can
-// recover with the witness alone. It must be able to, or a restart during the other site's
-// outage would need an operator. While that record holds, every commit is on two of the three.
-func (v *Voter) soleSiteSuffices(present, blank Set) bool {
+// soleSite returns the witness and the servers of the site that is on record as the only one in sync, if one is.
+func (v *Voter) soleSite() Set {
 	trio := home(v.Committed())
-	if !trio.Has(v.ID) || present&trio != trio {
-		return false
-	}
 	// A rejoin that is in the log may have been committed, and then the other site may
 	// have gone on without any of the three.
 	for _, e := range v.log.tail {
 		if e.Membership != nil && home(e.Membership) != trio {
-			return false
+			return 0
 		}
+	}
+	return trio
+}
+
+// soleSiteSuffices reports whether a sole site can recover with the witness alone. It must be
+// able to, or a restart during the other site's outage would need an operator. While it is
+// the only one in sync, every commit is on two of the three.
+func (v *Voter) soleSiteSuffices(trio, present, blank Set) bool {
+	if !trio.Has(v.ID) || present&trio != trio {
+		return false
 	}
 	// The record itself may be out of date, and only the witness could say so. Both of the
 	// site's disks may come from one backup, made before the other site rejoined. Or an
@@ -88,8 +105,8 @@ func Voting(inSync, running, recovering, blank Set) Set {
 			v.trust = recoveringBlank
 		}
 		v.log.base = &wire.MembershipEntry{Membership: &wire.Membership{InSync: uint32(inSync)}}
-		if v.enough(running.Without(member), blank&running.Without(member)) {
-			// It is no longer blank, which may be enough for others.
+		if others := running.Without(member); v.enough(others, recovering&others, blank&others) {
+			// It has caught up, which may be enough for others.
 			return Voting(inSync, running, recovering.Without(member), blank.Without(member))
 		}
 	}

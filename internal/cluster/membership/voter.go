@@ -66,7 +66,7 @@ type trust int
 
 const (
 	// recovering: its disk may be old. It gossips and learns, but does not vote, acknowledge or
-	// grant. Its log still counts toward another's recovery, as most restarts lose nothing.
+	// grant. Its log counts toward another's recovery only beside better evidence: see enough.
 	recovering trust = iota
 	// recoveringBlank: likewise, but its log is known to be no evidence of anything.
 	recoveringBlank

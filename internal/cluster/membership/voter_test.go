@@ -38,7 +38,30 @@ func TestWhomARestartedVoterMustHear(t *testing.T) {
 		if c.pending != 0 {
 			v.log.tail = []*wire.MembershipEntry{{Term: 1, Index: 2, Membership: &wire.Membership{InSync: uint32(c.pending)}}}
 		}
-		if got := v.enough(c.told, c.blank); got != c.want {
+		if got := v.enough(c.told, c.blank, c.blank); got != c.want {
+			t.Errorf("%s: enough is %v", c.name, got)
+		}
+	}
+}
+
+func TestX681AVoterThatIsRecoveringVouchesOnlyAtASoleSite(t *testing.T) {
+	const n1, n2, s1, s2, w = 1, 2, 4, 8, 16
+	for _, c := range []struct {
+		name                     string
+		me                       ID
+		inSync, told, recovering Set
+		want                     bool
+	}{
+		{"a server at the other site", 0, Servers, n2 | s1 | w, s1, false},
+		{"the witness", 0, Servers, s1 | s2 | w, w, false},
+		{"all four others", 0, Servers, n2 | s1 | s2 | w, n2 | s1 | s2 | w, true},
+		{"the rest of a sole site", 0, n1 | n2, n2 | w, n2 | w, true},
+		{"a returning site's neighbour", 2, n1 | n2, n1 | s2 | w, s2, true},
+		{"a returning site's witness", 2, n1 | n2, n1 | s2 | w, w, false},
+	} {
+		v := &Voter{Config: Config{ID: c.me}, log: foundingLog()}
+		v.log.base.Membership.InSync = uint32(c.inSync)
+		if got := v.enough(c.told, c.recovering, 0); got != c.want {
 			t.Errorf("%s: enough is %v", c.name, got)
 		}
 	}

@@ -339,6 +339,9 @@ func TestARestartedVoterWaitsOutItsPromise(t *testing.T) {
 		for _, member := range []membership.ID{S2, W} {
 			s.Kill(member)
 			s.Start(member)
+			// In turn, since two that restart together must wait for N1.
+			votes := func() bool { return !s.nodes[member].recovering() }
+			s.expect(s.Until(membership.Lease/4, votes), names[member]+" to catch up while N1's lease lasts")
 		}
 		s.saves(south, site, wire.BothSites) // the referee sees if N1's lease overlaps
 		s.Resume(N1)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -110,7 +109,6 @@ func TestX581APromotionKeepsTheContentsOfARejoinThatTheVotersHaveForgotten(t *te
 
 // As X581, but the neighbour and the witness come back on backups from before the rejoin.
 func TestX740APromotionKeepsTheContentsOfARejoinThatBackupsHaveUndone(t *testing.T) {
-	knownbug.Open(t, "X740")
 	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.Run("mode", "single-site", gridtest.North)

@@ -118,6 +118,7 @@ func promoteAndSalvage(g *copyGrid, newFiles int) {
 	g.Start(gridtest.South)
 	g.WaitHealthy()
 	wantPhrases(t, g.Run("status"), "twinfs salvage", "twinfs node release southmere")
+	g.Run("node", "release", gridtest.North) // the salvage must need only Southmere's copies
 	g.outlastTheSweep(gridtest.North)
 
 	listing := g.Run("salvage")

@@ -7,4 +7,4 @@
 - **Fix:** the promoted site's orphans are also kept if the neighbour's journal is not whole, or any voter's disk is empty.
 - **Test:** `TestX581...`.
 - **Cost:** after such a promotion both sites must be released.
-- **Not covered:** the neighbour and the witness both put back from backups of before the rejoin. No voter can then tell. See [X740](X740-promotion-after-backups-undid-a-rejoin.md).
+- **Later:** [X740](X740-promotion-after-backups-undid-a-rejoin.md) replaced this rule, and X528's, by keeping both sites' orphans after every promotion.

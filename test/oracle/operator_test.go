@@ -172,7 +172,8 @@ func promoteAndSalvage(c *checker, site string) {
 	for path, possible := range givenUp {
 		c.facts["salvaged/"+path] = possible
 	}
-	c.Run("node", "release", peer(site))
+	c.Run("node", "release", north)
+	c.Run("node", "release", south)
 }
 
 // backUpAndRestore loses all the metadata. What was left alone since the backup must be back.

@@ -123,15 +123,11 @@ func (r *Replica) bid(now time.Duration, latest *wire.Membership, forced bool) *
 // impose makes next a membership in which this server's journal is the only one that counts.
 func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	conflict, site := r.voter.Conflict(), r.ID.Site()
-	// The site's stores may have the contents of records that a server of its has lost with its disk, or is silent about.
-	// The membership tells of those only if no voter has forgotten a later one.
-	informed := r.voter.Heard(now, r.ID.Neighbour()) && r.voter.Gossip(r.ID.Neighbour()).GetJournal().GetWhole() && !r.candidacy.forcedBlind
-	hasAll := informed && !membership.Set(next.InSync).Sites().Has(site) && r.last().GetSeq()+1 >= next.Parted
 	epoch := (max(next.Epoch, conflict.GetThroughEpoch())/forcedEpochs + 2) * forcedEpochs
 	membership.BeginEpoch(next, epoch, r.Boot)
 	next.InSync = uint32(membership.Set(0).With(r.ID))
 	next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
-	next.ForcedEpoch, next.ForcedSite, next.ForcedUnsure = epoch, uint32(site), !hasAll
+	next.ForcedEpoch, next.ForcedSite = epoch, uint32(site)
 	// As a rule the voters know all the memberships of the site that is given up, and this one
 	// follows from them. If that site is later found to contradict it, the site has gone on
 	// taking changes, which the operator has not given up. There are two exceptions.
@@ -328,10 +324,8 @@ func ForcedSince(r *wire.Membership, epoch uint64) uint64 {
 		return 0
 	}
 	missed := max((r.ForcedEpoch/forcedEpochs-epoch/forcedEpochs)/2, 1)
-	// Histories that parted by themselves count as one more. Which site's stores the other
-	// one used is not known, just as after several promotions.
-	// So does what the promoted site may have had beyond this journal, whose contents are on its own stores.
-	if r.Choice.GetAmbiguousFrom() != 0 && epoch < r.Choice.Epoch || r.ForcedUnsure {
+	// Histories that parted by themselves count as one more.
+	if r.Choice.GetAmbiguousFrom() != 0 && epoch < r.Choice.Epoch {
 		missed++
 	}
 	return missed

@@ -220,13 +220,13 @@ func (c *call) leastGeneration(n *inode) (uint64, error) {
 	return skipped * generationsPerSession, err
 }
 
-// RecoverFromForce prepares a history to go on after forced promotions that it knows nothing of,
-// the last of which gave up the given site. Those that were given up have numbered
-// sessions, and so inodes, and have stored copies that may yet be salvaged.
+// RecoverFromForce prepares a history to go on after forced promotions that it knows nothing of.
+// Those that were given up have numbered sessions, and so inodes, and have stored copies that may yet
+// be salvaged. Some may be at the promoted site, even if no voter remembers that it was in sync then.
 //
 // Every session ends. Its client may believe in locks, leases and numbers that only those histories gave it.
 // So does every access key, as they may have revoked it.
-func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) error {
+func RecoverFromForce(tx kv.Txn, promotions uint64) error {
 	if promotions == 0 {
 		return nil
 	}
@@ -234,10 +234,8 @@ func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) error {
 	for range min(promotions, maxSkips) {
 		SkipNumbers(tx, 0)
 	}
-	catalog.KeepOrphans(tx, lostSite)
-	if promotions > 1 {
-		catalog.KeepOrphans(tx, 1-lostSite)
-	}
+	catalog.KeepOrphans(tx, 0)
+	catalog.KeepOrphans(tx, 1)
 	return cmp.Or(EndAllSessions(tx), accounts.RevokeAllKeys(tx))
 }
 

@@ -188,7 +188,7 @@ func TestAUserOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	}
 	lost, kept := newGrid(t), newGrid(t)
 	bob := add(lost, "bob")
-	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
+	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1) })
 	kept.root = kept.connect(auth.RoleAdmin, "admin")
 	if carl := add(kept, "carl"); carl.Uid == bob.Uid || carl.Gid == bob.Gid {
 		t.Errorf("%v has the numbers of %v", carl, bob)
@@ -212,7 +212,7 @@ func TestAGenerationOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	save := func(c *client, path string) uint64 { return c.ok(c.appendOf(c.ref(path), nil, "more")).Attr.Generation }
 	lost.root.create("f", typeFile|0o644)
 	kept.root.create("f", typeFile|0o644)
-	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
+	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1) })
 	kept.root = kept.connect(auth.RoleAdmin, "admin")
 	first := save(kept.root, "f")
 	if forsaken := save(lost.root, "f"); first < forsaken+1<<32 {
@@ -311,12 +311,12 @@ func TestX120AForcedPromotionEndsAnyNumberOfSessionsInASmallRecord(t *testing.T)
 		last = g.connect(auth.RoleAdmin, "admin")
 	}
 	draft := kv.NewDraft(g.keys)
-	last.must(RecoverFromForce(draft, 1, 0))
+	last.must(RecoverFromForce(draft, 1))
 	if size := len(draft.Changes()); size > 1000 {
 		t.Errorf("the record has %d bytes", size)
 	}
 
-	g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
+	g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1) })
 	later := g.connect(auth.RoleAdmin, "admin")
 	g.root.refused(wire.SessionExpired, &wire.KeepAlive{})
 	last.refused(wire.SessionExpired, &wire.KeepAlive{})

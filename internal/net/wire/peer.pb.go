@@ -299,11 +299,10 @@ type Membership struct {
 	ForcedEpoch   uint64                 `protobuf:"varint,5,opt,name=forced_epoch,json=forcedEpoch,proto3" json:"forced_epoch,omitempty"` // the last epoch that an operator forced
 	ForcedSite    uint32                 `protobuf:"varint,6,opt,name=forced_site,json=forcedSite,proto3" json:"forced_site,omitempty"`    // and the site that was promoted then
 	Events        []*Event               `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
-	Parted        uint64                 `protobuf:"varint,8,opt,name=parted,proto3" json:"parted,omitempty"`                                  // while it is single-site, the first record that the other site may lack
-	OnlySite      uint32                 `protobuf:"varint,9,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`              // as Sites: an operator wants the other left out, if this one can do alone
-	ForcedUnsure  bool                   `protobuf:"varint,10,opt,name=forced_unsure,json=forcedUnsure,proto3" json:"forced_unsure,omitempty"` // the forced server could not tell that its journal had all that its site once had
-	Lineage       []*EpochStart          `protobuf:"bytes,50,rep,name=lineage,proto3" json:"lineage,omitempty"`                                // the last epochs that led to this membership, oldest first
-	Choice        *Choice                `protobuf:"bytes,51,opt,name=choice,proto3" json:"choice,omitempty"`                                  // the last that an operator made
+	Parted        uint64                 `protobuf:"varint,8,opt,name=parted,proto3" json:"parted,omitempty"`                     // while it is single-site, the first record that the other site may lack
+	OnlySite      uint32                 `protobuf:"varint,9,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"` // as Sites: an operator wants the other left out, if this one can do alone
+	Lineage       []*EpochStart          `protobuf:"bytes,50,rep,name=lineage,proto3" json:"lineage,omitempty"`                   // the last epochs that led to this membership, oldest first
+	Choice        *Choice                `protobuf:"bytes,51,opt,name=choice,proto3" json:"choice,omitempty"`                     // the last that an operator made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,13 +398,6 @@ func (x *Membership) GetOnlySite() uint32 {
 		return x.OnlySite
 	}
 	return 0
-}
-
-func (x *Membership) GetForcedUnsure() bool {
-	if x != nil {
-		return x.ForcedUnsure
-	}
-	return false
 }
 
 func (x *Membership) GetLineage() []*EpochStart {
@@ -1540,7 +1532,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\x04R\x06synced\x12'\n" +
 	"\x0fawait_neighbour\x18\x03 \x01(\bR\x0eawaitNeighbour\x12%\n" +
-	"\x0eneighbour_boot\x18\x04 \x01(\x06R\rneighbourBoot\"\x93\x03\n" +
+	"\x0eneighbour_boot\x18\x04 \x01(\x06R\rneighbourBoot\"\xf4\x02\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
@@ -1552,11 +1544,10 @@ const file_peer_proto_rawDesc = "" +
 	"forcedSite\x12(\n" +
 	"\x06events\x18\a \x03(\v2\x10.twinfs.v1.EventR\x06events\x12\x16\n" +
 	"\x06parted\x18\b \x01(\x04R\x06parted\x12\x1b\n" +
-	"\tonly_site\x18\t \x01(\rR\bonlySite\x12#\n" +
-	"\rforced_unsure\x18\n" +
-	" \x01(\bR\fforcedUnsure\x12/\n" +
+	"\tonly_site\x18\t \x01(\rR\bonlySite\x12/\n" +
 	"\alineage\x182 \x03(\v2\x15.twinfs.v1.EpochStartR\alineage\x12)\n" +
-	"\x06choice\x183 \x01(\v2\x11.twinfs.v1.ChoiceR\x06choice\"P\n" +
+	"\x06choice\x183 \x01(\v2\x11.twinfs.v1.ChoiceR\x06choiceJ\x04\b\n" +
+	"\x10\v\"P\n" +
 	"\n" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +

@@ -126,7 +126,6 @@ func (m *Membership) CloneVT() *Membership {
 	r.ForcedSite = m.ForcedSite
 	r.Parted = m.Parted
 	r.OnlySite = m.OnlySite
-	r.ForcedUnsure = m.ForcedUnsure
 	r.Choice = m.Choice.CloneVT()
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*Event, len(rhs))
@@ -630,9 +629,6 @@ func (this *Membership) EqualVT(that *Membership) bool {
 		return false
 	}
 	if this.OnlySite != that.OnlySite {
-		return false
-	}
-	if this.ForcedUnsure != that.ForcedUnsure {
 		return false
 	}
 	if len(this.Lineage) != len(that.Lineage) {
@@ -1489,16 +1485,6 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
-	}
-	if m.ForcedUnsure {
-		i--
-		if m.ForcedUnsure {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.OnlySite != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnlySite))
@@ -2722,9 +2708,6 @@ func (m *Membership) SizeVT() (n int) {
 	if m.OnlySite != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnlySite))
 	}
-	if m.ForcedUnsure {
-		n += 2
-	}
 	if len(m.Lineage) > 0 {
 		for _, e := range m.Lineage {
 			l = e.SizeVT()
@@ -3944,26 +3927,6 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForcedUnsure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ForcedUnsure = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)

@@ -19,8 +19,8 @@ import "time"
 //   - An open can ask for a whole layout (Open.whole). A store says that its copying advances
 //     (StoreHeartbeat.fetched), and the primary tells a change that waits for that (Reply.awaits_copy).
 //   - A client lists the changes whose callers have left, in Requests.Withdrawn.
-//   - A voter says when it is saving its log, a cut-off server offers its records to its neighbour, and
-//     a forced membership says if the neighbour was silent. One key ends all sessions.
+//   - A voter says when it is saving its log, and a cut-off server offers its records to its neighbour.
+//     One key ends all sessions.
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
 //   - Servers pass on the certificates of machines that have replaced others.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.

@@ -272,11 +272,12 @@ func soleSitePromoted(n *Injector) {
 	n.goesOn(status.SingleSite)
 	n.Do(lab.Start, lost)
 	n.goesOn(status.TwoSite)
-	site, _ := n.grid.SiteIndex(lost)
-	n.Await("release "+lost, func() error {
-		_, err := n.upkeep(n.ctx, &wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{Site: uint32(site)}}})
-		return err
-	})
+	for site, name := range n.grid.Sites {
+		n.Await("release "+name, func() error {
+			_, err := n.upkeep(n.ctx, &wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{Site: uint32(site)}}})
+			return err
+		})
+	}
 }
 
 // disaster destroys one site's disks, amid any trouble at the other and the witness. Nothing

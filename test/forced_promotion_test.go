@@ -117,3 +117,35 @@ func TestX623NoOtherDescriptorVouchesForWhatAPromotionGaveUp(t *testing.T) {
 		}
 	}
 }
+
+// As X553, but what is given up came after an earlier promotion, of which no voter that is left knows.
+func TestX800AnFsyncDoesNotVouchForWhatFollowedAForgottenPromotion(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--rtt=2ms", "--stores=2", "--mounts=1")
+	mount := g.Mount(gridtest.South) + "/"
+	g.must(g.north.WriteFile(g.ctx, "f", []byte("kept"), 0o644))
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site", inMode(status.SingleSite))
+	g.Wipe("witness")
+	g.Start("witness")
+	g.WaitFor("read-only", inMode(status.ReadOnly))
+	g.promote(gridtest.South, gridtest.North)
+	gridtest.Eventually(t, "the mount to write", func() error { return os.WriteFile(mount+"first", nil, 0o644) })
+	f, err := os.OpenFile(mount+"f", os.O_RDWR, 0)
+	g.must(err)
+	defer f.Close()
+	_, err = f.WriteAt([]byte("given up"), 0)
+	g.must(err)
+	g.must(exec.Command("true").Run()) // which closes a copy of the descriptor, and so saves
+
+	g.Kill("southmere-meta1", "southmere-meta2")
+	g.Wipe("southmere-meta1", "southmere-meta2", "witness")
+	g.Start(gridtest.North, "witness")
+	g.promote(gridtest.North, gridtest.South)
+	g.Start(gridtest.South)
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to write", func() error { return os.WriteFile(mount+"probe", nil, 0o644) })
+	if f.Sync() == nil {
+		t.Error("the fsync succeeded")
+	}
+}

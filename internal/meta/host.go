@@ -65,7 +65,7 @@ func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	}
 	namespace.Format(tx, time.Now().UnixNano(), mode)
 	last, _ := h.database.Last()
-	err := namespace.RecoverFromForce(tx, replication.ForcedSince(r, last))
+	err := namespace.RecoverFromForce(tx, replication.ForcedSince(r, last), r.ForcedEpoch)
 	return tx.Changes(), errors.Join(err, view.Close())
 }
 

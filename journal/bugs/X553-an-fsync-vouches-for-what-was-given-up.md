@@ -6,4 +6,5 @@
 - **Fix:** the epoch leaps at a forced promotion or a restore. After a leap an open file is refreshed before it is shown or read, and what a descriptor has saved since its last `fsync` counts as lost (`files/givenup.go`).
 - **Test:** `TestX553...`.
 - **Cost:** such a descriptor gets one `EIO` even if its bytes were kept.
+- **Later:** [X800](X800-two-promotions-share-an-epoch.md) made the epoch leap even past a promotion that the voters have forgotten.
 - **Not covered:** pages that are mapped, until the file is next read or asked about.

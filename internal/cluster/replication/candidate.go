@@ -16,6 +16,8 @@ const (
 	// forceFor is how long an operator's order to promote stands.
 	forceFor     = 10 * time.Second
 	forcedEpochs = wire.ForcedEpochs
+	// maxClockEpoch keeps a wild clock from using up the epochs. A true one reaches it in 2109.
+	maxClockEpoch = 1 << 42
 )
 
 // candidacy is a server's bid to become primary.
@@ -123,7 +125,7 @@ func (r *Replica) bid(now time.Duration, latest *wire.Membership, forced bool) *
 // impose makes next a membership in which this server's journal is the only one that counts.
 func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	conflict, site := r.voter.Conflict(), r.ID.Site()
-	epoch := (max(next.Epoch, conflict.GetThroughEpoch())/forcedEpochs + 2) * forcedEpochs
+	epoch := forcedEpoch(max(next.Epoch, conflict.GetThroughEpoch()), r.host.WallTime())
 	membership.BeginEpoch(next, epoch, r.Boot)
 	next.InSync = uint32(membership.Set(0).With(r.ID))
 	next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
@@ -138,6 +140,16 @@ func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	case r.candidacy.forcedBlind:
 		next.Choice = &wire.Choice{Epoch: epoch}
 	}
+}
+
+// forcedEpoch returns the epoch for a forced promotion. The voters may have lost all record of an earlier
+// one, which clients and stores remember. So it is no lower than the time in milliseconds, like a restore's.
+func forcedEpoch(known uint64, now time.Time) uint64 {
+	epoch := known + 2*forcedEpochs
+	if clock := now.UnixMilli(); clock > 0 && clock < maxClockEpoch {
+		epoch = max(epoch, uint64(clock))
+	}
+	return epoch - epoch%forcedEpochs
 }
 
 // unfit says why this server may not become primary, or is empty if it may.
@@ -318,12 +330,17 @@ func (r *Replica) beginForce(now time.Duration) error {
 }
 
 // ForcedSince returns how many forced promotions a journal that ends in the given epoch
-// has missed, the one that made the membership included. It may count too many.
+// has missed, the one that made the membership included, as far as the membership remembers.
 func ForcedSince(r *wire.Membership, epoch uint64) uint64 {
 	if epoch >= r.ForcedEpoch {
 		return 0
 	}
-	missed := max((r.ForcedEpoch/forcedEpochs-epoch/forcedEpochs)/2, 1)
+	missed := uint64(1)
+	for _, start := range r.Lineage {
+		if start.GetEpoch() > epoch && start.GetEpoch() < r.ForcedEpoch && start.GetEpoch()%forcedEpochs == 0 {
+			missed++
+		}
+	}
 	// Histories that parted by themselves count as one more.
 	if r.Choice.GetAmbiguousFrom() != 0 && epoch < r.Choice.Epoch {
 		missed++

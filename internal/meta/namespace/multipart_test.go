@@ -365,7 +365,7 @@ func TestX361AForcedPromotionRevokesEveryAccessKey(t *testing.T) {
 		ada.ok(&wire.KeyChange{Add: &wire.AccessKey{Id: id, Secret: id + id, Root: "/"}})
 		_, who, err := Key(g.keys, id)
 		g.must(err)
-		g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1) })
+		g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
 		equal(t, "the answer to the key", wire.KindOf(Admit(g.keys, who)), wire.Unauthorized)
 	}
 }

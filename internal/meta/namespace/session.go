@@ -25,6 +25,8 @@ const (
 	sessionSkip = 1 << 22
 	maxSkips    = 16
 	maxAge      = 2 * 366 * 24 * time.Hour
+	// forceSpread bounds, in seconds, the age by which a forced promotion jumps.
+	forceSpread = 1 << 16
 	// sessionsPerSecond is more than a grid can open.
 	sessionsPerSecond = 1 << 14
 	// generationsPerSession puts the generations of two histories as far apart as their sessions.
@@ -226,14 +228,16 @@ func (c *call) leastGeneration(n *inode) (uint64, error) {
 //
 // Every session ends. Its client may believe in locks, leases and numbers that only those histories gave it.
 // So does every access key, as they may have revoked it.
-func RecoverFromForce(tx kv.Txn, promotions uint64) error {
+func RecoverFromForce(tx kv.Txn, promotions, forcedEpoch uint64) error {
 	if promotions == 0 {
 		return nil
 	}
 	// Each earlier promotion made a jump of its own, perhaps from this very number.
-	for range min(promotions, maxSkips) {
-		SkipNumbers(tx, 0)
+	for range min(promotions, maxSkips) - 1 {
+		SkipNumbers(tx, forceSpread*time.Second)
 	}
+	// So may one that the voters have forgotten. The epoch tells the time, which sets this jump apart from that one.
+	SkipNumbers(tx, time.Duration(forcedEpoch/wire.ForcedEpochs%forceSpread)*time.Second)
 	catalog.KeepOrphans(tx, 0)
 	catalog.KeepOrphans(tx, 1)
 	return cmp.Or(EndAllSessions(tx), accounts.RevokeAllKeys(tx))

@@ -188,7 +188,7 @@ func TestAUserOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	}
 	lost, kept := newGrid(t), newGrid(t)
 	bob := add(lost, "bob")
-	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1) })
+	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
 	kept.root = kept.connect(auth.RoleAdmin, "admin")
 	if carl := add(kept, "carl"); carl.Uid == bob.Uid || carl.Gid == bob.Gid {
 		t.Errorf("%v has the numbers of %v", carl, bob)
@@ -207,12 +207,27 @@ func TestTwoRestoresOfOneBackupNumberApart(t *testing.T) {
 	}
 }
 
+func TestX800TwoPromotionsOfOneStateNumberApart(t *testing.T) {
+	next := func(promotions, second uint64) uint64 {
+		g := newGrid(t)
+		g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, promotions, second*wire.ForcedEpochs) })
+		return g.connect(auth.RoleAdmin, "admin").session
+	}
+	const now = 1_800_000_000
+	if first, second := next(1, now), next(1, now+10); second < first+10*sessionsPerSecond {
+		t.Errorf("one that has forgotten the other goes on from session %d, and that from %d", second, first)
+	}
+	if first, second := next(1, forceSpread-1), next(2, forceSpread); second < first+sessionSkip {
+		t.Errorf("one that knows of the other goes on from session %d, and that from %d", second, first)
+	}
+}
+
 func TestAGenerationOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	lost, kept := newGrid(t), newGrid(t)
 	save := func(c *client, path string) uint64 { return c.ok(c.appendOf(c.ref(path), nil, "more")).Attr.Generation }
 	lost.root.create("f", typeFile|0o644)
 	kept.root.create("f", typeFile|0o644)
-	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1) })
+	kept.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
 	kept.root = kept.connect(auth.RoleAdmin, "admin")
 	first := save(kept.root, "f")
 	if forsaken := save(lost.root, "f"); first < forsaken+1<<32 {
@@ -311,12 +326,12 @@ func TestX120AForcedPromotionEndsAnyNumberOfSessionsInASmallRecord(t *testing.T)
 		last = g.connect(auth.RoleAdmin, "admin")
 	}
 	draft := kv.NewDraft(g.keys)
-	last.must(RecoverFromForce(draft, 1))
+	last.must(RecoverFromForce(draft, 1, 0))
 	if size := len(draft.Changes()); size > 1000 {
 		t.Errorf("the record has %d bytes", size)
 	}
 
-	g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1) })
+	g.update(func(tx kv.Txn) error { return RecoverFromForce(tx, 1, 0) })
 	later := g.connect(auth.RoleAdmin, "admin")
 	g.root.refused(wire.SessionExpired, &wire.KeepAlive{})
 	last.refused(wire.SessionExpired, &wire.KeepAlive{})

@@ -46,5 +46,5 @@ func SaveIn(r *Request) *Save {
 const DefaultQuota = 1 << 32
 
 // ForcedEpochs is the least by which a forced promotion moves the epoch on, to stay clear of
-// epochs that only the lost site knows of. A restore moves it further.
+// epochs that only the lost site knows of. Like a restore, it also moves it on to the time in milliseconds.
 const ForcedEpochs = 1000

@@ -264,3 +264,26 @@ func TestAnyDisksFromBackups(t *testing.T) {
 		return nil
 	})
 }
+
+// Each site is promoted in turn, and the witness loses its disk in between. Clients tell that a history
+// was given up by the leap in the epoch, and stores obey only the newest.
+func TestX800APromotionLeapsPastOneThatTheVotersHaveForgotten(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(N1, N2)
+		s.saves(south, site, southOnly)
+		s.Kill(S1, S2)
+		s.Start(N1, N2)
+		s.Run(site)
+		s.expect(s.Force(N1) == nil, "the operator's order to be taken")
+		s.expect(s.writesWithin(2*site), "a primary")
+		forgotten := s.nodes[N1].disk.last().Epoch
+		s.Kill(N1, N2)
+		s.referee.amnesia = true
+		s.Wipe(W)
+		s.Start(S1, S2, W)
+		s.Run(site)
+		s.expect(s.Force(S1) == nil, "the operator's order to be taken")
+		s.expect(s.writesWithin(2*site), "a primary")
+		s.expect(s.nodes[S1].disk.last().Epoch >= forgotten+wire.ForcedEpochs, "a leap in the epoch")
+	})
+}

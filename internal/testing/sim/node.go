@@ -229,7 +229,7 @@ func (p *process) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	tx := kv.NewDraft(p.disk.view())
 	namespace.Format(tx, int64(p.world.now), namespace.OpenRoot)
 	last, _ := p.disk.Last()
-	if err := namespace.RecoverFromForce(tx, replication.ForcedSince(r, last)); err != nil {
+	if err := namespace.RecoverFromForce(tx, replication.ForcedSince(r, last), r.ForcedEpoch); err != nil {
 		return nil, err
 	}
 	// The stores' first lives begin with the grid, so that their numbers are known.

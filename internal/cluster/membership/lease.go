@@ -75,7 +75,7 @@ func (v *Voter) Promised(now time.Duration) bool { return now < v.promise.until 
 
 // Vacant reports whether a majority could elect a primary now.
 func (v *Voter) Vacant(now time.Duration) bool {
-	if v.Recovering() || v.Promised(now) || v.needsWitness() && !v.HasWitness(now) {
+	if !v.mayElect(v.ID) || v.Promised(now) || v.needsWitness() && !v.HasWitness(now) {
 		return false
 	}
 	free := 1
@@ -136,5 +136,5 @@ func (v *Voter) renewOwnPromise(now time.Duration) {
 // heeds reports whether this voter may take part in what member proposes: only if
 // it is bound to nobody, or member is the primary and acts as such.
 func (v *Voter) heeds(now time.Duration, member ID, asks uint64) bool {
-	return !v.Recovering() && (!v.Promised(now) || v.backs(member, asks))
+	return v.mayElect(member) && (!v.Promised(now) || v.backs(member, asks))
 }

@@ -31,6 +31,10 @@ func (v *Voter) recover(now time.Duration) {
 	if !v.enough(told, recovering, blank) && !(forced && told.Count() >= majority-1) {
 		return
 	}
+	// The others may look caught up only because they have been excused.
+	if forced && told.With(v.ID) != everyone {
+		v.excuse = &excuse{forcedEpoch: v.Latest().ForcedEpoch, blank: v.Blank()}
+	}
 	// It may have voted in this term, and cannot know for whom.
 	v.log.vote = raftID(v.ID)
 	v.raft, v.trust, v.disk.saved = nil, caughtUp, *v.log.clone()
@@ -133,4 +137,43 @@ func (v *Voter) Force(on bool) {
 	}
 	v.forcing = on
 	v.tellAll()
+}
+
+// An excuse lets a voter that has not caught up take part in a forced promotion, and in no other
+// election. An ordinary primary would not guard the files and numbers of the history that is given up.
+type excuse struct {
+	forcedEpoch uint64 // the last before it
+	blank       bool   // the voter's disk was empty
+}
+
+// reviewExcuse ends the excuse once the promotion is in the log, or there is a primary, or nobody is left to ask.
+func (v *Voter) reviewExcuse(now time.Duration) {
+	heardAll := true
+	for member := range everyone.Without(v.ID).All() {
+		heardAll = heardAll && v.Heard(now, member) && v.HasLogOf(member)
+	}
+	if v.Latest().ForcedEpoch > v.excuse.forcedEpoch || v.promise.to != nobody || heardAll {
+		v.excuse = nil
+		v.save()
+		v.tellAll()
+	}
+}
+
+// mayElect reports whether this voter knows enough to help elect member, or has been excused for it.
+func (v *Voter) mayElect(member ID) bool {
+	return !v.Recovering() && (v.excuse == nil || v.isForcing(member))
+}
+
+func (v *Voter) isForcing(member ID) bool {
+	return member == v.ID && v.forcing || v.peers[member].gossip.GetForcing()
+}
+
+// Abstains reports whether the voter would help to elect nobody: it is recovering, or was excused by an order that has lapsed.
+func (v *Voter) Abstains(now time.Duration) bool {
+	for member := range Servers.All() {
+		if v.Heard(now, member) && v.mayElect(member) {
+			return false
+		}
+	}
+	return v.Recovering() || v.excuse != nil
 }

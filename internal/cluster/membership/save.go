@@ -69,7 +69,7 @@ func (v *Voter) startSaving(now time.Duration) {
 	}
 	d.writing, d.began, d.routine, d.dirty = v.log.clone(), now, !d.dirty, false
 	saved := v.log.message()
-	saved.Conflict = v.conflict
+	saved.Conflict, saved.Blank = v.conflict, v.excuse != nil && v.excuse.blank
 	if v.ID == Witness {
 		saved.HighWater, d.highWater = v.highWater, v.highWater
 	}

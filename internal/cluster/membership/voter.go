@@ -43,6 +43,7 @@ type Voter struct {
 
 	trust    trust
 	forcing  bool           // an operator is promoting this server; see Force
+	excuse   *excuse        // nil unless it has caught up only for the sake of such an order
 	conflict *wire.Conflict // the last that it has heard of, which may have been resolved
 
 	peers     [Voters]peer   // by ID; of its own, only granted is used
@@ -97,8 +98,10 @@ func New(c Config, host Host, now time.Duration) (*Voter, error) {
 	v := &Voter{Config: c, host: host, log: foundingLog(), trust: recovering}
 	// It may have promised the lease to someone just before it stopped.
 	v.promise = promise{to: nobody, until: now + Lease}
-	if c.Saved == nil {
+	if c.Saved == nil || c.Saved.Blank {
 		v.trust = recoveringBlank
+	}
+	if c.Saved == nil {
 		return v, nil
 	}
 	var err error
@@ -263,6 +266,9 @@ func (v *Voter) advance(now time.Duration) {
 	if v.Recovering() {
 		v.recover(now)
 	}
+	if v.excuse != nil {
+		v.reviewExcuse(now)
+	}
 	if v.saving() {
 		v.keepDeferring(now)
 	}
@@ -298,7 +304,7 @@ func (v *Voter) gossipFor(now time.Duration, to ID) *wire.Gossip {
 	p, log := &v.peers[to], v.settled()
 	g := &wire.Gossip{
 		Sent: int64(now), Echo: p.echoSent, Boots: make([]uint64, Voters),
-		Recovering: v.Recovering(), Blank: v.Blank(), Forcing: v.forcing,
+		Recovering: v.Abstains(now), Blank: v.Blank(), Forcing: v.forcing,
 		Term: log.term, LastEntry: log.last(), BaseIndex: log.base.Index, Saving: v.saving(),
 		Asks: v.ownLease.epoch, Promised: v.Promised(now),
 		Released: v.ownLease.released, Successors: uint32(v.ownLease.successors),
@@ -310,6 +316,9 @@ func (v *Voter) gossipFor(now time.Duration, to ID) *wire.Gossip {
 		}
 	}
 	g.Boots[v.ID] = v.Boot
+	if v.excuse != nil && g.Recovering {
+		g.Blank = v.excuse.blank
+	}
 	if v.Heard(now, to) && (p.gossip.LastEntry.Compare(g.LastEntry) < 0 || p.gossip.BaseIndex < g.BaseIndex) {
 		g.Log = log.message()
 	}

@@ -110,7 +110,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 	for member := range membership.ID(membership.Voters) {
 		g := r.voter.Gossip(member)
 		if member == r.ID {
-			g = &wire.Gossip{Recovering: r.voter.Recovering(), Blank: r.voter.Blank(), Journal: r.journalState()}
+			g = &wire.Gossip{Recovering: r.voter.Abstains(now), Blank: r.voter.Blank(), Journal: r.journalState()}
 		}
 		voter := &wire.VoterStatus{
 			Name: r.Names[member], Heard: r.voter.Heard(now, member), Recovering: g.GetRecovering(), Blank: g.GetBlank(),

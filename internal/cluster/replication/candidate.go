@@ -216,8 +216,7 @@ func (r *Replica) awaited(now time.Duration) membership.Set {
 // With both listed, a lone vouched server needs its neighbour too, since the other site's disks may be from a
 // backup. If no server is vouched for, any of them may have rejoined since the others' disks were backed up.
 //
-// Voters that have caught up have ruled all that out, unless they are release 0.1.0's, or an order
-// to promote excused them and then lapsed.
+// Voters that have caught up have ruled all that out, unless they are release 0.1.0's.
 func mustTell(inSync, vouched membership.Set) (voters membership.Set) {
 	if !vouched.IsMajority() {
 		voters = voters.With(membership.Witness)

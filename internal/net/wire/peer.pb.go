@@ -737,6 +737,7 @@ type MembershipLog struct {
 	Tail          []*MembershipEntry     `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`                            // not known to be committed
 	HighWater     *Position              `protobuf:"bytes,5,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // of the witness alone: the newest commit that it had heard of
 	Conflict      *Conflict              `protobuf:"bytes,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                   // the last that this voter has heard of
+	Blank         bool                   `protobuf:"varint,20,opt,name=blank,proto3" json:"blank,omitempty"`                        // only on disk: it was empty, and has been written only for a forced promotion that is yet to come
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +812,13 @@ func (x *MembershipLog) GetConflict() *Conflict {
 		return x.Conflict
 	}
 	return nil
+}
+
+func (x *MembershipLog) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
 }
 
 // Gossip goes from every voter to every other, ten times a second. Times are
@@ -1572,7 +1580,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x15.twinfs.v1.MembershipR\n" +
-	"membership\"\xfc\x01\n" +
+	"membership\"\x92\x02\n" +
 	"\rMembershipLog\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12.\n" +
@@ -1580,7 +1588,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x04tail\x18\x04 \x03(\v2\x1a.twinfs.v1.MembershipEntryR\x04tail\x122\n" +
 	"\n" +
 	"high_water\x18\x05 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12/\n" +
-	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xf3\x05\n" +
+	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\x12\x14\n" +
+	"\x05blank\x18\x14 \x01(\bR\x05blank\"\xf3\x05\n" +
 	"\x06Gossip\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x03R\x04echo\x12\x14\n" +

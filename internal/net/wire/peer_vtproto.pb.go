@@ -264,6 +264,7 @@ func (m *MembershipLog) CloneVT() *MembershipLog {
 	r.Base = m.Base.CloneVT()
 	r.HighWater = m.HighWater.CloneVT()
 	r.Conflict = m.Conflict.CloneVT()
+	r.Blank = m.Blank
 	if rhs := m.Tail; rhs != nil {
 		tmpContainer := make([]*MembershipEntry, len(rhs))
 		for k, v := range rhs {
@@ -836,6 +837,9 @@ func (this *MembershipLog) EqualVT(that *MembershipLog) bool {
 		}
 	}
 	if !this.HighWater.EqualVT(that.HighWater) {
+		return false
+	}
+	if this.Blank != that.Blank {
 		return false
 	}
 	if !this.Conflict.EqualVT(that.Conflict) {
@@ -1840,6 +1844,18 @@ func (m *MembershipLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Blank {
+		i--
+		if m.Blank {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HighWater != nil {
 		size, err := m.HighWater.MarshalToSizedBufferVT(dAtA[:i])
@@ -2849,6 +2865,9 @@ func (m *MembershipLog) SizeVT() (n int) {
 	if m.HighWater != nil {
 		l = m.HighWater.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Blank {
+		n += 3
 	}
 	if m.Conflict != nil {
 		l = m.Conflict.SizeVT()
@@ -4774,6 +4793,26 @@ func (m *MembershipLog) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blank", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blank = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Conflict", wireType)

@@ -22,6 +22,7 @@ import "time"
 //   - A voter says when it is saving its log, and a cut-off server offers its records to its neighbour.
 //     One key ends all sessions.
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
+//   - A voter whose disk was empty notes that on it, until a promotion that it was excused for has come (MembershipLog.blank).
 //   - Servers pass on the certificates of machines that have replaced others.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.
 //   - A key says when an inode was last put in another project.

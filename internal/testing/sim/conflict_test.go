@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -286,4 +287,50 @@ func TestX800APromotionLeapsPastOneThatTheVotersHaveForgotten(t *testing.T) {
 		s.expect(s.writesWithin(2*site), "a primary")
 		s.expect(s.nodes[S1].disk.last().Epoch >= forgotten+wire.ForcedEpochs, "a leap in the epoch")
 	})
+}
+
+// orderFindsSouthmereWaiting leaves Southmere on backups from its time alone, and the witness empty.
+func (s story) orderFindsSouthmereWaiting() {
+	s.t.Helper()
+	s.soleSiteReturnsFromBackup(func() {})
+	s.Kill(N1, N2)
+	s.Wipe(W)
+	s.Start(S1, S2, W)
+	s.Run(site)
+}
+
+// An ordinary election would keep no orphans, and give out the lost history's numbers again.
+func TestX801AnOrderToPromoteElectsNobodyUnforced(t *testing.T) {
+	for member := range Southmere.All() {
+		t.Run(names[member], func(t *testing.T) {
+			tell(t, func(s story) {
+				s.orderFindsSouthmereWaiting()
+				s.expect(s.Force(member) == nil, "the operator's order to be taken")
+				s.expect(s.writesWithin(2*site), "a primary")
+				s.expect(s.Membership().ForcedEpoch != 0, "a forced epoch")
+			})
+		})
+	}
+}
+
+func TestX801VotersWaitAgainIfThePromotedServerDies(t *testing.T) {
+	for name, dying := range map[string][]membership.ID{"alone": {S1}, "with the rest": {S1, S2, W}} {
+		for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 10 * time.Millisecond {
+			t.Run(fmt.Sprint(name, " after ", delay), func(t *testing.T) {
+				tell(t, func(s story) {
+					s.orderFindsSouthmereWaiting()
+					s.expect(s.Force(S1) == nil, "the operator's order to be taken")
+					s.Run(delay)
+					s.Kill(dying...)
+					s.Start(dying...)
+					if !s.writesWithin(2 * site) {
+						s.expect(strings.Contains(strings.Join(s.report().ToDo, " "), "twinfs promote"), "the status to advise a promotion")
+						s.expect(s.Force(S1) == nil, "the order to be taken again")
+						s.expect(s.writesWithin(2*site), "a primary")
+					}
+					s.expect(s.Membership().ForcedEpoch != 0, "a forced epoch")
+				})
+			})
+		}
+	}
 }

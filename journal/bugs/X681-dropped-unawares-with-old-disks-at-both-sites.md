@@ -15,7 +15,7 @@ That also closes [X534](X534-an-old-server-and-an-old-witness.md). `twinfs statu
 `TestARestartedVoterWaitsOutItsPromise` restarted two voters together behind a paused primary, which is this bug's story. It now restarts them in turn, and still fails without the promise.
 
 **Cost.** If two voters restart together while a third is down, writes wait for that one, which can start on an empty disk. That is new if the two are the witness and a server,
-or a server at each site. If the witness loses its disk while a site is down, both of that site's servers must return, not one. No single fault costs more.
+or a server at each site. If a site and the witness die together, or the witness loses its disk while a site is down, both of that site's servers must return, not one. No single fault costs more.
 
 **Not covered.** A sole site's server and the witness, both put back on backups from its time alone, while its neighbour, which was cut off before the rejoin, is all that they can reach.
 They hold the same bytes as after a restart in that outage, from which they must resume. It is a case of [two histories](../069-split-brain.md).

@@ -9,4 +9,4 @@
 - **Tests:** `TestX800...`, in `internal/testing/sim`, `internal/meta/namespace` and `test`.
 - **Cost:** epochs have 13 digits after a promotion. Each uses up to an 8,000th of the sessions' numbers.
 - **Not covered:** a clock that has gone back to before the forgotten promotion. And the two jumps meet about once in 65,000 times, or more often if the
-  forgotten history had tens of thousands of sessions. For users' numbers, see X403.
+  forgotten history had tens of thousands of sessions. Users' numbers are only one apart for each second between the two, so [X403](X403-user-numbers-by-chance.md) applies.

@@ -391,7 +391,8 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.replies, c.provisional, c.cost, c.pinged = nil, nil, primary.Cost{}, false
 		c.mu.Unlock()
 
-		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(f.now())}
+		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), LockQuestion: c.lockQuestion.Swap(0), EchoWanted: c.TakeEchoWanted()}
+		batch.Stamp = int64(f.now()) // after that, so that it is late enough
 		batch.LastSync, batch.KeepAliveStretch = int64(f.database.LastSync()), int64(f.keepAlives.stretch(time.Duration(batch.Stamp)))
 		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
 			told, batch.Availability = now, f.driver.describe(now, f.database)
@@ -424,7 +425,8 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 }
 
 func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, replies []*wire.Reply) error {
-	for batch.Availability != nil || batch.Successors != nil || batch.Lease != nil || batch.LockQuestion != 0 || batch.Committed != nil || len(provisional)+len(replies) > 0 {
+	for batch.Availability != nil || batch.Successors != nil || batch.Lease != nil || batch.LockQuestion != 0 || batch.Committed != nil ||
+		batch.EchoWanted || len(provisional)+len(replies) > 0 {
 		batch.Provisional, provisional = split(provisional)
 		batch.Replies, replies = split(replies)
 		if err := stream.Send(batch); err != nil {

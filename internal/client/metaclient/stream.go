@@ -196,6 +196,10 @@ func (d *dispatcher) receive(l *conn, out *outbox, batch *wire.Replies) {
 	}
 	if l.takesChanges() { // otherwise the wait for another primary has begun
 		out.echo.Store(batch.Stamp)
+		if batch.EchoWanted {
+			out.ping = true
+			out.ready.Notify()
+		}
 	}
 	for _, reply := range batch.Replies {
 		c := d.answeredCall(l, reply)

@@ -203,6 +203,8 @@ type gate struct {
 	c *change
 }
 
+func (g gate) AdmitTargets([]namespace.Target) bool { return true }
+
 func (g gate) Admit(touched []wire.Subject) bool {
 	record := g.w.env.Committed.Seq + 1
 	return g.w.table.Admit(g.w.now, leases.Change[*change]{Job: g.c, Touched: touched, Record: record, By: g.c.by.number, Resumed: g.c.resumed})

@@ -19,6 +19,8 @@ type Callbacks interface {
 	// Admit reports whether a change to the subjects may be made now. If not, it is
 	// run again once their callbacks have been recalled.
 	Admit(touched []wire.Subject) bool
+	// AdmitTargets follows Admit, and is like it. It refuses a change whose client may have died before another changed them.
+	AdmitTargets([]Target) bool
 	// MayHold reports whether the client seems to be alone in filling a directory.
 	MayHold(dir uint64) bool
 	// MayDelegate is MayHold, if few other clients would have their paths through it recalled.
@@ -38,6 +40,12 @@ type Callbacks interface {
 	Waited() bool
 	// EndRanges says that the change ends a range lease.
 	EndRanges(ino, lease uint64)
+}
+
+// A Target is what one change could undo of another's: an inode, or if it has a name, that entry of a directory.
+type Target struct {
+	Ino  uint64
+	Name string
 }
 
 // subject returns what covers the inode as it is. One with no name has none.
@@ -138,7 +146,7 @@ func (c *call) sealDependencies() *wire.Dependencies {
 
 // recallFirst refuses, for now, a change to what some client has cached. It goes by the
 // keys that the change wrote, so that no rule can forget to say.
-func (c *call) recallFirst(before kv.Reader) error {
+func (c *call) recallFirst(before kv.Reader, req *wire.Request) error {
 	if c.env.Callbacks == nil {
 		return nil
 	}
@@ -158,10 +166,29 @@ func (c *call) recallFirst(before kv.Reader) error {
 	if len(touched) > 0 && !c.env.Callbacks.Admit(touched) {
 		return wire.Recalling
 	}
+	if !c.env.Callbacks.AdmitTargets(c.targets(req)) {
+		return wire.Recalling
+	}
 	for _, lease := range c.endedLeases {
 		c.env.Callbacks.EndRanges(lease.Ino, lease.Id)
 	}
 	return nil
+}
+
+// targets leaves out a directory whose inode is written only to count its subdirectories, or to name its holder.
+func (c *call) targets(req *wire.Request) (targets []Target) {
+	setsAttrs := req.GetSetAttr() != nil || req.GetSetXattr() != nil
+	for key, value := range c.tx.Writes {
+		switch key[0] {
+		case entryTable:
+			targets = append(targets, Target{idOf(key), string(key[keyHead:])})
+		case inodeTable:
+			if n, err := decodeInode(idOf(key), value); setsAttrs || err != nil || !n.isDir() { // it fails if it is removed
+				targets = append(targets, Target{Ino: idOf(key)})
+			}
+		}
+	}
+	return targets
 }
 
 // touchedBy adds the subjects of an inode that is being written. It is the old state that

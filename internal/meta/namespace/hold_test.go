@@ -16,6 +16,7 @@ type willingTable struct {
 }
 
 func (w *willingTable) Admit(touched []wire.Subject) bool { w.touched = touched; return true }
+func (w *willingTable) AdmitTargets([]Target) bool        { return true }
 func (w *willingTable) MayHold(uint64) bool               { return true }
 func (w *willingTable) Bind(uint64)                       {}
 func (w *willingTable) Vacate(uint64)                     { w.vacated = true }

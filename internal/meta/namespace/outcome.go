@@ -158,7 +158,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		if err := c.present(res, req); err != nil {
 			return err
 		}
-		return c.recallFirst(tx)
+		return c.recallFirst(tx, req)
 	})
 	return o, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/leases"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -95,11 +96,12 @@ func (p *Primary) CacheLeases() CacheLeases { return p.leases }
 
 // jobCallbacks implements namespace.Callbacks for one run of a client's job.
 type jobCallbacks struct {
-	leases *leases.Table[*job]
-	now    func() time.Duration
-	job    *job
-	record uint64
-	lapsed wire.Subject
+	leases    *leases.Table[*job]
+	overtaken *overtaken
+	now       func() time.Duration
+	job       *job
+	record    uint64
+	lapsed    wire.Subject
 }
 
 func (c *jobCallbacks) Admit(touched []wire.Subject) bool {
@@ -109,6 +111,16 @@ func (c *jobCallbacks) Admit(touched []wire.Subject) bool {
 		change.Delegation = wire.HoldSubject(j.endsDelegation)
 	}
 	j.putAside = !c.leases.Admit(c.now(), change)
+	return !j.putAside
+}
+
+func (c *jobCallbacks) AdmitTargets(targets []namespace.Target) bool {
+	j := c.job
+	if j.takesRangesOf != 0 && !j.delegated { // it changes nothing, but would have to be recalled
+		j.putAside = c.overtaken.holdsOff(c.now(), j, []namespace.Target{{Ino: j.takesRangesOf}})
+	} else {
+		j.putAside = !c.overtaken.admit(c.now(), j, targets)
+	}
 	return !j.putAside
 }
 

@@ -125,7 +125,8 @@ func (p *Primary) submit(c Call, repairs int) {
 	began := time.Now()
 	p.sequencer.submit(&job{
 		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional, endsDelegation: c.GetEndDelegation().GetId(),
-		answered: mayBeAnswered(c.Request),
+		answered: mayBeAnswered(c.Request), delegated: c.Delegated != nil, leased: isLeased(c.GetSave()),
+		takesRangesOf: c.GetTakeRanges().GetFile().GetIno(),
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer = c.From.Peer
 			if c.From.hasWithdrawn(c.Id) {
@@ -188,6 +189,8 @@ func mayBeAnswered(req *wire.Request) bool {
 	return req.Delegated.GetBehind() || req.GetEndHold().GetVacate() || req.GetEndDelegation().GetVacate() ||
 		deferred && len(save.GetEdits()) <= fewEdits
 }
+
+func isLeased(save *wire.Save) bool { return save.GetLease() != nil && !save.GetLease().First }
 
 func takesSpace(req *wire.Request) bool {
 	return req.GetCreate() != nil || req.GetLink() != nil || req.GetDelegate() != nil || len(req.GetSave().GetUploads()) > 0 ||

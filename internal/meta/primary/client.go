@@ -27,8 +27,10 @@ type Client struct {
 	session atomic.Uint64 // the last that it has shown to be its own
 	// turnedAway says that one of its changes has been, so that none which was sent later may overtake it.
 	turnedAway atomic.Bool
-	echo       atomic.Int64             // the newest of the server's stamps that it is known to have had
-	withdrawn  atomic.Pointer[[]uint64] // as in its latest batch; nil for none
+	echo       atomic.Int64                  // the newest of the server's stamps that it is known to have had
+	withdrawn  atomic.Pointer[[]uint64]      // as in its latest batch; nil for none
+	echoWanted atomic.Bool                   // it has yet to be told so
+	onEcho     atomic.Pointer[wait.Notifier] // set once one has been wanted
 
 	// Only the goroutine that reads the stream changes these.
 	leaseholder  atomic.Pointer[leaseholder] // nil unless it caches
@@ -50,7 +52,21 @@ func (c *Client) NoteAwaited(echo int64, withdrawn []uint64) {
 		c.withdrawn.Store(new(slices.Clone(withdrawn[:min(len(withdrawn), wire.MaxWithdrawn)])))
 	}
 	c.echo.Store(echo) // last, as it could revive those
+	if echoed := c.onEcho.Load(); echoed != nil {
+		echoed.Notify()
+	}
 }
+
+func (c *Client) lastEcho() time.Duration { return time.Duration(c.echo.Load()) }
+
+func (c *Client) askForEcho(echoed wait.Notifier) {
+	c.onEcho.Store(&echoed)
+	c.echoWanted.Store(true)
+	c.Wake.Notify()
+}
+
+// TakeEchoWanted reports, once, that the client should echo the next stamp at once.
+func (c *Client) TakeEchoWanted() bool { return c.echoWanted.Swap(false) }
 
 func (c *Client) hasWithdrawn(id uint64) (found bool) {
 	if ids := c.withdrawn.Load(); ids != nil {
@@ -65,7 +81,7 @@ func (c *Client) EchoIsOld(now time.Duration) bool { return c.mayHaveGivenUp(now
 // mayHaveGivenUp reports whether the client could by now have told its callers that their
 // changes failed. Run later, they would undo what others have saved in that belief.
 func (c *Client) mayHaveGivenUp(now time.Duration) bool {
-	echo := time.Duration(c.echo.Load())
+	echo := c.lastEcho()
 	return c.Ctx.Err() != nil || echo != 0 && now-echo >= wire.EchoLasts
 }
 

@@ -116,7 +116,7 @@ func New(ctx context.Context, epoch uint64, c Config) *Primary {
 	p.leases = leases.New[*job](p.clocks.Now(), leases.Config{Epoch: epoch, First: last, Resumable: resumable.Notify})
 	p.sequencer = &sequencer{
 		ctx: p.ctx, fail: c.Fail, now: p.clocks.Now, lease: p.lease, replica: c.Replica, database: c.DB, rules: c.Rules,
-		leases: p.leases, resumable: resumable, admission: p.admission,
+		leases: p.leases, resumable: resumable, overtaken: overtaken{echoed: resumable}, admission: p.admission,
 		jobs: fairqueue.New[job](), numbered: make(chan *batch, batchQueue), announced: make(chan *batch, batchQueue),
 	}
 	p.own = transactions{p.lease, c.DB, p.sequencer, c.Rules}

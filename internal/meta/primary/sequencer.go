@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -52,12 +53,13 @@ type sequencer struct {
 	admission *admission.Controller
 
 	leases    *leases.Table[*job] // keeps the jobs that wait for a recall
-	resumable wait.Notifier       // rings when a recall has ended
+	resumable wait.Notifier       // rings when a recall has ended, or an echo has come
 
 	jobs                *fairqueue.Queue[job]
 	numbered, announced chan *batch
 
 	// These are for sequence alone.
+	overtaken overtaken
 	draft     kv.Draft                // the record that is being made
 	resumed   []*job                  // to be run before any in the queue
 	draining  map[*leases.Holder]bool // whose jobs may pass a rest, until nextRush
@@ -76,17 +78,21 @@ type job struct {
 	save           *wire.Save    // if it has one
 	endsDelegation uint64        // the one that it is to end, if any
 	answered       bool          // it is cheap, and of a kind that a holder may have answered already
-	run            func(kv.Txn, namespace.Env)
+	// These are in order with others' changes already, by a delegation or by a range lease.
+	delegated, leased bool
+	takesRangesOf     uint64 // the inode, if it asks for a range lease
+	run               func(kv.Txn, namespace.Env)
 	// done is called once: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
 	done func(error)
 	// provisional, if set, is called before done, once the job is part of a numbered record.
 	provisional func(record *wire.Position)
 
-	// putAside says that its last run changed nothing, and that the table of leases keeps it
-	// until a recall is over.
+	// putAside says that its last run changed nothing, and that it is kept until a recall is over, or an echo has come.
 	putAside bool
-	// resumed says that it has been put aside before.
+	heldOff  bool // for another client's echo
+	charged  bool
+	// resumed says that it has been put aside for a recall before.
 	resumed bool
 	wait    leases.Wait
 	// delayed is its client, until it is done or put aside. Others' recalls allow for that time.
@@ -146,6 +152,8 @@ func (s *sequencer) sequence() {
 		var restEnds <-chan time.Time
 		if at, resting := s.jobs.NextRestEnds(); resting {
 			restEnds = time.After(min(at-s.now(), rushEvery))
+		} else if len(s.overtaken.waiting) > 0 {
+			restEnds = time.After(rushEvery)
 		}
 		select {
 		case <-s.jobs.Filled():
@@ -155,7 +163,7 @@ func (s *sequencer) sequence() {
 		}
 	}
 	s.jobs.Close()
-	for _, j := range append(s.resumed, s.leases.Abandon()...) {
+	for _, j := range slices.Concat(s.overtaken.abandon(), s.resumed, s.leases.Abandon()) {
 		j.turnAway(wire.WrongServer)
 	}
 	for j := s.jobs.Take(0); j != nil; j = s.jobs.Take(0) {
@@ -166,6 +174,10 @@ func (s *sequencer) sequence() {
 // next returns the job to run, or nil. Those that were put aside come first, or a later
 // change to the same file could overtake them.
 func (s *sequencer) next(now time.Duration) *job {
+	if j := s.overtaken.next(now); j != nil {
+		j.putAside, j.heldOff = false, false
+		return j
+	}
 	if len(s.resumed) == 0 {
 		s.resumed = s.leases.Resume()
 	}
@@ -232,10 +244,10 @@ func (s *sequencer) runBatch(first *job) {
 		}
 		env.Now = s.stamp(env.Now)
 		s.runJob(j, tx, env)
-		if j.putAside {
-			j.endDelay(s.now())
-		} else {
+		if !j.putAside {
 			b.jobs = append(b.jobs, j)
+		} else if !j.heldOff {
+			j.endDelay(s.now())
 		}
 	}
 	if err := s.propose(b, tx); err != nil {
@@ -272,12 +284,13 @@ func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 	began, size := s.now(), tx.Size()
 	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
 	if j.from != nil {
-		env.Callbacks = &jobCallbacks{leases: s.leases, now: s.now, job: j, record: env.Record}
+		env.Callbacks = &jobCallbacks{leases: s.leases, overtaken: &s.overtaken, now: s.now, job: j, record: env.Record}
 	}
 	j.run(metered, env)
-	if j.resumed {
-		return // its first run was charged
+	if j.charged {
+		return // at its first run
 	}
+	j.charged = true
 	took := s.now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
 	// Admission control limits the inline contents, for a client that heeds it.
 	bytes := metered.written - min(inlineBytes(j.save), int(s.admission.Limit()))

@@ -341,6 +341,7 @@ type Replies struct {
 	Committed    *Position   `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`                             // a record that is at both sites
 	Lease        *LeaseReply `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                     // takes effect before the replies
 	Stamp        int64       `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
+	EchoWanted   bool        `protobuf:"varint,38,opt,name=echo_wanted,json=echoWanted,proto3" json:"echo_wanted,omitempty"`       // a change is waiting for the echo of this stamp
 	LastSync     int64       `protobuf:"varint,14,opt,name=last_sync,json=lastSync,proto3" json:"last_sync,omitempty"`             // the nanoseconds that the latest sync of its journal took
 	LockQuestion uint64      `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
 	// The nanoseconds by which the server has lengthened the gap between its words to a waiting client,
@@ -421,6 +422,13 @@ func (x *Replies) GetStamp() int64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *Replies) GetEchoWanted() bool {
+	if x != nil {
+		return x.EchoWanted
+	}
+	return false
 }
 
 func (x *Replies) GetLastSync() int64 {
@@ -4948,14 +4956,16 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
 	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x1c\n" +
-	"\twithdrawn\x18P \x03(\x04R\twithdrawnJ\x04\b\x02\x10\x03\"\xb2\x03\n" +
+	"\twithdrawn\x18P \x03(\x04R\twithdrawnJ\x04\b\x02\x10\x03\"\xd3\x03\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
 	"\vprovisional\x18\x06 \x03(\v2\x10.twinfs.v1.ReplyR\vprovisional\x121\n" +
 	"\tcommitted\x18\a \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\x12+\n" +
 	"\x05lease\x18\x05 \x01(\v2\x15.twinfs.v1.LeaseReplyR\x05lease\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1b\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1f\n" +
+	"\vecho_wanted\x18& \x01(\bR\n" +
+	"echoWanted\x12\x1b\n" +
 	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
 	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\x12,\n" +
 	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretch\x12\x1e\n" +

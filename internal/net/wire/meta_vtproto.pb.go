@@ -74,6 +74,7 @@ func (m *Replies) CloneVT() *Replies {
 	r.Committed = m.Committed.CloneVT()
 	r.Lease = m.Lease.CloneVT()
 	r.Stamp = m.Stamp
+	r.EchoWanted = m.EchoWanted
 	r.LastSync = m.LastSync
 	r.LockQuestion = m.LockQuestion
 	r.KeepAliveStretch = m.KeepAliveStretch
@@ -1929,6 +1930,9 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.EchoWanted != that.EchoWanted {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5005,6 +5009,18 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoWanted {
+		i--
+		if m.EchoWanted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Successors) > 0 {
 		for iNdEx := len(m.Successors) - 1; iNdEx >= 0; iNdEx-- {
@@ -10096,6 +10112,9 @@ func (m *Replies) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.EchoWanted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12713,6 +12732,26 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 			m.Successors = append(m.Successors, make([]byte, postIndex-iNdEx))
 			copy(m.Successors[len(m.Successors)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoWanted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EchoWanted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

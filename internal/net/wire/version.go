@@ -21,6 +21,7 @@ import "time"
 //   - A client lists the changes whose callers have left, in Requests.Withdrawn.
 //   - A voter says when it is saving its log, and a cut-off server offers its records to its neighbour.
 //     One key ends all sessions.
+//   - The primary can ask for an echo at once (Replies.echo_wanted). An older client sends it with its next ping.
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
 //   - A voter whose disk was empty notes that on it, until a promotion that it was excused for has come (MembershipLog.blank).
 //   - Servers pass on the certificates of machines that have replaced others.

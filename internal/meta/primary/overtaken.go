@@ -1,0 +1,136 @@
+package primary
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A change can outlive its client on the way here, and must not undo what others have saved since that died. So
+// if another client has changed one of its targets since its echo, it waits for a newer echo, which only a live
+// client sends. Others are held off meanwhile, or a busy near client would starve a far one.
+// See journal/bugs/X380-a-change-on-its-way.md.
+
+// holdOffFor bounds what a client that does not answer costs the others.
+const holdOffFor = time.Second
+
+// overtaken keeps the jobs that wait for an echo, and those that wait behind them. It is for the sequencer alone.
+type overtaken struct {
+	echoed wait.Notifier // rings when an echo that was asked for may have come
+
+	recent, older map[namespace.Target]lastChanges // together, at least those of wire.EchoLasts
+	recentSince   time.Duration
+
+	waiting []*turn // oldest first
+	holders map[namespace.Target]*turn
+}
+
+// lastChanges is when a target was last changed, and when by another stream than that.
+type lastChanges struct {
+	by          uint64
+	at, otherAt time.Duration
+}
+
+func (l lastChanges) apartFrom(stream uint64) time.Duration {
+	if l.by == stream {
+		return l.otherAt
+	}
+	return l.at
+}
+
+// A turn is a job's wait.
+type turn struct {
+	job     *job
+	targets []namespace.Target
+	// The echo that it needs, and until when it holds others off. They are zero if it is itself held off.
+	needs, until time.Duration
+}
+
+func (o *overtaken) last(t namespace.Target) lastChanges {
+	if l, ok := o.recent[t]; ok {
+		return l
+	}
+	return o.older[t]
+}
+
+// admit reports whether a job may change its targets now. If not, it is kept until next returns it.
+func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target) bool {
+	if !j.delegated && o.holdsOff(now, j, targets) {
+		return false
+	}
+	if echo := j.from.lastEcho(); echo != 0 && !j.delegated && !j.leased {
+		var needs time.Duration
+		for _, t := range targets {
+			needs = max(needs, o.last(t).apartFrom(j.from.Number))
+		}
+		if needs > echo {
+			o.awaitEcho(&turn{job: j, targets: targets, needs: needs, until: now + holdOffFor})
+			return false
+		}
+	}
+	if o.recent == nil || now-o.recentSince >= wire.EchoLasts {
+		o.older, o.recent, o.recentSince = o.recent, map[namespace.Target]lastChanges{}, now
+	}
+	for _, t := range targets {
+		o.recent[t] = lastChanges{by: j.from.Number, at: now, otherAt: o.last(t).apartFrom(j.from.Number)}
+	}
+	return true
+}
+
+// holdsOff keeps a job, and reports true, if another that is waiting for an echo has one of its targets.
+func (o *overtaken) holdsOff(now time.Duration, j *job, targets []namespace.Target) bool {
+	held := o.isHeld(now, targets)
+	if held {
+		o.waiting = append(o.waiting, &turn{job: j, targets: targets})
+	}
+	j.heldOff = held
+	return held
+}
+
+func (o *overtaken) isHeld(now time.Duration, targets []namespace.Target) bool {
+	return slices.ContainsFunc(targets, func(t namespace.Target) bool { return o.holders[t] != nil && now < o.holders[t].until })
+}
+
+func (o *overtaken) awaitEcho(w *turn) {
+	if o.holders == nil {
+		o.holders = map[namespace.Target]*turn{}
+	}
+	for _, t := range w.targets {
+		o.holders[t] = w
+	}
+	o.waiting = append(o.waiting, w)
+	w.job.from.askForEcho(o.echoed)
+}
+
+// next returns a job whose wait is over, or nil.
+func (o *overtaken) next(now time.Duration) *job {
+	i := slices.IndexFunc(o.waiting, func(w *turn) bool {
+		if w.needs == 0 {
+			return !o.isHeld(now, w.targets)
+		}
+		return w.job.from.lastEcho() >= w.needs || w.job.from.mayHaveGivenUp(now)
+	})
+	if i < 0 {
+		return nil
+	}
+	w := o.waiting[i]
+	o.waiting = slices.Delete(o.waiting, i, i+1)
+	for _, t := range w.targets {
+		if o.holders[t] == w {
+			delete(o.holders, t)
+		}
+	}
+	return w.job
+}
+
+// abandon returns all the jobs that are waiting.
+func (o *overtaken) abandon() (jobs []*job) {
+	for _, w := range o.waiting {
+		jobs = append(jobs, w.job)
+	}
+	o.waiting, o.holders = nil, nil
+	return jobs
+}

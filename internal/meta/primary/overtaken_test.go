@@ -1,0 +1,51 @@
+package primary
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+var oneFile = []namespace.Target{{Ino: 7}}
+
+// overtake has a far client's change arrive just after a near one's, and returns it with the near one's next.
+func overtake(t *testing.T) (o *overtaken, now time.Duration, far, near *job) {
+	o, now = &overtaken{echoed: wait.NewNotifier()}, time.Minute
+	from := func(stream uint64) *job {
+		j := &job{from: &Client{Ctx: t.Context(), Number: stream, Wake: wait.NewNotifier()}}
+		j.from.NoteAwaited(int64(now-time.Millisecond), nil)
+		return j
+	}
+	far, near = from(1), from(2)
+	if !o.admit(now, near, oneFile) || !o.admit(now, far, []namespace.Target{{Ino: 7, Name: "other"}}) {
+		t.Fatal("a change that nothing has overtaken waits")
+	}
+	if o.admit(now, far, oneFile) || !far.from.TakeEchoWanted() {
+		t.Fatal("an overtaken change does not wait for an echo")
+	}
+	if o.admit(now, near, oneFile) || o.next(now) != nil {
+		t.Fatal("others are not held off")
+	}
+	return o, now, far, near
+}
+
+func TestX381AnOvertakenChangeGoesFirstOnceItsClientAnswers(t *testing.T) {
+	o, now, far, near := overtake(t)
+	far.from.NoteAwaited(int64(now), nil)
+	if o.next(now) != far || !o.admit(now+1, far, oneFile) || o.next(now+1) != near {
+		t.Error("they did not go in turn")
+	}
+}
+
+func TestX381ASilentClientHoldsOthersOffOnlyForAMoment(t *testing.T) {
+	o, now, far, near := overtake(t)
+	if now += holdOffFor; o.next(now) != near || !o.admit(now, near, oneFile) || o.next(now) != nil {
+		t.Error("just the live client's change should go on")
+	}
+	if now += wire.EchoLasts; o.next(now) != far || !far.from.mayHaveGivenUp(now) {
+		t.Error("the silent client's change is not let go, to be turned away")
+	}
+}

@@ -8,4 +8,7 @@
 Holding other appenders off afterwards would not do: nothing says for how long, and if the mount then died, half a record would stay. Refusing would refuse every append of 256 bytes or more.
 The page cache is no help, as `fuse_fill_write_pages` cuts at any page that it lacks. The limit of 256 is the whole machine's (`fs.fuse.max_pages_limit`).
 Nor would taking requests by `splice` show how many parts one has: `fuse_copy_folio` copies a caller's pages into new ones.
+**Tried.** An unseen append of 256 bytes or more took a lease on the whole file, and a recall of that waited for 20 ms without such an append, or at most a second.
+Records were still torn: 2 of 60 in one run of three, and 4 and 6 of 1,200 in longer ones. A pause proves nothing on a busy machine, and a steady appender never pauses, so the bound can fall within a record.
+Without a bound it would starve other machines. It also had them wait up to a second for each turn, so it was undone.
 **Test.** `TestX341...`, in `test/posix`, expected to fail.

@@ -107,6 +107,27 @@ func TestX552AnUnseenProgramCanStillTruncate(t *testing.T) {
 	truncate(500)
 }
 
+func TestX913AnUnseenTruncationDoesNotSucceedOverAnothersUnsavedBytes(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, north, mount := startWithMountInContainer(t)
+	succeed(t, north.WriteFile(t.Context(), "shared", nil, 0o666))
+	theirs, err := os.OpenFile(g.AddMount(gridtest.North)+"/shared", os.O_WRONLY, 0)
+	succeed(t, err)
+	ours, err := os.OpenFile(mount+"/shared", os.O_WRONLY, 0)
+	succeed(t, err)
+	_, err = theirs.WriteString("to be cut off")
+	succeed(t, err)
+	refusal := ours.Truncate(0)
+	succeed(t, ours.Close())
+	if err := theirs.Close(); err != nil {
+		t.Log(err) // as it may, if its mount was too slow to answer the recall
+	}
+	if left, err := north.ReadFile(t.Context(), "shared"); refusal == nil && len(left) > 0 || err != nil {
+		t.Errorf("the truncation succeeded, and left %q, %v", left, err)
+	}
+}
+
 // saveAt has another client save some bytes.
 func saveAt(t *testing.T, other *client.Client, name string, offset int64) error {
 	f, err := other.OpenFile(t.Context(), name, os.O_WRONLY, 0)

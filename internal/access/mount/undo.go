@@ -75,20 +75,29 @@ func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 	if err := c.fs.router.Writable(); err != nil {
 		return err
 	}
-	if err := f.Refresh(c); err != nil {
+	if err := f.requireSize(c, size); err != nil {
 		return err
-	}
-	if f.Attr().Size != size || f.Stale() {
-		return errNoUndo
 	}
 	if c.systemCall() == unknownCall {
 		if err := f.touch(c); err != nil {
+			return err
+		}
+		// That has had other machines save what they had written, which a real truncation would cut off.
+		if err := f.requireSize(c, size); err != nil {
 			return err
 		}
 	}
 	c.fs.convertAttr(&out.Attr, c.impose(f.node, f.Attr()))
 	f.node.cache.truncated(out.Size)
 	return nil
+}
+
+func (f *openFile) requireSize(c *call, size uint64) error {
+	err := f.Refresh(c)
+	if err == nil && (f.Attr().Size != size || f.Stale()) {
+		return errNoUndo
+	}
+	return err
 }
 
 // touch sets the time of modification, as even a truncation to the same size does.

@@ -99,11 +99,7 @@ func (v *vnode) locateIn(b *base, off, length int64) (pieces []piece, end, gap i
 // locate is vnode.locate, with whatever has to be fetched first.
 func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
 	v := h.vnode
-	v.mu.Lock()
-	// That may be the vnode's own save, as yet unanswered, but only the answer can tell.
-	behind := !v.private && (v.newest > v.base.generation() || v.engine.leaptSince(v.epoch))
-	v.mu.Unlock()
-	if behind {
+	if v.isBehind() {
 		if err := h.Refresh(ctx); err != nil {
 			return nil, 0, err
 		}
@@ -172,13 +168,24 @@ func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) erro
 	return err
 }
 
+// isBehind reports whether a newer generation has been heard of. That may be
+// the vnode's own save, as yet unanswered, but only the answer can tell.
+func (v *vnode) isBehind() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !v.private && (v.newest > v.base.generation() || v.engine.leaptSince(v.epoch))
+}
+
 // outline is locate for a caller that reads none of the pieces, and so can do with a layout that
 // is withheld. It may stop short of the range's end.
 func (h *Handle) outline(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
 	v := h.vnode
+	if h.access.read || v.private {
+		return h.locate(ctx, off, length)
+	}
 	for range maxChases {
-		if _, _, gap := v.locate(off, length); gap < 0 || h.access.read || v.private {
-			return h.locate(ctx, off, length)
+		if pieces, end, gap := v.locate(off, length); gap < 0 && !v.isBehind() {
+			return pieces, end, nil
 		}
 		s, err := h.access.reopen(ctx, off)
 		if err == nil {

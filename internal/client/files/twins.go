@@ -12,18 +12,21 @@ var pageSize = int64(os.Getpagesize())
 // pagesPerWord is how many pages one entry of twins.known speaks for.
 const pagesPerWord = 64
 
-// twins holds copies of some of a file's pages, at their own offsets in a sparse file on
+var wordSize = pagesPerWord * pageSize
+
+// twins holds copies of some of a file's pages, in a sparse file on
 // this machine. A nil twins has none.
 type twins struct {
 	create func() (spool.File, error)
 	file   spool.File       // nil until it is needed
 	known  map[int64]uint64 // a bit for each page that it has
+	slots  map[int64]int64  // where each word's pages are, since a file here may not be as long as one of the grid's
 	size   int64
 	closed bool
 }
 
 func newTwins(create func() (spool.File, error)) *twins {
-	return &twins{create: create, known: map[int64]uint64{}}
+	return &twins{create: create, known: map[int64]uint64{}, slots: map[int64]int64{}}
 }
 
 func bitOf(at int64) (word int64, bit uint64) {
@@ -45,11 +48,17 @@ func (t *twins) write(data []byte, off int64) (err error) {
 			return err
 		}
 	}
+	first, end := (off+pageSize-1)/pageSize*pageSize, off+int64(len(data))
+	for at := first; at+pageSize <= end; at += pageSize {
+		word, _ := bitOf(at)
+		if _, ok := t.slots[word]; !ok {
+			t.slots[word] = int64(len(t.slots)) * wordSize
+		}
+	}
 	if err := t.update(data, off); err != nil {
 		return err
 	}
-	first := (off + pageSize - 1) / pageSize * pageSize
-	for at := first; at+pageSize <= off+int64(len(data)); at += pageSize {
+	for at := first; at+pageSize <= end; at += pageSize {
 		if word, bit := bitOf(at); t.known[word]&bit == 0 {
 			t.known[word] |= bit
 			t.size += pageSize
@@ -63,12 +72,20 @@ func (t *twins) update(data []byte, off int64) error {
 	if t == nil || t.file == nil {
 		return nil
 	}
-	_, err := t.file.WriteAt(data, off)
-	return err
+	for len(data) > 0 {
+		n := min(int64(len(data)), wordSize-off%wordSize)
+		if slot, ok := t.slots[off/wordSize]; ok {
+			if _, err := t.file.WriteAt(data[:n], slot+off%wordSize); err != nil {
+				return err
+			}
+		}
+		data, off = data[n:], off+n
+	}
+	return nil
 }
 
 func (t *twins) read(page []byte, at int64) error {
-	if _, err := t.file.ReadAt(page, at); err != io.EOF {
+	if _, err := t.file.ReadAt(page, t.slots[at/wordSize]+at%wordSize); err != io.EOF {
 		return err
 	}
 	return io.ErrUnexpectedEOF
@@ -78,5 +95,5 @@ func (t *twins) close() {
 	if t.file != nil {
 		t.file.Close()
 	}
-	t.file, t.known, t.closed = nil, nil, true
+	t.file, t.known, t.slots, t.closed = nil, nil, nil, true
 }

@@ -32,7 +32,7 @@ func (v *Voter) recover(now time.Duration) {
 		return
 	}
 	// The others may look caught up only because they have been excused.
-	if forced && told.With(v.ID) != everyone {
+	if forced && (told.With(v.ID) != everyone || v.forgotten(blank)) {
 		v.excuse = &excuse{forcedEpoch: v.Latest().ForcedEpoch, blank: v.Blank()}
 	}
 	// It may have voted in this term, and cannot know for whom.
@@ -49,6 +49,9 @@ func (v *Voter) recover(now time.Duration) {
 // enough reports whether every commit that this voter took part in must be known
 // to one of those who have told it their state.
 func (v *Voter) enough(told, recovering, blank Set) bool {
+	if v.forgotten(blank) {
+		return false
+	}
 	// A commit is on two other voters, so on one of any three. But one that is recovering too may have
 	// as old a disk. If all four have answered, there is nobody left to ask.
 	caughtUp := told &^ recovering
@@ -63,10 +66,23 @@ func (v *Voter) enough(told, recovering, blank Set) bool {
 	if caughtUp.Has(Witness) && (told &^ blank).IsMajority() {
 		return true
 	}
-	if v.Blank() {
-		blank = blank.With(v.ID)
+	return v.soleSiteSuffices(trio, told.With(v.ID), v.withOwn(blank))
+}
+
+// withOwn adds this voter to those whose disks were empty, if it is one.
+func (v *Voter) withOwn(blank Set) Set {
+	if v.Blank() || v.excuse != nil && v.excuse.blank {
+		return blank.With(v.ID)
 	}
-	return v.soleSiteSuffices(trio, told.With(v.ID), blank)
+	return blank
+}
+
+// forgotten reports whether so many disks were empty that any membership may have been on those alone.
+// Only an operator can then say to go on from the rest, as one has by making or restoring the grid.
+func (v *Voter) forgotten(blank Set) bool {
+	m := v.Committed()
+	restored := m.Choice.GetEpoch() == m.Epoch && m.ForcedEpoch != m.Epoch && InSync(m).Count() == 1
+	return m.Epoch != 0 && !restored && v.withOwn(blank).IsMajority()
 }
 
 // soleSite returns the witness and the servers of the site that is on record as the only one in sync, if one is.
@@ -108,7 +124,7 @@ func Voting(inSync, running, recovering, blank Set) Set {
 		if blank.Has(member) {
 			v.trust = recoveringBlank
 		}
-		v.log.base = &wire.MembershipEntry{Membership: &wire.Membership{InSync: uint32(inSync)}}
+		v.log.base = &wire.MembershipEntry{Membership: &wire.Membership{Epoch: 1, InSync: uint32(inSync)}}
 		if others := running.Without(member); v.enough(others, recovering&others, blank&others) {
 			// It has caught up, which may be enough for others.
 			return Voting(inSync, running, recovering.Without(member), blank.Without(member))
@@ -148,11 +164,14 @@ type excuse struct {
 
 // reviewExcuse ends the excuse once the promotion is in the log, or there is a primary, or nobody is left to ask.
 func (v *Voter) reviewExcuse(now time.Duration) {
-	heardAll := true
+	heardAll, blank := true, Set(0)
 	for member := range everyone.Without(v.ID).All() {
 		heardAll = heardAll && v.Heard(now, member) && v.HasLogOf(member)
+		if v.peers[member].gossip.GetBlank() {
+			blank = blank.With(member)
+		}
 	}
-	if v.Latest().ForcedEpoch > v.excuse.forcedEpoch || v.promise.to != nobody || heardAll {
+	if v.Latest().ForcedEpoch > v.excuse.forcedEpoch || v.promise.to != nobody || heardAll && !v.forgotten(blank) {
 		v.excuse = nil
 		v.save()
 		v.tellAll()

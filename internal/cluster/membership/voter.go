@@ -316,7 +316,7 @@ func (v *Voter) gossipFor(now time.Duration, to ID) *wire.Gossip {
 		}
 	}
 	g.Boots[v.ID] = v.Boot
-	if v.excuse != nil && g.Recovering {
+	if v.excuse != nil {
 		g.Blank = v.excuse.blank
 	}
 	if v.Heard(now, to) && (p.gossip.LastEntry.Compare(g.LastEntry) < 0 || p.gossip.BaseIndex < g.BaseIndex) {

@@ -149,6 +149,8 @@ func (r *Replica) waitingFor(now time.Duration, s Availability) string {
 	switch {
 	case s.Writable || s.Role == wire.Availability_FOLLOWER:
 		return ""
+	case r.voter.Recovering() && len(silent) == 0:
+		return "it has restarted, and the other voters have yet to vouch for its disk; if three are empty, they cannot"
 	case r.voter.Recovering():
 		return fmt.Sprintf("it has restarted, and must hear from more voters before it can trust its disk (silent: %s)", unheard)
 	case s.Role == wire.Availability_PRIMARY && r.primary.writable(now):

@@ -55,6 +55,18 @@ func TestX535ARefusedRetryMayHaveBeenSeenByFlaggedReaders(t *testing.T) {
 	}
 }
 
+// As a frozen client does, this one sees no outage.
+func TestX916ALongWaitForARefusalMayHaveHiddenFlaggedReads(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		wantKind(t, refusedAfter(t, g, r, func() {
+			g.kill(north1)
+			g.stand(&wire.Availability{Role: wire.Availability_FOLLOWER, Epoch: 1}, south1)
+			time.Sleep(staleAfter + time.Second)
+			g.stand(primary(2), south1)
+		}, wire.Changed), wire.Unknown)
+	})
+}
+
 func TestX535ASaveThatIsAmendedStaysInDoubt(t *testing.T) {
 	save := &wire.Request{Session: 1, Op: &wire.Request_Save{Save: &wire.Save{}}}
 	router, saver := Doubt{shown: true}, Doubt{}

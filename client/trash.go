@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -201,9 +202,12 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &restoration{client: d.client, workers: parallel.New(), fail: fail, inside: map[uint64]map[string]Trashed{}}
+	r := &restoration{client: d.client, workers: parallel.New(), fail: fail, inside: map[uint64]map[string]Trashed{}, dirs: map[uint64]bool{}}
 	var top Trashed
 	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool {
+		if t.Mode.IsDir() {
+			r.dirs[t.Inode] = true
+		}
 		switch {
 		case t.Deleted.Before(o.Since):
 		case t.Path != whole:
@@ -228,6 +232,7 @@ type restoration struct {
 	workers *parallel.Group
 	fail    context.CancelCauseFunc
 	inside  map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
+	dirs    map[uint64]bool               // all that were listed, even those that later ones have replaced
 
 	files, left atomic.Int64
 	incomplete  atomic.Pointer[error] // why some were left whose names may be free
@@ -261,6 +266,7 @@ func (r *restoration) begin(ctx context.Context, d *Dir, name string, top Trashe
 			return err
 		}
 		if err = r.tree(ctx, dir, string(last), top); !errors.Is(err, wire.Exists) {
+			r.leaveStranded()
 			return err
 		}
 		parents := r.outermost()
@@ -283,6 +289,8 @@ func (r *restoration) begin(ctx context.Context, d *Dir, name string, top Trashe
 	}
 	dir, err := d.openDir(ctx, name)
 	switch {
+	case absent(err):
+		return r.stranded(slices.Min(slices.Collect(maps.Keys(parents))))
 	case err != nil:
 		return err
 	case o.To != "":
@@ -346,10 +354,27 @@ func (r *restoration) inPlace(ctx context.Context, top *Dir, parent uint64, wher
 	case err == nil && at.kind == syscall.S_IFDIR && at.ref.Ino == parent:
 		r.contents(ctx, &at.Dir, parent)
 	case err == nil || absent(err) || errors.Is(err, wire.NotDirectory): // an earlier directory of that name
-		r.left.Add(r.countBelow(parent))
+		if r.left.Add(r.countBelow(parent)); !r.dirs[parent] {
+			r.incomplete.Store(new(r.stranded(parent)))
+		}
 	default:
 		r.fail(err)
 	}
+}
+
+// leaveStranded accounts for what is below a restored tree, in directories that are not in the trash to be restored.
+func (r *restoration) leaveStranded() {
+	for parent := range r.outermost() {
+		if !r.dirs[parent] {
+			r.left.Add(r.countBelow(parent))
+			r.incomplete.Store(new(r.stranded(parent)))
+		}
+	}
+}
+
+func (r *restoration) stranded(parent uint64) error {
+	first := r.inside[parent][slices.Min(slices.Collect(maps.Keys(r.inside[parent])))]
+	return wire.Errorf(wire.NotFound, "%s stays in the trash, as its directory is not there to be restored; make that, and restore this by its own path", first.Path)
 }
 
 func (r *restoration) check(t Trashed, err error) {

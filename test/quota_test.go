@@ -145,3 +145,22 @@ func TestARemovedTreeComesBackFromTheTrash(t *testing.T) {
 	g.WaitHealthy()
 	g.Run("fsck")
 }
+
+func TestX917ARestoreSaysWhatItLeftBelowADirectoryThatHadNoTrash(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	g.Run("mkdir", "/p/scratch")
+	g.Run("trash", "on", "/p/scratch")
+	g.Run("mkdir", "/p/scratch/kept")
+	g.Run("trash", "on", "/p/scratch/kept")
+	g.Run("trash", "off", "/p/scratch")
+	g.Run("rm", "-r", "/p")
+	for _, path := range []string{"/p", "/p", "/p/scratch"} { // the second finds the first's work
+		wantRefusal(t, g, "/p/scratch/kept stays in the trash", "trash", "restore", path)
+	}
+	g.Run("mkdir", "/p/scratch")
+	g.Run("trash", "restore", "/p/scratch/kept")
+}

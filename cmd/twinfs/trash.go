@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
 	"strings"
 	"time"
@@ -188,7 +190,11 @@ func trashRestoreCommand(a *app) *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "restored %s\n", human.Count(done.Files, "file"))
 		}
 		if done.Left > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "left %s in the trash, as other files have their paths\n", human.Count(done.Left, "file"))
+			why := ", as other files have their paths"
+			if errors.Is(err, fs.ErrNotExist) {
+				why = ""
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "left %s in the trash%s\n", human.Count(done.Left, "file"), why)
 		}
 		return err
 	})

@@ -13,7 +13,7 @@ const (
 	xattrTable     = 'x' // ino: its extended attributes, apart from ACLs
 	orphanTable    = 'z' // ino: an inode with no name; a value says that it is in use
 	trashTable     = 'b' // project, time of deletion, ino: an inode in the trash
-	trailTable     = '^' // directory, ino: an inode that was in it, and is in the trash or on the way there; see trail.go
+	trailTable     = '=' // directory, ino: an inode that was in it, and is in the trash or on the way there; see trail.go
 	formerTable    = 'j' // directory, name, a zero byte, when it ended, ino: a former entry
 	versionTable   = 'u' // ino, when it was replaced: an earlier version
 	expiryTable    = 'p' // project, time, the key of a former entry or a version: when that is due

@@ -41,6 +41,7 @@ func (a *pathCache) includeNamesakes() {
 	if path := a.find(a.below).path; !strings.HasPrefix(path, lostPath) {
 		a.belowPath = path
 	}
+	a.work = 0 // or a deep directory would fill every page before its first item
 }
 
 // standsInFor reports whether the pathCache's directory, and each above it, has the owner of the removed one

@@ -289,3 +289,21 @@ func TestX908TheTrashOfADirectoryThatWasMadeAgainIsListedInIt(t *testing.T) {
 	c.ok(&wire.TrashChange{Ino: file.Attr.Ino, Discard: true})
 	g.projectUses("p", 0, 2)
 }
+
+func TestX918TheTrashOfAVeryDeepDirectoryCanBeListed(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepTrash("p", time.Hour)
+	dir := c.ref("p")
+	for range MaxPage + 100 {
+		create := c.createOf("d", typeDir|0o755)
+		create.Dir = dir
+		dir = c.ok(create).Attr.Ref()
+	}
+	create := c.createOf("f", 0o644)
+	create.Dir = dir
+	c.ok(create)
+	c.ok(&wire.Remove{Dir: dir, Name: create.Name})
+	equal(t, "the files on the first page", len(c.ok(&wire.TrashQuery{Dir: dir}).Trash.Files), 1)
+}

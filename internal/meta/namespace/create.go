@@ -226,7 +226,9 @@ func (c *call) link(op *wire.Link) (result, error) {
 	case n.links >= MaxLinks:
 		err = wire.TooManyLinks
 	default:
-		err = c.mayCross(n, n.parent, p.dir, false)
+		if err = c.mayCross(n, n.parent, p.dir, false); err == wire.CrossProject && c.wasRemovedFrom(p, n.ino) {
+			err = nil // a rollback puts things back as they were
+		}
 	}
 	if err == nil {
 		err = c.reattach(n, p.dir, p.name)

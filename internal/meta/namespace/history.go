@@ -132,6 +132,20 @@ type former struct {
 
 func formerPrefix(dir uint64, name []byte) []byte { return append(key(formerTable, dir, name), 0) }
 
+// wasRemovedFrom reports whether the history has a file losing that very name, other than by a move.
+func (c *call) wasRemovedFrom(p place, ino uint64) (was bool) {
+	if c.shadow != nil {
+		return false
+	}
+	prefix := formerPrefix(p.dir.ino, p.name)
+	c.r.Scan(prefix, kv.PrefixEnd(prefix), func(key, value []byte) bool {
+		e, err := decodeFormer(key, value)
+		was = err == nil && e.ino == ino && e.why == removed
+		return !was
+	})
+	return was
+}
+
 func formerKey(dir uint64, name []byte, until int64, ino uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendTime(formerPrefix(dir, name), until), ino)
 }

@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
@@ -35,6 +36,16 @@ func (c *call) keeperOf(n *inode) (k keeper, err error) {
 		k.spacing = min(cmp.Or(k.spacing, spacing(account)), spacing(account))
 	}
 	return k, nil
+}
+
+// checkKeepersRoom holds a write to the limit of a project that will keep its bytes, and does not count them yet.
+// No limit refuses the truncation that moves them there.
+func (c *call) checkKeepersRoom(n *inode, k keeper, written uint64) error {
+	if k.project == 0 || k.project == n.project {
+		return nil
+	}
+	more := quota.Charge{Project: k.project, Usage: quota.Usage{Bytes: int64(min(written, math.MaxInt64))}}
+	return more.Fits(c.r.Get, quota.Resize{}, c.env.Now)
 }
 
 // projectsOf returns the project that a file counts in, and then those of its names.

@@ -110,3 +110,39 @@ func TestX902ALoweredDefaultSoftLimitGivesANewGraceTime(t *testing.T) {
 	setDefault(4)
 	m.refused(wire.OverQuota, m.appendOf(m.ref("a"), nil, "7"))
 }
+
+// splitSnapshot gives data/f a second name in another project, which counts it.
+func (g *grid) splitSnapshot() {
+	g.root.create("data", typeDir|0o777)
+	g.root.create("snapshot", typeDir|0o777)
+	g.root.write("data/f", "12345")
+	g.root.ok(g.root.linkOf("data/f", "snapshot/f"))
+	g.keepVersions("data", time.Hour)
+	g.root.ok(g.root.projectOf("snapshot"))
+	g.adoptAll()
+	g.env.Now += int64(time.Minute)
+}
+
+func TestX919AProjectsLimitHoldsForVersionsOfAFileThatCountsInAnother(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.splitSnapshot()
+	limit := c.projectOf("data")
+	limit.MaxBytes = new(int64(12))
+	c.ok(limit)
+	c.overwrite("data/f", "67890")
+	g.env.Now += int64(time.Minute)
+	c.truncate("data/f")
+	c.refused(wire.OverQuota, c.refillOf("data/f", "abcde"))
+	g.projectUses("data", 10, 1)
+}
+
+func TestX970ANameThatWasRemovedCanBeGivenBackFromAnotherProject(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.splitSnapshot()
+	c.ok(c.removeOf("data/f", false))
+	c.refused(wire.CrossProject, c.linkOf("snapshot/f", "data/other"))
+	c.ok(c.linkOf("snapshot/f", "data/f"))
+	g.check()
+}

@@ -164,22 +164,25 @@ func (v *version) narrow(n *inode) uint32 {
 
 // saveContents edits a file's contents, and keeps what they were if its project wants that.
 func (c *call) saveContents(n *inode, op *wire.Save) error {
+	var written uint64
+	for _, e := range op.Edits {
+		if kind := e.GetKind(); kind == wire.Edit_WRITE || kind == wire.Edit_APPEND {
+			written += e.GetLength()
+		}
+	}
 	kept, project, sampled := n.kept, uint64(0), false
 	if !n.isOrphan() && n.contents.Generation > 0 {
 		k, err := c.keeperOf(n)
 		if err != nil {
 			return err
 		}
+		if err := c.checkKeepersRoom(n, k, written); err != nil {
+			return err
+		}
 		if c.wantsVersion(n, &kept, k, op.Edits) {
 			project = k.project
 		} else {
 			sampled = k.project != 0
-		}
-	}
-	var written uint64
-	for _, e := range op.Edits {
-		if kind := e.GetKind(); kind == wire.Edit_WRITE || kind == wire.Edit_APPEND {
-			written += e.GetLength()
 		}
 	}
 	// What is cut off only moves to a version, whose owner or project may be another, and at a limit.

@@ -45,13 +45,13 @@ run again continues each directory that it had made and not finished.`,
 	recursiveFlag(cmd, &t.Recursive, "copy directories and all that is in them")
 	cmd.Flags().BoolVarP(&t.Archive, "archive", "a", false, "as -r, and keep owners, ACLs, extended attributes, hard links and special files")
 	cmd.Flags().BoolVar(&t.SkipUnchanged, "skip-unchanged", false, "leave each file that already has its source's size and time")
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return deferBrokenPipe(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if slices.Contains(args, "-") {
 			return copyStream(ctx, cmd, c, args[:len(args)-1], args[len(args)-1])
 		}
 		t.Recursive = t.Recursive || t.Archive
 		return t.run(ctx, c, args, func(j *treecopy.Job) error { return j.Copy(ctx, args[:len(args)-1], args[len(args)-1]) })
-	})
+	}))
 }
 
 // copyStream copies from standard input, or to standard output.

@@ -128,6 +128,29 @@ func TestX913AnUnseenTruncationDoesNotSucceedOverAnothersUnsavedBytes(t *testing
 	}
 }
 
+func TestX971AnUnseenTruncationDoesNotSucceedAndKeepASetIDBit(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, _, mount := startWithMountInContainer(t)
+	g.Run("user", "add", "ada", "--uid", "2001")
+	f, err := os.Create(mount + "/program")
+	succeed(t, err)
+	defer f.Close()
+	succeed(t, f.Chmod(os.ModeSetuid|0o777))
+	refusal := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends with its user
+		_ = unix.Setfsuid(2001)
+		refusal <- f.Truncate(0)
+	}()
+	if <-refusal != nil {
+		return
+	}
+	if info, err := f.Stat(); err != nil || info.Mode()&os.ModeSetuid != 0 {
+		t.Errorf("the truncation succeeded, and left %v, %v", info, err)
+	}
+}
+
 // saveAt has another client save some bytes.
 func saveAt(t *testing.T, other *client.Client, name string, offset int64) error {
 	f, err := other.OpenFile(t.Context(), name, os.O_WRONLY, 0)

@@ -130,6 +130,33 @@ func TestX563AnUnseenOpenAfterAnotherMachinesRenameSharesMappedPages(t *testing.
 	}
 }
 
+func TestX972TwoNodesOfADirectoryAreNotBothLocked(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	_, north, mount := startWithMountInContainer(t)
+	succeed(t, north.Mkdir(t.Context(), "old", 0o755))
+	handle := func(name string) int { // like a working directory, it is no open
+		fd, err := unix.Open(mount+"/"+name, unix.O_PATH|unix.O_CLOEXEC, 0)
+		succeed(t, err)
+		t.Cleanup(func() { unix.Close(fd) })
+		return fd
+	}
+	first := handle("old")
+	succeed(t, north.Rename(t.Context(), "old", "new"))
+	winners := 0
+	for _, at := range []int{handle("new"), first} {
+		if fd, err := unix.Openat(at, ".", unix.O_CLOEXEC, 0); err == nil {
+			defer unix.Close(fd)
+			if unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) == nil {
+				winners++
+			}
+		}
+	}
+	if winners != 1 {
+		t.Errorf("%d have the lock", winners)
+	}
+}
+
 func TestX820AnUnseenOpenAfterAnotherMachinesRenameGivesTheSameFIFO(t *testing.T) {
 	knownbug.Open(t, "X820")
 	gridtest.Long(t)

@@ -87,19 +87,21 @@ func (c *call) rememberFound(now sighting, a *wire.Attr, stale bool) *node {
 	return n
 }
 
-// refuseSecondNode has an open of a node that was meant for a rename start again, and find the usual one. It does so
-// only once, since a call that names a descriptor or a working directory cannot find another.
+// refuseSecondNode has an open of a node that was meant for a rename start again, and find the usual one. For a file
+// it does so only once, since a call that names a descriptor cannot find another.
+//
+// Either of a directory's nodes may be a working directory. Its locks last only while it is open, so whichever is opened first keeps the other shut.
 func (c *call) refuseSecondNode(n *node) fuse.Status {
-	usual := n.apartFrom.Swap(nil)
-	if usual == nil {
+	rival := n.rival.Load()
+	if rival != nil && (rival.streams.Load() == 0 || n.streams.Load() > 0) {
 		return fuse.OK
 	}
-	if n.attr.Load().Mode&unix.S_IFMT == unix.S_IFDIR {
-		// Later look-ups find this one, which may be a working directory by now. So it stays if it can.
-		if usual.streams.Load() == 0 {
-			return fuse.OK
-		}
-		c.fs.places.replace(n, usual)
+	usual := n.apartFrom.Swap(nil)
+	switch {
+	case usual == nil && rival == nil:
+		return fuse.OK
+	case usual != nil && rival != nil:
+		c.fs.places.replace(n, usual) // or later look-ups would find this one again
 	}
 	c.fs.sightings.forget(c.thread())
 	return c.lookStatus(errPathChanged)

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -102,12 +103,15 @@ func (f *openFile) requireSize(c *call, size uint64) error {
 
 // touch sets the time of modification, as even a truncation to the same size does.
 func (f *openFile) touch(c *call) error {
+	if f.Attr().Mode&(unix.S_ISUID|unix.S_ISGID) != 0 && c.from.Uid != 0 { // it would clear those too
+		return errNoUndo
+	}
 	if err := f.guardWriter(c); err != nil {
 		return err
 	}
 	_, err := c.fs.engine.SetAttr(c, c.caller(), f.node.ref(), files.AttrUpdate{Change: &wire.AttrChange{MtimeNow: true}})
-	if errors.Is(err, wire.NotPermitted) { // the descriptor has outlived the caller's right to write
-		return nil
+	if errors.Is(err, wire.NotPermitted) { // the descriptor has outlived the caller's right to write, and nobody has been made to save
+		return errNoUndo
 	}
 	return err
 }

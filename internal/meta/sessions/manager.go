@@ -145,6 +145,8 @@ type session struct {
 	horizon              moment // if it has been cut off since its last report, that was before this
 	horizonAt            time.Time
 
+	pinsKnown bool // it has itself reported in this epoch, and has not merely been given up on
+
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold
 	share     share
@@ -292,7 +294,7 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 	if s.report == unreported {
 		m.silent--
 	}
-	s.report, s.waived, s.pins = holdsNothing, false, pins
+	s.report, s.waived, s.pins, s.pinsKnown = holdsNothing, false, pins, true
 	if len(holds) > 0 {
 		s.report = holdsFiles
 	}

@@ -44,7 +44,7 @@ func (m *Manager) Pins(d catalog.Dead) bool {
 		}
 	}
 	for id, inos := range m.inherited {
-		if s := m.sessions[id]; s != nil && s.report == unreported && (slices.Contains(inos, d.Ino) || slices.Contains(inos, anyFile)) {
+		if s := m.sessions[id]; s != nil && !s.pinsKnown && (slices.Contains(inos, d.Ino) || slices.Contains(inos, anyFile)) {
 			return true
 		}
 	}
@@ -96,7 +96,7 @@ func (m *Manager) changedPins(recorded map[uint64][]uint64) map[uint64][]uint64 
 		}
 	}
 	for id, s := range m.sessions {
-		if s.report != unreported && !slices.Equal(s.pins, recorded[id]) {
+		if s.pinsKnown && !slices.Equal(s.pins, recorded[id]) {
 			changed[id] = s.pins
 		}
 	}

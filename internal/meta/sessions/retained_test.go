@@ -214,3 +214,20 @@ func TestX558AReaderThatIsSilentThroughAFailoverPinsItsCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestX974AReaderKeepsItsPinsWhenItsReportIsNoLongerAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newQuotaRig(t)
+		r.Keep(r.session, []*wire.Hold{{Ino: r.hers, Pinned: true}})
+		r.failOver()
+		time.Sleep(r.tuning.SessionTimeout + time.Second)
+		r.mu.Lock()
+		r.space.short = true
+		r.reviewOverdue(time.Now())
+		r.mu.Unlock()
+		waived := r.Pins(replaced(r.hers))
+		if r.failOver(); !waived || !r.Pins(replaced(r.hers)) {
+			t.Error("its file is not pinned, or the record of that is gone")
+		}
+	})
+}

@@ -88,3 +88,14 @@ func TestX860ARetryThatIsRefusedAtTheSiteThatTookOverMayBeSeenAtTheOther(t *test
 		}, wire.Changed), wire.Unknown)
 	})
 }
+
+// The old primary is cut off for long enough to give flagged reads, but the writer's own find a current follower.
+func TestX535ARefusedRetryMayHaveBeenSeenByReadersOfTheOldPrimary(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		wantKind(t, refusedAfter(t, g, r, func() {
+			g.stand(stale(1), north1)
+			time.Sleep(staleAfter + time.Second)
+			g.stand(primary(2), south1)
+		}, wire.Changed), wire.Unknown)
+	})
+}

@@ -72,7 +72,9 @@ func chooseHistories(cmd *cobra.Command, dialer *transport.Dialer, name string) 
 	if trouble != nil {
 		cmd.PrintErrf("There may be other histories: %s\n", oneLine(trouble))
 	}
-	return salvage.Distinct(histories), nil
+	return salvage.Distinct(histories, func(h salvage.History, report func(salvage.Item)) error {
+		return salvage.Read(cmd.Context(), dialer, h, nil, "", report)
+	}), nil
 }
 
 func salvageAll(cmd *cobra.Command, dialer *transport.Dialer, histories []salvage.History, to salvage.Destination, asJSON bool) (err error) {

@@ -65,14 +65,31 @@ func Find(ctx context.Context, dialer *transport.Dialer) (histories []History, t
 
 // Distinct leaves out each history that is the beginning of an earlier one in the list,
 // as those of a site's two servers usually are. Each promotion can leave one more.
-func Distinct(histories []History) (distinct []History) {
+//
+// After a conflict, the chosen history may have been set aside too, and epochs cannot tell it from the
+// other. So such a history is left out only if list, which is Read, shows nothing in it that would be missed.
+func Distinct(histories []History, list func(History, func(Item)) error) (distinct []History) {
+	listed := map[Item]bool{}
 	for _, h := range histories {
 		covers := func(other History) bool {
 			return replication.CommonPrefix(h.Epochs, h.Last.GetSeq(), other.Epochs, other.Last.GetSeq()) == h.Last.GetSeq()
 		}
-		if !slices.ContainsFunc(distinct, covers) {
+		wanted := !slices.ContainsFunc(distinct, covers)
+		if h.Ambiguous && len(histories) > 1 {
+			differs := false
+			err := list(h, func(item Item) {
+				item.History = ""
+				differs, wanted = true, wanted || !listed[item]
+				listed[item] = true
+			})
+			wanted = wanted && differs || err != nil
+		}
+		if wanted {
 			distinct = append(distinct, h)
 		}
+	}
+	if len(distinct) == 0 {
+		return histories[:min(1, len(histories))]
 	}
 	return distinct
 }

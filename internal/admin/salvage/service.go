@@ -61,12 +61,13 @@ func (s *Service) open(folder string) (*metadb.DB, *wire.Diverged, error) {
 	epoch, seq := old.Last()
 	_, now := s.DB.Last()
 	fork := replication.CommonPrefix(old.Epochs(), seq, s.DB.Epochs(), now)
+	ambiguous := s.Ambiguous(epoch)
 	for _, start := range old.Epochs() {
-		if s.Ambiguous(start.Epoch) {
+		if ambiguous && s.Ambiguous(start.Epoch) {
 			fork = min(fork, start.Seq-1)
 		}
 	}
-	return old, &wire.Diverged{Folder: folder, Last: &wire.Position{Epoch: epoch, Seq: seq}, Fork: fork, Epochs: old.Epochs()}, nil
+	return old, &wire.Diverged{Folder: folder, Last: &wire.Position{Epoch: epoch, Seq: seq}, Fork: fork, Epochs: old.Epochs(), Ambiguous: ambiguous}, nil
 }
 
 // List implements wire.SalvageServer.

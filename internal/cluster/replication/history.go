@@ -31,9 +31,10 @@ func CommonPrefix(a []*wire.Position, lastA uint64, b []*wire.Position, lastB ui
 	return min(lastA, lastB)
 }
 
-// Ambiguous reports whether a journal at a site may have had, under the given number, an
-// epoch of its own that is not the grid's. That is so only at a site that lost a conflict.
-func Ambiguous(r *wire.Membership, site int, epoch uint64) bool {
+// Ambiguous reports whether a journal may have had, under the given number, an epoch of its own
+// that is not the grid's. After a conflict that is so at either site, since a server may have
+// followed either history. The one that was promoted has a later epoch before it follows anyone.
+func Ambiguous(r *wire.Membership, epoch uint64) bool {
 	c := r.GetChoice()
-	return c.GetAmbiguousFrom() != 0 && site == int(c.LostSite) && c.AmbiguousFrom <= epoch && epoch < c.Epoch
+	return c.GetAmbiguousFrom() != 0 && c.AmbiguousFrom <= epoch && epoch < c.Epoch
 }

@@ -481,7 +481,7 @@ type Choice struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // that the choice began; it overrules histories that end earlier
 	// Set only if the choice ended a Conflict:
 	AmbiguousFrom uint64 `protobuf:"varint,2,opt,name=ambiguous_from,json=ambiguousFrom,proto3" json:"ambiguous_from,omitempty"` // its from_epoch
-	LostSite      uint32 `protobuf:"varint,3,opt,name=lost_site,json=lostSite,proto3" json:"lost_site,omitempty"`
+	LostSite      uint32 `protobuf:"varint,3,opt,name=lost_site,json=lostSite,proto3" json:"lost_site,omitempty"`                // only release 0.1.0 reads it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -538,9 +538,10 @@ type Diverged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Last          *Position              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	Fork          uint64                 `protobuf:"varint,3,opt,name=fork,proto3" json:"fork,omitempty"`      // the last record that it shares with the grid's history
-	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"` // it cannot be opened
-	Epochs        []*Position            `protobuf:"bytes,5,rep,name=epochs,proto3" json:"epochs,omitempty"`   // the first record of each
+	Fork          uint64                 `protobuf:"varint,3,opt,name=fork,proto3" json:"fork,omitempty"`           // the last record that it shares with the grid's history
+	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`      // it cannot be opened
+	Epochs        []*Position            `protobuf:"bytes,5,rep,name=epochs,proto3" json:"epochs,omitempty"`        // the first record of each
+	Ambiguous     bool                   `protobuf:"varint,6,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"` // it is from a conflict, so its epochs do not say which history it is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +609,13 @@ func (x *Diverged) GetEpochs() []*Position {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *Diverged) GetAmbiguous() bool {
+	if x != nil {
+		return x.Ambiguous
+	}
+	return false
 }
 
 type ReadDiverged struct {
@@ -948,13 +956,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\fR\x06detail\"\x0e\n" +
 	"\fListDiverged\"A\n" +
 	"\fDivergedList\x121\n" +
-	"\thistories\x18\x01 \x03(\v2\x13.twinfs.v1.DivergedR\thistories\"\xba\x01\n" +
+	"\thistories\x18\x01 \x03(\v2\x13.twinfs.v1.DivergedR\thistories\"\xd8\x01\n" +
 	"\bDiverged\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12'\n" +
 	"\x04last\x18\x02 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x12\n" +
 	"\x04fork\x18\x03 \x01(\x04R\x04fork\x12,\n" +
 	"\afailure\x18\x04 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12+\n" +
-	"\x06epochs\x18\x05 \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"B\n" +
+	"\x06epochs\x18\x05 \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\x12\x1c\n" +
+	"\tambiguous\x18\x06 \x01(\bR\tambiguous\"B\n" +
 	"\fReadDiverged\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\bR\bcontents\"\xb7\x01\n" +

@@ -188,6 +188,7 @@ func (m *Diverged) CloneVT() *Diverged {
 	r.Last = m.Last.CloneVT()
 	r.Fork = m.Fork
 	r.Failure = m.Failure.CloneVT()
+	r.Ambiguous = m.Ambiguous
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -567,6 +568,9 @@ func (this *Diverged) EqualVT(that *Diverged) bool {
 				return false
 			}
 		}
+	}
+	if this.Ambiguous != that.Ambiguous {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1123,6 +1127,16 @@ func (m *Diverged) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ambiguous {
+		i--
+		if m.Ambiguous {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Epochs) > 0 {
 		for iNdEx := len(m.Epochs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Epochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1625,6 +1639,9 @@ func (m *Diverged) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Ambiguous {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2911,6 +2928,26 @@ func (m *Diverged) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ambiguous", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ambiguous = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

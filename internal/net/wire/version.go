@@ -24,6 +24,7 @@ import "time"
 //   - The primary can ask for an echo at once (Replies.echo_wanted). An older client sends it with its next ping.
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
 //   - A voter whose disk was empty notes that on it, until a promotion that it was excused for has come (MembershipLog.blank).
+//   - A history that was set aside says if it is from a conflict (Diverged.ambiguous).
 //   - Servers pass on the certificates of machines that have replaced others.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.
 //   - A key says when an inode was last put in another project.

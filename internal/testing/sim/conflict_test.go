@@ -194,6 +194,32 @@ func TestTwoHistoriesAreKeptUntilAnOperatorChooses(t *testing.T) {
 	}
 }
 
+// Both histories have an epoch of one number, which begins at the same record. N2 comes back on
+// an empty disk before N1 does, and so takes Southmere's.
+func TestX950ThePromotedServersNeighbourGivesUpTheOtherHistory(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(N1, N2)
+		s.saves(south, site, southOnly)
+		s.Kill(S1, S2, W)
+		s.Backup(S1, S2, W)
+		s.Start(all...)
+		s.recovers()
+		s.Run(4 * site)
+		s.Kill(all...)
+		s.referee.amnesia = true
+		s.Wipe(N2)
+		s.RollBack(S1, S2, W)
+		s.Start(S1, S2, W)
+		s.expect(s.writesWithin(site), "a second history")
+		s.Start(N2)
+		s.expect(s.Until(site, func() bool { return s.nodes[N2].disk.whole }), "N2 to take it")
+		s.Start(N1)
+		s.Run(time.Second)
+		s.expect(s.nodes[N1].process.replica.InConflict(), "a conflict")
+		s.chooses(N1)
+	})
+}
+
 // The memberships agree here: only the journals show that the sole site has gone back in time.
 func TestCommitsThatOnlyAJoinerHasStopTheGrid(t *testing.T) {
 	tell(t, func(s story) {

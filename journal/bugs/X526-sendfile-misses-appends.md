@@ -6,5 +6,20 @@
 - **Tried, a size beyond the end,** so that the kernel would ask. The first short read sets its size to the true end, and it then asks no more: `splice` missed 30 appends of 30.
 - **Tried, polling** every 100 ms for each open reader. All three calls then saw the append in the end, but `splice` missed 28 of 30 that had just been closed. It was not kept: it is still wrong,
   costs a request for each open file, and moves every reader to a newer generation in the middle of a file.
-- **Left to try:** a recall that has the mount raise the kernel's size, and for which the writer's close waits. An open tells the primary nothing, so that needs a lease on every open file.
+- **Tried, a save that waits for the readers.** Each open told the primary. After a commit that told the other mounts that had the file open, and held its reply until each had
+  refreshed the file and raised the kernel's size, or for 1.5 s. The prototype had 220 lines. Both marked tests passed with it, and so did those of L7, F5 and F14. With a link of 9 ms, on a busy machine:
+
+  | | without | with |
+  |---|---|---|
+  | appends that `sendfile` missed after the writer's `fsync`; AIO alike | 30 of 30 | 0 of 30 |
+  | the same, while the reader's mount is paused | 3 of 3 | 3 of 3 |
+  | that `fsync`; and while the mount is paused | 15 ms; 0.25 s | 24 ms; 1.8 s |
+  | open, read and close of a cached file at the far site | 1 to 3 ms | 12 ms |
+
+  It was not kept. `TestStoresAndWritesKeepTheirOrderAmongBusyMappers` takes 54 s, and twice had not ended after 160 s. The likely reason, not traced, is that a mount
+  drops pages before it answers, and those may be locked until the saver's lease ends. It also moves every reader to the newest generation, and adds to the protocol.
+- **What cannot be had:** the kernel gave those 0 bytes while the mount's process was stopped, and nothing makes its size expire. So a save that ever stops waiting for a paused or
+  cut-off mount leaves the wrong answer, and one that never does lets any reader stop all writers for good.
+- **Left to try,** for mounts that are running and in reach: the same, but only for saves that make the file longer, and with an answer that waits for no page.
+  Raising the size may itself wait for the last one, and a page that was filled out with zeros has to go first ([L7](L7-the-kernels-size-and-pages.md)).
 - **Tests:** `TestX526...` in `test/posix`, marked as a known bug.

@@ -46,7 +46,15 @@ type Callbacks interface {
 type Target struct {
 	Ino  uint64
 	Name string
+	// Passed says that the change is only below it. Moving it would undo that, but two such changes cannot undo each other.
+	Passed bool
 }
+
+// wholeTree is the name in a Target for all that is below a directory.
+const wholeTree = "/"
+
+// maxPassed bounds the directories above a change that are among its targets.
+const maxPassed = 256
 
 // subject returns what covers the inode as it is. One with no name has none.
 func (n *inode) subject() (s wire.Subject, ok bool) {
@@ -178,14 +186,45 @@ func (c *call) recallFirst(before kv.Reader, req *wire.Request) error {
 // targets leaves out a directory whose inode is written only to count its subdirectories, or to name its holder.
 func (c *call) targets(req *wire.Request) (targets []Target) {
 	setsAttrs := req.GetSetAttr() != nil || req.GetSetXattr() != nil
+	var dirs []uint64
 	for key, value := range c.tx.Writes {
 		switch key[0] {
 		case entryTable:
-			targets = append(targets, Target{idOf(key), string(key[keyHead:])})
+			targets, dirs = append(targets, Target{Ino: idOf(key), Name: string(key[keyHead:])}), append(dirs, idOf(key))
+			if ino, kind, err := decodeEntry(value); err == nil && kind == typeDir && req.GetRename() != nil {
+				targets = append(targets, Target{Ino: ino, Name: wholeTree})
+			}
 		case inodeTable:
 			if n, err := decodeInode(idOf(key), value); setsAttrs || err != nil || !n.isDir() { // it fails if it is removed
 				targets = append(targets, Target{Ino: idOf(key)})
+				if err == nil {
+					dirs = append(dirs, n.parent)
+				}
 			}
+		}
+	}
+	if req.Delegated != nil { // nothing holds those off, so they could starve a move
+		return targets
+	}
+	if op := req.GetSetAttr(); op.GetChange() != nil && op.Change.Mtime != nil {
+		targets = append(targets, Target{Ino: op.File.GetIno(), Name: wholeTree})
+	}
+	return append(targets, c.passed(dirs)...)
+}
+
+// passed returns the targets for some directories and those above them.
+func (c *call) passed(dirs []uint64) (targets []Target) {
+	for _, ino := range dirs {
+		for len(targets) < maxPassed && !slices.ContainsFunc(targets, func(t Target) bool { return t.Ino == ino }) {
+			targets = append(targets, Target{ino, wholeTree, true})
+			if ino == wire.RootIno {
+				break
+			}
+			dir, err := loadInode(c.r, ino)
+			if err != nil {
+				break
+			}
+			ino = dir.parent
 		}
 	}
 	return targets

@@ -79,3 +79,23 @@ func TestAHoldCoversANewFileUntilItIsSaved(t *testing.T) {
 	late := &wire.Save{File: unsaved.Attr.Ref(), Change: &wire.AttrChange{Mode: new(uint32(0o666))}, IfCtime: &unsaved.Attr.Ctime}
 	ada.refused(wire.Overwritten, late)
 }
+
+type targetTable struct {
+	willingTable
+	targets []Target
+}
+
+func (w *targetTable) AdmitTargets(targets []Target) bool { w.targets = targets; return true }
+
+func TestX975AMoveOfADirectoryAndASaveBelowItShareATarget(t *testing.T) {
+	g := newGrid(t)
+	c, table := g.root, new(targetTable)
+	dir := c.create("d", typeDir|0o755).Attr.Ino
+	c.create("d/e", typeDir|0o755)
+	c.write("d/e/f", "first")
+	g.callbacks = table
+	c.ok(c.appendOf(c.ref("d/e/f"), nil, "later"))
+	equal(t, "whether the save passes it", slices.Contains(table.targets, Target{dir, wholeTree, true}), true)
+	c.ok(c.renameOf("d", "old"))
+	equal(t, "whether the move has it", slices.Contains(table.targets, Target{Ino: dir, Name: wholeTree}), true)
+}

@@ -49,7 +49,11 @@ type turn struct {
 	needs, until time.Duration
 }
 
+// keyOf is the same whether a target is changed or passed.
+func keyOf(t namespace.Target) namespace.Target { return namespace.Target{Ino: t.Ino, Name: t.Name} }
+
 func (o *overtaken) last(t namespace.Target) lastChanges {
+	t = keyOf(t)
 	if l, ok := o.recent[t]; ok {
 		return l
 	}
@@ -64,7 +68,9 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 	if echo := j.from.lastEcho(); echo != 0 && !j.delegated && !j.leased {
 		var needs time.Duration
 		for _, t := range targets {
-			needs = max(needs, o.last(t).apartFrom(j.from.Number))
+			if !t.Passed {
+				needs = max(needs, o.last(t).apartFrom(j.from.Number))
+			}
 		}
 		if needs > echo {
 			o.awaitEcho(&turn{job: j, targets: targets, needs: needs, until: now + holdOffFor})
@@ -75,7 +81,7 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 		o.older, o.recent, o.recentSince = o.recent, map[namespace.Target]lastChanges{}, now
 	}
 	for _, t := range targets {
-		o.recent[t] = lastChanges{by: j.from.Number, at: now, otherAt: o.last(t).apartFrom(j.from.Number)}
+		o.recent[keyOf(t)] = lastChanges{by: j.from.Number, at: now, otherAt: o.last(t).apartFrom(j.from.Number)}
 	}
 	return true
 }
@@ -91,7 +97,10 @@ func (o *overtaken) holdsOff(now time.Duration, j *job, targets []namespace.Targ
 }
 
 func (o *overtaken) isHeld(now time.Duration, targets []namespace.Target) bool {
-	return slices.ContainsFunc(targets, func(t namespace.Target) bool { return o.holders[t] != nil && now < o.holders[t].until })
+	return slices.ContainsFunc(targets, func(t namespace.Target) bool {
+		holder := o.holders[keyOf(t)]
+		return holder != nil && now < holder.until
+	})
 }
 
 func (o *overtaken) awaitEcho(w *turn) {
@@ -99,7 +108,9 @@ func (o *overtaken) awaitEcho(w *turn) {
 		o.holders = map[namespace.Target]*turn{}
 	}
 	for _, t := range w.targets {
-		o.holders[t] = w
+		if !t.Passed {
+			o.holders[t] = w
+		}
 	}
 	o.waiting = append(o.waiting, w)
 	w.job.from.askForEcho(o.echoed)

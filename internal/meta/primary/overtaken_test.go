@@ -49,3 +49,14 @@ func TestX381ASilentClientHoldsOthersOffOnlyForAMoment(t *testing.T) {
 		t.Error("the silent client's change is not let go, to be turned away")
 	}
 }
+
+func TestX975OnlyTheMoveOfADirectoryIsOvertakenByWhatIsBelowIt(t *testing.T) {
+	o, now, far, near := overtake(t)
+	below := []namespace.Target{{Ino: 3, Name: "/", Passed: true}}
+	if !o.admit(now, near, below) || !o.admit(now, far, below) {
+		t.Error("two changes below one directory wait for each other")
+	}
+	if o.admit(now, far, []namespace.Target{{Ino: 3, Name: "/"}}) || o.admit(now, near, below) {
+		t.Error("its move does not wait for an echo, or hold the others off")
+	}
+}

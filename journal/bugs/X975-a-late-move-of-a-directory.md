@@ -1,0 +1,9 @@
+# X975. A killed mount's move of a directory undid a later save inside it
+
+- **Found by** a tester of [X381](X380-a-change-on-its-way.md)'s fix.
+- **Showed:** `mv d old` was held on its path, and its mount killed. Another saved `d/f`, and the move was then made.
+- **Cause:** the two changes had no inode or name in common.
+- **Fix:** each change notes the directories above it. Moving one of those, or setting its time, then needs a newer echo.
+- **Cost:** the primary reads those directories for each change, up to 256. Such a move takes one more round trip if others are working below, and they wait for it.
+  Changes that are written behind note none, as nothing could hold them off.
+- **Tests:** `TestX975...` in `meta/namespace` and `meta/primary`.

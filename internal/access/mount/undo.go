@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -53,12 +54,32 @@ func (k *kernelCache) mayUndoTo(size uint64) bool {
 	return k.undoable.has(size)
 }
 
-// expectTruncation clears the earlier sizes of suspicion. The kernel asks for a file's capabilities
-// before a program's truncation, and not before its own.
-func (k *kernelCache) expectTruncation() {
+// undoArrives is how long the kernel is given, from when it chose the size, to bring its own truncation here.
+const undoArrives = 100 * time.Millisecond
+
+// noteCapabilityQuestion is for the question that the kernel asks before a program's truncation, and not before its own.
+// It asks only for the length. So may a program, at any time, so one that cannot be seen waits for what may be on its way.
+func (c *call) noteCapabilityQuestion(n *node) {
+	n.cache.expectTruncation(func() {
+		if c.systemCall() == unknownCall {
+			c.stepAside()
+			time.Sleep(undoArrives)
+		}
+	})
+}
+
+// expectTruncation clears the sizes before the present one of suspicion, once settle has returned.
+func (k *kernelCache) expectTruncation(settle func()) {
 	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.undoable = exactly(k.likely)
+	present := exactly(k.likely)
+	earlier := k.undoable != present
+	k.mu.Unlock()
+	if earlier {
+		settle()
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.undoable = present.or(exactly(k.likely))
+	}
 }
 
 // mayUndoWrite reports whether a plain truncation through the file may be of that kind.

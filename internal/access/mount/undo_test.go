@@ -32,8 +32,23 @@ func TestX552AStatDoesNotHideTheSizeThatAnUndoMayHave(t *testing.T) {
 	if !k.mayUndoTo(100) {
 		t.Error("a truncation that a stat has overtaken passes for real")
 	}
-	k.expectTruncation()
+	k.expectTruncation(func() {})
 	if k.mayUndoTo(100) {
 		t.Error("a program's truncation after a stat is suspected")
+	}
+}
+
+func TestX976AProgramsQuestionClearsNoSizeThatMayBeOnItsWay(t *testing.T) {
+	var k kernelCache
+	k.toldLocked(100)
+	k.toldLocked(200)
+	k.expectTruncation(func() {
+		if !k.mayUndoTo(100) {
+			t.Error("a truncation that was on its way passes for real")
+		}
+		k.toldLocked(300)
+	})
+	if k.mayUndoTo(100) || !k.mayUndoTo(200) {
+		t.Error("just the sizes from before the question should be cleared")
 	}
 }

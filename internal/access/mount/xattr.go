@@ -28,7 +28,11 @@ const capabilityXattr = "security.capability"
 
 func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if name == capabilityXattr {
-		fs.nodes.get(in.NodeId).cache.expectTruncation()
+		if len(dest) == 0 {
+			c := fs.begin(cancel, in, untilCtrlC)
+			defer c.end()
+			c.noteCapabilityQuestion(fs.nodes.get(in.NodeId))
+		}
 		return 0, fuse.ENODATA
 	}
 	if name == agent.SocketXattr {

@@ -369,6 +369,14 @@ func (n *Injector) undo(ctx context.Context) error {
 
 // Mend undoes every fault, and waits until each file is back at both sites.
 func (n *Injector) Mend() {
+	n.endFaults()
+	n.restartClients(n.killable)
+	n.sleep(n.settle)
+	n.AwaitHealth()
+}
+
+// endFaults is the Step of undo. It fails if a process has crashed, which starting it would hide.
+func (n *Injector) endFaults() {
 	n.Step("mend", func() error {
 		state, err := n.cluster.State(n.ctx)
 		if err != nil {
@@ -381,9 +389,6 @@ func (n *Injector) Mend() {
 		}
 		return n.undo(n.ctx)
 	})
-	n.restartClients(n.killable)
-	n.sleep(n.settle)
-	n.AwaitHealth()
 }
 
 // AwaitHealth waits until every node is up, and every copy has been made.

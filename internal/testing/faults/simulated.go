@@ -262,16 +262,24 @@ func soleSitePromoted(n *Injector) {
 	n.Do(lab.Wipe, witness)
 	n.Do(lab.Start, witness)
 	n.awaitMode(status.ReadOnly)
-	n.Step("promote "+sole, func() error {
-		plan, err := status.PlanPromotion(n.ctx, n.grid, n.router, sole, lost)
+	n.promote(sole)
+	n.goesOn(status.SingleSite)
+	n.Do(lab.Start, lost)
+	n.goesOn(status.TwoSite)
+	n.releaseOrphans()
+}
+
+func (n *Injector) promote(site string) {
+	n.Step("promote "+site, func() error {
+		plan, err := status.PlanPromotion(n.ctx, n.grid, n.router, site, n.other(site))
 		if err == nil {
 			_, err = plan.Force(n.ctx, n.router)
 		}
 		return err
 	})
-	n.goesOn(status.SingleSite)
-	n.Do(lab.Start, lost)
-	n.goesOn(status.TwoSite)
+}
+
+func (n *Injector) releaseOrphans() {
 	for site, name := range n.grid.Sites {
 		n.Await("release "+name, func() error {
 			_, err := n.upkeep(n.ctx, &wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{Site: uint32(site)}}})
@@ -294,10 +302,11 @@ func disaster(n *Injector) {
 		}
 		n.Do(lab.Start, site)
 	}}
+	witnessWiped := false
 	troubles := []func(){
 		func() { n.Do(n.killOrPause(), other) },
 		func() { n.cutOff(other) },
-		func() { n.Do(lab.Wipe, witness); n.Do(lab.Start, witness) },
+		func() { n.Do(lab.Wipe, witness); n.Do(lab.Start, witness); witnessWiped = true },
 		func() { n.restart(n.pick(witness, other, n.pick(n.nodes(config.RoleMeta, other)...))) },
 		n.anyCut,
 	}
@@ -310,6 +319,28 @@ func disaster(n *Injector) {
 		step()
 	}
 	n.wait(0, 10*time.Second)
+	if witnessWiped {
+		n.promoteIfThreeAreEmpty(other)
+	}
+}
+
+// promoteIfThreeAreEmpty ends the faults, and stands in for the operator whom three empty voters wait for.
+// After anything less, the grid must recover by itself.
+func (n *Injector) promoteIfThreeAreEmpty(survivor string) {
+	n.endFaults()
+	n.sleep(n.settle + 10*time.Second) // for each voter that can catch up to do so
+	reply, _ := n.router.Ask(n.ctx, n.nodes(config.RoleMeta, survivor)[0], &wire.Request{Op: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}})
+	empty := 0
+	for _, voter := range reply.GetStatus().GetVoters() {
+		if voter.GetBlank() {
+			empty++
+		}
+	}
+	if empty >= 3 {
+		n.promote(survivor)
+		n.awaitMode(status.TwoSite)
+		n.releaseOrphans()
+	}
 }
 
 // chaos draws a few kinds of step, and takes them in any order and at any pace. It destroys no

@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 const (
@@ -228,6 +229,19 @@ func TestX974AReaderKeepsItsPinsWhenItsReportIsNoLongerAwaited(t *testing.T) {
 		waived := r.Pins(replaced(r.hers))
 		if r.failOver(); !waived || !r.Pins(replaced(r.hers)) {
 			t.Error("its file is not pinned, or the record of that is gone")
+		}
+	})
+}
+
+// It has opened the other file since its last report, and nothing but a later one could say that it has not.
+func TestX977AReaderThatFallsSilentMayHaveOpenedAnotherFile(t *testing.T) {
+	knownbug.Open(t, "X977")
+	synctest.Test(t, func(t *testing.T) {
+		r := newQuotaRig(t)
+		r.Keep(r.session, []*wire.Hold{{Ino: r.hers, Pinned: true}})
+		time.Sleep(r.tuning.SessionTimeout)
+		if r.doChores(); !r.Pins(replaced(r.mallorys)) {
+			t.Error("that file's stores can be removed")
 		}
 	})
 }

@@ -31,6 +31,9 @@ func (v *Voter) recover(now time.Duration) {
 	if !v.enough(told, recovering, blank) && !(forced && told.Count() >= majority-1) {
 		return
 	}
+	if !forced && v.Latest().Epoch == 0 && !v.gridIsNew() {
+		return
+	}
 	// The others may look caught up only because they have been excused.
 	if forced && (told.With(v.ID) != everyone || v.forgotten(blank)) {
 		v.excuse = &excuse{forcedEpoch: v.Latest().ForcedEpoch, blank: v.Blank()}
@@ -83,6 +86,22 @@ func (v *Voter) forgotten(blank Set) bool {
 	m := v.Committed()
 	restored := m.Choice.GetEpoch() == m.Epoch && m.ForcedEpoch != m.Epoch && InSync(m).Count() == 1
 	return m.Epoch != 0 && !restored && v.withOwn(blank).IsMajority()
+}
+
+// gridIsNew reports whether voters that know of no epoch may begin the first. One that has no word
+// from the stores goes by a server that has caught up, so that all start together.
+func (v *Voter) gridIsNew() bool {
+	if v.Past != nil {
+		if past := v.Past(); past != PastUnknown {
+			return past == NoPast
+		}
+	}
+	for member := range Servers.Without(v.ID).All() {
+		if g := v.peers[member].gossip; g != nil && !g.Recovering {
+			return true
+		}
+	}
+	return false
 }
 
 // soleSite returns the witness and the servers of the site that is on record as the only one in sync, if one is.

@@ -27,8 +27,20 @@ type Config struct {
 	Saved *wire.MembershipLog
 	// Journal describes this server's journal to the others. The witness has none.
 	Journal func() *wire.JournalState
-	Log     *slog.Logger
+	// Past returns what the stores say of the grid's past. The witness cannot ask them, and has none.
+	Past func() Past
+	Log  *slog.Logger
 }
+
+// Past is the stores' word on whether the grid has ever had a primary. To the voters, a new
+// grid looks just like one in which they have all lost their disks.
+type Past int32
+
+const (
+	PastUnknown Past = iota // they have yet to be asked
+	NoPast                  // none that answers has seen an epoch
+	SomePast
+)
 
 // A Voter is one server's part, or the witness's, in the membership. Its methods take the time on a
 // monotonic clock that is above zero, and are for one caller at a time.

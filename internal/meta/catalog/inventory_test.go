@@ -163,3 +163,15 @@ func TestASaveOrAnOpenNeverLooksAtEveryBlobOfALargeFile(t *testing.T) {
 	})
 	try("after a survey during which a copy rotted", wire.NeedsRepair)
 }
+
+func TestX951ANewCatalogRefusesAStoreThatHasBeenInUse(t *testing.T) {
+	tx := kv.NewDraft(&kv.Memory{})
+	used := &wire.RegisterStore{Boot: 1, Stamp: 1, LastSerial: 1<<wire.IncarnationShift + 5}
+	if _, err := Register(tx, "used", 0, used); wire.KindOf(err) != wire.NotPermitted {
+		t.Errorf("registering gave %v", err)
+	}
+	KeepOrphans(tx, 0) // as a restore does
+	if _, err := Register(tx, "used", 0, used); err != nil {
+		t.Errorf("after a restore it gave %v", err)
+	}
+}

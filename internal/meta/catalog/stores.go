@@ -246,6 +246,9 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 		return nil, wire.Errorf(wire.NotPermitted, "store %s was removed from the grid; `twinfs node add` takes it back", name)
 	case s.Site != site || site < 0 || site > 1:
 		return nil, wire.Errorf(wire.Invalid, "store %s cannot move to site %d", name, site)
+	case s.ID == 1 && s.Incarnation == 0 && onDisk > 0 && !Kept(tx, site):
+		// The voters have all lost their disks, and began a new grid while the stores were away.
+		return nil, wire.Errorf(wire.NotPermitted, "store %s has been in use, but the metadata is new; put the voters' disks back, or restore a backup", name)
 	case max(s.Incarnation, onDisk) >= 1<<(63-wire.IncarnationShift):
 		return nil, wire.Errorf(wire.OverLimit, "store %s has run out of serials; give it a new name", name)
 	}

@@ -181,6 +181,16 @@ func (w *World) upload(from membership.ID, sites wire.Sites, name catalog.BlobNa
 	return receipts
 }
 
+// past is what the stores that are running say of the grid's past.
+func (w *World) past() membership.Past {
+	for _, s := range w.stores {
+		if s != nil && s.boot != 0 && s.epoch != 0 {
+			return membership.SomePast
+		}
+	}
+	return membership.NoPast
+}
+
 func (w *World) eachStore(what string, indexes []int, do func(*store)) {
 	for _, i := range indexes {
 		w.notef("%s %s", what, w.stores[i].name())

@@ -113,7 +113,7 @@ func (s *server) registerTools() {
 
 func (s *server) ambiguous(epoch uint64) (yes bool) {
 	s.driver.step(func(r *replication.Replica, _ time.Duration) {
-		yes = replication.Ambiguous(r.Membership(), epoch)
+		yes = r.Ambiguous(epoch)
 	})
 	return yes
 }

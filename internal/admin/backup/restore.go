@@ -35,8 +35,6 @@ import (
 const (
 	// epochLead is by how much a restore moves the epoch on from the backup's or the stores', if the clock is behind that.
 	epochLead = 1_000_000
-	// termsPerEpoch turns that epoch into a Raft term that no lost voter has reached.
-	termsPerEpoch = 1 << 20
 	// maxStoresEpoch keeps a store that lies from using up the terms. The clock reaches it in 2109.
 	maxStoresEpoch = 1 << 42
 	userSpread     = 1 << 26
@@ -193,7 +191,7 @@ func skipNumbers(tx kv.Txn, age time.Duration) {
 
 func soleMembership(holder *voter.Process, epoch uint64) *wire.MembershipLog {
 	event := &wire.Event{Time: time.Now().UnixNano(), Epoch: epoch, Reason: "an operator restored a backup on " + holder.Node.Name}
-	term := epoch * termsPerEpoch
+	term := membership.TermOf(epoch)
 	return &wire.MembershipLog{Term: term, Base: &wire.MembershipEntry{Term: term, Index: term, Membership: &wire.Membership{
 		Version: term, Epoch: epoch, Primary: uint32(holder.ID), InSync: uint32(membership.Set(0).With(holder.ID)),
 		Events: []*wire.Event{event}, Choice: &wire.Choice{Epoch: epoch},

@@ -100,6 +100,8 @@ func (v *Voter) compareHistories(g *wire.Gossip) {
 	order := g.LastEntry.Compare(v.log.last())
 	if theirs != nil && (order >= 0 && omits(theirs, ours) || order <= 0 && omits(ours, theirs)) {
 		v.noteConflict(&wire.Conflict{FromEpoch: lastSharedEpoch(ours, theirs) + 1, ThroughEpoch: max(ours.Epoch, theirs.Epoch)})
+	} else if theirs != nil && order >= 0 && reuses(theirs, ours) {
+		v.noteConflict(&wire.Conflict{FromEpoch: lastSharedEpoch(ours, theirs) + 1, ThroughEpoch: ours.Epoch})
 	}
 }
 
@@ -116,6 +118,23 @@ func omits(newer, older *wire.History) bool {
 	// One process makes all of an epoch's memberships, so those of one epoch and version are the same.
 	a, b := epochOf(newer, older.Committed), epochOf(older, older.Committed)
 	return a != nil && b != nil && !a.EqualVT(b)
+}
+
+// reuses reports whether a history that overrules another has given the number of one of that one's
+// epochs to an epoch of its own. The conflict is over as soon as the choice is learned, but it is
+// noted all the same, since the journals cannot show it: see Contested.
+func reuses(newer, older *wire.History) bool {
+	return newer.Overrules > older.Epoch && slices.ContainsFunc(older.Lineage, func(lost *wire.EpochStart) bool {
+		return lost.GetVersion() <= older.Committed && slices.ContainsFunc(newer.Lineage, func(kept *wire.EpochStart) bool {
+			return kept.GetEpoch() == lost.GetEpoch() && !kept.EqualVT(lost)
+		})
+	})
+}
+
+// Contested reports whether an epoch is part of the last conflict that this voter heard of, and that is over.
+func (v *Voter) Contested(epoch uint64) bool {
+	c := v.conflict
+	return c != nil && v.resolved(c) && c.FromEpoch <= epoch && epoch <= c.ThroughEpoch
 }
 
 // epochOf returns the epoch that a version belongs to, or nil if that has been forgotten.

@@ -159,18 +159,30 @@ func (s Set) IsMajority() bool { return s.Count() >= majority }
 // entries prevail over any that only the lost voters know of.
 const forcedTerms = 1 << 20
 
+// TermOf turns an epoch that was taken from the clock into a term that no lost voter has reached.
+func TermOf(epoch uint64) uint64 { return epoch * forcedTerms }
+
 // Force sets aside, for this voter and those who hear it, the guards against old
 // disks, so that an operator can promote a site that may be stale. A majority
 // must still agree, and any lease must still run out.
-func (v *Voter) Force(on bool) {
-	if on && !v.forcing {
-		v.log.raiseTerm(v.log.term + forcedTerms)
+//
+// A lost voter may remember a restore or a promotion that these have forgotten, so the
+// term also passes that of clockEpoch, which is the time in milliseconds.
+func (v *Voter) Force(clockEpoch uint64) {
+	if !v.forcing {
+		v.log.raiseTerm(max(v.log.term+forcedTerms, TermOf(clockEpoch)))
 		v.raft = nil
 		if !v.Recovering() {
 			v.save()
 		}
 	}
-	v.forcing = on
+	v.forcing = true
+	v.tellAll()
+}
+
+// EndForce undoes Force, but for the term.
+func (v *Voter) EndForce() {
+	v.forcing = false
 	v.tellAll()
 }
 

@@ -98,6 +98,18 @@ func TestX421TheWitnessIsHeardInAGridThatWasRestored(t *testing.T) {
 	}
 }
 
+// The voters that are promoting have never heard of the restore, but one that is away has.
+func TestX954APromotionOutranksARestoreThatTheVotersHaveForgotten(t *testing.T) {
+	restored := uint64(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+	v, err := New(Config{Boot: 1, Log: slog.New(slog.DiscardHandler)}, nowhere{}, time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v.Force(restored + 1000); v.log.term <= TermOf(restored) {
+		t.Errorf("its term is %d, and the restore's %d", v.log.term, TermOf(restored))
+	}
+}
+
 type nowhere struct{}
 
 func (nowhere) Send(ID, *wire.PeerMessage)         {}

@@ -145,11 +145,16 @@ func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 // forcedEpoch returns the epoch for a forced promotion. The voters may have lost all record of an earlier
 // one, which clients and stores remember. So it is no lower than the time in milliseconds, like a restore's.
 func forcedEpoch(known uint64, now time.Time) uint64 {
-	epoch := known + 2*forcedEpochs
-	if clock := now.UnixMilli(); clock > 0 && clock < maxClockEpoch {
-		epoch = max(epoch, uint64(clock))
-	}
+	epoch := max(known+2*forcedEpochs, clockEpoch(now))
 	return epoch - epoch%forcedEpochs
+}
+
+// clockEpoch returns the time in milliseconds, or zero if the clock is wild.
+func clockEpoch(now time.Time) uint64 {
+	if clock := now.UnixMilli(); clock > 0 && clock < maxClockEpoch {
+		return uint64(clock)
+	}
+	return 0
 }
 
 // unfit says why this server may not become primary, or is empty if it may.
@@ -324,7 +329,7 @@ func (r *Replica) beginForce(now time.Duration) error {
 		blind = blind || g.GetBlank()
 	}
 	r.candidacy.forceUntil, r.candidacy.forcedBlind = now+forceFor, blind
-	r.voter.Force(true)
+	r.voter.Force(clockEpoch(r.host.WallTime()))
 	return nil
 }
 
@@ -349,7 +354,7 @@ func ForcedSince(r *wire.Membership, epoch uint64) uint64 {
 
 func (r *Replica) endForce() {
 	r.candidacy.forceUntil = 0
-	r.voter.Force(false)
+	r.voter.EndForce()
 }
 
 // Retire prepares for a shutdown: the server hands over if it is primary, does not

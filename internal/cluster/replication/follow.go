@@ -118,7 +118,7 @@ func (r *Replica) continuesJournal(now time.Duration, m *wire.Append) bool {
 	switch {
 	case f.restoring:
 		// The journal is the import's. Restored will answer.
-	case r.journal.Whole() && Ambiguous(r.Membership(), r.last().Epoch):
+	case r.journal.Whole() && r.Ambiguous(r.last().Epoch):
 		// Comparing it with the primary's could take it for a prefix, and splice the two. One
 		// that is not whole was emptied since, and is being filled with the chosen history.
 		r.err = ErrDiverged

@@ -34,7 +34,9 @@ func CommonPrefix(a []*wire.Position, lastA uint64, b []*wire.Position, lastB ui
 // Ambiguous reports whether a journal may have had, under the given number, an epoch of its own
 // that is not the grid's. After a conflict that is so at either site, since a server may have
 // followed either history. The one that was promoted has a later epoch before it follows anyone.
-func Ambiguous(r *wire.Membership, epoch uint64) bool {
-	c := r.GetChoice()
-	return c.GetAmbiguousFrom() != 0 && c.AmbiguousFrom <= epoch && epoch < c.Epoch
+//
+// If the operator chose before the two histories met, only those who hold the other one know of the conflict.
+func (r *Replica) Ambiguous(epoch uint64) bool {
+	c := r.Membership().GetChoice()
+	return r.voter.Contested(epoch) || c.GetAmbiguousFrom() != 0 && c.AmbiguousFrom <= epoch && epoch < c.Epoch
 }

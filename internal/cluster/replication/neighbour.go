@@ -44,7 +44,7 @@ func (r *Replica) reviewNeighbour(now time.Duration) {
 	switch {
 	case common == 0 || common == g.Journal.Committed:
 		return // it has nothing to add to this journal
-	case common < r.journal.Committed() || r.givenUp(common+1) || Ambiguous(r.Membership(), r.last().Epoch):
+	case common < r.journal.Committed() || r.givenUp(common+1) || r.Ambiguous(r.last().Epoch):
 		return // their histories may differ, and only a primary may settle that
 	}
 	// The import drops what is not marked as committed, and may then fail.
@@ -85,7 +85,7 @@ func (r *Replica) takeTail(tail *wire.Tail) {
 	r.tail = nil
 	seq, committed := r.lastSeq(), r.Membership()
 	if len(tail.Records) == 0 || r.firstMalformed(seq, tail.Records, r.voter.Latest().Epoch) != 0 ||
-		tail.Records[0].Epoch < committed.ForcedEpoch || Ambiguous(committed, tail.Prev.GetEpoch()) {
+		tail.Records[0].Epoch < committed.ForcedEpoch || r.Ambiguous(tail.Prev.GetEpoch()) {
 		return
 	}
 	r.journal.Append(tail.Records)

@@ -220,6 +220,33 @@ func TestX950ThePromotedServersNeighbourGivesUpTheOtherHistory(t *testing.T) {
 	})
 }
 
+// The histories have not met when Southmere is promoted, so the promotion says nothing of a conflict.
+func TestX953AHistoryThatWasOverruledUnseenIsNotSpliced(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(N1, N2)
+		s.saves(south, site, southOnly)
+		s.Kill(S1, S2, W)
+		s.Backup(S1, S2, W)
+		s.Start(all...)
+		s.recovers()
+		s.Kill(all...)
+		s.referee.amnesia = true
+		s.RollBack(S1, S2, W)
+		s.Start(S1, S2, W)
+		s.expect(s.writesWithin(site), "a second history")
+		s.expect(s.Until(20*site, func() bool { return s.nodes[S1].disk.end() > s.nodes[N1].disk.end() }), "it to be the longer")
+		s.Wipe(W)
+		s.Start(W)
+		s.staysReadOnly()
+		s.expect(s.Force(S1) == nil, "the operator's order to be taken")
+		s.expect(s.writesWithin(2*site), "a primary")
+		chosen := s.journals()[S1]
+		s.Start(N1, N2)
+		s.expect(s.Until(4*site, s.Healthy), "Northgate to rejoin")
+		s.expect(startsWith(s.journals()[N1], chosen) && startsWith(s.journals()[N2], chosen), "it to have the chosen history")
+	})
+}
+
 // The memberships agree here: only the journals show that the sole site has gone back in time.
 func TestCommitsThatOnlyAJoinerHasStopTheGrid(t *testing.T) {
 	tell(t, func(s story) {

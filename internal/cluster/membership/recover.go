@@ -85,7 +85,22 @@ func (v *Voter) withOwn(blank Set) Set {
 func (v *Voter) forgotten(blank Set) bool {
 	m := v.Committed()
 	restored := m.Choice.GetEpoch() == m.Epoch && m.ForcedEpoch != m.Epoch && InSync(m).Count() == 1
+	if v.witnessMayBeBlank() {
+		blank = blank.With(Witness)
+	}
 	return m.Epoch != 0 && !restored && v.withOwn(blank).IsMajority()
+}
+
+// witnessMayBeBlank reports whether the witness is release 0.1.0's, which stops saying that its disk was
+// empty once it has heard the others, whatever they know. Beside a primary there is nothing left to guard.
+func (v *Voter) witnessMayBeBlank() bool {
+	for member := range Servers.All() {
+		if v.peers[member].gossip.GetAsks() != 0 {
+			return false
+		}
+	}
+	g := v.peers[Witness].gossip
+	return g != nil && g.Witnessed == nil
 }
 
 // gridIsNew reports whether voters that know of no epoch may begin the first. One that has no word

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // Package sim tests the voters together. These tests are of one voter's rules.
@@ -107,6 +108,39 @@ func TestX954APromotionOutranksARestoreThatTheVotersHaveForgotten(t *testing.T) 
 	}
 	if v.Force(restored + 1000); v.log.term <= TermOf(restored) {
 		t.Errorf("its term is %d, and the restore's %d", v.log.term, TermOf(restored))
+	}
+}
+
+// besideAnOldWitness returns Southmere's first server, which hears two empty ones at Northgate, and release 0.1.0's witness.
+func besideAnOldWitness() *Voter {
+	v := &Voter{Config: Config{ID: 2}}
+	v.log.base = &wire.MembershipEntry{Membership: &wire.Membership{Epoch: 1, InSync: uint32(Servers)}}
+	for member := range AtSite(0).All() {
+		v.peers[member].gossip = &wire.Gossip{Recovering: true, Blank: true}
+	}
+	v.peers[3].gossip, v.peers[Witness].gossip = &wire.Gossip{}, &wire.Gossip{}
+	return v
+}
+
+func TestX955AnOldWitnessDoesNotHideAThirdEmptyDisk(t *testing.T) {
+	v := besideAnOldWitness()
+	enough := func() bool { return v.enough(everyone.Without(v.ID), Servers.Without(v.ID), AtSite(0)) }
+	if enough() {
+		t.Error("it catches up")
+	}
+	if v.peers[3].gossip.Asks = 1; !enough() {
+		t.Error("it does not catch up beside a primary")
+	}
+	if v.peers[3].gossip.Asks, v.peers[Witness].gossip.Witnessed = 0, new(wire.Position); !enough() {
+		t.Error("it does not catch up beside a witness of this release")
+	}
+}
+
+func TestX956ASiteThatRanOnElectsNobodyWithAnOldWitnessBesideTwoEmptyDisks(t *testing.T) {
+	knownbug.Open(t, "X956")
+	v := besideAnOldWitness()
+	if v.trust = caughtUp; v.mayElect(3) {
+		t.Error("it would help to elect its neighbour")
 	}
 }
 

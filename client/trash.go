@@ -266,7 +266,7 @@ func (r *restoration) begin(ctx context.Context, d *Dir, name string, top Trashe
 			return err
 		}
 		if err = r.tree(ctx, dir, string(last), top); !errors.Is(err, wire.Exists) {
-			r.leaveStranded()
+			r.leaveStranded(ctx, dir)
 			return err
 		}
 		parents := r.outermost()
@@ -363,9 +363,13 @@ func (r *restoration) inPlace(ctx context.Context, top *Dir, parent uint64, wher
 }
 
 // leaveStranded accounts for what is below a restored tree, in directories that are not in the trash to be restored.
-func (r *restoration) leaveStranded() {
-	for parent := range r.outermost() {
-		if !r.dirs[parent] {
+func (r *restoration) leaveStranded(ctx context.Context, from *Dir) {
+	for parent, where := range r.outermost() {
+		if r.dirs[parent] {
+			continue
+		}
+		// A directory that has the path now is no part of the tree that was deleted.
+		if at, err := from.walk(ctx, where, false); err != nil || at.ref.Ino != parent {
 			r.left.Add(r.countBelow(parent))
 			r.incomplete.Store(new(r.stranded(parent)))
 		}

@@ -164,3 +164,12 @@ func TestX917ARestoreSaysWhatItLeftBelowADirectoryThatHadNoTrash(t *testing.T) {
 	g.Run("mkdir", "/p/scratch")
 	g.Run("trash", "restore", "/p/scratch/kept")
 }
+
+func TestX981AnOldTreeIsRestoredBesideANewOneWithoutComplaint(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
+	for _, line := range []string{"mkdir /p", "trash on /p", "mkdir -p /p/d/a", "rm -r /p/d", "mkdir -p /p/d/b", "rm -r /p/d/b", "trash restore /p/d /p/old", "stat /p/old/a"} {
+		g.Run(strings.Fields(line)...)
+	}
+}

@@ -130,9 +130,8 @@ func TestX563AnUnseenOpenAfterAnotherMachinesRenameSharesMappedPages(t *testing.
 	}
 }
 
-func TestX972TwoNodesOfADirectoryAreNotBothLocked(t *testing.T) {
-	gridtest.Long(t)
-	t.Parallel()
+// twoNodesOfADirectory returns handles that are like working directories, from before and after another machine renamed one to "new".
+func twoNodesOfADirectory(t *testing.T) (mount string, first, second int) {
 	_, north, mount := startWithMountInContainer(t)
 	succeed(t, north.Mkdir(t.Context(), "old", 0o755))
 	handle := func(name string) int { // like a working directory, it is no open
@@ -141,10 +140,17 @@ func TestX972TwoNodesOfADirectoryAreNotBothLocked(t *testing.T) {
 		t.Cleanup(func() { unix.Close(fd) })
 		return fd
 	}
-	first := handle("old")
+	first = handle("old")
 	succeed(t, north.Rename(t.Context(), "old", "new"))
+	return mount, first, handle("new")
+}
+
+func TestX972TwoNodesOfADirectoryAreNotBothLocked(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	_, first, second := twoNodesOfADirectory(t)
 	winners := 0
-	for _, at := range []int{handle("new"), first} {
+	for _, at := range []int{second, first} {
 		if fd, err := unix.Openat(at, ".", unix.O_CLOEXEC, 0); err == nil {
 			defer unix.Close(fd)
 			if unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) == nil {
@@ -154,6 +160,21 @@ func TestX972TwoNodesOfADirectoryAreNotBothLocked(t *testing.T) {
 	}
 	if winners != 1 {
 		t.Errorf("%d have the lock", winners)
+	}
+}
+
+func TestX980ADirectoryCanBeListedByNameWhicheverNodeIsOpen(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	mount, first, second := twoNodesOfADirectory(t)
+	for _, at := range []int{first, second} {
+		var fd int
+		gridtest.Eventually(t, "the other's close to reach the mount", func() (err error) {
+			fd, err = unix.Openat(at, ".", unix.O_CLOEXEC, 0)
+			return err
+		})
+		_, err := os.ReadDir(mount + "/new")
+		succeed(t, errors.Join(err, unix.Close(fd)))
 	}
 }
 

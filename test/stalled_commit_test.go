@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -105,5 +106,23 @@ func TestX909ALiveClientKeepsItsLocksWhileCommitsStandStill(t *testing.T) {
 	defer other.Close()
 	if err := syscall.Flock(int(other.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != syscall.EWOULDBLOCK {
 		t.Errorf("another mount's try at the lock gave %v", err)
+	}
+}
+
+func TestX978AClosedFileCanBeReadByACommandWhileEveryMetadataDiskHangs(t *testing.T) {
+	knownbug.Open(t, "X978")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=9ms")
+	local := filepath.Join(t.TempDir(), "f")
+	succeed(t, os.WriteFile(local, noise(1<<20), 0o644))
+	g.Run("cp", local, "twinfs:/f")
+	time.Sleep(5 * time.Second) // for the journal to fall idle
+	metas := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2"}
+	g.BreakDisk(faultfs.Hang, metas...)
+	defer g.MendDisk(metas...)
+	time.Sleep(3 * time.Second)
+	if _, err := g.Try("cat", "/f"); err != nil {
+		t.Error(err)
 	}
 }

@@ -96,12 +96,10 @@ func (c *call) refuseSecondNode(n *node) fuse.Status {
 	if rival != nil && (rival.streams.Load() == 0 || n.streams.Load() > 0) {
 		return fuse.OK
 	}
-	usual := n.apartFrom.Swap(nil)
-	switch {
-	case usual == nil && rival == nil:
+	if usual := n.apartFrom.Swap(nil); rival != nil {
+		c.fs.places.replace(n, rival) // or later look-ups would find this one again
+	} else if usual == nil {
 		return fuse.OK
-	case usual != nil && rival != nil:
-		c.fs.places.replace(n, usual) // or later look-ups would find this one again
 	}
 	c.fs.sightings.forget(c.thread())
 	return c.lookStatus(errPathChanged)

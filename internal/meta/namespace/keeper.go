@@ -58,12 +58,7 @@ func (c *call) projectsOf(n *inode) (projects []uint64, err error) {
 	if add(n.project); n.links < 2 || c.shadow != nil {
 		return projects, nil
 	}
-	dirs := []uint64{n.parent}
-	c.r.Scan(key(aliasTable, n.ino, nil), key(aliasTable, n.ino+1, nil), func(key, _ []byte) bool {
-		dirs = append(dirs, binary.BigEndian.Uint64(key[keyHead:]))
-		return true
-	})
-	for _, ino := range slices.Compact(dirs) {
+	for _, ino := range c.dirsOf(n) {
 		dir, err := loadInode(c.r, ino)
 		if err != nil {
 			return nil, err
@@ -71,4 +66,16 @@ func (c *call) projectsOf(n *inode) (projects []uint64, err error) {
 		add(dir.project)
 	}
 	return projects, nil
+}
+
+// dirsOf returns the directories that have a file's names.
+func (c *call) dirsOf(n *inode) []uint64 {
+	dirs := []uint64{n.parent}
+	if n.links > 1 {
+		c.r.Scan(key(aliasTable, n.ino, nil), key(aliasTable, n.ino+1, nil), func(key, _ []byte) bool {
+			dirs = append(dirs, binary.BigEndian.Uint64(key[keyHead:]))
+			return true
+		})
+	}
+	return slices.Compact(dirs)
 }

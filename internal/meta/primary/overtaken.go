@@ -45,7 +45,7 @@ func (l lastChanges) apartFrom(stream uint64) time.Duration {
 type turn struct {
 	job     *job
 	targets []namespace.Target
-	// The echo that it needs, and until when it holds others off. They are zero if it is itself held off.
+	// The echo that it needs, or zero if it is itself held off; and until when it holds others off.
 	needs, until time.Duration
 }
 
@@ -73,7 +73,9 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 			}
 		}
 		if needs > echo {
-			o.awaitEcho(&turn{job: j, targets: targets, needs: needs, until: now + holdOffFor})
+			j.holdsUntil = now + holdOffFor
+			o.enqueue(now, &turn{job: j, targets: targets, needs: needs, until: j.holdsUntil})
+			j.from.askForEcho(o.echoed)
 			return false
 		}
 	}
@@ -88,39 +90,38 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 
 // holdsOff keeps a job, and reports true, if another that is waiting for an echo has one of its targets.
 func (o *overtaken) holdsOff(now time.Duration, j *job, targets []namespace.Target) bool {
-	held := o.isHeld(now, targets)
-	if held {
-		o.waiting = append(o.waiting, &turn{job: j, targets: targets})
+	held := o.isHeld(now, j, targets)
+	if held { // one that has had its echo goes on holding others off, or it would need another
+		o.enqueue(now, &turn{job: j, targets: targets, until: j.holdsUntil})
 	}
 	j.heldOff = held
 	return held
 }
 
-func (o *overtaken) isHeld(now time.Duration, targets []namespace.Target) bool {
+func (o *overtaken) isHeld(now time.Duration, j *job, targets []namespace.Target) bool {
 	return slices.ContainsFunc(targets, func(t namespace.Target) bool {
 		holder := o.holders[keyOf(t)]
-		return holder != nil && now < holder.until
+		return holder != nil && holder.job != j && now < holder.until
 	})
 }
 
-func (o *overtaken) awaitEcho(w *turn) {
+func (o *overtaken) enqueue(now time.Duration, w *turn) {
 	if o.holders == nil {
 		o.holders = map[namespace.Target]*turn{}
 	}
 	for _, t := range w.targets {
-		if !t.Passed {
+		if other := o.holders[t]; !t.Passed && now < w.until && (other == nil || now >= other.until) {
 			o.holders[t] = w
 		}
 	}
 	o.waiting = append(o.waiting, w)
-	w.job.from.askForEcho(o.echoed)
 }
 
 // next returns a job whose wait is over, or nil.
 func (o *overtaken) next(now time.Duration) *job {
 	i := slices.IndexFunc(o.waiting, func(w *turn) bool {
 		if w.needs == 0 {
-			return !o.isHeld(now, w.targets)
+			return !o.isHeld(now, w.job, w.targets)
 		}
 		return w.job.from.lastEcho() >= w.needs || w.job.from.mayHaveGivenUp(now)
 	})

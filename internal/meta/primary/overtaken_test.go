@@ -60,3 +60,32 @@ func TestX975OnlyTheMoveOfADirectoryIsOvertakenByWhatIsBelowIt(t *testing.T) {
 		t.Error("its move does not wait for an echo, or hold the others off")
 	}
 }
+
+func TestX982AMoveThatHasHadItsEchoKeepsItsHoldsWhileItWaitsForAnother(t *testing.T) {
+	o, now := &overtaken{echoed: wait.NewNotifier()}, time.Minute
+	var jobs [3]*job
+	for i := range jobs {
+		jobs[i] = &job{from: &Client{Ctx: t.Context(), Number: uint64(i + 1), Wake: wait.NewNotifier()}}
+		jobs[i].from.NoteAwaited(int64(now-time.Millisecond), nil)
+	}
+	saver, mover, toucher := jobs[0], jobs[1], jobs[2]
+	top, dir := namespace.Target{Ino: 2, Name: "/"}, namespace.Target{Ino: 3, Name: "/"}
+	passed := func(t namespace.Target) namespace.Target { t.Passed = true; return t }
+	save, move := []namespace.Target{passed(top), passed(dir)}, []namespace.Target{passed(top), dir}
+	o.admit(now, saver, save)
+	o.admit(now, mover, move)
+	o.admit(now, saver, save)
+	o.admit(now, toucher, []namespace.Target{top})
+
+	mover.from.NoteAwaited(int64(now), nil)
+	if o.next(now) != mover || o.admit(now, mover, move) {
+		t.Fatal("the move does not wait for the change above it")
+	}
+	toucher.from.NoteAwaited(int64(now), nil)
+	if o.next(now) != toucher || !o.admit(now, toucher, []namespace.Target{top}) {
+		t.Fatal("that change does not go next")
+	}
+	if o.next(now) != mover || !o.admit(now, mover, move) || o.next(now) != saver {
+		t.Error("the save goes before the move, which then needs another echo")
+	}
+}

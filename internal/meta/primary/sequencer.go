@@ -91,7 +91,9 @@ type job struct {
 	// putAside says that its last run changed nothing, and that it is kept until a recall is over, or an echo has come.
 	putAside bool
 	heldOff  bool // for another client's echo
-	charged  bool
+	// holdsUntil is the end of the time for which others wait for its own.
+	holdsUntil time.Duration
+	charged    bool
 	// resumed says that it has been put aside for a recall before.
 	resumed bool
 	wait    leases.Wait

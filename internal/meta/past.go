@@ -24,7 +24,7 @@ func (s *server) askOfPast(saved *wire.MembershipLog) func() membership.Past {
 	var past atomic.Int32
 	s.tasks.start(func(ctx context.Context) {
 		for epoch := uint64(0); epoch == 0; {
-			if backup.StoresEpoch(ctx, s.holder.Dialer) != 0 {
+			if backup.StoresWereUsed(ctx, s.holder.Dialer) {
 				past.Store(int32(membership.SomePast))
 				return
 			}

@@ -89,11 +89,29 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 }
 
 // StoresEpoch returns the newest epoch that any store which answers has seen, or zero.
-func StoresEpoch(ctx context.Context, dialer *transport.Dialer) uint64 {
+func StoresEpoch(ctx context.Context, dialer *transport.Dialer) (newest uint64) {
+	for _, reply := range askStores(ctx, dialer) {
+		newest = max(newest, reply.GetEpoch())
+	}
+	return newest
+}
+
+// StoresWereUsed reports whether any store which answers has been part of a grid.
+func StoresWereUsed(ctx context.Context, dialer *transport.Dialer) bool {
+	return slices.ContainsFunc(askStores(ctx, dialer), showsUse)
+}
+
+// showsUse goes by the serials too, since a store of release 0.1.0 does not tell its epoch.
+func showsUse(reply *wire.StoreCommandReply) bool {
+	return reply.GetEpoch() != 0 || reply.GetLastSerial()>>wire.IncarnationShift != 0
+}
+
+// askStores returns each store's answer to an empty command, or nil if it gives none that can be believed.
+func askStores(ctx context.Context, dialer *transport.Dialer) []*wire.StoreCommandReply {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	stores := dialer.Grid.Stores()
-	epochs := make([]uint64, len(stores)+1)
+	replies := make([]*wire.StoreCommandReply, len(stores))
 	var asking sync.WaitGroup
 	for i, store := range stores {
 		asking.Go(func() {
@@ -103,12 +121,12 @@ func StoresEpoch(ctx context.Context, dialer *transport.Dialer) uint64 {
 			}
 			defer conn.Close()
 			if reply, err := wire.NewStoreClient(conn).Command(ctx, &wire.StoreCommand{}); err == nil && reply.Epoch < maxStoresEpoch {
-				epochs[i] = reply.Epoch
+				replies[i] = reply
 			}
 		})
 	}
 	asking.Wait()
-	return slices.Max(epochs)
+	return replies
 }
 
 // unpack makes a database with the backup's keys, whose whole history is of one new epoch.

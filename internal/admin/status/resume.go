@@ -61,6 +61,10 @@ func (s *survey) explainReadOnly(r *Report) {
 	case deaf != "":
 		r.why("Enough voters are running, but %s does not hear %s.", deaf, human.List(unheard))
 		r.todo("Ask again shortly. If it lasts, check the paths between the sites and the witness.")
+	case !s.best.Serving && o.Running.Has(membership.Witness) && o.Blank.With(membership.Witness).IsMajority():
+		// The outlook does not know the witness's release, and the voters count 0.1.0's as a third empty disk.
+		r.todo("Ask again shortly: writes resume by themselves, unless the witness runs release 0.1.0, which cannot vouch beside two empty disks. " +
+			"If it does, upgrade it, or see what `twinfs promote` says.")
 	default:
 		r.todo("Ask again shortly: enough voters are running, and writes resume by themselves.")
 	}

@@ -38,7 +38,7 @@ type Past int32
 
 const (
 	PastUnknown Past = iota // they have yet to be asked
-	NoPast                  // none that answers has seen an epoch
+	NoPast                  // none that answers has been in use
 	SomePast
 )
 

@@ -76,7 +76,8 @@ func (r *Replica) considerBidding(now time.Duration) {
 	}
 
 	forced := c.forceUntil != 0
-	c.willing = !c.retired && !r.following.restoring && (forced && r.compareWithNeighbour(now) >= 0 || !forced && r.unfit(now) == "")
+	c.willing = !c.retired && !r.following.restoring &&
+		(forced && r.compareWithNeighbour(now) >= 0 || !forced && !r.neighbourIsForced(now) && r.unfit(now) == "")
 	if !c.willing || !r.voter.Vacant(now) {
 		c.vacantSince = 0
 		r.voter.Withdraw()
@@ -297,6 +298,12 @@ func (r *Replica) takeOverForce(now time.Duration) {
 	if r.candidacy.forceUntil == 0 && r.voter.Gossip(r.ID.Neighbour()).GetForcing() && r.compareWithNeighbour(now) > 0 {
 		_ = r.beginForce(now) // a refusal leaves the order to lapse
 	}
+}
+
+// neighbourIsForced reports whether an operator is promoting the neighbour. This server must not then win an
+// ordinary election, as release 0.1.0's witness would let it: that would skip all of a promotion's guards.
+func (r *Replica) neighbourIsForced(now time.Duration) bool {
+	return r.voter.Heard(now, r.ID.Neighbour()) && r.voter.Gossip(r.ID.Neighbour()).GetForcing()
 }
 
 // compareWithNeighbour is above zero if this journal is the newer, and zero if they

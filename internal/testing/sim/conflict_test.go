@@ -366,6 +366,23 @@ func TestX801AnOrderToPromoteElectsNobodyUnforced(t *testing.T) {
 	}
 }
 
+// The witness here has no excuse to hold it back, like release 0.1.0's once it has heard of the order.
+func TestX961ThePromotedServersNeighbourDoesNotStandUnforced(t *testing.T) {
+	for member := range Southmere.All() {
+		t.Run(names[member], func(t *testing.T) {
+			tell(t, func(s story) {
+				s.Cut(Witness, Northgate|Southmere)
+				s.Kill(N1, N2)
+				s.Run(site)
+				s.expect(s.Force(member) == nil, "the operator's order to be taken")
+				s.Heal()
+				s.expect(s.writesWithin(2*site), "a primary")
+				s.expect(s.Membership().ForcedEpoch != 0, "a forced epoch")
+			})
+		})
+	}
+}
+
 func TestX801VotersWaitAgainIfThePromotedServerDies(t *testing.T) {
 	for name, dying := range map[string][]membership.ID{"alone": {S1}, "with the rest": {S1, S2, W}} {
 		for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 10 * time.Millisecond {

@@ -1,0 +1,16 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func TestX962AStoreThatTellsNoEpochStillShowsThatItWasUsed(t *testing.T) {
+	if !showsUse(&wire.StoreCommandReply{LastSerial: 1 << wire.IncarnationShift}) {
+		t.Error("a store of release 0.1.0 that has registered passes for new")
+	}
+	if showsUse(nil) || showsUse(&wire.StoreCommandReply{}) {
+		t.Error("a silent store, or a new one, passes for used")
+	}
+}

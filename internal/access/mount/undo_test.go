@@ -1,6 +1,10 @@
 package mount
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+)
 
 func TestX620AStatDoesNotEndTheSuspicionOfATruncation(t *testing.T) {
 	f := &openFile{node: &node{}}
@@ -50,5 +54,16 @@ func TestX976AProgramsQuestionClearsNoSizeThatMayBeOnItsWay(t *testing.T) {
 	})
 	if k.mayUndoTo(100) || !k.mayUndoTo(200) {
 		t.Error("just the sizes from before the question should be cleared")
+	}
+}
+
+// The wait for the kernel's truncation ends, as it does in a mount that was paused, with that still on its way.
+func TestX983ATruncationThatOutlastsAProgramsQuestionIsStillSuspected(t *testing.T) {
+	knownbug.Open(t, "X983")
+	var k kernelCache
+	k.toldLocked(100)
+	k.toldLocked(200)
+	if k.expectTruncation(func() {}); !k.mayUndoTo(100) {
+		t.Error("it passes for real, and cuts off another machine's bytes")
 	}
 }

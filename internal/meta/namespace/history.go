@@ -132,15 +132,15 @@ type former struct {
 
 func formerPrefix(dir uint64, name []byte) []byte { return append(key(formerTable, dir, name), 0) }
 
-// wasRemovedFrom reports whether the history has a file losing that very name, other than by a move.
-func (c *call) wasRemovedFrom(p place, ino uint64) (was bool) {
+// onceHadName reports whether the history has a file under that very name.
+func (c *call) onceHadName(p place, ino uint64) (was bool) {
 	if c.shadow != nil {
 		return false
 	}
 	prefix := formerPrefix(p.dir.ino, p.name)
 	c.r.Scan(prefix, kv.PrefixEnd(prefix), func(key, value []byte) bool {
 		e, err := decodeFormer(key, value)
-		was = err == nil && e.ino == ino && e.why == removed
+		was = err == nil && e.ino == ino
 		return !was
 	})
 	return was

@@ -144,5 +144,9 @@ func TestX970ANameThatWasRemovedCanBeGivenBackFromAnotherProject(t *testing.T) {
 	c.ok(c.removeOf("data/f", false))
 	c.refused(wire.CrossProject, c.linkOf("snapshot/f", "data/other"))
 	c.ok(c.linkOf("snapshot/f", "data/f"))
+	g.env.Now += int64(time.Minute)
+	c.ok(c.renameOf("data/f", "data/g"))
+	c.ok(c.removeOf("data/g", false))
+	c.ok(c.linkOf("snapshot/f", "data/f"))
 	g.check()
 }

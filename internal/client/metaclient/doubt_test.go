@@ -55,7 +55,7 @@ func TestX535ARefusedRetryMayHaveBeenSeenByFlaggedReaders(t *testing.T) {
 	}
 }
 
-// As a frozen client does, this one sees no outage.
+// This client's own reads are never flagged.
 func TestX916ALongWaitForARefusalMayHaveHiddenFlaggedReads(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		wantKind(t, refusedAfter(t, g, r, func() {
@@ -97,5 +97,34 @@ func TestX535ARefusedRetryMayHaveBeenSeenByReadersOfTheOldPrimary(t *testing.T) 
 			time.Sleep(staleAfter + time.Second)
 			g.stand(primary(2), south1)
 		}, wire.Changed), wire.Unknown)
+	})
+}
+
+func TestX916AFrozenClientCannotRuleOutFlaggedReads(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		time.Sleep(tick)
+		d, started := r.dispatcher, time.Now()
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		woken := started.Add(staleAfter + time.Second)
+		if d.servers.mayHaveFlagged(started, woken) {
+			t.Error("time alone raises a doubt")
+		}
+		if d.servers.noteOutages(woken); !d.servers.mayHaveFlagged(started, woken) {
+			t.Error("it takes its own ignorance for proof")
+		}
+	})
+}
+
+// As when a site's disks hang: it keeps the lease for a while, and is then soon replaced.
+func TestX984ARefusalAfterALongWaitForALivePrimaryIsTrue(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		wantKind(t, refusedAfter(t, g, r, func() {
+			g.set(func() { g.servers[north1].mute = false })
+			time.Sleep(2 * staleAfter)
+			g.kill(north1)
+			g.stand(primary(2), south1)
+		}, wire.Changed), wire.Changed)
 	})
 }

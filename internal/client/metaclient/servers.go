@@ -21,7 +21,8 @@ type serverSet struct {
 	turn          int  // rotates reads among equally good servers
 	started       time.Time
 	crowded       time.Time // when a server that was too busy to answer last gave a sign of life
-	flagged       time.Time // when reads last had done with waiting for a current server
+	flagged       time.Time // when reads last had done with waiting for a current server, here or where only the old primary is in reach
+	noted, thawed time.Time // when outages were last looked for, and last after a gap
 
 	current  outage // of servers whose answers are current
 	readable outage // of servers that answer at all
@@ -47,9 +48,13 @@ func newServerSet(conns []*conn, now time.Time) serverSet {
 
 // noteOutages begins and ends outages, as the servers stand now.
 func (s *serverSet) noteOutages(now time.Time) {
-	if !s.current.since.IsZero() && s.settlesForStale(now) {
+	if !s.current.since.IsZero() && s.settlesForStale(now) || !s.writable.since.IsZero() && now.Sub(later(s.writable.noticed, s.started)) > staleAfter {
 		s.flagged = now
 	}
+	if now.Sub(s.noted) > frozenAfter {
+		s.thawed = now
+	}
+	s.noted = now
 	s.writable.note(s.writablePrimary(), now)
 	s.current.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_FOLLOWER }), now)
 	s.readable.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_STALE }), now)
@@ -201,6 +206,15 @@ func checkpointsOf(a *wire.Availability) []uint64 {
 		return []uint64{a.Checkpoint} // all that release 0.1.0 tells
 	}
 	return a.Checkpoints
+}
+
+// frozenAfter is a gap that a client with a call in flight leaves only if it is not running.
+const frozenAfter = time.Second
+
+// mayHaveFlagged reports whether anyone may have settled for flagged reads while a call
+// was in flight. A client that was frozen for some of that time cannot tell.
+func (s *serverSet) mayHaveFlagged(started, now time.Time) bool {
+	return !s.flagged.Before(started) || s.thawed.Sub(started) > frozenAfter && now.Sub(started) > staleAfter
 }
 
 // settlesForStale reports, while no server is current, whether reads have done with waiting for one.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -236,12 +237,21 @@ func (n *node) files(dir string) (paths []string) {
 	return paths
 }
 
+// contents reads under the file's lock, since the store appends its probe at any time.
+func (n *node) contents(path string) []byte {
+	file, err := n.fs.Open(path)
+	n.rig.check(err)
+	defer file.Close()
+	stored, err := io.ReadAll(file)
+	n.rig.check(err)
+	return stored
+}
+
 // rot flips a bit near the end of data, wherever it is on the store's disk. An upload that was
 // tried again may have left it there twice.
 func (n *node) rot(data []byte) {
 	for _, path := range append(n.files("/data/packs"), n.files("/data/blobs")...) {
-		stored, err := n.fs.UnsafeGetFileDataBuffer(path)
-		n.rig.check(err)
+		stored := n.contents(path)
 		for end := 0; bytes.Contains(stored[end:], data); {
 			end += bytes.Index(stored[end:], data) + len(data)
 			at := end - 10

@@ -17,8 +17,9 @@ type Call struct {
 	only       *conn // the one server that may answer, if it matters
 	current    bool  // no stale answer will do, as a change is to rest on it
 	session    uint64
-	lockEpoch  uint64 // of a change
-	size       int    // of a change
+	lockEpoch  uint64     // of a change
+	size       int        // of a change
+	followed   linkReport // of a change
 	started    time.Time
 	done       chan struct{}
 
@@ -100,7 +101,7 @@ func (c *Call) attempt() *wire.Request {
 	req := &wire.Request{
 		Id: c.id, Session: c.session, Secret: c.dispatcher.sessions.secrets[c.session], LockEpoch: c.lockEpoch, Retry: c.inDoubt,
 		Caller: c.req.Caller, Expect: c.req.Expect, ToCache: c.req.ToCache, IgnoreHolds: c.req.IgnoreHolds,
-		Delegated: c.req.Delegated, Op: c.req.Op,
+		Delegated: c.req.Delegated, Followed: c.followed.links, Op: c.req.Op,
 	}
 	if c.withdrawn {
 		return wire.InPlaceOf(req)
@@ -123,6 +124,9 @@ func (d *dispatcher) finish(c *Call, reply *wire.Reply, err error) {
 	if c.class == wire.Change {
 		c.took, c.synced = time.Since(c.started), d.changes.lastSync
 		d.changes.retire(c)
+		if err == nil && !c.withdrawn {
+			d.followed.forget(c.req.Caller, c.followed)
+		}
 		if c == d.sessions.opening {
 			d.sessions.opened(reply, err)
 		} else {

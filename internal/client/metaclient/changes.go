@@ -3,6 +3,7 @@ package metaclient
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -79,6 +80,8 @@ func (d *dispatcher) prepare(ctx context.Context, c *Call) error {
 	if c.size = c.req.SizeVT(); c.size > maxRequest {
 		return wire.Errorf(wire.TooLarge, "a request of %d bytes", c.size)
 	}
+	c.followed = d.followed.reportFor(c.req, time.Now())
+	c.size += binary.MaxVarintLen64 * len(c.followed.links)
 	create := c.req.GetCreate()
 	unnumbered := create != nil && create.Ino == 0
 	if c.session != 0 && !unnumbered {

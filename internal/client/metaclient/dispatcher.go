@@ -82,6 +82,7 @@ type dispatcher struct {
 	window      *limits.Pool // the cost of the changes in flight
 	backlog     backlog
 	abandoned   abandonedChanges
+	followed    followedLinks
 	sites       atomic.Uint32 // as a primary last said
 	epoch       atomic.Uint64 // likewise
 	inlineLimit atomic.Uint32 // likewise

@@ -18,8 +18,9 @@ type askFunc func(ctx context.Context, req *wire.Request, current bool) (*wire.R
 
 // A reader answers reads: from a shadow or a hold if it can, else from the cache, else from a server.
 type reader struct {
-	holds  *Holds
-	behind *writeBehind
+	holds    *Holds
+	behind   *writeBehind
+	followed *followedLinks
 	// makeWay ends the hold or the delegation for which a request was refused.
 	makeWay     func(ctx context.Context, req *wire.Request, refusal *wire.Reply) error
 	cache       *cache.Cache // nil if the client keeps none
@@ -31,6 +32,9 @@ type reader struct {
 
 // read answers from the cache if it can, and otherwise fills that.
 func (r *reader) read(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
+	if link := req.GetReadLink(); link != nil {
+		r.followed.note(req.Caller, link.File.GetIno(), time.Now())
+	}
 	free, missed := r.holds.search(req)
 	if free {
 		return &wire.Reply{Failure: wire.FailureOf(wire.NotFound)}, wire.NotFound

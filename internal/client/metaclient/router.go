@@ -155,7 +155,7 @@ func start(o Options, conns []*conn) *Router {
 			users: map[uint32]*user{}, atWork: map[*user]bool{},
 		}
 	}
-	r.reader = &reader{holds: r.holds, behind: r.behind, makeWay: r.MakeWay,
+	r.reader = &reader{holds: r.holds, behind: r.behind, followed: &d.followed, makeWay: r.MakeWay,
 		refuseStale: o.RefuseStale, ask: d.query, spawn: w.spawn, listings: make(chan struct{}, maxListings)}
 	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.behind.lostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}

@@ -42,20 +42,6 @@ type Callbacks interface {
 	EndRanges(ino, lease uint64)
 }
 
-// A Target is what one change could undo of another's: an inode, or if it has a name, that entry of a directory.
-type Target struct {
-	Ino  uint64
-	Name string
-	// Passed says that the change is only below it. Moving it would undo that, but two such changes cannot undo each other.
-	Passed bool
-}
-
-// wholeTree is the name in a Target for all that is below a directory.
-const wholeTree = "/"
-
-// maxPassed bounds the directories above a change that are among its targets.
-const maxPassed = 256
-
 // subject returns what covers the inode as it is. One with no name has none.
 func (n *inode) subject() (s wire.Subject, ok bool) {
 	if n.isDir() || n.links > 1 {
@@ -174,62 +160,13 @@ func (c *call) recallFirst(before kv.Reader, req *wire.Request) error {
 	if len(touched) > 0 && !c.env.Callbacks.Admit(touched) {
 		return wire.Recalling
 	}
-	if !c.env.Callbacks.AdmitTargets(c.targets(req)) {
+	if !c.env.Callbacks.AdmitTargets(c.targets(before, req)) {
 		return wire.Recalling
 	}
 	for _, lease := range c.endedLeases {
 		c.env.Callbacks.EndRanges(lease.Ino, lease.Id)
 	}
 	return nil
-}
-
-// targets leaves out a directory whose inode is written only to count its subdirectories, or to name its holder.
-func (c *call) targets(req *wire.Request) (targets []Target) {
-	setsAttrs := req.GetSetAttr() != nil || req.GetSetXattr() != nil
-	var dirs []uint64
-	for key, value := range c.tx.Writes {
-		switch key[0] {
-		case entryTable:
-			targets, dirs = append(targets, Target{Ino: idOf(key), Name: string(key[keyHead:])}), append(dirs, idOf(key))
-			if ino, kind, err := decodeEntry(value); err == nil && kind == typeDir && req.GetRename() != nil {
-				targets = append(targets, Target{Ino: ino, Name: wholeTree})
-			}
-		case inodeTable:
-			if n, err := decodeInode(idOf(key), value); setsAttrs || err != nil || !n.isDir() { // it fails if it is removed
-				targets = append(targets, Target{Ino: idOf(key)})
-				if err == nil && req.GetSave() != nil {
-					dirs = append(dirs, c.dirsOf(n)...)
-				} else if err == nil { // a scan would make linking many names take the square of the time
-					dirs = append(dirs, n.parent)
-				}
-			}
-		}
-	}
-	if req.Delegated != nil { // nothing holds those off, so they could starve a move
-		return targets
-	}
-	if op := req.GetSetAttr(); op.GetChange() != nil && op.Change.Mtime != nil {
-		targets = append(targets, Target{Ino: op.File.GetIno(), Name: wholeTree})
-	}
-	return append(targets, c.passed(dirs)...)
-}
-
-// passed returns the targets for some directories and those above them.
-func (c *call) passed(dirs []uint64) (targets []Target) {
-	for _, ino := range dirs {
-		for len(targets) < maxPassed && !slices.ContainsFunc(targets, func(t Target) bool { return t.Ino == ino }) {
-			targets = append(targets, Target{ino, wholeTree, true})
-			if ino == wire.RootIno {
-				break
-			}
-			dir, err := loadInode(c.r, ino)
-			if err != nil {
-				break
-			}
-			ino = dir.parent
-		}
-	}
-	return targets
 }
 
 // touchedBy adds the subjects of an inode that is being written. It is the old state that

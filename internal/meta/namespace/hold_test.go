@@ -6,7 +6,6 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // willingTable gives every hold, and notes what it is told.
@@ -100,26 +99,4 @@ func TestX975AMoveOfADirectoryAndASaveBelowItShareATarget(t *testing.T) {
 	equal(t, "whether the save passes it", slices.Contains(table.targets, Target{dir, wholeTree, true}), true)
 	c.ok(c.renameOf("d", "old"))
 	equal(t, "whether the move has it", slices.Contains(table.targets, Target{Ino: dir, Name: wholeTree}), true)
-}
-
-func TestX979AChangeOfASymbolicLinkAndASaveThroughItShareATarget(t *testing.T) {
-	knownbug.Open(t, "X979")
-	g := newGrid(t)
-	c, table := g.root, new(targetTable)
-	c.create("d", typeDir|0o755)
-	c.write("d/f", "first")
-	for name, target := range map[string]string{"current": "d", "new": "e"} {
-		link := c.createOf(name, typeSymlink|0o777)
-		link.Target = []byte(target)
-		c.ok(link)
-	}
-	g.callbacks = table
-	c.ok(c.appendOf(c.ref("d/f"), nil, "later")) // as its client sends it, having followed the link
-	saved := table.targets
-	c.ok(c.renameOf("new", "current"))
-	if !slices.ContainsFunc(table.targets, func(moved Target) bool {
-		return !moved.Passed && slices.ContainsFunc(saved, func(s Target) bool { return s.Ino == moved.Ino && s.Name == moved.Name })
-	}) {
-		t.Error("the change would be made without asking whether its client lives")
-	}
 }

@@ -62,7 +62,7 @@ func (o *overtaken) last(t namespace.Target) lastChanges {
 
 // admit reports whether a job may change its targets now. If not, it is kept until next returns it.
 func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target) bool {
-	if !j.delegated && o.holdsOff(now, j, targets) {
+	if o.holdsOff(now, j, targets) {
 		return false
 	}
 	if echo := j.from.lastEcho(); echo != 0 && !j.delegated && !j.leased {
@@ -83,12 +83,15 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 		o.older, o.recent, o.recentSince = o.recent, map[namespace.Target]lastChanges{}, now
 	}
 	for _, t := range targets {
-		o.recent[keyOf(t)] = lastChanges{by: j.from.Number, at: now, otherAt: o.last(t).apartFrom(j.from.Number)}
+		if t != namespace.AnyPath {
+			o.recent[keyOf(t)] = lastChanges{by: j.from.Number, at: now, otherAt: o.last(t).apartFrom(j.from.Number)}
+		}
 	}
 	return true
 }
 
 // holdsOff keeps a job, and reports true, if another that is waiting for an echo has one of its targets.
+// If it was written behind, those that follow it fail with OutOfOrder meanwhile, and their client sends them again.
 func (o *overtaken) holdsOff(now time.Duration, j *job, targets []namespace.Target) bool {
 	held := o.isHeld(now, j, targets)
 	if held { // one that has had its echo goes on holding others off, or it would need another
@@ -101,7 +104,7 @@ func (o *overtaken) holdsOff(now time.Duration, j *job, targets []namespace.Targ
 func (o *overtaken) isHeld(now time.Duration, j *job, targets []namespace.Target) bool {
 	return slices.ContainsFunc(targets, func(t namespace.Target) bool {
 		holder := o.holders[keyOf(t)]
-		return holder != nil && holder.job != j && now < holder.until
+		return t != namespace.AnyPath && holder != nil && holder.job != j && now < holder.until
 	})
 }
 

@@ -89,3 +89,27 @@ func TestX982AMoveThatHasHadItsEchoKeepsItsHoldsWhileItWaitsForAnother(t *testin
 		t.Error("the save goes before the move, which then needs another echo")
 	}
 }
+
+func TestX979AChangeThatIsWrittenBehindIsHeldOffButNeedsNoEcho(t *testing.T) {
+	o, now, far, near := overtake(t)
+	behind := &job{from: near.from, delegated: true}
+	dir := namespace.Target{Ino: 3, Name: "/"}
+	below := []namespace.Target{{Ino: 3, Name: "/", Passed: true}, {Ino: 7, Name: "other"}}
+	if !o.admit(now, behind, below) || o.admit(now, far, []namespace.Target{dir}) || o.admit(now, behind, below) {
+		t.Error("a move above it does not wait for an echo, or could starve")
+	}
+}
+
+func TestX979AnyPathMeetsOnlyAPathThatIsUntold(t *testing.T) {
+	o, now, far, near := overtake(t)
+	move, deep := []namespace.Target{namespace.AnyPath}, []namespace.Target{{Name: namespace.AnyPath.Name, Passed: true}}
+	if !o.admit(now, near, move) || !o.admit(now, far, move) {
+		t.Error("two moves wait for each other")
+	}
+	if !o.admit(now, near, deep) || o.admit(now, far, move) || o.admit(now, near, deep) {
+		t.Error("a move does not wait for an echo, or could starve")
+	}
+	if !o.admit(now, &job{from: near.from}, move) {
+		t.Error("it holds off another move")
+	}
+}

@@ -45,6 +45,9 @@ func SaveIn(r *Request) *Save {
 // DefaultQuota is the id, beyond any uid or gid, under which the default limits are listed.
 const DefaultQuota = 1 << 32
 
+// MaxFollowed is how many symbolic links a change may name.
+const MaxFollowed = 64
+
 // ForcedEpochs is the least by which a forced promotion moves the epoch on, to stay clear of
 // epochs that only the lost site knows of. Like a restore, it also moves it on to the time in milliseconds.
 const ForcedEpochs = 1000

@@ -621,6 +621,9 @@ type Request struct {
 	Provisional bool       `protobuf:"varint,103,opt,name=provisional,proto3" json:"provisional,omitempty"`                    // for a change: the client can use a provisional reply
 	IgnoreHolds bool       `protobuf:"varint,101,opt,name=ignore_holds,json=ignoreHolds,proto3" json:"ignore_holds,omitempty"` // for a read: the reply is flagged as stale, and never Held
 	Delegated   *Delegated `protobuf:"bytes,160,opt,name=delegated,proto3" json:"delegated,omitempty"`
+	// For a change: the symbolic links that its caller has lately read, and no change has reported. Its path may have
+	// led through them. Zero stands for more than MaxFollowed.
+	Followed []uint64 `protobuf:"varint,279,rep,packed,name=followed,proto3" json:"followed,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Lookup
@@ -793,6 +796,13 @@ func (x *Request) GetIgnoreHolds() bool {
 func (x *Request) GetDelegated() *Delegated {
 	if x != nil {
 		return x.Delegated
+	}
+	return nil
+}
+
+func (x *Request) GetFollowed() []uint64 {
+	if x != nil {
+		return x.Followed
 	}
 	return nil
 }
@@ -4992,7 +5002,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\x8d\x18\n" +
+	"\aPRIMARY\x10\x03\"\xaa\x18\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -5008,7 +5018,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bto_cache\x18d \x01(\bR\atoCache\x12 \n" +
 	"\vprovisional\x18g \x01(\bR\vprovisional\x12!\n" +
 	"\fignore_holds\x18e \x01(\bR\vignoreHolds\x123\n" +
-	"\tdelegated\x18\xa0\x01 \x01(\v2\x14.twinfs.v1.DelegatedR\tdelegated\x12+\n" +
+	"\tdelegated\x18\xa0\x01 \x01(\v2\x14.twinfs.v1.DelegatedR\tdelegated\x12\x1b\n" +
+	"\bfollowed\x18\x97\x02 \x03(\x04R\bfollowed\x12+\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x11.twinfs.v1.LookupH\x00R\x06lookup\x12/\n" +
 	"\bget_attr\x18\v \x01(\v2\x12.twinfs.v1.GetAttrH\x00R\agetAttr\x12+\n" +

@@ -1,0 +1,85 @@
+package namespace
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+)
+
+// targetsOf makes a change that names some symbolic links as followed.
+func (c *client) targetsOf(op any, followed ...uint64) []Target {
+	c.Helper()
+	req, table := c.request(op), new(targetTable)
+	req.Followed, c.callbacks = followed, table
+	defer func() { c.callbacks = nil }()
+	_, err := c.send(req)
+	c.must(err)
+	return table.targets
+}
+
+func (c *client) makeLink(p, target string) uint64 {
+	link := c.createOf(p, typeSymlink|0o777)
+	link.Target = []byte(target)
+	return c.ok(link).Attr.Ino
+}
+
+func wantOvertaken(t *testing.T, late, other []Target) {
+	t.Helper()
+	if !slices.ContainsFunc(late, func(l Target) bool {
+		return !l.Passed && slices.ContainsFunc(other, func(o Target) bool { return o.Ino == l.Ino && o.Name == l.Name })
+	}) {
+		t.Error("the late change would be made without asking whether its client lives")
+	}
+}
+
+func TestX979AChangeOfASymbolicLinkAndASaveThroughItShareATarget(t *testing.T) {
+	for _, named := range []bool{true, false} {
+		c := newGrid(t).root
+		c.create("d", typeDir|0o755)
+		c.write("d/f", "first")
+		c.makeLink("new", "e")
+		link := c.makeLink("current", "d")
+		if !named {
+			link = 0 // one of too many
+		}
+		saved := c.targetsOf(c.appendOf(c.ref("d/f"), nil, "later"), link)
+		wantOvertaken(t, c.targetsOf(c.renameOf("new", "current")), saved)
+	}
+}
+
+func TestX979AMoveAndAChangeFarBelowItShareATarget(t *testing.T) {
+	c := newGrid(t).root
+	dir := c.create("top", typeDir|0o755).Attr.Ref()
+	var deepest []Target
+	for range maxPassed + 2 {
+		create := &wire.Create{Dir: dir, Name: []byte("d"), Mode: typeDir | 0o755}
+		deepest = c.targetsOf(create)
+		dir = c.ok(&wire.Lookup{Dir: dir, Names: [][]byte{create.Name}}).Attr.Ref()
+	}
+	wantOvertaken(t, c.targetsOf(c.renameOf("top", "old")), deepest)
+}
+
+func TestX979AdministratorsChangesShareATarget(t *testing.T) {
+	c := newGrid(t).root
+	c.ok(&wire.AccountChange{Op: &wire.AccountChange_AddGroup_{AddGroup: &wire.AccountChange_AddGroup{Name: "staff"}}})
+	c.ok(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: "zoe"}}})
+	member := func(remove bool) []Target {
+		op := &wire.AccountChange_Membership{User: "zoe", Group: "staff", Remove: remove}
+		return c.targetsOf(&wire.AccountChange{Op: &wire.AccountChange_Membership_{Membership: op}})
+	}
+	limit := func(files int64) []Target { return c.targetsOf(&wire.QuotaChange{Id: 7, MaxFiles: &files}) }
+	wantOvertaken(t, member(false), member(true))
+	wantOvertaken(t, limit(1), limit(2))
+}
+
+func TestX1060AMoveAndASaveWhosePathLeftItByDotDotShareATarget(t *testing.T) {
+	knownbug.Open(t, "X1060")
+	c := newGrid(t).root
+	c.create("d", typeDir|0o755)
+	c.write("f", "first")
+	c.stat("d")
+	saved := c.targetsOf(c.appendOf(c.ref("f"), nil, "later")) // as its client sends it, for d/../f
+	wantOvertaken(t, c.targetsOf(c.renameOf("d", "old")), saved)
+}

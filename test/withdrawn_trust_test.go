@@ -153,6 +153,7 @@ func TestX361ARevokedAccessKeyStaysSoAfterARestore(t *testing.T) {
 	g.Run("backup", file)
 	g.Run("--credential=ada", "s3", "key", "revoke", key.ID)
 	g.startAgainFrom(file)
+	g.Run("credential", "renew", "user/ada")
 	if keys := g.Run("--credential=ada", "s3", "key", "list"); strings.Contains(keys, key.ID) {
 		t.Errorf("the key is back:\n%s", keys)
 	}

@@ -186,7 +186,6 @@ func TestX741AForcedPromotionTakesNamesFromTheirFormerAccounts(t *testing.T) {
 }
 
 func TestX840ARevocationFromAnotherFolderOutlastsARestore(t *testing.T) {
-	knownbug.Open(t, "X840")
 	g := startGridWithAda(t)
 	file := filepath.Join(t.TempDir(), "backup")
 	g.Run("backup", file)
@@ -194,6 +193,34 @@ func TestX840ARevocationFromAnotherFolderOutlastsARestore(t *testing.T) {
 	g.must(os.Remove(revocations.Path(g.Config())))
 	g.startAgainFrom(file)
 	if _, err := g.Try("--credential=ada", "mkdir", "/after"); err == nil {
+		t.Error("the credential works again")
+	}
+}
+
+func TestX840ARevocationFromAnotherFolderOutlastsAForcedPromotion(t *testing.T) {
+	g := startGridWithAda(t)
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.revokeAda()
+	g.must(os.Remove(revocations.Path(g.Config())))
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	g.promote(gridtest.North, gridtest.South)
+	wantRefusal(t, g.Grid, "revoked", "--credential=ada", "mkdir", "/after")
+	g.Run("credential", "renew", "user/ada")
+	g.Run("--credential=ada", "mkdir", "/after")
+}
+
+func TestX1061AnAdministratorsRevocationFromAnotherFolderOutlastsARestore(t *testing.T) {
+	knownbug.Open(t, "X1061")
+	g := startGridWithAda(t)
+	g.Run("credential", "issue", "admin/bob")
+	file := filepath.Join(t.TempDir(), "backup")
+	g.Run("backup", file)
+	g.Run("credential", "revoke", "admin/bob")
+	g.must(os.Remove(revocations.Path(g.Config())))
+	g.startAgainFrom(file)
+	if _, err := g.Try("--credential=bob", "mkdir", "/after"); err == nil {
 		t.Error("the credential works again")
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/admin/backup"
-	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
@@ -130,8 +129,8 @@ has the details.`,
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the metadata of %s.\n"+
 				"Start all four metadata servers and the witness. Then `twinfs fsck` lists the files whose contents are gone.\n"+
 				"No store deletes anything until `twinfs node release SITE`.\n"+
-				"Every access key is revoked; users must make new ones. Credentials that were revoked since then work again if %s does not list them; revoke them again.\n",
-				args[1], summary.Time.Format(time.RFC3339), revocations.Path(grid))
+				"%s\n",
+				args[1], summary.Time.Format(time.RFC3339), whatIsRevoked(grid))
 			return err
 		},
 	}

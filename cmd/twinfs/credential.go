@@ -70,7 +70,7 @@ func issueCommand(a *app, replace bool, cmd *cobra.Command) *cobra.Command {
 	// This issues a credential with no grid running; there is no gain to measure. It is off because the grid then has no
 	// record of it. Turn it on only while no primary can be reached. No journal entry is about it.
 	offline := cmd.Flags().Bool("offline", false,
-		"do not tell the grid, which then accepts it unless all its holder's credentials were ever revoked")
+		"do not tell the grid, which then accepts it unless all its holder's credentials were ever revoked, as a restore or a promotion does to users' and centres'")
 	online := a.registryCommand(cmd, func(r *registry, args []string) error {
 		return i.run(r.out, r.grid, args[0], r.record)
 	}).RunE

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/revocations"
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -110,6 +111,12 @@ func (r *registry) revokeMissing(list []revocations.Entry) error {
 		}
 	}
 	return err
+}
+
+// whatIsRevoked is what to say after a restore or a forced promotion.
+func whatIsRevoked(grid *config.Grid) string {
+	return "Every access key is revoked, and every credential of a user or a centre: `twinfs credential renew` those that are still trusted. " +
+		"Other credentials that were revoked in the changes that are given up work again if " + revocations.Path(grid) + " does not list them; revoke them again."
 }
 
 func holderIn(table *wire.AccountReply, name string) *wire.Holder {

@@ -130,9 +130,7 @@ Without --lose, it only says what would be lost.`,
 		if err := accounts.revokeAgain(revoked); err != nil {
 			return fmt.Errorf("%s is promoted, but some of the revocations in %s may be undone (%w); make them again", args[0], revocations.Path(grid), err)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Every access key is revoked; users must make new ones. "+
-			"Credentials that were revoked while %s was alone work again if %s does not list them; revoke them again.\n",
-			plan.Lose, revocations.Path(grid))
+		fmt.Fprintln(cmd.OutOrStdout(), whatIsRevoked(grid))
 		return announceLease(cmd, report)
 	})
 }

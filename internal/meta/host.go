@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/meta/rules"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -65,7 +66,11 @@ func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	}
 	namespace.Format(tx, time.Now().UnixNano(), mode)
 	last, _ := h.database.Last()
-	err := namespace.RecoverFromForce(tx, replication.ForcedSince(r, last), r.ForcedEpoch)
+	promotions := replication.ForcedSince(r, last)
+	if promotions > 0 {
+		accounts.RevokeUsersAndCentres(tx, time.Now().UnixNano())
+	}
+	err := namespace.RecoverFromForce(tx, promotions, r.ForcedEpoch)
 	return tx.Changes(), errors.Join(err, view.Close())
 }
 

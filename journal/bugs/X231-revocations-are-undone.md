@@ -6,4 +6,4 @@
 - **Fix:** `credential revoke`, `user remove` and `centre remove` also add a line to the file `revocations` beside `cluster.toml`. A restore makes the missing ones in its first record, and `twinfs promote` as soon as it has a primary.
 - **Tests:** `TestX231...`.
 - **Cost:** those commands fail, having revoked, if they cannot write there. The file must be copied to where a restore is run. If all of a holder's credentials are revoked again, so are any that the lost history issued after that.
-- **Left:** [X840](X840-unlisted-revocations-are-undone.md).
+- **Then:** [X840](X840-unlisted-revocations-are-undone.md).

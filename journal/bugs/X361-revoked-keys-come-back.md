@@ -6,4 +6,4 @@
 - **Fix:** both revoke every key, in their first record. A key has an era, and they begin a new one.
 - **Tests:** `TestX361...` in `test` and `meta/namespace`.
 - **Cost:** every S3 job stops until its user has made a new key. A server of release 0.1.0 ignores eras, so it takes the old keys, and those that it makes after such an event must be made again.
-- **Left:** [X840](X840-unlisted-revocations-are-undone.md).
+- **Then:** [X840](X840-unlisted-revocations-are-undone.md).

@@ -1,8 +1,11 @@
-# X840: a restore or a forced promotion revives credentials that the administrator's list lacks (open)
+# X840: a restore or a forced promotion revived credentials that the administrator's list lacked
 
 - **Found by** a developer, as part of [X361](X361-revoked-keys-come-back.md).
-- **Shows:** a credential that was revoked from another folder, or whose list was not copied, works again. After a promotion, a listed one also works until the command has revoked it again.
+- **Showed:** a user's credential that was revoked from another folder, or whose list was not copied, worked again. After a promotion, a listed one also worked until the command had revoked it again.
 - **Cause:** the only other record was on the disks that are lost.
-- **Why it stays:** without the list, a restore can only keep every credential or revoke them all, as X361's fix does with keys. That would include the nodes' and the administrators', and leave nobody to issue new ones.
-  Revoking only those of users and centres, or having the stores keep revocations, was not built.
-- **Test:** `TestX840...`, expected to fail.
+- **Fix:** both revoke every certificate and token of every user and centre, in their first record (`accounts/distrust.go`).
+- **Cost:** users and centres are shut out until each has a new certificate, or has logged in again, even after a promotion that loses nothing. Links to share end.
+  Their certificates can no longer be issued offline, and tokens that do not say when they were issued no longer work. Tokens go by the clock of the machine that restores or is promoted.
+  Two new keys, one or both read for each such request. A server of release 0.1.0 ignores them, and what it issues afterwards must be issued again.
+- **Left:** [X1061](X1061-an-administrators-revocation-is-undone.md).
+- **Tests:** `TestX840...` in `test` and `accounts`.

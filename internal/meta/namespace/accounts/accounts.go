@@ -16,6 +16,8 @@
 //	v centre                   the version of a centre's map
 //	d table source 0 id        the number that a departed directory entry had
 //	h role/name                a holder's certificates
+//	r                          when a restore or a forced promotion last revoked all users and centres
+//	R role/name                what r was when the holder's certificates were last changed
 //	k id                       an access key
 //	K role/name 0 id           an access key, by its owner; its era, unless that is the first
 //	e                          the present era of access keys

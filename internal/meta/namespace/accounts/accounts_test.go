@@ -233,3 +233,31 @@ func TestX153AChosenNumberLeavesOthersToGiveOut(t *testing.T) {
 		f.expect(nil, addUser(fmt.Sprint("user", uid)), addGroup(fmt.Sprint("group", uid)))
 	}
 }
+
+func TestX840OnlyWhatIsIssuedAfterHistoryWasLostIsTrusted(t *testing.T) {
+	f := newFixture(t)
+	for era := range int64(2) {
+		old, renewed, then := fmt.Sprint("old", era), fmt.Sprint("new", era), 100*(era+1)
+		f.expect(nil, issue("user/ada", old), issue("centre/harwell", old))
+		_ = f.Update(func(tx kv.Txn) error { RevokeUsersAndCentres(tx, then); return nil })
+		listed, _ := Query(f, admin, &wire.AccountQuery{Table: wire.AccountQuery_HOLDERS})
+		for _, holder := range listed.Holders {
+			if !certificateOf(holder, old).Revoked {
+				t.Errorf("%s's is listed as good", holder.Name)
+			}
+		}
+		for _, peer := range []auth.Identity{ada, harwell} {
+			f.resolve(wire.Unauthorized, peer, old, 0)
+			f.expect(nil, issue(peer.Holder(), renewed))
+			f.resolve(nil, peer, renewed, 0)
+			f.resolve(wire.Unauthorized, peer, old, 0)
+			f.resolve(wire.Unauthorized, peer, "unlisted", 0)
+		}
+		f.resolve(nil, admin, "1", 0)
+		token := ada
+		token.TokenIssued = then
+		f.resolve(wire.Unauthorized, token, "", 0)
+		token.TokenIssued++
+		f.resolve(nil, token, "", 0)
+	}
+}

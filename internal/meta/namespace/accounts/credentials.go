@@ -47,14 +47,18 @@ func checkRevoked(r kv.Reader, peer auth.Identity) error {
 		return err
 	}
 	holder, err := LoadHolder(r, peer.Account())
+	distrusted := distrustOf(r, holder.Name)
 	if peer.TokenIssued != 0 {
-		if err == nil && peer.TokenIssued <= holder.TokensRevoked {
+		if err == nil && peer.TokenIssued <= max(holder.TokensRevoked, distrusted.time()) {
 			return wire.Errorf(wire.Unauthorized, "the tokens of %s were revoked; log in again", holder.Name)
 		}
 		return err
 	}
 	if err == nil && revoked(holder, peer.Serial) {
 		return wire.Errorf(wire.Unauthorized, "credential %s of %s is revoked; ask for a new one", peer.Serial, holder.Name)
+	}
+	if err == nil && distrusted.coversCertificate(r, holder, peer.Serial) {
+		return wire.Errorf(wire.Unauthorized, "credential %s of %s was revoked by a restore or a forced promotion, or issued offline since; ask for a new one", peer.Serial, holder.Name)
 	}
 	return err
 }
@@ -76,6 +80,7 @@ func (e editor) editHolder(name string, edit func(*wire.Holder) error) error {
 	holder.Certificates = slices.DeleteFunc(holder.Certificates, func(c *wire.Certificate) bool {
 		return !c.Revoked && c.Expires != 0 && c.Expires < e.now-int64(forgetAfter)
 	})
+	settleDistrust(e.tx, holder)
 	if err := edit(holder); err != nil {
 		return err
 	}

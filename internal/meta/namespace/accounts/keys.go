@@ -225,7 +225,7 @@ func (e editor) addKey(owner string, asked *wire.AccessKey) error {
 	e.tx.Put(append(ownersKeys(owner), asked.Id...), keyEra(e.tx))
 	return put(e.tx, nameKey(keyTable, asked.Id), &wire.AccessKey{
 		Id: asked.Id, Secret: asked.Secret, Root: asked.Root, Note: asked.Note, Expires: asked.Expires, AcceptsStale: asked.AcceptsStale,
-		Owner: owner, Created: max(e.now, holder.TokensRevoked+1), Maker: maker,
+		Owner: owner, Created: max(e.now, holder.TokensRevoked+1, distrustOf(e.tx, owner).time()+1), Maker: maker,
 	})
 }
 

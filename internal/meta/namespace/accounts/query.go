@@ -46,6 +46,9 @@ func Query(r kv.Reader, peer auth.Identity, q *wire.AccountQuery) (reply *wire.A
 			return nil, wire.Errorf(wire.Unauthorized, "only an administrator may list credentials")
 		}
 		reply.Holders, reply.Next, err = list[wire.Holder](r, nameKey(holderTable, ""), q.From, pageSize)
+		for _, holder := range reply.Holders {
+			showDistrust(r, holder)
+		}
 	default:
 		err = wire.Errorf(wire.Invalid, "unknown table of accounts")
 	}

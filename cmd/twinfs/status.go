@@ -130,7 +130,11 @@ Without --lose, it only says what would be lost.`,
 		if err := accounts.revokeAgain(revoked); err != nil {
 			return fmt.Errorf("%s is promoted, but some of the revocations in %s may be undone (%w); make them again", args[0], revocations.Path(grid), err)
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), whatIsRevoked(grid))
+		if plan.WasForced(report) {
+			fmt.Fprintln(cmd.OutOrStdout(), whatIsRevoked(grid))
+		} else {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s won the lease without this order, which has given up no changes and ended no access keys.\n", args[0])
+		}
 		return announceLease(cmd, report)
 	})
 }

@@ -78,6 +78,7 @@ type Promotion struct {
 	Server     string // the whole server at Site with the newest journal
 
 	grid           *config.Grid
+	epoch          uint64 // the grid's, when the plan was made
 	has, committed *wire.Position
 	events         []Event
 	silent         []string // the servers at Site that do not answer, and may have newer journals
@@ -96,7 +97,7 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 	}
 	s := ask(ctx, grid, asker)
 	r := s.report()
-	p := &Promotion{Site: site, Lose: grid.Sites[1-index], grid: grid, events: r.Events}
+	p := &Promotion{Site: site, Lose: grid.Sites[1-index], grid: grid, epoch: r.Epoch, events: r.Events}
 	switch {
 	case lose != "" && lose != p.Lose:
 		return nil, fmt.Errorf("promoting %s gives up %s's changes, not %q's; check the names", site, p.Lose, lose)
@@ -160,4 +161,10 @@ func (p *Promotion) Force(ctx context.Context, asker Asker) (*Report, error) {
 		return nil, fmt.Errorf("cannot promote %s: %w; see `twinfs status`", p.Server, err)
 	}
 	return AwaitTakeover(ctx, p.grid, asker, p.Site)
+}
+
+// WasForced reports whether the site has the lease by this promotion. It may have won an ordinary election
+// first, which gives nothing up and revokes nothing, and moves the epoch on only a little.
+func (p *Promotion) WasForced(after *Report) bool {
+	return after.Epoch < p.epoch || after.Epoch >= p.epoch+wire.ForcedEpochs
 }

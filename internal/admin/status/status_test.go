@@ -261,6 +261,22 @@ func TestPromotionChoosesTheNewestJournalAndCountsTheLoss(t *testing.T) {
 	})
 }
 
+func TestX1062AnOrdinaryElectionIsNotTakenForTheForcedOne(t *testing.T) {
+	s := &scenario{journals: map[string]uint64{north1: 100}}
+	p, err := PlanPromotion(t.Context(), s.grid(), s, "northgate", "southmere")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.primary = north1
+	r, err := p.Force(t.Context(), s)
+	if err != nil || p.WasForced(r) {
+		t.Fatalf("it counts as forced, or gave %v", err)
+	}
+	if r.Epoch += wire.ForcedEpochs; !p.WasForced(r) {
+		t.Error("a leap of the epoch does not count as forced")
+	}
+}
+
 func TestTheStoresOfASilentSiteAreNotShownAsUp(t *testing.T) {
 	for want, s := range map[string]scenario{
 		Down:   {down: list{"southmere"}},

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -120,4 +121,34 @@ func keepDelegated(dir string, wanted bool) (stop func()) {
 		}
 	}()
 	return func() { close(stopping); <-stopped }
+}
+
+// Each move holds off what is written behind below it, and the changes that follow are sent again.
+func TestX979MovesAboveAMountThatWritesBehindLoseNothing(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const moves = 40
+	g := gridtest.Start(t, "--mounts=0", "--stores=2")
+	mover, ctx := g.Client(gridtest.South), t.Context()
+	succeed(t, mover.MkdirAll(ctx, "top0/d", 0o755))
+	dir, err := os.OpenRoot(g.AddMount(gridtest.North, "--write-behind") + "/top0/d")
+	succeed(t, err)
+	defer dir.Close()
+	moved := make(chan error, 1)
+	go func() {
+		var err error
+		for i := 0; i < moves && err == nil; i++ {
+			err = mover.Rename(ctx, fmt.Sprint("top", i), fmt.Sprint("top", i+1))
+		}
+		moved <- err
+	}()
+	made := 0
+	for ; len(moved) == 0 && made < 20_000; made++ {
+		succeed(t, dir.Mkdir(fmt.Sprint(made), 0o755))
+	}
+	succeed(t, <-moved)
+	succeed(t, dir.WriteFile("saved", []byte("last"), 0o644))
+	if entries, err := os.ReadDir(fmt.Sprint(g.AddMount(gridtest.South), "/top", moves, "/d")); len(entries) != made+1 {
+		t.Errorf("of %d names, %d are there (%v)", made+1, len(entries), err)
+	}
 }

@@ -137,37 +137,46 @@ func (d *Dir) RestoreEarlier(ctx context.Context, labelled string) (err error) {
 	}
 	switch {
 	case now.attr.GetIno() == file.Ino:
+		return d.client.revert(ctx, file, found.Version)
 	case found.Deleted():
-		err = dir.undelete(ctx, file.Ino, found.Name(), now.attr)
-	default:
-		err = wire.Errorf(wire.Invalid, "that file has another name now; rename it back, or copy this version")
+		return dir.undelete(ctx, file, found.Version, found.Name(), now.attr)
 	}
-	if err == nil && found.Version != 0 {
-		_, err = d.client.changeVersion(ctx, &wire.VersionChange{File: file.Ref(), Version: found.Version})
+	return wire.Errorf(wire.Invalid, "that file has another name now; rename it back, or copy this version")
+}
+
+// revert gives a file the contents of one of its versions. Zero is those that it has.
+func (c *Client) revert(ctx context.Context, file *wire.Attr, version int64) (err error) {
+	if version != 0 {
+		_, err = c.changeVersion(ctx, &wire.VersionChange{File: file.Ref(), Version: version})
 	}
 	return err
 }
 
-// undelete takes a file out of the trash, in the place of another if that is not nil. It then
-// comes back under a name of its own first, so that the name is never without a file.
-func (d *Dir) undelete(ctx context.Context, ino uint64, name string, replaced *wire.Attr) error {
-	if replaced == nil {
-		_, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: ino, Dir: d.ref, Name: []byte(name)})
+// undelete takes a version of a file out of the trash, in the place of another if that is not nil. If that
+// takes more than one change, it is made ready under a name of its own, so that the name changes once or not at all.
+func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name string, replaced *wire.Attr) error {
+	if replaced == nil && version == 0 {
+		_, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: file.Ino, Dir: d.ref, Name: []byte(name)})
 		return err
 	}
-	switch past, err := history.ReadAt(ctx, d.read, d.ref, name, time.Now().UnixNano()); {
-	case err != nil:
-		return err
-	case past.Since == 0 || replaced.Mode&syscall.S_IFMT == syscall.S_IFDIR:
-		return wire.Errorf(wire.Exists, "what has the name now would not be kept; move that away first")
+	if replaced != nil {
+		switch past, err := history.ReadAt(ctx, d.read, d.ref, name, time.Now().UnixNano()); {
+		case err != nil:
+			return err
+		case past.Since == 0 || replaced.Mode&syscall.S_IFMT == syscall.S_IFDIR:
+			return wire.Errorf(wire.Exists, "what has the name now would not be kept; move that away first")
+		}
 	}
-	interim := history.AsideName(name, ino)
-	reply, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: ino, Dir: d.ref, Name: []byte(interim)})
+	interim := history.AsideName(name, file.Ino)
+	reply, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: file.Ino, Dir: d.ref, Name: []byte(interim)})
 	if err != nil {
 		return err
 	}
-	rename := &wire.Rename{FromDir: d.ref, FromName: []byte(interim), ToDir: d.ref, ToName: []byte(name)}
-	if _, err = d.client.do(ctx, &wire.Request{Op: &wire.Request_Rename{Rename: rename}}); err != nil {
+	if err = d.client.revert(ctx, file, version); err == nil {
+		rename := &wire.Rename{FromDir: d.ref, FromName: []byte(interim), ToDir: d.ref, ToName: []byte(name), NoReplace: replaced == nil}
+		_, err = d.client.do(ctx, &wire.Request{Op: &wire.Request_Rename{Rename: rename}})
+	}
+	if err != nil {
 		return errors.Join(err, d.remove(ctx, interim, reply.Attr.Mode&syscall.S_IFMT == syscall.S_IFDIR))
 	}
 	return nil

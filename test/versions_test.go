@@ -264,3 +264,34 @@ func TestATreeIsRolledBackWhileASiteIsDown(t *testing.T) {
 	g.WaitHealthy()
 	g.Run("fsck")
 }
+
+func TestX1080ARestoreThatFailsLeavesTheNameAsItWas(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	p := g.Mount(gridtest.North) + "/p"
+	succeed(t, os.Mkdir(p, 0o755))
+	g.Run("versions", "on", "/p", "--keep", "1h")
+	c := g.Client(gridtest.North)
+	for name, then := range map[string]string{"replaced": "echo current > new; mv new replaced", "removed": "rm removed"} {
+		f, err := os.Create(p + "/" + name)
+		succeed(t, err)
+		for i := range int64(17_000) { // too many pieces to be put back at once
+			_, err := f.WriteAt([]byte("x"), i*2)
+			succeed(t, err)
+		}
+		succeed(t, f.Close())
+		wanted := shell(t, p, fmt.Sprintf("echo middle > %[1]s; cd .twinfs-versions; ls -S %[1]s@* | head -1", name))
+		show := fmt.Sprintf("ls -A; cat %s || true", name)
+		before := shell(t, p, then+"; "+show)
+		if err := c.RestoreEarlier(t.Context(), "p/"+wanted); err == nil || !strings.Contains(err.Error(), "too many pieces") {
+			t.Fatalf("restoring %s: %v", wanted, err)
+		}
+		if after := shell(t, p, show); after != before {
+			t.Errorf("%s: there was %q, and now %q", name, before, after)
+		}
+		if size := shell(t, p, "wc -c < .twinfs-versions/"+wanted); size != "33999" {
+			t.Errorf("%s now has %s bytes", wanted, size)
+		}
+	}
+}

@@ -74,8 +74,11 @@ func serveIssuer(ctx context.Context, grid *config.Grid, user string, ready func
 	}
 	trust := provider.Trust(user)
 	trust.Unscoped = true
-	grid.Issuers = append(grid.Issuers, trust)
-	if err := grid.Save(); err != nil {
+	err = grid.Update(func(now *config.Grid) error {
+		now.Issuers = append(now.Issuers, trust)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	ready()
@@ -85,9 +88,8 @@ func serveIssuer(ctx context.Context, grid *config.Grid, user string, ready func
 	if ctx.Err() != nil {
 		served = nil
 	}
-	if grid, err = config.Load(grid.Path()); err == nil {
-		grid.Issuers = slices.DeleteFunc(grid.Issuers, func(i config.Issuer) bool { return i.URL == trust.URL })
-		err = grid.Save()
-	}
-	return errors.Join(served, err)
+	return errors.Join(served, grid.Update(func(now *config.Grid) error {
+		now.Issuers = slices.DeleteFunc(now.Issuers, func(i config.Issuer) bool { return i.URL == trust.URL })
+		return nil
+	}))
 }

@@ -107,9 +107,12 @@ the other nodes learn of it from the primary.`,
 }
 
 func addStore(r *registry, node config.Node) error {
-	grid := *r.grid
-	grid.Nodes = append(slices.Clone(grid.Nodes), node)
-	if err := grid.Validate(); err != nil {
+	add := func(grid *config.Grid) error {
+		grid.Nodes = append(slices.Clone(grid.Nodes), node)
+		return grid.Validate()
+	}
+	grid := r.grid
+	if err := add(new(*grid)); err != nil {
 		return err
 	}
 	path := grid.Credential(node.Name)
@@ -132,7 +135,13 @@ func addStore(r *registry, node config.Node) error {
 	if err := r.record(credential.Identity()); err != nil {
 		return err
 	}
-	if err := errors.Join(credential.Save(path), grid.Save()); err != nil {
+	err = grid.Update(func(now *config.Grid) error {
+		if err := add(now); err != nil {
+			return err
+		}
+		return credential.Save(path)
+	})
+	if err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(r.out, "Copy %s and %s to its machine, keeping their layout. There, run:\n\n  twinfs store %s\n", grid.Path(), path, node.Name)
@@ -218,10 +227,13 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 	force := cmd.Flags().Bool("force", false, "give up the copies that it still has; a file with no other copy becomes unreadable")
 	return a.registryCommand(cmd, func(r *registry, args []string) error {
 		name, grid := args[0], *r.grid
-		grid.Nodes = slices.DeleteFunc(slices.Clone(grid.Nodes), func(n config.Node) bool {
-			return n.Name == name && n.Role == config.RoleStore
-		})
-		if err := grid.Validate(); err != nil {
+		leaveOut := func(grid *config.Grid) error {
+			grid.Nodes = slices.DeleteFunc(slices.Clone(grid.Nodes), func(n config.Node) bool {
+				return n.Name == name && n.Role == config.RoleStore
+			})
+			return grid.Validate()
+		}
+		if err := leaveOut(&grid); err != nil {
 			return fmt.Errorf("without %s: %w", name, err)
 		}
 		remove := &wire.ChangeStore{Name: name, Action: wire.ChangeStore_REMOVE, Force: *force}
@@ -238,8 +250,8 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 		case err != nil && !neverJoined:
 			return err
 		}
-		if err := grid.Save(); err != nil {
-			return err
+		if err := r.grid.Update(leaveOut); err != nil {
+			return fmt.Errorf("%s is out of the grid, but still in %s: %w", name, grid.Path(), err)
 		}
 		_, err = fmt.Fprintf(r.out, "%s is out of the grid; stop it, and its disk can be reused\n", name)
 		return err

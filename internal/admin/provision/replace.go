@@ -38,10 +38,17 @@ func Replace(grid *config.Grid, node config.Node) error {
 	if err != nil {
 		return err
 	}
-	if err := credential.Save(grid.Credential(node.Name)); err != nil {
-		return err
-	}
-	return next.Save()
+	return grid.Update(func(now *config.Grid) error {
+		at := slices.Index(now.Nodes, grid.Nodes[i])
+		if at < 0 {
+			return fmt.Errorf("%s has been changed in %s meanwhile; look at that, and try again", node.Name, now.Path())
+		}
+		now.Nodes[at] = node
+		if err := now.Validate(); err != nil {
+			return err
+		}
+		return credential.Save(grid.Credential(node.Name))
+	})
 }
 
 // MovedWith returns an address on the host of to, if it was on the host of from.

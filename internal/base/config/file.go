@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -121,4 +122,46 @@ func (g *Grid) Save() error {
 		return err
 	}
 	return durable.WriteFile(g.Path(), append([]byte(fileHeading), text...), 0o644)
+}
+
+// Update changes the grid's file as it is now, which may not be as it was loaded. Other updates wait meanwhile.
+func (g *Grid) Update(change func(now *Grid) error) error {
+	lock, err := lockFile(g.Path())
+	if err != nil {
+		return fmt.Errorf("configuration: %w", err)
+	}
+	defer lock.Close()
+	now, err := Load(g.Path())
+	if err != nil {
+		return err
+	}
+	if now.ID != g.ID {
+		return fmt.Errorf("configuration %s is now another grid's", g.Path())
+	}
+	if err := change(now); err != nil {
+		return err
+	}
+	return now.Save()
+}
+
+// lockFile locks the file that has a name. Whoever had the lock before may have given the name to another.
+func lockFile(path string) (*os.File, error) {
+	for {
+		f, err := os.OpenFile(path, os.O_RDWR, 0) // as NFS needs for the lock
+		if errors.Is(err, fs.ErrPermission) {
+			f, err = os.Open(path)
+		}
+		if err != nil {
+			return nil, err
+		}
+		lockErr := syscall.Flock(int(f.Fd()), syscall.LOCK_EX)
+		locked, lockedErr := f.Stat()
+		named, namedErr := os.Stat(path)
+		if err = errors.Join(lockErr, lockedErr, namedErr); err == nil && os.SameFile(locked, named) {
+			return f, nil
+		}
+		if f.Close(); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -226,7 +226,7 @@ func (c *call) link(op *wire.Link) (result, error) {
 	case n.links >= MaxLinks:
 		err = wire.TooManyLinks
 	default:
-		if err = c.mayCross(n, n.parent, p.dir, false); err == wire.CrossProject && c.onceHadName(p, n.ino) {
+		if err = c.mayCross(n, n.parent, p.dir, false); err == wire.CrossProject && c.hadBothNames(p, n) {
 			err = nil // a rollback puts things back as they were
 		}
 	}

@@ -132,15 +132,17 @@ type former struct {
 
 func formerPrefix(dir uint64, name []byte) []byte { return append(key(formerTable, dir, name), 0) }
 
-// onceHadName reports whether the history has a file under that very name.
-func (c *call) onceHadName(p place, ino uint64) (was bool) {
+// hadBothNames reports whether the history has a file under that very name, at a time when it already had its present one.
+// If those are in two projects, only an administrator's split can have parted them. A user who could have a file
+// in two could pass either's limit, since it counts in one at a time.
+func (c *call) hadBothNames(p place, n *inode) (was bool) {
 	if c.shadow != nil {
 		return false
 	}
 	prefix := formerPrefix(p.dir.ino, p.name)
 	c.r.Scan(prefix, kv.PrefixEnd(prefix), func(key, value []byte) bool {
 		e, err := decodeFormer(key, value)
-		was = err == nil && e.ino == ino
+		was = err == nil && e.ino == n.ino && e.until-n.stamps.named > int64(2*answeredAfter) // an end can be dated ahead
 		return !was
 	})
 	return was

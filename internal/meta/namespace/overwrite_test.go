@@ -150,3 +150,28 @@ func TestX970ANameThatWasRemovedCanBeGivenBackFromAnotherProject(t *testing.T) {
 	c.ok(c.linkOf("snapshot/f", "data/f"))
 	g.check()
 }
+
+func TestX970ANameThatWasMovedAndThenRemovedCanBeGivenBack(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.splitSnapshot()
+	c.ok(c.renameOf("data/f", "data/g"))
+	c.ok(c.removeOf("data/g", false))
+	c.ok(c.linkOf("snapshot/f", "data/f"))
+	g.check()
+}
+
+func TestX1083AFileThatWasMovedOutOfAProjectCannotBeLinkedBackIntoIt(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.splitSnapshot()
+	c.write("data/own", "")
+	c.ok(c.linkOf("data/own", "data/second"))
+	g.env.Now += int64(time.Minute)
+	c.ok(c.removeOf("data/second", false))
+	c.ok(c.renameOf("data/own", "snapshot/own"))
+	g.env.Now += int64(time.Minute)
+	c.refused(wire.CrossProject, c.linkOf("snapshot/own", "data/own"))
+	c.refused(wire.CrossProject, c.linkOf("snapshot/own", "data/second"))
+	g.check()
+}

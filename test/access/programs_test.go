@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -81,4 +82,40 @@ func testLitmus(t *testing.T, w *world) {
 	output := run(t, []string{"TESTS=basic copymove"}, "litmus", front.URL+"/")
 	t.Log(output[strings.LastIndex(output, "<- "):], fmt.Sprint(strings.Count(output, "WARNING"), " warnings"))
 	equal(t, "suites with no failure", strings.Count(output, " 0 failed"), 2)
+}
+
+func TestX1082ARefusedUploadByRcloneLeavesTheOldFile(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "rclone")
+	w := newWorld(t, time.Hour)
+	ada := w.visit(t, gridtest.North, "ada")
+	ada.want(201, "MKCOL /p", "")
+	ada.want(201, "PUT /p/f", "precious")
+	w.Run("quota", "set", "project", "/p", "--bytes", "1MiB")
+	local := t.TempDir()
+	succeed(t, os.WriteFile(filepath.Join(local, "f"), make([]byte, 3<<20), 0o600))
+	authority, _ := w.Config().WebCertificate("northgate-gateway")
+	flags := []string{"--config=/dev/null", "--retries=1", "--low-level-retries=1", "--ca-cert", authority,
+		"--webdav-url", ada.url, "--webdav-bearer-token", w.issuer.Token(nil)}
+	if out, err := exec.CommandContext(t.Context(), "rclone", append(flags, "sync", local, ":webdav:p")...).CombinedOutput(); err == nil {
+		t.Fatalf("it passed the quota: %s", out)
+	}
+	ada.holds("/p/f", "precious")
+
+	// Deletions that are meant go through, after a failure as after a success.
+	run(t, nil, "rclone", append(flags, "deletefile", ":webdav:p/f")...)
+	ada.want(201, "PUT /p/f", "new", "User-Agent: rclone/v1")
+	ada.want(204, "DELETE /p/f", "", "User-Agent: rclone/v1")
+}
+
+func TestX1085RclonesCleaningUpThroughAnotherGatewayLeavesTheOldFile(t *testing.T) {
+	knownbug.Open(t, "X1085")
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	north.want(201, "PUT /f", "precious")
+	north.want(412, "PUT /f", "new", "User-Agent: rclone/v1", "If-None-Match: *")
+	south.want(412, "DELETE /f", "", "User-Agent: rclone/v1")
 }

@@ -118,6 +118,7 @@ type server struct {
 	log      *slog.Logger
 
 	staleReads stalereads.Log
+	cleanUps   cleanUps
 }
 
 func (s *server) serve(ctx context.Context, web *http.Server, listener net.Listener) error {
@@ -251,7 +252,11 @@ func (s *server) answer(w *response, r *http.Request) (who string, err error) {
 		x.ctx, stop = WhileConnected(x.ctx, conn)
 		defer stop()
 	}
-	return x.admitTo(work)
+	err = s.cleanUps.guard(x, func() (err error) {
+		who, err = x.admitTo(work)
+		return err
+	})
+	return who, err
 }
 
 // workFor returns what a request asks for.

@@ -47,6 +47,9 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	if status := c.refuseSecondNode(n); !status.Ok() {
 		return status
 	}
+	if status := c.refuseIfLockedApart(n); !status.Ok() {
+		return status
+	}
 	stale, status := c.revalidateToRead(n)
 	if !status.Ok() {
 		return status

@@ -30,9 +30,9 @@ type placeTable struct {
 	nodes  map[place]*node
 	spares uint32
 
-	files     map[uint64]*node   // by inode, the one with a spare id that look-ups find
-	sisters   map[uint64][]*node // by inode, all with spare ids
-	someFiles atomic.Bool
+	files       map[uint64]*node   // by inode, the one with a spare id that look-ups find
+	sisters     map[uint64][]*node // by inode, all with spare ids
+	someSisters atomic.Bool
 }
 
 // Spare ids are the upper half of session zero's numbers, which no inode has.
@@ -78,6 +78,9 @@ func (fs *fileSystem) rememberApart(avoided uint64, dir *node, name string, a *w
 		usual.rival.Store(n)
 	}
 	t.put(n, at)
+	if isSpare(id) {
+		t.addSister(n)
+	}
 	return n
 }
 
@@ -87,7 +90,7 @@ func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stal
 		return n != nil && !stale && n.flagged() && n.pages.Load() == nil
 	}
 	t := &fs.places
-	if avoided == 0 && !t.someFiles.Load() && !outgrown(fs.nodes.get(a.Ino)) {
+	if avoided == 0 && !t.someSisters.Load() && !outgrown(fs.nodes.get(a.Ino)) {
 		return fs.nodes.remember(a.Ino, a, dir)
 	}
 	t.mu.Lock()
@@ -108,24 +111,28 @@ func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stal
 		n.apartFrom.Store(fs.nodes.get(avoided))
 	}
 	if isSpare(id) {
-		if t.files == nil {
-			t.files, t.sisters = map[uint64]*node{}, map[uint64][]*node{}
-		}
-		if t.files[a.Ino] != n {
-			t.sisters[a.Ino] = append(t.sisters[a.Ino], n)
-		}
+		t.addSister(n)
 		if !apart { // or else later look-ups find the usual node again
 			t.files[a.Ino] = n
 		}
-		t.someFiles.Store(true)
 	}
 	return n
 }
 
-// sistersOf returns the other nodes of a regular file.
+func (t *placeTable) addSister(n *node) {
+	if t.files == nil {
+		t.files, t.sisters = map[uint64]*node{}, map[uint64][]*node{}
+	}
+	if !slices.Contains(t.sisters[n.ino], n) {
+		t.sisters[n.ino] = append(t.sisters[n.ino], n)
+	}
+	t.someSisters.Store(true)
+}
+
+// sistersOf returns the other nodes of a file.
 func (fs *fileSystem) sistersOf(n *node) []*node {
 	t := &fs.places
-	if !t.someFiles.Load() {
+	if !t.someSisters.Load() {
 		return nil
 	}
 	t.mu.Lock()
@@ -168,7 +175,7 @@ func (fs *fileSystem) Forget(id, lookups uint64) {
 	} else {
 		delete(t.sisters, n.ino)
 	}
-	t.someFiles.Store(len(t.sisters) > 0)
+	t.someSisters.Store(len(t.sisters) > 0)
 }
 
 // maxDepth bounds a walk up the tree, which others' renames could have made circular here.
@@ -216,6 +223,15 @@ func (t *placeTable) replace(n, with *node) {
 	defer t.mu.Unlock()
 	if t.nodes[n.place] == n && with.place.dir == n.place.dir {
 		t.put(with, n.place)
+	}
+}
+
+// giveWay is replace, under any parent.
+func (t *placeTable) giveWay(n, to *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.nodes[n.place] == n {
+		t.put(to, n.place)
 	}
 }
 

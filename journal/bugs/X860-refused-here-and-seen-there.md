@@ -8,8 +8,15 @@ as another has taken the name. Flagged reads at the cut-off site show the first 
 **Tried.** Reporting an unknown outcome for every refused retry whose epoch has changed, if a site has been dropped. The test then passed. But true refusals became `EIO` whenever a site died, for which a pause and no error is promised:
 4 of 20 seeds of the simulation failed, with `-seed 100 -faults site-dies,site-hangs,holder-cut-off`. That is far more common than the bug, so it was undone. No rule in the writer can keep both promises.
 
-**Left to try.** Having flagged answers leave out what the old primary knows that it never confirmed. It would have to tell its neighbour, and give up provisional replies, which others confirm.
-After its restart nobody would know, so that too would only narrow it.
+**Tried next.** Leaving records that are not known to be committed out of flagged answers, on real processes with a save made into a cut. Both were undone.
+
+- At the old primary only: it hid the save, but once it was killed its neighbour showed it.
+- At every server: that hid it, and confirmed saves too. With 16 writers at the far site when the link was cut, 1, 4, 5 and 16 of their last files were missing from flagged answers in four runs, and none without the change.
+
+No such rule can cure it. A server that has a record, and has heard no more, is in the same state whether the record never left its site or was confirmed a moment later. It must show it in the second case, and so does in the first.
+Giving up provisional replies would help only the primary, and only until it restarts.
+
+**Left to try.** Only a commit in two phases: confirm nothing until every server in sync has the commit itself on disk, and show only that. Every change would cross the link twice as often. It has not been built.
 
 **Test.** `TestX860...`, expected to fail.
 

@@ -104,7 +104,7 @@ func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
 		}
 		c.catchUp(f)
 	}
-	n, err := f.ReadAt(c, buf, int64(in.Offset))
+	n, err := f.ReadPlaced(c, buf, int64(in.Offset))
 	f.atEnd.Store(n == 0 && err == nil)
 	if err == nil {
 		err = c.storeIfMapped(f.node, buf[:n], in.Offset)
@@ -114,6 +114,9 @@ func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
 
 // readPages fills the kernel's page cache.
 func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (n int, err error) {
+	if err := f.PlaceAppends(c, int64(in.Offset), int64(len(buf))); err != nil {
+		return 0, err
+	}
 	f.node.paged.Store(true)
 	f.node.cache.filling(f.View())
 	for round := 0; ; round++ {

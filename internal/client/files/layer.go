@@ -16,6 +16,7 @@ type piece struct {
 	buffer      *writeBuffer
 	blob        *wire.Blob
 	at          int64
+	appended    bool // it is shown at the end of the file, where its save may not put it
 }
 
 func (p piece) end() int64 { return p.off + p.length }
@@ -172,7 +173,7 @@ func (l *layer) over(below locator, size int64) locator {
 		}
 		first := sort.Search(len(l.appends), func(i int) bool { return split+l.appends[i].end() > from })
 		for _, p := range l.appends[first:] {
-			p.off += split
+			p.off, p.appended = p.off+split, true
 			if p.off >= to {
 				break
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,48 @@ const (
 // ReadAt fills p from the vnode at an offset. It returns fewer bytes only at the
 // end of the file, and that is no error. All come from one state of the vnode.
 func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
+	return h.readAt(ctx, p, off, h.locate)
+}
+
+// ReadPlaced is ReadAt for a program, which may go on reading where this ends. It is shown no append that
+// another machine's could still move on. Those that were made before the call are saved first, and the file ends before the rest.
+func (h *Handle) ReadPlaced(ctx context.Context, p []byte, off int64) (int, error) {
+	if err := h.PlaceAppends(ctx, off, int64(len(p))); err != nil {
+		return 0, err
+	}
+	return h.readAt(ctx, p, off, func(ctx context.Context, off, length int64) ([]piece, int64, error) {
+		pieces, end, err := h.locate(ctx, off, length)
+		if i := h.vnode.firstMovable(pieces); i >= 0 {
+			return pieces[:i], pieces[i].off, nil
+		}
+		return pieces, end, err
+	})
+}
+
+// PlaceAppends saves the appends in a range, if their place is not yet certain. Their writer hears if that fails.
+func (h *Handle) PlaceAppends(ctx context.Context, off, length int64) error {
+	if pieces, _, _ := h.vnode.locate(off, length); h.vnode.firstMovable(pieces) >= 0 && h.vnode.sync(ctx) != nil {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// firstMovable returns the index of the first append that another machine's may come before, or -1. While no save can be made
+// there is none: trying would lose what the writer may yet save, and reads are flagged.
+func (v *vnode) firstMovable(pieces []piece) int {
+	i := slices.IndexFunc(pieces, func(p piece) bool { return p.appended })
+	if i < 0 || v.private || v.engine.router.Writable() != nil {
+		return -1
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.lease != nil && v.lease.covers(everything) {
+		return -1
+	}
+	return i
+}
+
+func (h *Handle) readAt(ctx context.Context, p []byte, off int64, locate func(context.Context, int64, int64) ([]piece, int64, error)) (int, error) {
 	if off < 0 {
 		return 0, wire.Errorf(wire.Invalid, "a negative offset")
 	}
@@ -28,7 +71,7 @@ func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
 	}
 	relocations := map[int64]int{}
 	for range maxChases {
-		pieces, end, err := h.locate(ctx, off, int64(len(p)))
+		pieces, end, err := locate(ctx, off, int64(len(p)))
 		if err == nil {
 			err = h.checkStandIns()
 		}

@@ -541,3 +541,16 @@ func TestX61OnlyDeadStoresMakeASiteStoreless(t *testing.T) {
 		})
 	}
 }
+
+func TestX1088AStoreThatWasRemovedAndStillRunsDoesNotKeepItsSiteIn(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.must(g.remove(south3, true))
+		g.locked(func() { g.disks[south1].off, g.disks[south2].off = true, true })
+		if time.Sleep(storelessAfter + 2*downAfter); g.repairer.Storeless() != wire.SiteSet(1) {
+			g.Errorf("the storeless sites are %02b", g.repairer.Storeless())
+		}
+		if g.repairer.HasStore(1) {
+			g.Error("the site would rejoin at once")
+		}
+	})
+}

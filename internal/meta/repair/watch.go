@@ -26,7 +26,8 @@ const (
 
 // A clusterState is the grid as the watcher last saw it. It is never changed.
 type clusterState struct {
-	stores map[uint32]*catalog.Store
+	stores  map[uint32]*catalog.Store
+	removed map[string]bool // by name. Their processes may run on, and are no sign of life
 	// The stores at each site that are up, and those that are down but not given up.
 	running, silent [2]int
 	usable          wire.Spread // the machines with a store that could take a new copy
@@ -134,7 +135,9 @@ func (r *Repairer) register(ctx context.Context, peer auth.Identity, req *wire.R
 		return err
 	}
 	// It is heard even if nothing can be recorded: the grid may be read-only until its site rejoins.
-	r.heartbeats.hear(peer.Name, site, r.clock.now(), 0, catalog.Room{})
+	if !r.clusterState.Load().removed[peer.Name] {
+		r.heartbeats.hear(peer.Name, site, r.clock.now(), 0, catalog.Room{})
+	}
 	s, err := r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return catalog.Register(tx, peer.Name, site, req) })
 	if err != nil {
 		return err
@@ -257,7 +260,7 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports *delay) error {
 	is := &clusterState{
 		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since,
 		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news, outdated: was.outdated,
-		storeWorkers: make(map[uint32]*storeWorker, len(table)), unreadable: was.unreadable,
+		storeWorkers: make(map[uint32]*storeWorker, len(table)), unreadable: was.unreadable, removed: map[string]bool{},
 		reported: reports.observe(now, place, r.primary.Unreported()),
 	}
 	changed := is.sites != was.sites
@@ -277,6 +280,8 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports *delay) error {
 			}
 		case catalog.Down:
 			is.silent[s.Site]++
+		case catalog.Removed:
+			is.removed[s.Name] = true
 		}
 		if is.storeWorkers[s.ID] == nil {
 			is.storeWorkers[s.ID] = r.newStoreWorker(s.ID)
@@ -382,7 +387,7 @@ func (r *Repairer) findStoreless(sc *clusterState, now time.Duration) wire.Sites
 	for _, s := range sc.stores {
 		if s.State == catalog.Up {
 			alive |= wire.SiteSet(s.Site)
-		} else if h, _ := r.heartbeats.last(s); now-max(h.heard, h.struggled, sc.since[s.Site]) < storelessAfter {
+		} else if h, _ := r.heartbeats.last(s); s.State != catalog.Removed && now-max(h.heard, h.struggled, sc.since[s.Site]) < storelessAfter {
 			alive |= wire.SiteSet(s.Site)
 		} else {
 			dead |= wire.SiteSet(s.Site)

@@ -20,7 +20,26 @@ type follower struct {
 
 	mu     sync.Mutex // held by the one caller who is looking
 	looked time.Time
-	seen   os.FileInfo
+	file   Reloader
+}
+
+// A Reloader reads a grid's file whenever that has changed. The zero value has not read it yet.
+type Reloader struct{ seen os.FileInfo }
+
+// Reload returns nil if there is nothing new for that grid.
+func (r *Reloader) Reload(g *Grid) (*Grid, error) {
+	info, err := os.Stat(g.Path())
+	if err != nil || r.seen != nil && os.SameFile(info, r.seen) && info.ModTime().Equal(r.seen.ModTime()) && info.Size() == r.seen.Size() {
+		return nil, nil
+	}
+	fresh, err := Load(g.Path())
+	if _, unread := errors.AsType[*fs.PathError](err); !unread { // putting that right need not change the file
+		r.seen = info
+	}
+	if err != nil || fresh.ID != g.ID {
+		return nil, err
+	}
+	return fresh, nil
 }
 
 // Current returns a node as the file describes it now. A file that is missing,
@@ -54,16 +73,7 @@ func (f *follower) look(g *Grid) {
 		return
 	}
 	f.looked = time.Now()
-	info, err := os.Stat(g.Path())
-	if err != nil || f.seen != nil && os.SameFile(info, f.seen) && info.ModTime().Equal(f.seen.ModTime()) && info.Size() == f.seen.Size() {
-		return
-	}
-	fresh, err := Load(g.Path())
-	if _, unread := errors.AsType[*fs.PathError](err); unread {
-		return // and the next look tries again, since putting that right need not change the file
-	}
-	f.seen = info
-	if err == nil && fresh.ID == g.ID {
+	if fresh, _ := f.file.Reload(g); fresh != nil {
 		f.learn(fresh.Nodes)
 	}
 }

@@ -2,9 +2,7 @@ package certs
 
 import (
 	"log/slog"
-	"os"
 	"sync"
-	"time"
 
 	"github.com/twinfs/twinfs/internal/base/config"
 )
@@ -14,9 +12,10 @@ import (
 type Settings struct {
 	log *slog.Logger
 
-	mu   sync.Mutex
-	grid *config.Grid
-	read time.Time // when the file that grid came from was written
+	mu      sync.Mutex
+	grid    *config.Grid
+	file    config.Reloader
+	failure string // the last that was logged
 }
 
 // Follow begins with a configuration that has been loaded.
@@ -26,15 +25,12 @@ func Follow(grid *config.Grid, log *slog.Logger) *Settings { return &Settings{gr
 func (s *Settings) Current() *config.Grid {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	info, err := os.Stat(s.grid.Path())
-	if err != nil || info.ModTime().Equal(s.read) {
-		return s.grid
-	}
-	s.read = info.ModTime()
-	if grid, err := config.Load(s.grid.Path()); err != nil {
+	switch grid, err := s.file.Reload(s.grid); {
+	case grid != nil:
+		s.grid, s.failure = grid, ""
+	case err != nil && err.Error() != s.failure:
+		s.failure = err.Error()
 		s.log.Warn("keeping the old issuers and gateways", "error", err)
-	} else if grid.ID == s.grid.ID {
-		s.grid = grid
 	}
 	return s.grid
 }

@@ -100,3 +100,14 @@ func TestX975AMoveOfADirectoryAndASaveBelowItShareATarget(t *testing.T) {
 	c.ok(c.renameOf("d", "old"))
 	equal(t, "whether the move has it", slices.Contains(table.targets, Target{Ino: dir, Name: wholeTree}), true)
 }
+
+func TestX1090AChangeOfModeByASecondNamePassesItsDirectory(t *testing.T) {
+	g := newGrid(t)
+	c, table := g.root, new(targetTable)
+	dir := c.create("d", typeDir|0o755).Attr.Ino
+	c.write("first name", "first")
+	c.ok(c.linkOf("first name", "d/f"))
+	g.callbacks = table
+	c.ok(c.chmodOf("d/f", 0o600))
+	equal(t, "whether it does", slices.Contains(table.targets, Target{dir, wholeTree, true}), true)
+}

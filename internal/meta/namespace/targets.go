@@ -67,7 +67,7 @@ func (c *call) written(before kv.Reader, req *wire.Request) (targets []Target, d
 		case inodeTable:
 			if n, err := decodeInode(idOf(key), value); setsAttrs || err != nil || !n.isDir() { // it fails if it is removed
 				targets = append(targets, Target{Ino: idOf(key)})
-				if err == nil && req.GetSave() != nil {
+				if err == nil && (setsAttrs || req.GetSave() != nil) {
 					dirs = append(dirs, c.dirsOf(n)...)
 				} else if err == nil { // a scan would make linking many names take the square of the time
 					dirs = append(dirs, n.parent)

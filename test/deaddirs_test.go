@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -102,4 +103,40 @@ func renameOverWhatMoves(t *testing.T, north *client.Client, mount string) {
 			t.Errorf("%s has %v by its name, and %v by a descriptor", old, byName, byDescriptor)
 		}
 	}
+}
+
+// raceOverADirectory has four mounts make a directory and take it away again.
+func raceOverADirectory(t *testing.T, takeAway func(dir string, turn int) error) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--mounts=2")
+	var jobs sync.WaitGroup
+	for job, mount := range []string{gridtest.North, gridtest.South, gridtest.North + "-2", gridtest.South + "-2"} {
+		dir := g.Mount(mount) + "/scratch"
+		jobs.Go(func() {
+			for turn := range 100 {
+				for _, err := range []error{unix.Mkdir(dir, 0o755), takeAway(dir, job*100+turn)} {
+					if err != nil && err != unix.EEXIST && err != unix.ENOENT {
+						t.Errorf("%s, turn %d: %v", mount, turn, err)
+						return
+					}
+				}
+			}
+		})
+	}
+	jobs.Wait()
+}
+
+func TestX1091MountsThatMakeAndRemoveOneDirectoryGetALocalDisksErrors(t *testing.T) {
+	raceOverADirectory(t, func(dir string, _ int) error { return unix.Rmdir(dir) })
+}
+
+func TestX1092RemovalsThatRaceWithMovesGetALocalDisksErrors(t *testing.T) {
+	knownbug.Open(t, "X1092")
+	raceOverADirectory(t, func(dir string, turn int) error {
+		if turn < 100 {
+			return unix.Rmdir(dir)
+		}
+		return unix.Rename(dir, fmt.Sprint(dir, turn))
+	})
 }

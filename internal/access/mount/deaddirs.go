@@ -26,12 +26,22 @@ func (c *call) doomedAt(dir *node, name string) (n *node) {
 	return n
 }
 
-// expecting makes a change depend on a doomed directory's still having its name.
-func expecting(doomed, dir *node, name string) *wire.Expect {
+// takeName sends a change that depends on a doomed directory's still having its name. If another machine has
+// removed that, the kernel will be right to take it for dead, and so the change may act on whatever has the name now.
+func (c *call) takeName(doomed, dir *node, name string, send func(*wire.Expect) error) error {
 	if doomed == nil {
-		return nil
+		return send(nil)
 	}
-	return &wire.Expect{Dir: dir.ref(), Name: []byte(name), Ino: doomed.ino}
+	err := send(&wire.Expect{Dir: dir.ref(), Name: []byte(name), Ino: doomed.ino})
+	if errors.Is(err, wire.Changed) && c.isRemoved(doomed) {
+		return send(nil)
+	}
+	return err
+}
+
+func (c *call) isRemoved(n *node) bool {
+	reply, err := c.getAttr(n, false)
+	return errors.Is(err, wire.Gone) || err == nil && !reply.Stale && reply.Attr.Nlink == 0
 }
 
 // bury ends a call that may have taken a directory's name away.

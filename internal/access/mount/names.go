@@ -159,8 +159,10 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 	if remove.Directory {
 		doomed = c.doomedAt(dir, string(remove.Name))
 	}
-	_, err := c.ask(dir, &wire.Request{Expect: expecting(doomed, dir, string(remove.Name)), Op: &wire.Request_Remove{Remove: remove}})
-	return c.bury(doomed, err)
+	return c.bury(doomed, c.takeName(doomed, dir, string(remove.Name), func(expect *wire.Expect) error {
+		_, err := c.ask(dir, &wire.Request{Expect: expect, Op: &wire.Request_Remove{Remove: remove}})
+		return err
+	}))
 }
 
 func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
@@ -199,12 +201,16 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	if !exchange {
 		defer c.countLinks(toDir, to, fromDir)()
 	}
-	_, err = c.askWithGroups(&wire.Request{Expect: expecting(doomed, toDir, to), Op: &wire.Request_Rename{Rename: &wire.Rename{
+	rename := &wire.Rename{
 		FromDir: fromDir.ref(), FromName: []byte(from),
 		ToDir: toDir.ref(), ToName: []byte(to),
 		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,
 		Exchange:  exchange,
-	}}})
+	}
+	err = c.takeName(doomed, toDir, to, func(expect *wire.Expect) error {
+		_, err := c.askWithGroups(&wire.Request{Expect: expect, Op: &wire.Request_Rename{Rename: rename}})
+		return err
+	})
 	if err == nil {
 		for _, note := range moves {
 			note()

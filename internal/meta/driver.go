@@ -36,6 +36,7 @@ type driver struct {
 	startPrimary func(epoch uint64) *primary.Primary
 
 	availability atomic.Pointer[availability]
+	membership   atomic.Pointer[wire.Membership]
 	news         wait.Notifier                   // rings when the availability's edition rises
 	primary      atomic.Pointer[primary.Primary] // nil unless the server is primary
 	commits      commitWatch
@@ -92,6 +93,7 @@ func (d *driver) request(input func(*replication.Replica, time.Duration) error) 
 
 // publish brings the primary and the availability into line with the replica.
 func (d *driver) publish(now time.Duration) {
+	d.membership.Store(d.replica.Membership())
 	epoch := d.replica.ServingEpoch()
 	if p := d.primary.Load(); p != nil && p.Epoch() != epoch {
 		p.Stop()
@@ -179,6 +181,9 @@ func (d *driver) Propose(epoch uint64, changes []byte) (seq uint64, at time.Dura
 
 // Availability implements primary.Replica.
 func (d *driver) Availability() *replication.Availability { return &d.availability.Load().Availability }
+
+// Membership implements primary.Replica.
+func (d *driver) Membership() *wire.Membership { return d.membership.Load() }
 
 // AwaitStep implements primary.Replica.
 func (d *driver) AwaitStep() {

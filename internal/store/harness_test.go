@@ -60,18 +60,19 @@ type rig struct {
 }
 
 type node struct {
-	rig         *rig
-	info        *wire.StoreInfo
-	fs          *vfs.MemFS
-	capacity    int64
-	timeout     time.Duration
-	stop        func()
-	incarnation atomic.Uint64
-	stamp       atomic.Uint64 // of its last registration
-	forget      atomic.Bool   // the next heartbeat is told to register again
-	frozen      atomic.Bool
-	readsHang   atomic.Bool // on its disk
-	received    atomic.Int64
+	rig          *rig
+	info         *wire.StoreInfo
+	fs           *vfs.MemFS
+	capacity     int64
+	timeout      time.Duration
+	stop         func()
+	incarnation  atomic.Uint64
+	stamp        atomic.Uint64                  // of its last registration
+	given, shown atomic.Pointer[wire.Milestone] // by the primary, and by the last registration
+	forget       atomic.Bool                    // the next heartbeat is told to register again
+	frozen       atomic.Bool
+	readsHang    atomic.Bool // on its disk
+	received     atomic.Int64
 
 	freezesAtCommit atomic.Bool // once, between a large copy's last byte and its receipt
 }
@@ -155,12 +156,13 @@ func (r *rig) awaitReport(c *wire.Copy) {
 
 func (n *node) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	r := n.rig
-	reply := &wire.UpkeepReply{Store: n.info.Id, Epoch: 1, Now: time.Now().UnixNano() + r.skew.Load()}
+	reply := &wire.UpkeepReply{Store: n.info.Id, Epoch: 1, Now: time.Now().UnixNano() + r.skew.Load(), Milestone: n.given.Load()}
 	switch upkeep := req.GetUpkeep(); {
 	case r.metaDown.Load():
 		return nil, wire.ReadOnly
 	case upkeep.GetRegister() != nil:
 		n.stamp.Store(upkeep.GetRegister().Stamp)
+		n.shown.Store(upkeep.GetRegister().Milestone)
 		reply.Incarnation = n.incarnation.Add(1)
 	case upkeep.GetHeartbeat() != nil:
 		reply.Register = n.forget.Swap(false)

@@ -68,7 +68,9 @@ func (s *server) register(ctx context.Context) bool {
 		// The same request gets the same answer, for as long as it describes the disk.
 		last := s.disk.Suspend()
 		if now := [2]uint64{s.disk.ID(), s.disk.Findings()}; req == nil || now != described || last != req.LastSerial {
+			s.loadMilestone()
 			req, described = &wire.RegisterStore{Boot: wire.NewBoot(), Address: s.Address, LastSerial: last, Stamp: s.readStamp()}, now
+			req.Milestone = s.milestones.last()
 		}
 		space := s.disk.Space()
 		req.Capacity, req.Free, req.Full = uint64(space.Capacity), uint64(space.Free), space.Full
@@ -101,6 +103,7 @@ func (s *server) begin(reply *wire.UpkeepReply, req *wire.RegisterStore, describ
 	if err := s.disk.Begin(incarnation); err != nil {
 		return err
 	}
+	s.milestones.learn(reply.GetMilestone())
 	s.orders.set(incarnation)
 	s.acknowledged.Store(true)
 	s.Log.Info("registered", "store", reply.GetStore(), "incarnation", incarnation)

@@ -35,6 +35,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
@@ -112,6 +113,8 @@ type server struct {
 	orders   orders
 	stamped  atomic.Bool // the stamp may be on the disk
 
+	milestones milestones
+
 	acknowledged atomic.Bool                     // the primary answered the last heartbeat
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
 	fetched      atomic.Uint64                   // bytes of copies, since the last heartbeat
@@ -149,6 +152,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		repair:  semaphore.NewWeighted(commandMemory),
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
+	s.milestones.news = wait.NewNotifier()
 	s.attempts.byBlob = map[disk.Blob]overlap{}
 	s.growingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
 	s.arrivingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
@@ -165,7 +169,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	defer s.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.tend, s.scrub, s.clocks.Run} {
+	for _, task := range []func(context.Context){s.stayRegistered, s.saveMilestones, s.reportDamage, s.tend, s.scrub, s.clocks.Run} {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	s.tasks.Go(func() { s.watchDisk(ctx) })

@@ -56,7 +56,7 @@ func (s *survey) explain(r *Report) {
 			explainStores(r, site)
 		}
 		if wire.Sites(s.best.Backlog.GetKeptSites()).Has(i) {
-			r.why("Since a forced promotion or a restore, %s deletes nothing, so that what was given up can be recovered.", site)
+			r.why("Since a forced promotion, a restore, or a return to old metadata disks, %s deletes nothing, so that what was given up can be recovered.", site)
 			r.todo("`twinfs salvage` lists and recovers what a forced promotion gave up. When you have what you need from there, run `twinfs node release %s`.", site)
 		}
 	}

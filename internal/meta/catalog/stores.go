@@ -234,6 +234,16 @@ func (k *txnContext) storeNamed(name string) *Store {
 // one before, it is that disk or a backup of it, and what was compared up to its
 // last serial still holds. Of any other disk nothing is assumed.
 func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store, error) {
+	return register(tx, name, site, req, false)
+}
+
+// RegisterForeign is Register for a store that has served a history which this catalog does not know.
+// It may have that history's files, and lack copies that it deleted then.
+func RegisterForeign(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store, error) {
+	return register(tx, name, site, req, true)
+}
+
+func register(tx kv.Txn, name string, site int, req *wire.RegisterStore, foreign bool) (*Store, error) {
 	k := writing(tx)
 	s := k.storeNamed(name)
 	if s == nil {
@@ -255,7 +265,7 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 	if s.Incarnation == 0 {
 		tx.Put(nameKey(name), appendUints(newValue(4), uint64(s.ID)))
 	}
-	if onDisk > s.Incarnation && req.LastSerial > 0 {
+	if (foreign || onDisk > s.Incarnation) && req.LastSerial > 0 {
 		tx.Put(keepKey(site), newValue(1)) // the disk is from a history that this catalog does not know
 	}
 	k.alter(s, func() {
@@ -264,7 +274,7 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 			return // the same request again
 		}
 		trusted := uint64(FirstSerial)
-		if req.Stamp == s.Incarnation {
+		if req.Stamp == s.Incarnation && !foreign {
 			trusted = max(trusted, req.LastSerial)
 		}
 		s.Incarnation = max(s.Incarnation, onDisk)

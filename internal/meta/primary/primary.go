@@ -47,6 +47,8 @@ type Replica interface {
 	Propose(epoch uint64, changes []byte) (seq uint64, at time.Duration, err error)
 	// Availability is as of the protocol's last step, and must not be changed.
 	Availability() *replication.Availability
+	// Membership is the newest that is committed, likewise.
+	Membership() *wire.Membership
 	// AwaitStep returns once any step that is under way has published its availability.
 	AwaitStep()
 }

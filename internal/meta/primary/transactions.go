@@ -95,6 +95,8 @@ type changeTotals struct{ count, took atomic.Int64 }
 func (r forRepair) Epoch() uint64     { return r.lease.epoch }
 func (r forRepair) Sites() wire.Sites { return r.lease.sites() }
 
+func (r forRepair) Membership() *wire.Membership { return r.lease.replica.Membership() }
+
 func (r forRepair) Uncompared() bool { return r.lease.replica.Availability().Uncompared }
 
 func (r forRepair) Retains(ctx context.Context, store uint32, d catalog.Dead) bool {

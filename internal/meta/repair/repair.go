@@ -46,6 +46,8 @@ type Primary interface {
 	Epoch() uint64
 	// Sites returns the sites in sync.
 	Sites() wire.Sites
+	// Membership returns the newest that is committed.
+	Membership() *wire.Membership
 	// Uncompared reports whether a voter that is away may hold another history.
 	Uncompared() bool
 	// View reads committed state.

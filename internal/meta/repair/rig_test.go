@@ -205,6 +205,8 @@ func (g *rig) Unreported() (d time.Duration) {
 	return d
 }
 
+func (g *rig) Membership() *wire.Membership { return nil }
+
 func (g *rig) Uncompared() bool { return g.uncompared.Load() }
 
 func (g *rig) Retains(_ context.Context, _ uint32, d catalog.Dead) bool {

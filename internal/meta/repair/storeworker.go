@@ -120,7 +120,10 @@ func (k *storeWorker) round(ctx context.Context) {
 		k.note(ctx, "comparing a store's new copies", k.compareNewest(ctx))
 	}
 	k.note(ctx, "auditing a store", k.auditSome(ctx))
-	k.note(ctx, "deleting dead copies", k.deleteDead(ctx))
+	// Until its heartbeat has been taken, the store may be one that has served another history.
+	if h, _ := k.heartbeats.last(s); h.incarnation == s.Incarnation {
+		k.note(ctx, "deleting dead copies", k.deleteDead(ctx))
+	}
 }
 
 func (k *storeWorker) markLeaving(ctx context.Context, s *catalog.Store) (err error) {

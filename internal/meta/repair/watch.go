@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -138,12 +139,20 @@ func (r *Repairer) register(ctx context.Context, peer auth.Identity, req *wire.R
 	if !r.clusterState.Load().removed[peer.Name] {
 		r.heartbeats.hear(peer.Name, site, r.clock.now(), 0, catalog.Room{})
 	}
-	s, err := r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return catalog.Register(tx, peer.Name, site, req) })
+	history, register := r.primary.Membership(), catalog.Register
+	foreign := membership.Misses(history, req.GetMilestone())
+	if foreign {
+		register = catalog.RegisterForeign
+	}
+	s, err := r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return register(tx, peer.Name, site, req) })
 	if err != nil {
 		return err
 	}
+	if foreign {
+		r.log.Error("a store has served a history that the voters have forgotten; its site keeps what it has", "store", s.Name)
+	}
 	r.log.Info("store registered", "store", s.Name, "incarnation", s.Incarnation, "same_disk", req.Stamp+1 == s.Incarnation)
-	reply.Store, reply.Incarnation = s.ID, s.Incarnation
+	reply.Store, reply.Incarnation, reply.Milestone = s.ID, s.Incarnation, membership.MilestoneOf(history)
 	return nil
 }
 
@@ -170,10 +179,13 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 		}
 		return nil
 	}
-	if err != nil || s.Incarnation != req.GetIncarnation() || !s.Registered() || s.GivenUp() {
+	// A store keeps another history's milestone until its registration has recorded what that means.
+	history := r.primary.Membership()
+	if err != nil || s.Incarnation != req.GetIncarnation() || !s.Registered() || s.GivenUp() || membership.Misses(history, req.GetMilestone()) {
 		reply.Register = true
 		return nil
 	}
+	reply.Milestone = membership.MilestoneOf(history)
 	room := catalog.Room{Capacity: req.Capacity, Free: req.Free, Full: req.Full || req.GetDisk() != nil}
 	r.heartbeats.hear(peer.Name, site, r.clock.now(), s.Incarnation, room)
 	r.fetched.Add(req.Fetched)

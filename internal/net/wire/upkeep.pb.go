@@ -266,7 +266,8 @@ type RegisterStore struct {
 	Full       bool                   `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
 	// The incarnation in which this disk last ran. It is zero if the disk is new, or
 	// may have lost anything but its newest copies.
-	Stamp         uint64 `protobuf:"varint,41,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp         uint64     `protobuf:"varint,41,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Milestone     *Milestone `protobuf:"bytes,42,opt,name=milestone,proto3" json:"milestone,omitempty"` // the last that it was given, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +351,13 @@ func (x *RegisterStore) GetStamp() uint64 {
 	return 0
 }
 
+func (x *RegisterStore) GetMilestone() *Milestone {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
+}
+
 // StoreHeartbeat's reply has epoch and now, and register if the store must
 // register again.
 type StoreHeartbeat struct {
@@ -365,7 +373,8 @@ type StoreHeartbeat struct {
 	Credentials   []*ClientCredential `protobuf:"bytes,20,rep,name=credentials,proto3" json:"credentials,omitempty"` // the reply's revoked lists those to refuse
 	Disk          *DiskFault          `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`               // absent while the disk is sound
 	Care          *DiskCare           `protobuf:"bytes,65,opt,name=care,proto3" json:"care,omitempty"`
-	Fetched       uint64              `protobuf:"varint,144,opt,name=fetched,proto3" json:"fetched,omitempty"` // bytes of other stores' copies that have arrived since the last heartbeat
+	Fetched       uint64              `protobuf:"varint,144,opt,name=fetched,proto3" json:"fetched,omitempty"`   // bytes of other stores' copies that have arrived since the last heartbeat
+	Milestone     *Milestone          `protobuf:"bytes,42,opt,name=milestone,proto3" json:"milestone,omitempty"` // as in RegisterStore
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +484,13 @@ func (x *StoreHeartbeat) GetFetched() uint64 {
 		return x.Fetched
 	}
 	return 0
+}
+
+func (x *StoreHeartbeat) GetMilestone() *Milestone {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
 }
 
 // DiskCare is how a store's looking after its disk stands.
@@ -951,6 +967,7 @@ type UpkeepReply struct {
 	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`      // the time on the primary's clock, by which grants expire
 	Clock         uint64                 `protobuf:"fixed64,6,opt,name=clock,proto3" json:"clock,omitempty"` // and which clock that is
 	Register      bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
+	Milestone     *Milestone             `protobuf:"bytes,7,opt,name=milestone,proto3" json:"milestone,omitempty"` // for a store to remember in place of the one that it sent
 	Stores        []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
 	Backlog       *Backlog               `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Record        uint64                 `protobuf:"varint,26,opt,name=record,proto3" json:"record,omitempty"` // that has the change
@@ -1029,6 +1046,13 @@ func (x *UpkeepReply) GetRegister() bool {
 		return x.Register
 	}
 	return false
+}
+
+func (x *UpkeepReply) GetMilestone() *Milestone {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
 }
 
 func (x *UpkeepReply) GetStores() []*StoreReport {
@@ -1209,7 +1233,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x0fset_link_policy\x18\x14 \x01(\v2\x15.twinfs.v1.LinkPolicyH\x00R\rsetLinkPolicy\x128\n" +
 	"\vnote_backup\x18\x1a \x01(\v2\x15.twinfs.v1.NoteBackupH\x00R\n" +
 	"noteBackupB\x04\n" +
-	"\x02op\"\xbe\x01\n" +
+	"\x02op\"\xf2\x01\n" +
 	"\rRegisterStore\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -1218,7 +1242,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x14\n" +
-	"\x05stamp\x18) \x01(\x04R\x05stampJ\x04\b\a\x10\b\"\x81\x03\n" +
+	"\x05stamp\x18) \x01(\x04R\x05stamp\x122\n" +
+	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestoneJ\x04\b\a\x10\b\"\xb5\x03\n" +
 	"\x0eStoreHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1231,7 +1256,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\vcredentials\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\vcredentials\x12(\n" +
 	"\x04disk\x18< \x01(\v2\x14.twinfs.v1.DiskFaultR\x04disk\x12'\n" +
 	"\x04care\x18A \x01(\v2\x13.twinfs.v1.DiskCareR\x04care\x12\x19\n" +
-	"\afetched\x18\x90\x01 \x01(\x04R\afetched\"\xab\x01\n" +
+	"\afetched\x18\x90\x01 \x01(\x04R\afetched\x122\n" +
+	"\tmilestone\x18* \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\"\xab\x01\n" +
 	"\bDiskCare\x12+\n" +
 	"\x11quarantined_files\x18\x01 \x01(\x04R\x10quarantinedFiles\x12+\n" +
 	"\x11quarantined_bytes\x18\x02 \x01(\x04R\x10quarantinedBytes\x12/\n" +
@@ -1270,14 +1296,15 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\xcc\x02\n" +
+	"moreCopies\"\x80\x03\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x14\n" +
 	"\x05clock\x18\x06 \x01(\x06R\x05clock\x12\x1a\n" +
-	"\bregister\x18\x05 \x01(\bR\bregister\x12.\n" +
+	"\bregister\x18\x05 \x01(\bR\bregister\x122\n" +
+	"\tmilestone\x18\a \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\x12.\n" +
 	"\x06stores\x18\n" +
 	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12,\n" +
 	"\abacklog\x18\v \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x12\x16\n" +
@@ -1330,10 +1357,11 @@ var file_upkeep_proto_goTypes = []any{
 	(*UpkeepReply)(nil),      // 12: twinfs.v1.UpkeepReply
 	(*Backlog)(nil),          // 13: twinfs.v1.Backlog
 	(*LinkPolicy)(nil),       // 14: twinfs.v1.LinkPolicy
-	(*DiskFault)(nil),        // 15: twinfs.v1.DiskFault
-	(*BlobID)(nil),           // 16: twinfs.v1.BlobID
-	(*Copy)(nil),             // 17: twinfs.v1.Copy
-	(*StoreInfo)(nil),        // 18: twinfs.v1.StoreInfo
+	(*Milestone)(nil),        // 15: twinfs.v1.Milestone
+	(*DiskFault)(nil),        // 16: twinfs.v1.DiskFault
+	(*BlobID)(nil),           // 17: twinfs.v1.BlobID
+	(*Copy)(nil),             // 18: twinfs.v1.Copy
+	(*StoreInfo)(nil),        // 19: twinfs.v1.StoreInfo
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
@@ -1344,21 +1372,24 @@ var file_upkeep_proto_depIdxs = []int32{
 	10, // 5: twinfs.v1.Upkeep.release_orphans:type_name -> twinfs.v1.ReleaseOrphans
 	14, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
 	9,  // 7: twinfs.v1.Upkeep.note_backup:type_name -> twinfs.v1.NoteBackup
-	5,  // 8: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
-	15, // 9: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
-	4,  // 10: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
-	16, // 11: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	17, // 12: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 13: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	18, // 14: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	11, // 15: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	13, // 16: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
-	5,  // 17: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 8: twinfs.v1.RegisterStore.milestone:type_name -> twinfs.v1.Milestone
+	5,  // 9: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
+	16, // 10: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
+	4,  // 11: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
+	15, // 12: twinfs.v1.StoreHeartbeat.milestone:type_name -> twinfs.v1.Milestone
+	17, // 13: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	18, // 14: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 15: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	19, // 16: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	15, // 17: twinfs.v1.UpkeepReply.milestone:type_name -> twinfs.v1.Milestone
+	11, // 18: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	13, // 19: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
+	5,  // 20: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }

@@ -124,6 +124,7 @@ func (m *RegisterStore) CloneVT() *RegisterStore {
 	r.Free = m.Free
 	r.Full = m.Full
 	r.Stamp = m.Stamp
+	r.Milestone = m.Milestone.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -150,6 +151,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.Disk = m.Disk.CloneVT()
 	r.Care = m.Care.CloneVT()
 	r.Fetched = m.Fetched
+	r.Milestone = m.Milestone.CloneVT()
 	if rhs := m.Credentials; rhs != nil {
 		tmpContainer := make([]*ClientCredential, len(rhs))
 		for k, v := range rhs {
@@ -331,6 +333,7 @@ func (m *UpkeepReply) CloneVT() *UpkeepReply {
 	r.Now = m.Now
 	r.Clock = m.Clock
 	r.Register = m.Register
+	r.Milestone = m.Milestone.CloneVT()
 	r.Backlog = m.Backlog.CloneVT()
 	r.Record = m.Record
 	if rhs := m.Stores; rhs != nil {
@@ -639,6 +642,9 @@ func (this *RegisterStore) EqualVT(that *RegisterStore) bool {
 	if this.Stamp != that.Stamp {
 		return false
 	}
+	if !this.Milestone.EqualVT(that.Milestone) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -691,6 +697,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		}
 	}
 	if this.Findings != that.Findings {
+		return false
+	}
+	if !this.Milestone.EqualVT(that.Milestone) {
 		return false
 	}
 	if !this.Disk.EqualVT(that.Disk) {
@@ -925,6 +934,9 @@ func (this *UpkeepReply) EqualVT(that *UpkeepReply) bool {
 		return false
 	}
 	if this.Clock != that.Clock {
+		return false
+	}
+	if !this.Milestone.EqualVT(that.Milestone) {
 		return false
 	}
 	if len(this.Stores) != len(that.Stores) {
@@ -1293,6 +1305,18 @@ func (m *RegisterStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Milestone != nil {
+		size, err := m.Milestone.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Stamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
 		i--
@@ -1401,6 +1425,18 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Milestone != nil {
+		size, err := m.Milestone.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Findings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Findings))
@@ -1947,6 +1983,16 @@ func (m *UpkeepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x52
 		}
 	}
+	if m.Milestone != nil {
+		size, err := m.Milestone.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Clock != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Clock))
@@ -2234,6 +2280,10 @@ func (m *RegisterStore) SizeVT() (n int) {
 	if m.Stamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stamp))
 	}
+	if m.Milestone != nil {
+		l = m.Milestone.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2270,6 +2320,10 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	}
 	if m.Findings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Findings))
+	}
+	if m.Milestone != nil {
+		l = m.Milestone.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -2459,6 +2513,10 @@ func (m *UpkeepReply) SizeVT() (n int) {
 	}
 	if m.Clock != 0 {
 		n += 9
+	}
+	if m.Milestone != nil {
+		l = m.Milestone.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Stores) > 0 {
 		for _, e := range m.Stores {
@@ -3075,6 +3133,42 @@ func (m *RegisterStore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Milestone", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Milestone == nil {
+				m.Milestone = &Milestone{}
+			}
+			if err := m.Milestone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3294,6 +3388,42 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Milestone", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Milestone == nil {
+				m.Milestone = &Milestone{}
+			}
+			if err := m.Milestone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
@@ -4448,6 +4578,42 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Clock = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Milestone", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Milestone == nil {
+				m.Milestone = &Milestone{}
+			}
+			if err := m.Milestone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stores", wireType)

@@ -36,6 +36,8 @@ type shelf struct {
 	last   uint64       // the highest serial that it has ever had
 	stamp  uint64       // the incarnation in which it last ran
 	epoch  uint64
+
+	milestone *wire.Milestone // the last that a primary gave it
 }
 
 type storedCopy struct {
@@ -64,7 +66,7 @@ func (s *store) room() catalog.Room {
 }
 
 func (s *store) registration() *wire.RegisterStore {
-	return &wire.RegisterStore{Boot: s.boot, Address: s.name() + ":1", LastSerial: s.last, Stamp: s.stamp, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
+	return &wire.RegisterStore{Boot: s.boot, Address: s.name() + ":1", LastSerial: s.last, Stamp: s.stamp, Milestone: s.milestone, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
 }
 
 // restart has the store register for a new life.
@@ -136,7 +138,7 @@ func (s *store) beat() {
 		if s.boot == 0 || p == nil || p.upkeep == nil {
 			continue
 		}
-		boot, life, room := s.boot, s.life, s.room()
+		boot, life, room, seen := s.boot, s.life, s.room(), s.milestone
 		tell := func(do func(*upkeep)) {
 			w.carry(s.machine, p.member, func() { p.run(func() { p.inOffice(do) }) })
 		}
@@ -150,11 +152,19 @@ func (s *store) beat() {
 		if life == 0 {
 			req := s.registration()
 			tell(func(u *upkeep) {
-				u.register(s, req, func(life uint64) { answer(func() { s.life, s.stamp = life, life }) })
+				u.register(s, req, func(life uint64, next *wire.Milestone) {
+					answer(func() { s.life, s.stamp, s.milestone = life, life, next })
+				})
 			})
 			continue
 		}
-		tell(func(u *upkeep) { u.heartbeat(s, life, room, func() { answer(s.restart) }) })
+		tell(func(u *upkeep) {
+			if next := u.heartbeat(s, life, room, seen); next == nil {
+				answer(s.restart)
+			} else if s.boot == boot && s.milestone == seen { // a real store sends one heartbeat at a time
+				s.milestone = next
+			}
+		})
 		for _, c := range s.copies {
 			if c.rotten && w.chance(0.3) {
 				tell(func(u *upkeep) { u.report(s, c) })

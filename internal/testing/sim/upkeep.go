@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -93,25 +94,36 @@ func (u *upkeep) command(id uint32, do func(*store) (answer func())) {
 	})
 }
 
-func (u *upkeep) register(s *store, req *wire.RegisterStore, answer func(life uint64)) {
+func (u *upkeep) register(s *store, req *wire.RegisterStore, answer func(life uint64, next *wire.Milestone)) {
 	u.heard[s.id-1] = u.clock()
+	history, register := u.replica.Membership(), catalog.Register
+	if membership.Misses(history, req.Milestone) {
+		register = catalog.RegisterForeign
+	}
 	var row *catalog.Store
 	u.update(func(tx kv.Txn, _ namespace.Env) {
 		var err error
-		row, err = catalog.Register(tx, s.name(), s.site(), req)
+		row, err = register(tx, s.name(), s.site(), req)
 		u.check(err)
-	}, func(uint64, uint64) { answer(row.Incarnation) })
+	}, func(uint64, uint64) {
+		// It is committed, so this primary was not merely behind.
+		if membership.Misses(history, req.Milestone) && !u.world.referee.amnesia && !u.world.referee.forced {
+			u.world.referee.failf("%s takes %s for another history's", names[u.member], s.name())
+		}
+		answer(row.Incarnation, membership.MilestoneOf(history))
+	})
 }
 
-func (u *upkeep) heartbeat(s *store, life uint64, room catalog.Room, registerAgain func()) {
+// heartbeat returns the milestone for the store to remember, or nil if it must register again.
+func (u *upkeep) heartbeat(s *store, life uint64, room catalog.Room, seen *wire.Milestone) *wire.Milestone {
 	row, err := catalog.StoreByID(u.state(), s.id)
-	if u.check(err); err != nil || row.Incarnation != life {
-		registerAgain()
-		return
+	if u.check(err); err != nil || row.Incarnation != life || membership.Misses(u.replica.Membership(), seen) {
+		return nil
 	}
 	if u.heard[s.id-1] = u.clock(); row.State != catalog.Up || row.Room != room {
 		u.changeStore(s.id, func(tx kv.Txn, id uint32) (*catalog.Store, error) { return catalog.Heard(tx, id, life, room) })
 	}
+	return membership.MilestoneOf(u.replica.Membership())
 }
 
 func (u *upkeep) report(s *store, c storedCopy) {

@@ -1,8 +1,11 @@
 package test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -24,7 +27,6 @@ func (g *copyGrid) northgateGoesOnAlone() (since map[string][]byte) {
 	for name, data := range since {
 		g.must(g.north.WriteFile(g.ctx, name, data, 0o644))
 	}
-	g.outlastTheSweep(gridtest.North) // by then the stores have been told
 	g.Kill(northgatesVoters...)
 	return since
 }
@@ -39,14 +41,33 @@ func TestX960StoresKeepTheFilesOfAHistoryThatTheVotersHaveForgotten(t *testing.T
 	}
 	g.Start(append(northgatesVoters, gridtest.South)...)
 	g.WaitHealthy()
-	g.north = g.Client(gridtest.North)
-	for range 2 { // orphans must be found before their grace begins
-		g.outlastTheSweep(gridtest.South)
-	}
+	gridtest.Eventually(t, "the files to be kept, or deleted", func() error {
+		if out := g.Run("status"); !strings.Contains(out, "twinfs node release northgate") && g.intactAt(gridtest.North, since["north1"]) {
+			return errors.New(out)
+		}
+		return nil
+	})
 	for name, data := range since {
 		if !g.intactAt(gridtest.North, data) {
 			t.Errorf("%s has been deleted", name)
 		}
 	}
+}
+
+func TestX960TwoEmptyDisksAndAnOldOneNeedAnOperator(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.northgateGoesOnAlone()
+	g.Wipe("northgate-meta1", "northgate-meta2")
+	g.Rollback(theWitness, "old")
+	g.Start(append(northgatesVoters, gridtest.South)...)
+	g.WaitFor("the stores' objection", func(r *status.Report) bool {
+		return r.Mode != status.ReadOnly || strings.Contains(strings.Join(r.Why, " "), "a later history")
+	})
+	if err := g.Client(gridtest.South).Mkdir(g.ctx, "refused", 0o755); !errors.Is(err, client.ErrReadOnly) {
+		t.Fatalf("a change at the stale site gave %v", err)
+	}
+	g.Run("promote", gridtest.South, "--lose", gridtest.North)
+	g.WaitHealthy()
 	wantPhrases(t, g.Run("status"), "twinfs node release northgate")
 }

@@ -178,7 +178,7 @@ func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) 
 	}
 	wire.RegisterStateServer(holder.Server, h.snapshots)
 	c := replication.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: holder.Log, EndCacheLeases: s.driver.endCacheLeases}
-	c.OneMachine, c.Past = holder.OneMachine, s.askOfPast(saved)
+	c.OneMachine, c.Past, c.Milestones = holder.OneMachine, s.askOfPast(saved), s.askOfMilestones()
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
 	if err == nil {
 		s.driver.setReplica(r)

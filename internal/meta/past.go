@@ -2,6 +2,8 @@ package meta
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,8 +14,12 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// askOfPastEvery is short, since the stores may be starting at the same time.
-const askOfPastEvery = 250 * time.Millisecond
+const (
+	// askOfPastEvery is short, since the stores may be starting at the same time.
+	askOfPastEvery = 250 * time.Millisecond
+	// milestonesWait bounds the wait for stores that hang, and the pause before they are asked again.
+	milestonesWait = 2 * time.Second
+)
 
 // askOfPast has a server whose disk is empty ask the stores whether the grid is new, until it
 // learns of an epoch. The result returns their latest word.
@@ -24,7 +30,7 @@ func (s *server) askOfPast(saved *wire.MembershipLog) func() membership.Past {
 	var past atomic.Int32
 	s.tasks.start(func(ctx context.Context) {
 		for epoch := uint64(0); epoch == 0; {
-			if backup.StoresWereUsed(ctx, s.holder.Dialer) {
+			if slices.ContainsFunc(backup.AskStores(ctx, s.holder.Dialer), backup.ShowsUse) {
 				past.Store(int32(membership.SomePast))
 				return
 			}
@@ -39,4 +45,36 @@ func (s *server) askOfPast(saved *wire.MembershipLog) func() membership.Past {
 		}
 	})
 	return func() membership.Past { return membership.Past(past.Load()) }
+}
+
+// askOfMilestones returns membership.Config's Milestones. What a store has said stands though it falls silent.
+func (s *server) askOfMilestones() func() ([]*wire.Milestone, bool) {
+	var seen atomic.Pointer[[]*wire.Milestone]
+	wanted := wait.NewNotifier()
+	s.tasks.start(func(ctx context.Context) {
+		byStore := map[int]*wire.Milestone{}
+		for more := true; more; more = wait.Sleep(ctx, milestonesWait) {
+			select {
+			case <-wanted:
+			case <-ctx.Done():
+				return
+			}
+			asking, cancel := context.WithTimeout(ctx, milestonesWait)
+			for i, reply := range backup.AskStores(asking, s.holder.Dialer) {
+				if reply != nil {
+					byStore[i] = reply.Milestone
+				}
+			}
+			if cancel(); ctx.Err() == nil {
+				seen.Store(new(slices.Collect(maps.Values(byStore))))
+			}
+		}
+	})
+	return func() ([]*wire.Milestone, bool) {
+		wanted.Notify()
+		if last := seen.Load(); last != nil {
+			return *last, true
+		}
+		return nil, false
+	}
 }

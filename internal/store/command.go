@@ -60,6 +60,9 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 		memory = s.urgent
 	}
 	reply = &wire.StoreCommandReply{LastSerial: s.disk.LastSerial(), Epoch: s.disk.Epoch()}
+	if cmd.Epoch == 0 {
+		reply.Milestone = s.milestones.last()
+	}
 	switch {
 	case len(cmd.Replicate) > 0:
 		reply.Results = s.replicate(ctx, memory, cmd)

@@ -63,6 +63,9 @@ type Options struct {
 	Meta   Meta
 	// TellPrimary, if set, passes on a receipt that a save waits for. It must not block.
 	TellPrimary func(*wire.Receipt)
+	// SitesChanged, if set, brings the next heartbeat forward. A site that goes on alone may be lost at any
+	// moment, and its stores should have that milestone as soon as its clients can save.
+	SitesChanged <-chan struct{}
 	// FS is the real file system if nil.
 	FS  vfs.FS
 	Dir string
@@ -88,13 +91,14 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	if err != nil {
 		return err
 	}
-	router := metaclient.New(metaclient.Options{Dialer: dialer, Log: log})
+	sitesChanged := wait.NewNotifier()
+	router := metaclient.New(metaclient.Options{Dialer: dialer, OnSites: sitesChanged.Notify, Log: log})
 	defer router.Close()
 	pacer, stopPacing := pace.Start(dialer, log)
 	defer stopPacing()
 	return Serve(ctx, l, Options{
 		Dialer: dialer, Meta: router, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
-		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, Log: log,
+		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, SitesChanged: sitesChanged, Log: log,
 		Claim: func() (io.Closer, error) { return config.ClaimDataDir(fs, node.Data, grid.ID, name) },
 	})
 }
@@ -161,6 +165,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		return err
 	}
 	s.loadCapacity()
+	s.loadMilestone()
 	s.others = storeclient.New(storeclient.Options{Warm: true, Dialer: o.Dialer, Stores: s.listStores, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
 	return errors.Join(s.serve(ctx, l), s.others.Close(), s.disk.Close())
 }

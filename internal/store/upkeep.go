@@ -66,11 +66,22 @@ func (s *server) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
 
 func (s *server) stayRegistered(ctx context.Context) {
 	for s.register(ctx) {
-		for again := false; !again && wait.Sleep(ctx, wait.Coarse(about(heartbeatEvery))); {
+		for again := false; !again && s.awaitHeartbeat(ctx); {
 			// A heartbeat vouches for the incarnation's copies, so none is sent once the disk may be another.
 			again = !s.disk.Active() || s.heartbeat(ctx)
 		}
 	}
+}
+
+// awaitHeartbeat returns once the next is due, or reports false if ctx ends first.
+func (s *server) awaitHeartbeat(ctx context.Context) bool {
+	select {
+	case <-time.After(wait.Coarse(about(heartbeatEvery))):
+	case <-s.SitesChanged:
+	case <-ctx.Done():
+		return false
+	}
+	return true
 }
 
 // heartbeat reports whether the store must register again.

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -90,24 +89,19 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 
 // StoresEpoch returns the newest epoch that any store which answers has seen, or zero.
 func StoresEpoch(ctx context.Context, dialer *transport.Dialer) (newest uint64) {
-	for _, reply := range askStores(ctx, dialer) {
+	for _, reply := range AskStores(ctx, dialer) {
 		newest = max(newest, reply.GetEpoch())
 	}
 	return newest
 }
 
-// StoresWereUsed reports whether any store which answers has been part of a grid.
-func StoresWereUsed(ctx context.Context, dialer *transport.Dialer) bool {
-	return slices.ContainsFunc(askStores(ctx, dialer), showsUse)
-}
-
-// showsUse goes by the serials too, since a store of release 0.1.0 does not tell its epoch.
-func showsUse(reply *wire.StoreCommandReply) bool {
+// ShowsUse reports whether a store has been part of a grid. It goes by the serials too, since a store of release 0.1.0 does not tell its epoch.
+func ShowsUse(reply *wire.StoreCommandReply) bool {
 	return reply.GetEpoch() != 0 || reply.GetLastSerial()>>wire.IncarnationShift != 0
 }
 
-// askStores returns each store's answer to an empty command, or nil if it gives none that can be believed.
-func askStores(ctx context.Context, dialer *transport.Dialer) []*wire.StoreCommandReply {
+// AskStores returns each store's answer to an empty command, or nil if it gives none that can be believed.
+func AskStores(ctx context.Context, dialer *transport.Dialer) []*wire.StoreCommandReply {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	stores := dialer.Grid.Stores()

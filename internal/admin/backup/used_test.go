@@ -7,10 +7,10 @@ import (
 )
 
 func TestX962AStoreThatTellsNoEpochStillShowsThatItWasUsed(t *testing.T) {
-	if !showsUse(&wire.StoreCommandReply{LastSerial: 1 << wire.IncarnationShift}) {
+	if !ShowsUse(&wire.StoreCommandReply{LastSerial: 1 << wire.IncarnationShift}) {
 		t.Error("a store of release 0.1.0 that has registered passes for new")
 	}
-	if showsUse(nil) || showsUse(&wire.StoreCommandReply{}) {
+	if ShowsUse(nil) || ShowsUse(&wire.StoreCommandReply{}) {
 		t.Error("a silent store, or a new one, passes for used")
 	}
 }

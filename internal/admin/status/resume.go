@@ -56,6 +56,9 @@ func (s *survey) explainReadOnly(r *Report) {
 		r.why("No server holds the write lease.")
 	}
 	switch deaf, unheard := s.cutPath(o.Running); {
+	case !s.best.Serving && slices.ContainsFunc(s.answers, (*wire.Status).GetContradicted):
+		r.why("A store has served a later history than any voter remembers. Some voters' disks are empty, and others are old.")
+		r.todo("Put the voters' own disks back. If those are lost, `twinfs promote` says what going on would lose.")
 	case !o.Writes():
 		s.explainRemedies(r, o)
 	case deaf != "":

@@ -68,6 +68,7 @@ const (
 //
 // One mutex guards it, its connections and its calls. That is never held across I/O.
 type dispatcher struct {
+	onSites     func()
 	refuseStale bool
 	reissueTime time.Duration // see Options
 	changeLimit time.Duration // likewise
@@ -107,6 +108,7 @@ func newDispatcher(o Options, conns []*conn, leases *leaseChannel) *dispatcher {
 		refuseStale: o.RefuseStale,
 		reissueTime: o.reissueTime,
 		changeLimit: cmp.Or(o.ChangeLimit, changeLimit),
+		onSites:     o.OnSites,
 		log:         o.Log,
 		leases:      leases,
 		window:      limits.NewPool(wire.ChangeWindow, limits.ForAll(limits.Limit{Person: callerWindow})),

@@ -72,6 +72,7 @@ type Options struct {
 	// WriteBehind lets changes be answered before they are committed, until the next Barrier. It needs a cache.
 	WriteBehind bool
 	ChangeLimit time.Duration // how long a change may go without news; the default is ten minutes
+	OnSites     func()        // if set, is called when Sites changes. It must not block
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing

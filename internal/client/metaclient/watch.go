@@ -13,7 +13,9 @@ func (d *dispatcher) reconsider(now time.Time) {
 	d.retireRefusing(now)
 	primary := d.servers.primary()
 	if primary != nil && primary.availability.Sites != 0 {
-		d.sites.Store(primary.availability.Sites)
+		if was := d.sites.Swap(primary.availability.Sites); was != primary.availability.Sites && d.onSites != nil {
+			d.onSites()
+		}
 		d.epoch.Store(primary.availability.Epoch)
 		d.inlineLimit.Store(primary.availability.InlineLimit)
 	}

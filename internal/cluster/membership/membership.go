@@ -17,6 +17,7 @@
 //     recovering: it neither votes, acknowledges nor grants until it has heard
 //     from voters enough to relearn all that it may have helped to commit. Two that
 //     are both recovering cannot vouch for each other, and three empty disks need an operator.
+//     So do fewer, if the rest have restarted and a store remembers what they do not.
 //   - While the membership is single-site, the other site has one voice at most. So
 //     every commit is on two of the home site's servers and the witness, and those
 //     three can recover one another with the other site gone, unless the witness's

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -36,3 +37,24 @@ func Misses(m *wire.Membership, seen *wire.Milestone) bool {
 	}
 	return seen.Version >= lineage[i+1].GetVersion()
 }
+
+// storesObject reports whether a disk was empty, so that others may be old, and the stores have yet to be
+// asked, or know of a history that the log lacks. The witness cannot ask them, and waits for the servers.
+func (v *Voter) storesObject(blank Set) bool {
+	switch {
+	case v.withOwn(blank) == 0 || v.Latest().Epoch == 0:
+		return false
+	case v.ID == Witness:
+		return slices.ContainsFunc(v.peers[:Witness], func(p peer) bool {
+			return p.gossip.GetRecovering() || p.gossip.GetBlank() || p.gossip.GetForcing()
+		})
+	case v.Milestones == nil:
+		return false
+	}
+	seen, asked := v.Milestones()
+	v.contradicted = slices.ContainsFunc(seen, func(m *wire.Milestone) bool { return Misses(v.Latest(), m) })
+	return !asked || v.contradicted
+}
+
+// Contradicted reports whether the voter abstains because a store knows of a history that the voters have forgotten.
+func (v *Voter) Contradicted(now time.Duration) bool { return v.contradicted && v.Abstains(now) }

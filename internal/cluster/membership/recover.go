@@ -35,7 +35,7 @@ func (v *Voter) recover(now time.Duration) {
 		return
 	}
 	// The others may look caught up only because they have been excused.
-	if forced && (told.With(v.ID) != everyone || v.forgotten(blank)) {
+	if forced && (told.With(v.ID) != everyone || v.forgotten(blank) || v.storesObject(blank)) {
 		v.excuse = &excuse{forcedEpoch: v.Latest().ForcedEpoch, blank: v.Blank()}
 	}
 	// It may have voted in this term, and cannot know for whom.
@@ -56,9 +56,9 @@ func (v *Voter) enough(told, recovering, blank Set) bool {
 		return false
 	}
 	// A commit is on two other voters, so on one of any three. But one that is recovering too may have
-	// as old a disk. If all four have answered, there is nobody left to ask.
+	// as old a disk. If all four have answered, there is nobody left to ask but the stores.
 	caughtUp := told &^ recovering
-	if caughtUp.IsMajority() || told.With(v.ID) == everyone {
+	if caughtUp.IsMajority() || told.With(v.ID) == everyone && !v.storesObject(blank) {
 		return true
 	}
 	trio := v.soleSite()
@@ -217,7 +217,7 @@ func (v *Voter) reviewExcuse(now time.Duration) {
 			blank = blank.With(member)
 		}
 	}
-	if v.Latest().ForcedEpoch > v.excuse.forcedEpoch || v.promise.to != nobody || heardAll && !v.forgotten(blank) {
+	if v.Latest().ForcedEpoch > v.excuse.forcedEpoch || v.promise.to != nobody || heardAll && !v.forgotten(blank) && !v.storesObject(blank) {
 		v.excuse = nil
 		v.save()
 		v.tellAll()

@@ -29,7 +29,9 @@ type Config struct {
 	Journal func() *wire.JournalState
 	// Past returns what the stores say of the grid's past. The witness cannot ask them, and has none.
 	Past func() Past
-	Log  *slog.Logger
+	// Milestones, likewise, returns those that the stores remember, and whether they have been asked yet. A call has them asked.
+	Milestones func() (seen []*wire.Milestone, asked bool)
+	Log        *slog.Logger
 }
 
 // Past is the stores' word on whether the grid has ever had a primary. To the voters, a new
@@ -57,6 +59,8 @@ type Voter struct {
 	forcing  bool           // an operator is promoting this server; see Force
 	excuse   *excuse        // nil unless it has caught up only for the sake of such an order
 	conflict *wire.Conflict // the last that it has heard of, which may have been resolved
+	// contradicted is what the stores last said: see storesObject.
+	contradicted bool
 
 	peers     [Voters]peer   // by ID; of its own, only granted is used
 	highWater *wire.Position // see HighWater

@@ -100,8 +100,9 @@ type Config struct {
 	Saved *wire.MembershipLog       // what the voter's disk holds: nil if it is empty
 	Names [membership.Voters]string // by ID
 	Log   *slog.Logger
-	// Past is as in membership.Config.
-	Past func() membership.Past
+	// Past and Milestones are as in membership.Config.
+	Past       func() membership.Past
+	Milestones func() ([]*wire.Milestone, bool)
 	// OneMachine, if set, returns the sites whose two servers share a machine, and so cannot go on alone.
 	OneMachine func() wire.Sites
 	// EndCacheLeases, if set, stops the host from granting its clients any more under the
@@ -140,7 +141,9 @@ type Replica struct {
 func New(c Config, journal Journal, host Host, now time.Duration) (*Replica, error) {
 	r := &Replica{Config: c, journal: journal, host: host, adriftSince: now}
 	var err error
-	r.voter, err = membership.New(membership.Config{ID: c.ID, Boot: c.Boot, Saved: c.Saved, Journal: r.journalState, Past: c.Past, Log: c.Log}, host, now)
+	r.voter, err = membership.New(membership.Config{
+		ID: c.ID, Boot: c.Boot, Saved: c.Saved, Journal: r.journalState, Past: c.Past, Milestones: c.Milestones, Log: c.Log,
+	}, host, now)
 	return r, err
 }
 

@@ -37,6 +37,7 @@ func (m *Status) CloneVT() *Status {
 	r.WaitingFor = m.WaitingFor
 	r.ReadLease = m.ReadLease
 	r.Conflict = m.Conflict
+	r.Contradicted = m.Contradicted
 	r.OnlySite = m.OnlySite
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
@@ -433,6 +434,9 @@ func (this *Status) EqualVT(that *Status) bool {
 			}
 		}
 	}
+	if this.Contradicted != that.Contradicted {
+		return false
+	}
 	if len(this.LostChanges) != len(that.LostChanges) {
 		return false
 	}
@@ -672,6 +676,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.Contradicted {
+		i--
+		if m.Contradicted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Peers) > 0 {
 		for iNdEx := len(m.Peers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1447,6 +1463,9 @@ func (m *Status) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Contradicted {
+		n += 3
 	}
 	if len(m.LostChanges) > 0 {
 		for _, e := range m.LostChanges {
@@ -2559,6 +2578,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contradicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Contradicted = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostChanges", wireType)

@@ -1296,6 +1296,7 @@ type StoreCommandReply struct {
 	More          bool          `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	LastSerial    uint64        `protobuf:"varint,5,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest durable before the command began
 	Epoch         uint64        `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // the newest that the store has seen; release 0.1.0 does not say
+	Milestone     *Milestone    `protobuf:"bytes,8,opt,name=milestone,proto3" json:"milestone,omitempty"`                      // the last that it was given, in answer to a command with no epoch
 	Disk          *DiskFault    `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`                               // with a list; absent while the disk is sound
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1364,6 +1365,13 @@ func (x *StoreCommandReply) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *StoreCommandReply) GetMilestone() *Milestone {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
 }
 
 func (x *StoreCommandReply) GetDisk() *DiskFault {
@@ -1473,14 +1481,15 @@ const file_store_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\v2\x13.twinfs.v1.CopyNameR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x18\n" +
-	"\adamaged\x18) \x01(\bR\adamaged\"\xf0\x01\n" +
+	"\adamaged\x18) \x01(\bR\adamaged\"\xa4\x02\n" +
 	"\x11StoreCommandReply\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.twinfs.v1.PlacedR\aresults\x12-\n" +
 	"\x06copies\x18\x03 \x03(\v2\x15.twinfs.v1.ListedCopyR\x06copies\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1f\n" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
 	"lastSerial\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12(\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x122\n" +
+	"\tmilestone\x18\b \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\x12(\n" +
 	"\x04disk\x18A \x01(\v2\x14.twinfs.v1.DiskFaultR\x04diskJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a2\xe0\x02\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +
@@ -1530,7 +1539,8 @@ var file_store_proto_goTypes = []any{
 	(*Grant)(nil),             // 23: twinfs.v1.Grant
 	(*Blob)(nil),              // 24: twinfs.v1.Blob
 	(*Extent)(nil),            // 25: twinfs.v1.Extent
-	(*DiskFault)(nil),         // 26: twinfs.v1.DiskFault
+	(*Milestone)(nil),         // 26: twinfs.v1.Milestone
+	(*DiskFault)(nil),         // 27: twinfs.v1.DiskFault
 }
 var file_store_proto_depIdxs = []int32{
 	20, // 0: twinfs.v1.CopyName.blob:type_name -> twinfs.v1.BlobID
@@ -1568,24 +1578,25 @@ var file_store_proto_depIdxs = []int32{
 	1,  // 32: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
 	2,  // 33: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
 	18, // 34: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
-	26, // 35: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
-	0,  // 36: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
-	4,  // 37: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
-	10, // 38: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
-	12, // 39: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
-	13, // 40: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
-	14, // 41: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
-	0,  // 42: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
-	6,  // 43: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 44: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
-	3,  // 45: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
-	2,  // 46: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
-	19, // 47: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
-	42, // [42:48] is the sub-list for method output_type
-	36, // [36:42] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 35: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
+	27, // 36: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
+	0,  // 37: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
+	4,  // 38: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
+	10, // 39: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
+	12, // 40: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
+	13, // 41: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
+	14, // 42: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
+	0,  // 43: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
+	6,  // 44: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
+	11, // 45: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
+	3,  // 46: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
+	2,  // 47: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
+	19, // 48: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
+	43, // [43:49] is the sub-list for method output_type
+	37, // [37:43] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

@@ -465,6 +465,7 @@ func (m *StoreCommandReply) CloneVT() *StoreCommandReply {
 	r.More = m.More
 	r.LastSerial = m.LastSerial
 	r.Epoch = m.Epoch
+	r.Milestone = m.Milestone.CloneVT()
 	r.Disk = m.Disk.CloneVT()
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Placed, len(rhs))
@@ -1164,6 +1165,9 @@ func (this *StoreCommandReply) EqualVT(that *StoreCommandReply) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if !this.Milestone.EqualVT(that.Milestone) {
 		return false
 	}
 	if !this.Disk.EqualVT(that.Disk) {
@@ -2444,6 +2448,16 @@ func (m *StoreCommandReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
+	if m.Milestone != nil {
+		size, err := m.Milestone.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -2969,6 +2983,10 @@ func (m *StoreCommandReply) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.Milestone != nil {
+		l = m.Milestone.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -5996,6 +6014,42 @@ func (m *StoreCommandReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Milestone", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Milestone == nil {
+				m.Milestone = &Milestone{}
+			}
+			if err := m.Milestone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 65:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

@@ -37,7 +37,8 @@ import "time"
 //   - A key has the recent truncations of a user, group or project that is over a limit.
 //   - A grant can hide parts of blobs, and a layout can depend on an amended one (Layout.with_grant).
 //   - A follower passes on the open files of a client that cannot reach the primary (KeepAlive.pass_on, Reports).
-//   - A store remembers the last membership that a primary told it of, and shows it to the next (Milestone).
+//   - A store remembers the last membership that a primary told it of, and shows it to the next, and to a server that asks (Milestone).
+//     The status says if that keeps a server from voting.
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
-	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -404,20 +403,4 @@ func TestX801VotersWaitAgainIfThePromotedServerDies(t *testing.T) {
 			})
 		}
 	}
-}
-
-// To the voters this is only a power cut.
-func TestX960TheStoresKeepWhatThreeOldDisksHaveForgotten(t *testing.T) {
-	tell(t, func(s story) {
-		s.Backup(N1, N2, W)
-		s.Kill(S1, S2)
-		s.saves(north, site, northOnly)
-		s.Run(time.Second)
-		s.referee.amnesia = true
-		s.RollBack(N1, N2, W)
-		s.Start(all...)
-		s.expect(s.writesWithin(2*site), "a primary")
-		s.Run(site)
-		s.expect(catalog.Kept(s.nodes[S1].disk.view(), north), "the stores to keep what it does not know")
-	})
 }

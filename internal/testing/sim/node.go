@@ -74,7 +74,9 @@ func (n *node) start() {
 	if boot, log := w.random.Uint64()|1, w.logger(n.member); n.member == W {
 		p.voter, err = membership.New(membership.Config{ID: W, Boot: boot, Saved: n.disk.membership, Log: log}, p, n.clock())
 	} else {
-		p.replica, err = replication.New(replication.Config{ID: n.member, Boot: boot, Saved: n.disk.membership, Names: names, Past: w.past, Log: log}, n.disk, p, n.clock())
+		p.replica, err = replication.New(replication.Config{
+			ID: n.member, Boot: boot, Saved: n.disk.membership, Names: names, Past: w.past, Milestones: w.milestones, Log: log,
+		}, n.disk, p, n.clock())
 	}
 	if err != nil {
 		w.referee.fatalf("%s cannot start: %v", names[n.member], err)

@@ -201,6 +201,16 @@ func (w *World) past() membership.Past {
 	return membership.NoPast
 }
 
+// milestones are those of the stores that are running.
+func (w *World) milestones() (seen []*wire.Milestone, asked bool) {
+	for _, s := range w.stores {
+		if s != nil && s.boot != 0 {
+			seen = append(seen, s.milestone)
+		}
+	}
+	return seen, true
+}
+
 func (w *World) eachStore(what string, indexes []int, do func(*store)) {
 	for _, i := range indexes {
 		w.notef("%s %s", what, w.stores[i].name())

@@ -31,6 +31,7 @@ type upkeep struct {
 	*process
 	epoch  uint64
 	since  time.Duration
+	sites  wire.Sites // as the stores were last told
 	heard  [storeCount]time.Duration
 	listed [storeCount]uint64 // each store's last serial at the comparison before
 	ripe   uint64             // the catalog's last place at the round before
@@ -45,6 +46,22 @@ func (p *process) followEpoch() {
 	if p.upkeep == nil && epoch != 0 {
 		p.upkeep = &upkeep{process: p, epoch: epoch, since: p.clock()}
 		p.after(upkeepEvery, p.upkeep.round)
+	}
+	p.inOffice((*upkeep).tellOfSites)
+}
+
+// tellOfSites stands for the heartbeat that a store sends as soon as it hears that the mode has changed.
+// That is the news which clients need before they can save in the new mode, so here it takes no time.
+func (u *upkeep) tellOfSites() {
+	sites, history := u.availability().Sites, u.replica.Membership()
+	if sites == u.sites {
+		return
+	}
+	u.sites = sites
+	for _, s := range u.world.stores {
+		if s.life != 0 && s.reachable(u.member) && !membership.Misses(history, s.milestone) {
+			s.milestone = membership.MilestoneOf(history)
+		}
 	}
 }
 

@@ -83,24 +83,47 @@ func (v *Voter) withOwn(blank Set) Set {
 // forgotten reports whether so many disks were empty that any membership may have been on those alone.
 // Only an operator can then say to go on from the rest, as one has by making or restoring the grid.
 func (v *Voter) forgotten(blank Set) bool {
-	m := v.Committed()
+	m := v.log.base.Membership
 	restored := m.Choice.GetEpoch() == m.Epoch && m.ForcedEpoch != m.Epoch && InSync(m).Count() == 1
-	if v.witnessMayBeBlank() {
-		blank = blank.With(Witness)
-	}
-	return m.Epoch != 0 && !restored && v.withOwn(blank).IsMajority()
+	return m.Epoch != 0 && !restored && v.withOwn(blank|v.mayHideBlank()).IsMajority()
 }
 
-// witnessMayBeBlank reports whether the witness is release 0.1.0's, which stops saying that its disk was
-// empty once it has heard the others, whatever they know. Beside a primary there is nothing left to guard.
-func (v *Voter) witnessMayBeBlank() bool {
+// mayHideBlank returns the voters of release 0.1.0 whose disks may have been empty. They stop saying so once they have
+// heard the others, whatever those know. A server's journal shows it still, and the witness has nothing that could.
+// Beside a primary there is nothing left to guard.
+func (v *Voter) mayHideBlank() (hiding Set) {
+	if v.ownLease.epoch != 0 {
+		return 0
+	}
 	for member := range Servers.All() {
-		if v.peers[member].gossip.GetAsks() != 0 {
-			return false
+		g := v.peers[member].gossip
+		if g.GetAsks() != 0 {
+			return 0
+		}
+		if g.GetJournal() != nil && !g.Journal.Whole && !g.KeepsBlank {
+			hiding = hiding.With(member)
 		}
 	}
-	g := v.peers[Witness].gossip
-	return g != nil && g.Witnessed == nil
+	if g := v.peers[Witness].gossip; g != nil && g.Witnessed == nil {
+		hiding = hiding.With(Witness)
+	}
+	return hiding
+}
+
+// saidBlank returns the others that last said that their disks were empty.
+func (v *Voter) saidBlank() (blank Set) {
+	for member := range everyone.All() {
+		if v.peers[member].gossip.GetBlank() {
+			blank = blank.With(member)
+		}
+	}
+	return blank
+}
+
+// needsOrder reports whether a voter that has caught up takes part only in a forced promotion. One that ran on may
+// have been cut off, and release 0.1.0's voters would make up its majority though they have forgotten why.
+func (v *Voter) needsOrder() bool {
+	return v.excuse != nil || v.mayHideBlank() != 0 && v.forgotten(v.saidBlank())
 }
 
 // gridIsNew reports whether voters that know of no epoch may begin the first. One that has no word
@@ -210,12 +233,9 @@ type excuse struct {
 
 // reviewExcuse ends the excuse once the promotion is in the log, or there is a primary, or nobody is left to ask.
 func (v *Voter) reviewExcuse(now time.Duration) {
-	heardAll, blank := true, Set(0)
+	heardAll, blank := true, v.saidBlank()
 	for member := range everyone.Without(v.ID).All() {
 		heardAll = heardAll && v.Heard(now, member) && v.HasLogOf(member)
-		if v.peers[member].gossip.GetBlank() {
-			blank = blank.With(member)
-		}
 	}
 	if v.Latest().ForcedEpoch > v.excuse.forcedEpoch || v.promise.to != nobody || heardAll && !v.forgotten(blank) && !v.storesObject(blank) {
 		v.excuse = nil
@@ -226,19 +246,19 @@ func (v *Voter) reviewExcuse(now time.Duration) {
 
 // mayElect reports whether this voter knows enough to help elect member, or has been excused for it.
 func (v *Voter) mayElect(member ID) bool {
-	return !v.Recovering() && (v.excuse == nil || v.isForcing(member))
+	return !v.Recovering() && (!v.needsOrder() || v.isForcing(member))
 }
 
 func (v *Voter) isForcing(member ID) bool {
 	return member == v.ID && v.forcing || v.peers[member].gossip.GetForcing()
 }
 
-// Abstains reports whether the voter would help to elect nobody: it is recovering, or was excused by an order that has lapsed.
+// Abstains reports whether the voter would help to elect nobody: it is recovering, or needs an order, and none stands.
 func (v *Voter) Abstains(now time.Duration) bool {
 	for member := range Servers.All() {
 		if v.Heard(now, member) && v.mayElect(member) {
 			return false
 		}
 	}
-	return v.Recovering() || v.excuse != nil
+	return v.Recovering() || v.needsOrder()
 }

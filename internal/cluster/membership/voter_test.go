@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // Package sim tests the voters together. These tests are of one voter's rules.
@@ -137,10 +136,36 @@ func TestX955AnOldWitnessDoesNotHideAThirdEmptyDisk(t *testing.T) {
 }
 
 func TestX956ASiteThatRanOnElectsNobodyWithAnOldWitnessBesideTwoEmptyDisks(t *testing.T) {
-	knownbug.Open(t, "X956")
 	v := besideAnOldWitness()
 	if v.trust = caughtUp; v.mayElect(3) {
 		t.Error("it would help to elect its neighbour")
+	}
+}
+
+func TestX956AnOldServerDoesNotHideItsEmptyDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*Voter)
+		goesOn bool
+	}{
+		"it is being hidden":         {func(*Voter) {}, false},
+		"its journal is whole":       {func(v *Voter) { v.peers[0].gossip.Journal.Whole = true }, true},
+		"it is of this release":      {func(v *Voter) { v.peers[0].gossip.KeepsBlank = true }, true},
+		"the neighbour is primary":   {func(v *Voter) { v.peers[3].gossip.Asks = 1 }, true},
+		"this server is the primary": {func(v *Voter) { v.ownLease.epoch = 1 }, true},
+	} {
+		v := besideAnOldWitness()
+		v.peers[0].gossip = &wire.Gossip{Journal: &wire.JournalState{}}
+		v.peers[Witness].gossip = &wire.Gossip{Recovering: true, Blank: true, Witnessed: new(wire.Position)}
+		c.change(v)
+		if got := v.enough(everyone.Without(v.ID), v.saidBlank(), v.saidBlank()); got != c.goesOn {
+			t.Errorf("%s: enough is %v", name, got)
+		}
+		if v.trust, v.disk.saved = caughtUp, v.log; v.mayElect(3) != c.goesOn {
+			t.Errorf("%s: mayElect is %v", name, !c.goesOn)
+		}
+		if v.peers[3].gossip.Forcing = true; !v.mayElect(3) {
+			t.Errorf("%s: it does not obey an operator", name)
+		}
 	}
 }
 

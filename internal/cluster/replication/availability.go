@@ -153,6 +153,8 @@ func (r *Replica) waitingFor(now time.Duration, s Availability) string {
 		return "it has restarted, and the other voters have yet to vouch for its disk; if three are empty, they cannot"
 	case r.voter.Recovering():
 		return fmt.Sprintf("it has restarted, and must hear from more voters before it can trust its disk (silent: %s)", unheard)
+	case r.voter.Abstains(now):
+		return "the voters may have forgotten a history, as when three disks were empty, so only `twinfs promote` can elect a primary"
 	case s.Role == wire.Availability_PRIMARY && r.primary.writable(now):
 		return "the metadata servers' disks do not answer, so no change can be made safe"
 	case s.Role == wire.Availability_PRIMARY:

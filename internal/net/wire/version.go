@@ -39,6 +39,7 @@ import "time"
 //   - A follower passes on the open files of a client that cannot reach the primary (KeepAlive.pass_on, Reports).
 //   - A store remembers the last membership that a primary told it of, and shows it to the next, and to a server that asks (Milestone).
 //     The status says if that keeps a server from voting.
+//   - A voter says that it does not hide an empty disk, as those of 4 do (Gossip.keeps_blank).
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

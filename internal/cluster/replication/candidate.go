@@ -126,7 +126,7 @@ func (r *Replica) bid(now time.Duration, latest *wire.Membership, forced bool) *
 // impose makes next a membership in which this server's journal is the only one that counts.
 func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	conflict, site := r.voter.Conflict(), r.ID.Site()
-	epoch := forcedEpoch(max(next.Epoch, conflict.GetThroughEpoch()), r.host.WallTime())
+	epoch := forcedEpoch(max(next.Epoch, conflict.GetThroughEpoch(), r.last().Epoch), r.host.WallTime())
 	membership.BeginEpoch(next, epoch, r.Boot)
 	next.InSync = uint32(membership.Set(0).With(r.ID))
 	next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
@@ -172,6 +172,9 @@ func (r *Replica) unfit(now time.Duration) string {
 		return "it is not in sync"
 	case !r.journal.Whole():
 		return "its disk was empty and has not caught up"
+	case r.last().Epoch > r.voter.Latest().Epoch:
+		// Its bid would be for an epoch that has been used, and its records would not follow on.
+		return "its journal is of a later epoch than the voters remember"
 	case inSync.Count() == 1:
 		return "" // it was forced, and nobody has joined it yet
 	case r.last().Compare(r.voter.HighWater()) < 0:

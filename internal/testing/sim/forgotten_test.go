@@ -88,3 +88,27 @@ func TestX1001FilesAreKeptThoughNoStoreHeardThatTheSitesHadParted(t *testing.T) 
 		s.expect(!s.writesWithin(2*site) || catalog.Kept(s.nodes[S1].disk.view(), north), "no primary, or the stores to keep what it does not know")
 	})
 }
+
+// Only N1's journal has survived the sites' time apart. Its membership is as old as the other disks.
+func TestX1002AServerDoesNotBidBelowItsJournalsEpoch(t *testing.T) {
+	tell(t, func(s story) {
+		s.Backup(N2, W)
+		old := s.nodes[N1].disk.membership
+		s.Kill(S1, S2)
+		s.saves(north, site, northOnly)
+		for range 2 {
+			s.Kill(N1, N2)
+			s.Start(N1, N2)
+			s.saves(north, 2*site, northOnly)
+		}
+		s.Kill(N1)
+		s.RollBack(N2, W)
+		s.nodes[N1].disk.membership = old
+		reached, _ := s.nodes[N1].disk.Last()
+		s.referee.amnesia = true
+		s.Start(all...)
+		s.staysReadOnly()
+		s.expect(s.Force(N1) == nil, "the operator's order to be taken")
+		s.expect(s.writesWithin(2*site) && s.nodes[N1].availability().Epoch > reached, "a primary in a new epoch")
+	})
+}

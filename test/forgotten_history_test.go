@@ -71,3 +71,19 @@ func TestX960TwoEmptyDisksAndAnOldOneNeedAnOperator(t *testing.T) {
 	g.WaitHealthy()
 	wantPhrases(t, g.Run("status"), "twinfs node release northgate")
 }
+
+func TestX952FiveEmptyVotersWaitForTheStores(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.fill("old", 1)
+	g.Kill(gridtest.North, gridtest.South, theWitness)
+	voters := append(northgatesVoters, "southmere-meta1", "southmere-meta2")
+	g.Wipe(voters...)
+	g.Start(voters...)
+	if err := g.Client(gridtest.North).Mkdir(g.ctx, "refused", 0o755); err == nil {
+		t.Error("a new grid has begun")
+	}
+	if epoch := g.Status().Epoch; epoch != 0 {
+		t.Errorf("the voters are in epoch %d", epoch)
+	}
+}

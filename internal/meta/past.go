@@ -22,22 +22,28 @@ const (
 )
 
 // askOfPast has a server whose disk is empty ask the stores whether the grid is new, until it
-// learns of an epoch. The result returns their latest word.
+// learns of an epoch. Any that is silent may be the one with a past. The result returns their latest word.
 func (s *server) askOfPast(saved *wire.MembershipLog) func() membership.Past {
 	if saved.GetBase().GetMembership().GetEpoch() != 0 {
 		return func() membership.Past { return membership.SomePast }
 	}
 	var past atomic.Int32
 	s.tasks.start(func(ctx context.Context) {
+		unused := map[int]bool{}
 		for epoch := uint64(0); epoch == 0; {
-			if slices.ContainsFunc(backup.AskStores(ctx, s.holder.Dialer), backup.ShowsUse) {
+			replies := backup.AskStores(ctx, s.holder.Dialer)
+			if slices.ContainsFunc(replies, backup.ShowsUse) {
 				past.Store(int32(membership.SomePast))
 				return
 			}
-			if ctx.Err() != nil {
-				return
+			for i, reply := range replies {
+				if reply != nil {
+					unused[i] = true
+				}
 			}
-			past.Store(int32(membership.NoPast))
+			if len(unused) == len(replies) {
+				past.Store(int32(membership.NoPast))
+			}
 			if !wait.Sleep(ctx, askOfPastEvery) {
 				return
 			}

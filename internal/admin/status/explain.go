@@ -93,8 +93,8 @@ func explainNewGrid(r *Report) {
 	if down := append(r.names("meta", "", Down), r.names("witness", "", Down)...); len(down) > 0 {
 		r.todo("Start %s, or mend the paths there.", human.List(down))
 	} else {
-		r.why("Five empty voters begin no new grid if a store has been part of an earlier one.")
-		r.todo("Ask again shortly. If it lasts, check that each voter can reach the four others.")
+		r.why("Five empty voters begin no new grid until every store has answered, nor if a store has been part of an earlier one.")
+		r.todo("Ask again shortly. If it lasts, check that each voter can reach the four others, and that every store in the configuration is running.")
 		r.todo("If the grid is not new, put the voters' own disks back. If those are all lost, `twinfs restore` a backup.")
 	}
 }

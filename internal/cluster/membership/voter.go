@@ -39,8 +39,8 @@ type Config struct {
 type Past int32
 
 const (
-	PastUnknown Past = iota // they have yet to be asked
-	NoPast                  // none that answers has been in use
+	PastUnknown Past = iota // some have yet to answer
+	NoPast                  // all have answered, and none has been in use
 	SomePast
 )
 

@@ -191,14 +191,19 @@ func (w *World) upload(from membership.ID, sites wire.Sites, name catalog.BlobNa
 	return receipts
 }
 
-// past is what the stores that are running say of the grid's past.
+// past is what the stores say of the grid's past.
 func (w *World) past() membership.Past {
+	past := membership.NoPast
 	for _, s := range w.stores {
-		if s != nil && s.boot != 0 && s.epoch != 0 {
+		switch {
+		case s == nil:
+		case s.boot == 0:
+			past = membership.PastUnknown
+		case s.epoch != 0:
 			return membership.SomePast
 		}
 	}
-	return membership.NoPast
+	return past
 }
 
 // milestones are those of the stores that are running.

@@ -80,6 +80,7 @@ func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) (*wi
 type question[T any] = func(context.Context, wire.IssuerClient) (*T, error)
 
 type answer[T any] struct {
+	server config.Node
 	issued *T
 	err    error
 }
@@ -96,24 +97,34 @@ func askAny[T any](ctx context.Context, from *transport.Dialer, q question[T]) (
 	defer cancel()
 
 	var failure error
-	for asked, answered := 0, 0; answered < len(metas); {
-		if asked < len(metas) {
-			server := metas[(2*near+asked)%len(metas)]
-			asked++
+	var unasked, unready []config.Node
+	for i := range metas {
+		unasked = append(unasked, metas[(2*near+i)%len(metas)])
+	}
+	for pending := 0; pending+len(unasked) > 0; {
+		if len(unasked) > 0 {
+			server := unasked[0]
+			unasked, pending = unasked[1:], pending+1
 			asking.Go(func() { answers <- ask(ctx, from, server, q) })
 		}
 		select {
 		case a := <-answers:
-			answered++
+			pending--
 			if a.err == nil {
 				return a.issued, nil
 			} else if !errors.Is(failure, wire.Unauthorized) {
 				failure = a.err
 			}
+			if errors.Is(a.err, wire.Unreachable) {
+				unready = append(unready, a.server)
+			}
 		case <-time.After(stagger):
-			if asked == len(metas) && errors.Is(failure, wire.Unauthorized) {
+			if len(unasked) > 0 {
+				continue
+			} else if errors.Is(failure, wire.Unauthorized) {
 				return nil, failure
 			}
+			unasked, unready = unready, nil // those that are silent may be beyond a cut, and these only catching up
 		}
 	}
 	return nil, failure
@@ -122,9 +133,9 @@ func askAny[T any](ctx context.Context, from *transport.Dialer, q question[T]) (
 func ask[T any](ctx context.Context, from *transport.Dialer, server config.Node, q question[T]) answer[T] {
 	channel, err := from.Dial(server)
 	if err != nil {
-		return answer[T]{err: err}
+		return answer[T]{server: server, err: err}
 	}
 	defer channel.Close()
 	issued, err := q(ctx, wire.NewIssuerClient(channel))
-	return answer[T]{issued, transport.FromError(err)}
+	return answer[T]{server, issued, transport.FromError(err)}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -110,7 +109,6 @@ func TestX909ALiveClientKeepsItsLocksWhileCommitsStandStill(t *testing.T) {
 }
 
 func TestX978AClosedFileCanBeReadByACommandWhileEveryMetadataDiskHangs(t *testing.T) {
-	knownbug.Open(t, "X978")
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=9ms")

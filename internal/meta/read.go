@@ -38,6 +38,8 @@ func (r *readers) answerRead(c call) {
 		c.refuse(wire.WrongServer)
 	case view.Needs() == 0:
 		c.answer(reply)
+	case c.GetListStores() != nil && reply.Failure == nil:
+		r.tasks.Go(func() { answerStoreList(c, view, reply) })
 	case r.stall.lasted(env.Committed.Seq, began) > stalledAfter:
 		c.refuse(errStalled)
 	default:
@@ -52,6 +54,23 @@ func (r *readers) answerRead(c call) {
 			c.answer(reply)
 		})
 	}
+}
+
+// storeListWait is less than a client waits at a server whose disk has long hung.
+const storeListWait = 500 * time.Millisecond
+
+// answerStoreList flags a list whose records are slow to be committed. Stores' heartbeats change it all the
+// time, and no file can be read without it, so it would be the first thing to wait when commits stand still.
+func answerStoreList(c call, view *metadb.View, reply *wire.Reply) {
+	ctx, cancel := context.WithTimeout(c.from.Ctx, storeListWait)
+	defer cancel()
+	err := view.Wait(ctx)
+	if err != nil && ctx.Err() == nil {
+		c.refuse(wire.WrongServer)
+		return
+	}
+	reply.Stale = err != nil
+	c.answer(reply)
 }
 
 // stalledAfter is longer than it takes to drop a server whose disk hangs, and for the primary to

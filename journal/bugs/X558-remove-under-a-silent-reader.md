@@ -8,4 +8,5 @@
 - **Test:** `TestX558...` in `meta/sessions`. It replaces one that only asserted the opposite of X557's.
 - **Cost:** a new kind of key, and a small write whenever a session's report has other pinned files than its last.
   A command that is killed before a failover delays the removal of its own files' stores until `session_autoclose`, and of any store if it had over 64 open.
-- **Not covered:** a handle that was opened so shortly before the failover that it was not yet reported and recorded, or under a primary of release 0.1.0.
+- **Since:** [X977](X977-a-readers-later-open.md) made the record a flag, and [X1021](X1021-a-failover-just-after-a-pin.md) has it written before the open returns.
+- **Not covered:** a handle that was opened under a primary of release 0.1.0.

@@ -97,10 +97,21 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		return nil, err
 	}
 	h, err := v.join(ctx, caller, reply, asked, f)
-	if err == nil && !e.rootIsOpen && f.Read && !reply.Stale && !isSelfContained(reply.Layout) {
-		e.router.AnnounceOpen(ctx)
+	if err == nil {
+		e.announce(ctx, reply, f)
 	}
 	return h, err
+}
+
+// announce follows an open, so that what the handle is to read is kept even if the client falls silent at once.
+func (e *Engine) announce(ctx context.Context, opened *wire.Reply, f Flags) {
+	switch {
+	case !f.Read && !f.Execute || opened.Stale || isSelfContained(opened.Layout):
+	case f.Private:
+		e.router.AnnouncePinnedOpen(ctx)
+	case !e.rootIsOpen:
+		e.router.AnnounceOpen(ctx)
+	}
 }
 
 // isSelfContained reports whether a layout has all its file's bytes, so that no server need keep them.
@@ -134,7 +145,11 @@ func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f F
 	if err != nil {
 		return nil, err
 	}
-	return e.vnodes.acquire(reply.Attr.GetIno(), f.Private).join(ctx, caller, reply, asked, f)
+	h, err := e.vnodes.acquire(reply.Attr.GetIno(), f.Private).join(ctx, caller, reply, asked, f)
+	if err == nil && !f.Replace && !f.Truncate {
+		e.announce(ctx, reply, f)
+	}
+	return h, err
 }
 
 // join makes a handle from the reply that opened the file. The handle takes
@@ -155,6 +170,7 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	v.mu.Lock()
 	v.noteGivenUp() // first, as that happened before this handle was open
 	h.doubts, h.losses = v.doubts, v.engine.LossMark()
+	v.onlyWrites = v.private && f.writes() && !f.Read
 	v.addUser(h)
 	v.mu.Unlock()
 	err := h.moveTo(ctx, openReplyOf(opened, 0).askedAt(asked))

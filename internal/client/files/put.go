@@ -62,6 +62,7 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Crea
 	h := &Handle{vnode: v, access: newAccess(e.router, caller, false), flags: Flags{Replace: true, Private: true}}
 	v.mu.Lock()
 	v.creation = &creation{Create: create, replaces: old}
+	v.onlyWrites = true
 	v.addUser(h)
 	v.mu.Unlock()
 	// Even an empty file is saved with an edit, which is what gives it a generation.

@@ -179,7 +179,7 @@ func (t *vnodeTable) byInode() map[uint64]*openFile {
 			files[v.ino] = f
 		}
 		f.version, f.until = min(f.version, v.base.held), max(f.until, v.base.seen+1)
-		f.pinned = f.pinned || v.private
+		f.pinned = f.pinned || v.private && !v.onlyWrites
 		f.signature = cmp.Or(f.signature, v.base.attr.GetSignature())
 		users := v.users
 		if len(users) == 0 { // it is being opened

@@ -35,6 +35,8 @@ type vnode struct {
 	users     []user
 	locks     lockTable
 
+	onlyWrites bool // it is private, and its handle reads nothing of the base
+
 	confirmed     confirmation
 	copiesInDoubt bool // a primary has since been asked for another, and has not given it
 

@@ -65,6 +65,7 @@ type report struct {
 	at      time.Time
 	session *Session
 	holds   []*wire.Hold // in order of inode, then user
+	pinning bool         // one of them is pinned
 	lost    []*wire.LostChange
 }
 
@@ -114,10 +115,13 @@ func (k *sessionKeeper) passOn(ctx context.Context, s *Session) {
 	}
 }
 
-// announce returns once the primary knows that the client has files open, or seems to be out of reach.
+// isPinned reports whether a primary will take a hold for pinned. It ignores one of a file that is still being opened.
+func isPinned(h *wire.Hold) bool { return h.Pinned && h.Signature != 0 }
+
+// announce returns once the primary knows that the client has files open, and if need be a pinned one, or seems to be out of reach.
 // Which files need not be known: a session that has reported any is waited for.
-func (k *sessionKeeper) announce(ctx context.Context) {
-	if last := k.reported.Load(); last != nil && len(last.holds) > 0 && last.session == k.sessions.live() {
+func (k *sessionKeeper) announce(ctx context.Context, pinned bool) {
+	if last := k.reported.Load(); last != nil && len(last.holds) > 0 && (last.pinning || !pinned) && last.session == k.sessions.live() {
 		return
 	}
 	k.mu.Lock()
@@ -158,10 +162,11 @@ func (k *sessionKeeper) renewalDue(idleRenewal time.Duration) bool {
 // renew sends a KeepAlive, which refreshes the session's grant or finds that it
 // has ended.
 func (k *sessionKeeper) renew(ctx context.Context, s *Session) error {
-	// An open that misses this list must not rely on the last, if an empty one is to replace it.
+	// An open that misses this list must not rely on the last, if one that says less is to replace it.
 	last := k.reported.Swap(nil)
 	said := &report{at: time.Now(), session: s, holds: k.listOpenFiles(), lost: k.lost()}
-	if len(said.holds) > 0 {
+	said.pinning = slices.ContainsFunc(said.holds, isPinned)
+	if last != nil && len(said.holds) > 0 && (said.pinning || !last.pinning) {
 		k.reported.CompareAndSwap(nil, last)
 	}
 	keep := &wire.KeepAlive{Holds: said.holds, Lost: said.lost}

@@ -72,6 +72,21 @@ func TestX536OpensWaitOnlyOnceForAPrimaryThatIsOutOfReach(t *testing.T) {
 	})
 }
 
+func TestX977AFirstPinnedOpenIsReportedThoughOtherFilesAreOpen(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		const lag = 10 * time.Millisecond
+		g.each([]int{north1}, func(s *scriptedServer) { s.lag = lag })
+		var signature atomic.Uint64 // which it has once its open is answered
+		r.SetOpenFiles(func() []*wire.Hold {
+			return []*wire.Hold{{Ino: wire.RootIno}, {Ino: 7, Pinned: true, Signature: signature.Load()}}
+		})
+		time.Sleep(time.Second)
+		signature.Store(1)
+		within(t, lag, lag, func() { r.AnnouncePinnedOpen(t.Context()) })
+		within(t, 0, 0, func() { r.AnnouncePinnedOpen(t.Context()) })
+	})
+}
+
 func TestX861AClientThatHasLostThePrimaryReportsToAFollower(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		g.warmUp(t, r)

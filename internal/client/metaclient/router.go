@@ -326,7 +326,15 @@ func (r *Router) SetOpenFiles(list func() []*wire.Hold) { r.keeper.setOpenFiles(
 // primary takes the client to have nothing open, it waits briefly for a report to get there.
 func (r *Router) AnnounceOpen(ctx context.Context) {
 	if r.Writable() == nil {
-		r.keeper.announce(ctx)
+		r.keeper.announce(ctx, false)
+	}
+}
+
+// AnnouncePinnedOpen is AnnounceOpen for a handle that stays at its generation, whose stores must stay too.
+// It also waits if the primary takes the client to have no such handle.
+func (r *Router) AnnouncePinnedOpen(ctx context.Context) {
+	if r.Writable() == nil {
+		r.keeper.announce(ctx, true)
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 	rangeTable      = 'v' // range of inodes: the session that took it, unless that has the same number
 	holderTable     = 'h' // holder: how many sessions it has
 	lowWaterTable   = 'f' // session: the highest low-water mark that it has shown
-	pinTable        = '^' // session: the files of which it has handles that stay at their generation
+	pinTable        = '^' // session: 1 if it has a handle that reads, and stays at its generation
 	outcomeTable    = 'o' // session, bucket: outcomes of changes
 	retiredTable    = 'r' // session, ino of the first bit: which of a live session's inodes and delegations are over
 	delegationTable = 'e' // session: how many delegations it has; session, id: its projects; session, id, 0 or 1: its counts

@@ -1,35 +1,22 @@
 package namespace
 
-import (
-	"cmp"
+import "github.com/twinfs/twinfs/internal/meta/kv"
 
-	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/kv/codec"
-)
-
-// LoadPins returns, by session, the files that were last recorded as having a handle that stays at its generation.
-func LoadPins(r kv.Reader) (pins map[uint64][]uint64, err error) {
-	pins = map[uint64][]uint64{}
-	r.Scan([]byte{pinTable}, []byte{pinTable + 1}, func(key, value []byte) bool {
-		fields, session := codec.NewReader(value), idOf(key)
-		for fields.More() {
-			pins[session] = append(pins[session], fields.Uint())
-		}
-		err = cmp.Or(err, fields.Close("list of pinned files"))
+// Pinning returns the sessions that were last recorded as having a handle that reads, and stays at its generation.
+func Pinning(r kv.Reader) map[uint64]bool {
+	sessions := map[uint64]bool{}
+	r.Scan([]byte{pinTable}, []byte{pinTable + 1}, func(key, _ []byte) bool {
+		sessions[idOf(key)] = true
 		return true
 	})
-	return pins, err
+	return sessions
 }
 
-// StorePins replaces a session's list. That is not in the session's own row, since release 0.1.0 would take it for damage.
-func StorePins(tx kv.Txn, session uint64, inos []uint64) {
-	if len(inos) == 0 {
-		tx.Delete(key(pinTable, session, nil))
-		return
+// SetPinning records that. It is not in the session's own row, since release 0.1.0 would take it for damage.
+func SetPinning(tx kv.Txn, session uint64, pinning bool) {
+	var flag uint64
+	if pinning {
+		flag = 1
 	}
-	value := codec.NewWriter(8 * len(inos))
-	for _, ino := range inos {
-		value = value.Uint(ino)
-	}
-	tx.Put(key(pinTable, session, nil), value)
+	storeNumber(tx, key(pinTable, session, nil), flag)
 }

@@ -107,6 +107,8 @@ func (r forRepair) Pins(d catalog.Dead) bool { return r.sessions.Pins(d) }
 
 func (r forRepair) Unreported() time.Duration { return r.sessions.Unreported() }
 
+func (r forRepair) UnreportedPins() time.Duration { return r.sessions.UnreportedPins() }
+
 func (r forRepair) Changes() (uint64, time.Duration) {
 	return uint64(r.changes.count.Load()), time.Duration(r.changes.took.Load())
 }

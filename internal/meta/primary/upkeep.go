@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/sessions"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -17,10 +18,10 @@ import (
 // fewHolds is how many held files a KeepAlive can list and still be quick.
 const fewHolds = 64
 
-// IsQuick reports whether a request is a KeepAlive that is not worth a goroutine.
+// IsQuick reports whether a request is a KeepAlive that is not worth a goroutine. One with a pinned hold may wait.
 func IsQuick(req *wire.Request) bool {
 	keep := req.GetKeepAlive()
-	return keep != nil && !keep.PassOn && len(keep.Holds) <= fewHolds
+	return keep != nil && !keep.PassOn && len(keep.Holds) <= fewHolds && !sessions.HasPinned(keep.Holds)
 }
 
 // Excuse keeps a client's session alive until the function that it returns is called.
@@ -64,12 +65,12 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 		p.sessions.KeepSketch(c.Session, holds)
 		return nil, wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", c.From.Who)
 	}
-	return reply, p.sessions.KeepFor(c.From.Who, c.Session, holds)
+	return reply, p.sessions.Durably(c.From.Ctx, c.Session, func() error { return p.sessions.KeepFor(c.From.Who, c.Session, holds) })
 }
 
 // KeepPassed notes the files that a client has reported to a follower.
 func (p *Primary) KeepPassed(who limits.Person, session uint64, holds []*wire.Hold) error {
-	return p.sessions.KeepPassed(who, session, holds)
+	return p.sessions.Durably(p.ctx, session, func() error { return p.sessions.KeepPassed(who, session, holds) })
 }
 
 // Upkeep answers a store, or an administrator's request about stores.

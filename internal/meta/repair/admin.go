@@ -134,7 +134,9 @@ func (r *Repairer) checkStranger(ctx context.Context, name string) error {
 // checkUnread fails with NotEmpty while a reader may need contents on a store that no file has any more.
 // Draining does not move those, since nothing could tell the reader where they had gone. A reader that stays
 // at its generation is no safer if they have been moved: the file may be overwritten before it asks.
+// And it may have opened any file since its last report.
 func (r *Repairer) checkUnread(ctx context.Context, store *wire.StoreInfo) error {
+	reported := r.clusterState.Load().pinsReported
 	for span := (catalog.Span{Through: math.MaxUint64}); ; {
 		var page []catalog.Candidate
 		err := r.primary.View(ctx, func(rd kv.Reader) error {
@@ -149,6 +151,9 @@ func (r *Repairer) checkUnread(ctx context.Context, store *wire.StoreInfo) error
 			return err
 		}
 		for _, c := range page {
+			if !c.Orphan && c.Place > reported {
+				return wire.Errorf(wire.NotEmpty, "%s has contents that a program may have opened since it last reported", store.Name)
+			}
 			if !c.Orphan && (len(c.Others) == 0 || r.primary.Pins(c.Dead)) && r.primary.Retains(ctx, store.Id, c.Dead) {
 				return wire.Errorf(wire.NotEmpty, "%s has contents that a program may still be reading", store.Name)
 			}

@@ -61,6 +61,8 @@ type Primary interface {
 	Pins(d catalog.Dead) bool
 	// Unreported returns how far back the opens go that clients may have yet to report.
 	Unreported() time.Duration
+	// UnreportedPins is the same for handles that stay at their generation.
+	UnreportedPins() time.Duration
 	// Changes returns how many clients' changes have been answered, and how long
 	// they took in all.
 	Changes() (count uint64, took time.Duration)

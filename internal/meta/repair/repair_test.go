@@ -373,6 +373,22 @@ func TestX580AStoreStaysWhileAReaderKnowsOnlyOfItsCopy(t *testing.T) {
 	})
 }
 
+func TestX977AStoreStaysUntilReadersHaveReportedSinceItWasDrained(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "old", north1, south1)
+		g.locked(func() { g.silentSince, g.silentPins = time.Now(), true })
+		_, err := g.repairer.obey(g.Context(), &wire.ChangeStore{Name: identity(north1).Name, Action: wire.ChangeStore_DRAIN})
+		g.must(err)
+		time.Sleep(aWhile)
+		if err := g.remove(north1, false); !errors.Is(err, wire.NotEmpty) {
+			g.Fatalf("with a reader silent: %v", err)
+		}
+		g.locked(func() { g.silentPins = false }) // as a dead mount, or a killed upload
+		time.Sleep(aWhile)
+		g.must(g.remove(north1, false))
+	})
+}
+
 // The catalog forgets the copies of a store that it has given up, so that one looks drained.
 func TestAStoreThatMayHaveALastCopyIsRemovedOnlyByForce(t *testing.T) {
 	withRig(t, func(g *rig) {

@@ -49,6 +49,7 @@ type rig struct {
 	uncompared atomic.Bool
 
 	silentSince time.Time // under mu: since when some client has not reported, if one has not
+	silentPins  bool      // under mu: that client has a handle that stays at its generation
 	connectsAt  time.Time // under mu: until then, the primary takes every store to be out of reach
 
 	mu         sync.Mutex
@@ -217,6 +218,15 @@ func (g *rig) Retains(_ context.Context, _ uint32, d catalog.Dead) bool {
 func (g *rig) Pins(catalog.Dead) (pinned bool) {
 	g.locked(func() { pinned = g.pinned })
 	return pinned
+}
+
+func (g *rig) UnreportedPins() (d time.Duration) {
+	g.locked(func() {
+		if g.silentPins {
+			d = time.Since(g.silentSince)
+		}
+	})
+	return d
 }
 
 func (g *rig) Close() error { return nil }

@@ -37,6 +37,7 @@ type clusterState struct {
 	since           [2]time.Duration // when each site was last seen out of sync
 	ripe            uint64           // what died at or before this place has had its grace
 	reported        uint64           // and up to this place, whoever has it open has said so
+	pinsReported    uint64           // likewise, of the readers that stay at their generation
 	news            uint64           // rises when work that had to be skipped may have become possible
 	// outdated is closed when there is news.
 	outdated     chan struct{}
@@ -226,14 +227,14 @@ func differs(s, was *catalog.Store) bool {
 func (r *Repairer) watch(ctx context.Context) {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
-	var deaths, reports delay
+	var deaths, reports, pins delay
 	var judging claims[uint32]
 	for last := time.Now(); ; {
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
 		r.clock.advance(elapsed)
 		r.progress.tick(elapsed)
-		r.note(ctx, "reading the table of stores", r.observe(ctx, &deaths, &reports))
+		r.note(ctx, "reading the table of stores", r.observe(ctx, &deaths, &reports, &pins))
 
 		for _, s := range r.clusterState.Load().stores {
 			if r.verdict(s) == nil {
@@ -256,7 +257,7 @@ func (r *Repairer) watch(ctx context.Context) {
 	}
 }
 
-func (r *Repairer) observe(ctx context.Context, deaths, reports *delay) error {
+func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) error {
 	var table []*catalog.Store
 	var place uint64
 	err := r.primary.View(ctx, func(rd kv.Reader) (err error) {
@@ -273,7 +274,8 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports *delay) error {
 		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since,
 		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news, outdated: was.outdated,
 		storeWorkers: make(map[uint32]*storeWorker, len(table)), unreadable: was.unreadable, removed: map[string]bool{},
-		reported: reports.observe(now, place, r.primary.Unreported()),
+		reported:     reports.observe(now, place, r.primary.Unreported()),
+		pinsReported: pins.observe(now, place, r.primary.UnreportedPins()),
 	}
 	changed := is.sites != was.sites
 	for site := range is.since {

@@ -34,6 +34,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -76,13 +77,16 @@ type Manager struct {
 	sessions  map[uint64]*session
 	holds     map[uint64]map[uint64]hold // by inode, then session
 	sketches  map[uint64]*sketch         // by session, of lists that could not be kept
-	inherited map[uint64][]uint64        // by session, the pins that were recorded when the epoch began
+	inherited map[uint64]bool            // the sessions that were recorded as pinning when the epoch began
 	silent    int                        // sessions that have not reported in this epoch
 	covered   time.Time                  // the earliest of the sessions', at the last survey
 	deaf      time.Time                  // when clients were last being turned away
 	space     spaceWatch
 	unawaited unawaited            // at the last survey
 	wanted    map[uint64]time.Time // for each orphan whose grace period runs, when it was last known to be
+
+	pinsChanged  wait.Notifier
+	pinsRecorded chan struct{} // under mu: closed by the next recordPins to begin, as it ends
 
 	retaining  sync.Mutex // never held with mu
 	retained   retained
@@ -136,8 +140,8 @@ type session struct {
 	met     time.Time // when this primary first knew of it
 	heard   time.Time
 	report  report
-	pins    []uint64 // see pinsOf
-	excused int      // reasons not to expect to hear from it
+	pinning bool // see pins.go
+	excused int  // reasons not to expect to hear from it
 	// Whatever it opened before covered, and still has open, is among its holds. That
 	// will be true of nextCovered after its next report.
 	covered, nextCovered time.Time
@@ -159,7 +163,8 @@ func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Manager {
 	return &Manager{
 		primary: primary, tuning: tuning, log: log, room: newRoom(),
 		sessions: map[uint64]*session{}, holds: map[uint64]map[uint64]hold{}, sketches: map[uint64]*sketch{},
-		retained: retained{map[copyName]retainedCopy{}, map[purpose]usage{}},
+		retained:    retained{map[copyName]retainedCopy{}, map[purpose]usage{}},
+		pinsChanged: wait.NewNotifier(), pinsRecorded: make(chan struct{}),
 	}
 }
 
@@ -287,14 +292,14 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 		})
 		s.holds = holds
 	}
-	pins := pinsOf(holds)
+	pinning := HasPinned(holds)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.sketches, id)
 	if s.report == unreported {
 		m.silent--
 	}
-	s.report, s.waived, s.pins, s.pinsKnown = holdsNothing, false, pins, true
+	s.report, s.waived, s.pinning, s.pinsKnown = holdsNothing, false, pinning, true
 	if len(holds) > 0 {
 		s.report = holdsFiles
 	}
@@ -309,11 +314,16 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 func (m *Manager) Unreported() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.unreportedSince(m.covered)
+}
+
+// unreportedSince needs m.mu.
+func (m *Manager) unreportedSince(covered time.Time) time.Duration {
 	now, longest := time.Now(), m.tuning.SessionAutoclose+2*m.tuning.SessionTimeout
-	if m.listened(m.covered, now) > longest {
+	if m.listened(covered, now) > longest {
 		return longest
 	}
-	return now.Sub(m.covered)
+	return now.Sub(covered)
 }
 
 // inSteps visits the holds' inodes with the lock held.
@@ -357,11 +367,18 @@ func (m *Manager) Run(ctx context.Context) {
 	chores.Go(func() { m.every(ctx, multipartPoll, "deleting abandoned uploads", m.expireMultiparts) })
 	chores.Go(func() { m.every(ctx, adoptionPoll, "counting new projects", m.adopt) })
 	chores.Go(func() { m.every(ctx, m.askedEvery(), "counting retained copies", m.reviewRetained) })
-	chores.Go(func() { m.every(ctx, m.tuning.SessionTimeout/10, "recording pinned files", m.recordPins) })
+	chores.Go(func() {
+		m.everyOr(ctx, m.tuning.SessionTimeout/10, m.pinsChanged, "recording which sessions pin files", m.recordPins)
+	})
 	chores.Wait()
 }
 
 func (m *Manager) every(ctx context.Context, period time.Duration, what string, chore func(context.Context) error) {
+	m.everyOr(ctx, period, nil, what, chore)
+}
+
+// everyOr is every for a chore that can also be asked for.
+func (m *Manager) everyOr(ctx context.Context, period time.Duration, asked wait.Notifier, what string, chore func(context.Context) error) {
 	ticker := time.NewTicker(max(period, time.Millisecond))
 	defer ticker.Stop()
 	for {
@@ -373,6 +390,7 @@ func (m *Manager) every(ctx context.Context, period time.Duration, what string, 
 		}
 		select {
 		case <-ticker.C:
+		case <-asked:
 		case <-ctx.Done():
 			return
 		}

@@ -32,6 +32,7 @@ func (m *Manager) KeepPassed(who limits.Person, id uint64, holds []*wire.Hold) e
 	m.replaceHolds(id|passedBit, s.passed, holds)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	s.pinning = s.pinning || s.passed.pinning
 	if s.report == holdsNothing && len(holds) > 0 {
 		s.report = holdsFiles // so that it outlasts its locks
 	}

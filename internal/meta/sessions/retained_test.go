@@ -13,8 +13,8 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 const (
@@ -178,39 +178,40 @@ func (r *quotaRig) failOver() {
 	r.doChores()
 }
 
+// awaitsPins reports whether a removal would wait for a report, on account of copies that died just now.
+func (r *quotaRig) awaitsPins() bool {
+	time.Sleep(time.Millisecond)
+	return r.UnreportedPins() > 0
+}
+
 func TestX558AReaderThatIsSilentThroughAFailoverPinsItsCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newQuotaRig(t)
-		want := func(when string, hers, mallorys bool) {
+		want := func(when string, awaited bool) {
 			t.Helper()
-			if a, b := r.Pins(replaced(r.hers)), r.Pins(replaced(r.mallorys)); a != hers || b != mallorys && (mallorys || !hers) { // a silent reader may have opened the other too
-				t.Errorf("%s, the files are pinned: %v and %v; want %v and %v", when, a, b, hers, mallorys)
+			if r.awaitsPins() != awaited {
+				t.Errorf("%s, a removal waits: %v", when, !awaited)
 			}
 		}
 		reading := []*wire.Hold{{Ino: r.hers, Pinned: true}, {Ino: r.mallorys}}
 		r.Keep(r.session, reading)
 		r.failOver()
-		want("after a failover", true, false)
+		want("after a failover", true)
 		r.failOver()
-		want("after another", true, false)
+		want("after another", true)
 
-		r.Keep(r.session, nil)
-		want("once it has closed them", false, false)
+		r.Keep(r.session, reading[1:])
+		want("once it has closed the pinned file", false)
 		r.failOver()
-		want("after a failover with none open", false, false)
+		want("after a failover with none pinned", false)
 
-		for i := range uint64(maxPins) {
-			reading = append(reading, &wire.Hold{Ino: 100 + i, Pinned: true})
-		}
 		r.Keep(r.session, reading)
 		r.failOver()
-		want("with too many to list", true, true)
-
 		time.Sleep(r.tuning.SessionAutoclose + time.Second)
 		r.doChores()
 		r.doChores()
-		want("once its session has ended", false, false)
-		if left, _ := namespace.LoadPins(&r.keys); len(left) > 0 {
+		want("once its session has ended", false)
+		if left := namespace.Pinning(&r.keys); len(left) > 0 {
 			t.Errorf("the record still has %v", left)
 		}
 	})
@@ -226,22 +227,59 @@ func TestX974AReaderKeepsItsPinsWhenItsReportIsNoLongerAwaited(t *testing.T) {
 		r.space.short = true
 		r.reviewOverdue(time.Now())
 		r.mu.Unlock()
-		waived := r.Pins(replaced(r.hers))
-		if r.failOver(); !waived || !r.Pins(replaced(r.hers)) {
+		waived := r.awaitsPins()
+		if r.failOver(); !waived || !r.awaitsPins() {
 			t.Error("its file is not pinned, or the record of that is gone")
 		}
 	})
 }
 
-// It has opened the other file since its last report, and nothing but a later one could say that it has not.
+// It may have opened another file since its last report, and nothing but a later one could say that it has not.
 func TestX977AReaderThatFallsSilentMayHaveOpenedAnotherFile(t *testing.T) {
-	knownbug.Open(t, "X977")
 	synctest.Test(t, func(t *testing.T) {
 		r := newQuotaRig(t)
-		r.Keep(r.session, []*wire.Hold{{Ino: r.hers, Pinned: true}})
+		report := func() {
+			time.Sleep(2 * time.Second)
+			r.Keep(r.session, []*wire.Hold{{Ino: r.hers, Pinned: true}})
+		}
+		report()
 		time.Sleep(r.tuning.SessionTimeout)
-		if r.doChores(); !r.Pins(replaced(r.mallorys)) {
+		if r.doChores(); r.UnreportedPins() < r.tuning.SessionTimeout {
 			t.Error("that file's stores can be removed")
+		}
+		report()
+		if report(); r.UnreportedPins() != 2*time.Second {
+			t.Errorf("with the reader back, a removal waits for the last %v", r.UnreportedPins())
+		}
+	})
+}
+
+func TestX1020APinThatAFollowerPassedOnOutlastsAFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newQuotaRig(t)
+		r.Keep(r.session, []*wire.Hold{{Ino: wire.RootIno}})
+		r.KeepPassed(limits.Person{}, r.session, []*wire.Hold{{Ino: r.hers, Pinned: true}})
+		if r.failOver(); !r.awaitsPins() {
+			t.Error("that file's stores can be removed")
+		}
+	})
+}
+
+func TestX1021AFirstPinIsRecordedBeforeItsReportIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newQuotaRig(t)
+		report := func(pinned bool) time.Duration {
+			began := time.Now()
+			r.Durably(t.Context(), r.session, func() error { return r.Keep(r.session, []*wire.Hold{{Ino: r.hers, Pinned: pinned}}) })
+			return time.Since(began)
+		}
+		if first, next, none := report(true), report(true), report(false); first != recordLimit || next+none != 0 {
+			t.Errorf("while nothing is committed, reports take %v, %v and %v", first, next, none)
+		}
+		go r.everyOr(t.Context(), time.Hour, r.pinsChanged, "recording", r.recordPins)
+		synctest.Wait()
+		if took := report(true); took != 0 || !namespace.Pinning(&r.keys)[r.session] {
+			t.Errorf("it was answered after %v, and a failover now would forget it", took)
 		}
 	})
 }

@@ -52,13 +52,13 @@ func (m *Manager) KeepSketch(id uint64, holds []*wire.Hold) {
 // keepSketch counts as a report, so that the session is not ended for want of one. It vouches for
 // no time, so Unreported stays long. The caller holds s.reporting.
 func (m *Manager) keepSketch(id uint64, s *session, holds []*wire.Hold) {
-	sketch, pins := sketchOf(holds), pinsOf(holds)
+	sketch := sketchOf(holds)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if s.report == unreported {
 		m.silent--
 	}
-	m.sketches[id], s.report, s.pins = sketch, holdsFiles, pins
+	m.sketches[id], s.report, s.pinning = sketch, holdsFiles, s.pinning || sketch.pinned
 }
 
 // holdsOn yields what each session holds of an inode, or may. The caller holds m.mu.

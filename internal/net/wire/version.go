@@ -32,7 +32,7 @@ import "time"
 //   - A directory has keys for what was in it and is in the trash.
 //   - An access key has an era, which a restore or a forced promotion ends.
 //   - A key says when those last revoked the credentials of users and centres, and another who has had new ones.
-//   - A key lists the files of which a session has handles that stay at their generation.
+//   - A key says that a session has a handle that reads, and stays at its generation.
 //   - A key says which inline blobs were saved in a site's present absence.
 //   - A key has the recent truncations of a user, group or project that is over a limit.
 //   - A grant can hide parts of blobs, and a layout can depend on an amended one (Layout.with_grant).

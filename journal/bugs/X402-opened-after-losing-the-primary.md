@@ -5,7 +5,11 @@
 - **Cause:** an open tells the primary nothing, so such a client looks exactly like a dead one.
 - **Tried:** waiting for every session, which is O9: one dead mount lets a user fill the grid from within a small quota. And keeping all that is older than the silence, which is X401's fix. The primary must either keep what comes and goes for a client that may be dead, or not.
 - **Tried too:** keeping newer files as well, as far as their owners' allowances go. `TestX402...` then passed, but O9 came back in its own test: 15 of 47 saves within a quota of 16 MiB found the site full, and so did another user's. An allowance can be more than the room that is left.
-- **Narrowed:** followers now pass its reports on ([X861](X861-reports-through-a-follower.md)). What is left is a client that loses the followers too, or freezes, within 2 s of that open; one that has no session, or
-  reaches no current server as it opens its only file ([X536](X536-frozen-just-after-a-first-open.md)); and what passes an allowance. The primary has no word of those opens, and its room is finite.
-- **Left to try:** have such an open wait for its report, and fail without it. That would refuse reads that now almost always succeed, at a cut-off site too.
+- **Narrowed:** followers now pass its reports on ([X861](X861-reports-through-a-follower.md)), and before the open returns ([X1022](X1022-frozen-just-after-an-open-through-a-follower.md)). What is left is an open whose report does not get
+  through within a second, as the client has no session or reaches no current server; one by a client with over 256 files open that falls silent within 2 s; and what passes an allowance. The primary has no word of those opens, and its room is finite.
+- **Tried last:** failing an open that cannot be reported. That breaks the brief's fifth promise (PR8), that closed files can be read while writes are refused.
+  With flagged opens failing too, a cut-off site served nothing from its stores, and three tests of cuts failed, `TestTheLeaseHoldersSiteIsCutOffFromEverything` among them.
+  With only current opens failing, `TestX978...` did: a command could not read while commits stood still, as it can then get no session. Both were dropped.
+- **Nothing is left to try** for an open that cannot be reported. It must be refused (against PR8), or all that it may be of must be kept (O9, against PR32), or the file may go. The third harms least: the read fails with an error, and only of a file that was deleted or replaced.
+  Long lists could be passed on in parts, which would only narrow it further.
 - **Test:** `TestX402AFullSiteKeepsWhatAClientOpenedAfterItLostThePrimary`, expected to fail.

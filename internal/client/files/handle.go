@@ -109,7 +109,7 @@ func (e *Engine) announce(ctx context.Context, opened *wire.Reply, f Flags) {
 	case !f.Read && !f.Execute || opened.Stale || isSelfContained(opened.Layout):
 	case f.Private:
 		e.router.AnnouncePinnedOpen(ctx)
-	case !e.rootIsOpen:
+	case !e.rootIsOpen || e.router.Writable() != nil:
 		e.router.AnnounceOpen(ctx)
 	}
 }

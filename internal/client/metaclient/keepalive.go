@@ -18,6 +18,8 @@ import (
 const (
 	keepAliveEvery = 2 * time.Second
 	announceLimit  = time.Second // of an open's wait for a report, since reads must go on without a primary
+	// fewHolds is the longest list that is passed on at every open. Longer ones would use up the account's rate of holds.
+	fewHolds = 256
 )
 
 // A doFunc sends a request and waits for its answer, as Router.Do does.
@@ -34,7 +36,7 @@ type sessionKeeper struct {
 	log         *slog.Logger
 	wake        wait.Notifier
 	reported    atomic.Pointer[report] // nil unless the last KeepAlive was answered
-	failing     atomic.Bool            // the last round failed, or this one is slow
+	failing     atomic.Bool            // opens are not to wait: the last round failed, or this one is slow
 
 	mu        sync.Mutex
 	openFiles func() []*wire.Hold
@@ -96,30 +98,35 @@ func (k *sessionKeeper) round(ctx context.Context, idleRenewal time.Duration) {
 			err = k.renew(ctx, s)
 		}
 	}
-	k.failing.Store(err != nil)
+	through := err == nil
 	if err != nil {
 		k.log.Debug("no keep-alive this round", "error", err)
 	}
 	if s := k.sessions.live(); s != nil && errors.Is(err, wire.ReadOnly) {
-		k.passOn(ctx, s)
+		holds := k.listOpenFiles()
+		through = k.passOn(ctx, s, holds) && len(holds) <= fewHolds
 	}
+	k.failing.Store(!through)
 }
 
 // passOn reports through a follower, where a client that has lost the primary can go on opening new files.
-func (k *sessionKeeper) passOn(ctx context.Context, s *Session) {
+func (k *sessionKeeper) passOn(ctx context.Context, s *Session, holds []*wire.Hold) (passed bool) {
 	ctx, cancel := context.WithTimeout(ctx, keepAliveEvery/2)
 	defer cancel()
-	keep := &wire.KeepAlive{Holds: k.listOpenFiles(), PassOn: true}
-	if _, err := k.askFollower(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}}); err != nil {
+	keep := &wire.KeepAlive{Holds: holds, PassOn: true}
+	_, err := k.askFollower(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})
+	if err != nil {
 		k.log.Debug("no follower has passed on the open files", "error", err)
 	}
+	return err == nil
 }
 
 // isPinned reports whether a primary will take a hold for pinned. It ignores one of a file that is still being opened.
 func isPinned(h *wire.Hold) bool { return h.Pinned && h.Signature != 0 }
 
 // announce returns once the primary knows that the client has files open, and if need be a pinned one, or seems to be out of reach.
-// Which files need not be known: a session that has reported any is waited for.
+// Which files need not be known: a session that has reported any is waited for. That does not hold for long once the
+// primary is lost, so each open then waits for a follower to pass the list on.
 func (k *sessionKeeper) announce(ctx context.Context, pinned bool) {
 	if last := k.reported.Load(); last != nil && len(last.holds) > 0 && (last.pinning || !pinned) && last.session == k.sessions.live() {
 		return

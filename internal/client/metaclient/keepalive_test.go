@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -100,5 +101,36 @@ func TestX861AClientThatHasLostThePrimaryReportsToAFollower(t *testing.T) {
 				t.Errorf("the servers know of holds %v", g.holds)
 			}
 		})
+	})
+}
+
+func TestX1022AnOpenThroughAFollowerIsPassedOnBeforeItReturns(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		const lag = 10 * time.Millisecond
+		g.warmUp(t, r)
+		var open atomic.Int64
+		r.SetOpenFiles(func() []*wire.Hold { return slices.Repeat([]*wire.Hold{{Ino: 7}}, int(open.Load())) })
+		announce := func() { open.Add(1); r.AnnounceOpen(t.Context()) }
+		announce()
+		g.kill(north1, north2)
+		g.each([]int{south1, south2}, func(s *scriptedServer) { s.lag = lag })
+		time.Sleep(time.Minute)
+		for range 3 {
+			within(t, lag, 2*lag, announce)
+			g.set(func() {
+				if len(g.holds) != int(open.Load()) {
+					t.Errorf("with %d files open, the servers know of %d", open.Load(), len(g.holds))
+				}
+			})
+		}
+
+		open.Store(fewHolds)
+		announce()
+		within(t, 0, 0, announce)
+
+		open.Store(1)
+		time.Sleep(2 * keepAliveEvery)
+		g.pause(south1, south2)
+		within(t, 0, announceLimit, func() { announce(); announce(); announce() })
 	})
 }

@@ -323,18 +323,16 @@ func (r *Router) Renew(ctx context.Context, s *Session) error { return r.keeper.
 func (r *Router) SetOpenFiles(list func() []*wire.Hold) { r.keeper.setOpenFiles(list) }
 
 // AnnounceOpen follows an open, so that the file is kept even if the client falls silent at once. If the
-// primary takes the client to have nothing open, it waits briefly for a report to get there.
-func (r *Router) AnnounceOpen(ctx context.Context) {
-	if r.Writable() == nil {
-		r.keeper.announce(ctx, false)
-	}
-}
+// primary takes the client to have nothing open, or only a follower is in reach, it waits briefly for a report to get there.
+func (r *Router) AnnounceOpen(ctx context.Context) { r.announce(ctx, false) }
 
 // AnnouncePinnedOpen is AnnounceOpen for a handle that stays at its generation, whose stores must stay too.
 // It also waits if the primary takes the client to have no such handle.
-func (r *Router) AnnouncePinnedOpen(ctx context.Context) {
-	if r.Writable() == nil {
-		r.keeper.announce(ctx, true)
+func (r *Router) AnnouncePinnedOpen(ctx context.Context) { r.announce(ctx, true) }
+
+func (r *Router) announce(ctx context.Context, pinned bool) {
+	if r.Writable() == nil || !r.keeper.failing.Load() && r.dispatcher.sessions.live() != nil {
+		r.keeper.announce(ctx, pinned)
 	}
 }
 

@@ -199,6 +199,15 @@ func checkRequest(c fiber.Ctx) error {
 	if version := string(query.Peek("versionId")); version != "" && version != "null" {
 		return invalid("objects have no version ids")
 	}
+	// Without these the request would be about the whole object.
+	if changes := c.Method() == fiber.MethodPut || c.Method() == fiber.MethodDelete; changes {
+		if query.Has("versionId") && len(query.Peek("versionId")) == 0 {
+			return invalid("the version id is empty")
+		}
+		if (query.Has("uploadId") || query.Has("partNumber")) && len(query.Peek("uploadId")) == 0 {
+			return invalid("the upload id is missing")
+		}
+	}
 	// versitygw would take an unknown part of an object for the object itself.
 	key, err := keyOf(c)
 	if err != nil {

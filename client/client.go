@@ -185,6 +185,7 @@ func processGroups() (gids []uint32) {
 }
 
 // Close disconnects. What open files have not saved is dropped.
+// A program that exits without it can keep one of its user's 1,024 sessions for ten minutes.
 func (c *Client) Close() error {
 	if c.router == nil {
 		return nil

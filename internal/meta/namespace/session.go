@@ -175,7 +175,7 @@ func (c *call) openSession() error {
 		limit = MaxUserSessions
 	}
 	if count >= limit {
-		return wire.Errorf(wire.OverLimit, "%s has %d clients already; stop some", c.holder, count)
+		return wire.Errorf(wire.OverLimit, "%s has %d clients already; stop some, or wait for those that were killed or never closed to expire", c.holder, count)
 	}
 	if c.session, err = c.nextRange(); err != nil {
 		return err

@@ -190,3 +190,28 @@ func TestX402AFullSiteKeepsWhatAClientOpenedAfterItLostThePrimary(t *testing.T) 
 		}
 	})
 }
+
+// Each has reported a file as open, so it could as well be frozen.
+func TestX1023ProgramsThatHaveExitedLeaveTheirUserASession(t *testing.T) {
+	knownbug.Open(t, "X1023")
+	synctest.Test(t, func(t *testing.T) {
+		r := newReclaimRig(t)
+		add := &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: "grace"}}
+		r.do(&wire.Request{Op: &wire.Request_AccountChange{AccountChange: &wire.AccountChange{Op: add}}})
+		env := namespace.Env{Env: catalog.Env{Seal: auth.NewSeal(make([]byte, 32))}, Peer: auth.Identity{Role: auth.RoleUser, Name: "grace"}}
+		open := func() (reply *wire.Reply) {
+			r.keys.Update(func(tx kv.Txn) error {
+				reply = namespace.Change(tx, env, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
+				return nil
+			})
+			return reply
+		}
+		for range namespace.MaxUserSessions {
+			r.Keep(open().Session, []*wire.Hold{{Ino: r.mallorys, OnlyReads: true, Pinned: true}})
+		}
+		r.pass(2*r.tuning.SessionTimeout, func() {})
+		if err := open().Failure.Err(); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -4,6 +4,6 @@
 - **Showed:** as X552, beside a loop of `getcap` and `stat`: 10 times in 1,900 failed writes.
 - **Cause:** that question was taken for the kernel's, which comes before a real truncation.
 - **Fix:** only a question about the length counts, as the kernel's is. From a caller that cannot be seen, it clears no size for 100 ms, in which a truncation that is on its way arrives.
-  That rests on time: nothing tells the two questions apart. With either kind of question, 1,300 failed writes then cut nothing. [X983](X983-a-late-undo.md) is what is left.
-- **Cost:** an unseen truncation takes 100 ms more if another machine has changed the size since this one last did.
+  That rested on time, and [X983](X983-a-late-undo.md)'s fix has replaced it.
+- **Cost:** until then, an unseen truncation took 100 ms more if another machine had changed the size.
 - **Test:** `TestX976...` in `mount`.

@@ -117,7 +117,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	var f *openFile
 	if id, ok := in.GetFh(); ok {
-		if f = fs.files.get(id); f != nil {
+		if f = fs.file(id); f != nil {
 			update.Handle = f.Handle
 		}
 	}

@@ -37,8 +37,7 @@ type kernelCache struct {
 	lately         uint64 // the largest that it has been given since it was last measured
 	growing        uint64 // what a Grow that is under way gives it
 	imposed        *imposedSize
-	// undoable spans what likely has been since the last write, resize or sign of a real truncation. See mayUndoTo.
-	undoable sizeBounds
+	undo           undoSizes
 
 	view   files.View // which every page is of, unless it is zero
 	padded bool       // some page may be filled out with zeros,
@@ -60,19 +59,22 @@ type correction struct {
 // toldLocked notes a size that the kernel may take from a reply.
 func (k *kernelCache) toldLocked(size uint64) {
 	if !k.sized {
-		k.floor, k.sized, k.undoable = math.MaxUint64, true, exactly(size)
+		k.floor, k.sized = math.MaxUint64, true
+		k.undo.sizeBounds, k.undo.likely = exactly(size), exactly(size)
 	}
 	k.floor, k.unvoided = min(k.floor, size), max(k.unvoided, size)
+	k.undo.fallsTo(size)
 	k.raise(size)
 }
 
 func (k *kernelCache) raise(size uint64) {
 	k.ceiling, k.lately = max(k.ceiling, size), max(k.lately, size)
+	k.undo.ceiling = max(k.undo.ceiling, size)
 	k.setLikely(max(k.likely, size))
 }
 
 func (k *kernelCache) setLikely(size uint64) {
-	k.likely, k.undoable = size, k.undoable.or(exactly(size))
+	k.likely, k.undo.likely = size, k.undo.likely.or(exactly(size))
 }
 
 // show returns the attributes for a reply. They are either noted before a correction
@@ -91,14 +93,25 @@ func (k *kernelCache) reaches(end uint64) {
 	defer k.mu.Unlock()
 	k.floor = max(k.floor, end)
 	k.raise(end)
-	k.undoable = exactly(k.likely)
 }
 
-// truncated notes the size after a change of attributes or a truncating open, which it will take, but has yet to.
+// truncated notes the size after a change of attributes, which it will take, but has yet to.
 func (k *kernelCache) truncated(size uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.floor, k.likely, k.undoable = min(k.floor, size), size, exactly(size)
+	k.floor, k.likely = min(k.floor, size), size
+	k.undo.sizeBounds, k.undo.likely = sizeBounds{size, max(size, k.growing)}, exactly(size)
+	k.undo.atLeast(size)
+}
+
+// emptied is truncated for an open. Until that is known to have returned, the kernel may do it at any moment.
+func (k *kernelCache) emptied() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.floor = 0
+	k.setLikely(0)
+	k.undo.emptying++
+	k.undo.fallsTo(0)
 }
 
 // pad notes a short read of pages, and reports true, if the kernel's size cannot be beyond its end or that is to be risked.
@@ -112,6 +125,7 @@ func (k *kernelCache) pad(end uint64, risk bool) bool {
 		k.padded, k.zeros = true, end
 	}
 	k.floor = min(k.floor, end) // the kernel takes it for the end
+	k.undo.fallsTo(end)
 	return true
 }
 

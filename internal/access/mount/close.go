@@ -18,7 +18,7 @@ import (
 func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	f := fs.files.get(in.Fh)
+	f := fs.file(in.Fh)
 	kind := metaclient.CloseReadOnly
 	if f.writable {
 		kind = metaclient.CloseWritable
@@ -48,7 +48,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	f := fs.files.get(in.Fh)
+	f := fs.file(in.Fh)
 	defer fs.timeSave(f, time.Now())
 	earlier := c.barrier(metaclient.Sync, &f.losses)
 	err := f.node.pages.Load().Save(c)

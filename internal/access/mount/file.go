@@ -74,7 +74,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 }
 
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	f := fs.files.get(in.Fh)
+	f := fs.file(in.Fh)
 	read, patience := f.read, untilCtrlC
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		read, patience = f.readPages, untilKilled // any error would be SIGBUS to a mapping
@@ -153,7 +153,7 @@ var errBeyondTheEnd = wire.Errorf(wire.Invalid, "reading ahead beyond the end of
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	f := fs.files.get(in.Fh)
+	f := fs.file(in.Fh)
 	defer f.clock.Since(stages.Write, time.Now())
 	sizes := f.node.cache.bounds()
 	var err error
@@ -165,6 +165,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	}
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		f.noteWrite(sizes, err)
+		f.node.cache.endWrite(sizes, in.Offset+uint64(len(data)), err)
 	}
 	if err != nil {
 		return 0, fs.status(err)
@@ -265,12 +266,13 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	f := fs.files.get(in.Fh)
+	f := fs.file(in.Fh)
 	if err := f.guardWriter(c); err != nil {
 		return fs.status(err)
 	}
 	zero, extend := in.Mode&zeroing != 0, in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
 	defer c.beginResize(f.node)()
+	sizes := f.node.cache.bounds()
 	err := c.savePages(f.node) // the kernel would zero parts of pages, unknown to their twins
 	if err == nil {
 		err = f.Allocate(c, int64(in.Offset), int64(in.Length), zero, extend)
@@ -283,6 +285,9 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	if err == nil && in.Uid != 0 { // the kernel has no flag for it here
 		err = f.clearSetID(c)
 	}
+	if extend {
+		f.node.cache.endWrite(sizes, in.Offset+in.Length, err)
+	}
 	return fs.status(err)
 }
 
@@ -293,7 +298,7 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 	}
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
-	f := fs.files.get(in.Fh)
+	f := fs.file(in.Fh)
 	if err := c.settlePages(f.node); err != nil {
 		return fs.status(err)
 	}

@@ -29,7 +29,7 @@ func lockOf(in *fuse.LkIn) *wire.Lock {
 func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
-	held, err := fs.files.get(in.Fh).conflict(c, lockOf(in))
+	held, err := fs.file(in.Fh).conflict(c, lockOf(in))
 	out.Lk = fuse.FileLock{Typ: unix.F_UNLCK}
 	if held != nil {
 		out.Lk = fuse.FileLock{Typ: unix.F_RDLCK, Start: held.Start, End: held.End, Pid: held.Pid}
@@ -43,7 +43,7 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	return fs.status(fs.files.get(in.Fh).tryLock(c, lockOf(in)))
+	return fs.status(fs.file(in.Fh).tryLock(c, lockOf(in)))
 }
 
 // SetLkw waits for a lock. As on a local disk any signal ends the wait, and the
@@ -51,7 +51,7 @@ func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	f := fs.files.get(in.Fh)
+	f := fs.file(in.Fh)
 	// The first try is not interrupted, since a lock that is free involves no wait.
 	if err := f.lock(c, c, lockOf(in), false); !errors.Is(err, wire.Locked) {
 		return fs.status(err)

@@ -28,6 +28,7 @@ type openFile struct {
 
 	atEnd      atomic.Bool                // the last read found nothing
 	refused    atomic.Pointer[sizeBounds] // of the kernel's size, if its last write failed and no truncation has followed
+	emptying   atomic.Bool                // its open truncates, and may not have returned
 	locked     atomic.Bool                // a lock has been asked for through it
 	lockFile   atomic.Pointer[lockFile]   // the last exclusive one of the whole file
 	lastWriter atomic.Pointer[writerSeen]
@@ -37,6 +38,15 @@ type openFile struct {
 
 	clock  stages.Clock                 // of its calls since the last save
 	logged atomic.Pointer[stages.Clock] // that save's
+}
+
+// file returns the open file that a request names, or nil.
+func (fs *fileSystem) file(handle uint64) *openFile {
+	f := fs.files.get(handle)
+	if f != nil {
+		f.noteUse()
+	}
+	return f
 }
 
 // fileSet is some of the open files.
@@ -97,7 +107,8 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 	}
 	if kernelFlags&unix.O_TRUNC != 0 { // the kernel discards its pages, whose stores must not be written back
 		c.noteImposed(n, func() uint64 { return 0 })
-		n.cache.truncated(0)
+		n.cache.emptied()
+		f.emptying.Store(true)
 		n.cache.assume(f.View())
 	} else {
 		c.catchUp(f)
@@ -115,6 +126,7 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 
 // forgetOpen undoes fillOpen, for a file that has been saved and unlocked.
 func (fs *fileSystem) forgetOpen(f *openFile) {
+	f.noteUse()
 	f.node.open.remove(f)
 	if f.writable {
 		fs.writable.remove(f)

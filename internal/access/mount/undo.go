@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -46,40 +45,87 @@ func (f *openFile) followsRefusal(size uint64) bool {
 	return then != nil && then.or(f.node.cache.bounds()).has(size)
 }
 
-// mayUndoTo reports whether the kernel may have had a size when a write failed of which the mount never heard,
-// as one from a bad buffer does. That is its size now, or one that a stat has replaced since.
+// undoSizes has every size that such a truncation may name, even after a write of which the mount never heard, as one
+// from a bad buffer. The kernel holds the inode's lock from before it chooses the size until it is answered. So a size
+// is cleared only by a request that is sent under that lock too, and never by the clock. See journal/bugs/X983-a-late-undo.md.
+type undoSizes struct {
+	sizeBounds
+	zero     bool       // zero is among them too
+	emptying int        // truncating opens that may not have returned
+	likely   sizeBounds // those since a program's truncation was last made or expected; the rest may lengthen the file
+}
+
+func (u *undoSizes) fallsTo(size uint64) { u.floor = min(u.floor, size) }
+
+// atLeast is for a request that has the inode's lock, and leaves the kernel with that size or more.
+func (u *undoSizes) atLeast(size uint64) { u.floor, u.zero = max(u.floor, size), u.emptying > 0 }
+
 func (k *kernelCache) mayUndoTo(size uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.undoable.has(size)
+	return k.undo.has(size) || size == 0 && k.undo.zero
 }
 
-// undoArrives is how long the kernel is given, from when it chose the size, to bring its own truncation here.
-const undoArrives = 100 * time.Millisecond
-
-// noteCapabilityQuestion is for the question that the kernel asks before a program's truncation, and not before its own.
-// It asks only for the length. So may a program, at any time, so one that cannot be seen waits for what may be on its way.
-func (c *call) noteCapabilityQuestion(n *node) {
-	n.cache.expectTruncation(func() {
-		if c.systemCall() == unknownCall {
-			c.stepAside()
-			time.Sleep(undoArrives)
-		}
-	})
-}
-
-// expectTruncation clears the sizes before the present one of suspicion, once settle has returned.
-func (k *kernelCache) expectTruncation(settle func()) {
+func (k *kernelCache) likelyUndoesTo(size uint64) bool {
 	k.mu.Lock()
-	present := exactly(k.likely)
-	earlier := k.undoable != present
-	k.mu.Unlock()
-	if earlier {
-		settle()
+	defer k.mu.Unlock()
+	return k.undo.likely.has(size)
+}
+
+// endWrite ends a write or an allocation that began with the given bounds. The kernel takes its end only if it succeeds.
+func (k *kernelCache) endWrite(before sizeBounds, end uint64, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err == nil {
+		k.undo.atLeast(end)
+	} else {
+		k.floor = min(k.floor, before.floor)
+	}
+}
+
+// noteUse is for any request that names the file, and so shows that its open has returned.
+func (f *openFile) noteUse() {
+	if k := &f.node.cache; f.emptying.Load() && f.emptying.Swap(false) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		k.undoable = present.or(exactly(k.likely))
+		k.undo.emptying--
 	}
+}
+
+// capabilityLength is that of a usual value.
+const capabilityLength = 20
+
+// wantsWarning reports whether to answer a question about the length of a file's capabilities as if it had some.
+// The kernel asks before a program's truncation, and then removes them under the inode's lock: see expectTruncation.
+// For a program's own question it goes on to ask for the value, and passes on that there is none.
+func (c *call) wantsWarning(n *node) bool {
+	k := &n.cache
+	k.mu.Lock()
+	several := k.undo.floor != k.undo.ceiling || k.undo.zero
+	k.mu.Unlock()
+	return several && !n.open.empty() && c.systemCall() == unknownCall
+}
+
+// expectTruncation clears the sizes below the file's, having made sure that the kernel has none of them.
+// The caller's request has the inode's lock.
+func (c *call) expectTruncation(n *node) {
+	k := &n.cache
+	if f := n.anyOpen(); f != nil {
+		k.mu.Lock()
+		k.floor = min(k.floor, k.undo.floor) // a slow caller may have imposed that size since it was raised
+		k.mu.Unlock()
+		c.followVnode(f, func() uint64 { return c.fs.engine.Overlay(n.attr.Load()).Size })
+		c.correct(n, func(k *kernelCache) correction { // which waits for any other call that is raising it
+			k.clearBelowFloor()
+			return correction{}
+		})
+	}
+}
+
+// clearBelowFloor needs the cache's lock.
+func (k *kernelCache) clearBelowFloor() {
+	k.undo.atLeast(k.floor)
+	k.undo.likely = exactly(k.floor)
 }
 
 // mayUndoWrite reports whether a plain truncation through the file may be of that kind.
@@ -91,21 +137,29 @@ func (f *openFile) mayUndoWrite(c *call, size uint64) bool {
 	return suspect || f.node.cache.mayUndoTo(size)
 }
 
-// answerUndo changes no byte. It succeeds if there is surely nothing to change, since the truncation may be
+// answerUndo cuts nothing off. It succeeds if there is surely nothing to cut, since the truncation may be
 // real after all: an unseen program's, or that of the core file of one that was killed in a write.
 func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 	if err := c.fs.router.Writable(); err != nil {
 		return err
 	}
-	if err := f.requireSize(c, size); err != nil {
+	unseen := c.systemCall() == unknownCall
+	lengthens := unseen && !f.node.cache.likelyUndoesTo(size)
+	if err := f.requireSize(c, size, lengthens); err != nil {
 		return err
 	}
-	if c.systemCall() == unknownCall {
+	if unseen {
 		if err := f.touch(c); err != nil {
 			return err
 		}
 		// That has had other machines save what they had written, which a real truncation would cut off.
-		if err := f.requireSize(c, size); err != nil {
+		if err := f.requireSize(c, size, lengthens); err != nil {
+			return err
+		}
+	}
+	if lengthens && f.Attr().Size < size {
+		defer c.beginResize(f.node)()
+		if err := f.lengthen(c, size); err != nil {
 			return err
 		}
 	}
@@ -114,10 +168,22 @@ func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 	return nil
 }
 
-func (f *openFile) requireSize(c *call, size uint64) error {
+func (f *openFile) requireSize(c *call, size uint64, orLess bool) error {
 	err := f.Refresh(c)
-	if err == nil && (f.Attr().Size != size || f.Stale()) {
+	if now := f.Attr().Size; err == nil && (now > size || now < size && !orLess || f.Stale()) {
 		return errNoUndo
+	}
+	return err
+}
+
+// lengthen is a truncation that spares whatever others have saved beyond the size meanwhile.
+func (f *openFile) lengthen(c *call, size uint64) error {
+	err := f.node.pages.Load().Save(c)
+	if err == nil {
+		err = f.Allocate(c, 0, int64(size), false, true)
+	}
+	if err != nil {
+		f.node.cache.spoil() // it may be saved all the same
 	}
 	return err
 }

@@ -1,10 +1,6 @@
 package mount
 
-import (
-	"testing"
-
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
-)
+import "testing"
 
 func TestX620AStatDoesNotEndTheSuspicionOfATruncation(t *testing.T) {
 	f := &openFile{node: &node{}}
@@ -36,34 +32,59 @@ func TestX552AStatDoesNotHideTheSizeThatAnUndoMayHave(t *testing.T) {
 	if !k.mayUndoTo(100) {
 		t.Error("a truncation that a stat has overtaken passes for real")
 	}
-	k.expectTruncation(func() {})
+	k.floor = 200 // the kernel has been made to take it
+	k.clearBelowFloor()
 	if k.mayUndoTo(100) {
 		t.Error("a program's truncation after a stat is suspected")
 	}
 }
 
+// askedAboutCapabilities returns the cache of an open file that grew, and about which an unseen caller then asked.
+func askedAboutCapabilities(t *testing.T) *kernelCache {
+	n := &node{}
+	n.open.add(&openFile{node: n})
+	n.cache.toldLocked(100)
+	n.cache.toldLocked(200)
+	if c := (&call{fs: &fileSystem{}}); !c.wantsWarning(n) {
+		t.Error("a program's truncation would not be announced")
+	}
+	return &n.cache
+}
+
 func TestX976AProgramsQuestionClearsNoSizeThatMayBeOnItsWay(t *testing.T) {
-	var k kernelCache
-	k.toldLocked(100)
-	k.toldLocked(200)
-	k.expectTruncation(func() {
-		if !k.mayUndoTo(100) {
-			t.Error("a truncation that was on its way passes for real")
-		}
-		k.toldLocked(300)
-	})
-	if k.mayUndoTo(100) || !k.mayUndoTo(200) {
-		t.Error("just the sizes from before the question should be cleared")
+	k := askedAboutCapabilities(t)
+	if k.toldLocked(300); !k.mayUndoTo(100) || !k.mayUndoTo(200) {
+		t.Error("a truncation that was on its way passes for real")
 	}
 }
 
-// The wait for the kernel's truncation ends, as it does in a mount that was paused, with that still on its way.
 func TestX983ATruncationThatOutlastsAProgramsQuestionIsStillSuspected(t *testing.T) {
-	knownbug.Open(t, "X983")
-	var k kernelCache
-	k.toldLocked(100)
-	k.toldLocked(200)
-	if k.expectTruncation(func() {}); !k.mayUndoTo(100) {
+	if !askedAboutCapabilities(t).mayUndoTo(100) {
 		t.Error("it passes for real, and cuts off another machine's bytes")
+	}
+}
+
+func TestX983NoSizeThatTheKernelMayHaveIsCleared(t *testing.T) {
+	write := func(k *kernelCache, end uint64, err error) {
+		before := k.bounds()
+		k.reaches(end)
+		k.endWrite(before, end, err)
+	}
+	for name, c := range map[string]struct {
+		then func(*kernelCache)
+		size uint64
+	}{
+		"it ignored a smaller one": {func(k *kernelCache) { k.toldLocked(10); k.clearBelowFloor(); write(k, 5, nil) }, 100},
+		"it ignored a larger one":  {func(k *kernelCache) { k.toldLocked(200); k.clearBelowFloor(); write(k, 5, nil) }, 100},
+		"a write failed late":      {func(k *kernelCache) { write(k, 200, errNoUndo); k.clearBelowFloor() }, 100},
+		"a read was short":         {func(k *kernelCache) { k.pad(10, true) }, 10},
+		"an open truncated":        {func(k *kernelCache) { k.emptied() }, 100},
+		"an open has yet to":       {func(k *kernelCache) { k.emptied(); write(k, 200, nil) }, 0},
+	} {
+		var k kernelCache
+		k.toldLocked(100)
+		if c.then(&k); !k.mayUndoTo(c.size) {
+			t.Errorf("%s: a truncation to %d passes for real", name, c.size)
+		}
 	}
 }

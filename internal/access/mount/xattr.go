@@ -31,7 +31,9 @@ func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 		if len(dest) == 0 {
 			c := fs.begin(cancel, in, untilCtrlC)
 			defer c.end()
-			c.noteCapabilityQuestion(fs.nodes.get(in.NodeId))
+			if c.wantsWarning(fs.nodes.get(in.NodeId)) {
+				return capabilityLength, fuse.OK
+			}
 		}
 		return 0, fuse.ENODATA
 	}
@@ -151,6 +153,12 @@ func (fs *fileSystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name
 }
 
 func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	if name == capabilityXattr {
+		c := fs.begin(cancel, in, untilKilled)
+		defer c.end()
+		c.expectTruncation(fs.nodes.get(in.NodeId))
+		return fuse.ENOTSUP // which the kernel's own removal takes for success
+	}
 	return fs.setXattr(cancel, in, name, &wire.SetXattr{Remove: true})
 }
 

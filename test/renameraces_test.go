@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -179,7 +178,6 @@ func TestX980ADirectoryCanBeListedByNameWhicheverNodeIsOpen(t *testing.T) {
 }
 
 func TestX820AnUnseenOpenAfterAnotherMachinesRenameGivesTheSameFIFO(t *testing.T) {
-	knownbug.Open(t, "X820")
 	gridtest.Long(t)
 	t.Parallel()
 	_, north, mount := startWithMountInContainer(t)

@@ -7,4 +7,4 @@
 - **Fix:** an open shows that it was no rename. It gets `ESTALE`, and the kernel's second try finds the usual node. A directory keeps its second node unless the first is open.
 - **Tests:** `TestX563...`.
 - **Cost:** that uses up the call's one retry, so after another lost race the program sees `ESTALE`. One that has just made such a directory its working directory can find that `getcwd` fails.
-- **Left:** [X820](X820-a-second-node-for-a-fifo.md).
+- **See also:** [X820](X820-a-second-node-for-a-fifo.md), for FIFOs and sockets.

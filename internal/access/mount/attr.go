@@ -60,6 +60,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	if n.standIn.Load() {
+		return c.findUsualNode()
+	}
 	if status, own := c.answerOwnStat(n, &out.Attr); own {
 		return status
 	}
@@ -124,6 +127,9 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	if n.standIn.Load() {
+		return c.findUsualNode()
+	}
 	if f != nil && change == nil && f.mayUndoWrite(c, in.Size) {
 		return fs.status(f.answerUndo(c, in.Size, out))
 	}

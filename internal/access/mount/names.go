@@ -47,6 +47,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	out.NodeId = n.id
 	fs.convertAttr(&out.Attr, c.showSafely(n, attr))
+	if n.standIn.Load() { // the caller's own, or the kernel might refuse it in a sticky directory without asking
+		out.Mode, out.Uid = standInKind(attr)|0o777, in.Uid
+	}
 	if made := n.takeMade(in.Pid); made != nil {
 		made.Abandon()
 	}
@@ -117,6 +120,9 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	file, dir := fs.nodes.get(in.Oldnodeid), fs.nodes.get(in.NodeId)
+	if file.standIn.Load() {
+		return c.findUsualNode()
+	}
 	if status := c.revalidateBothPaths(file, dir); !status.Ok() {
 		return status
 	}
@@ -223,6 +229,9 @@ func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byt
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	if n.standIn.Load() {
+		return nil, c.findUsualNode()
+	}
 	if n.plantedFor.has(in.Uid) && !c.systemCall().readsLink() {
 		return nil, fs.status(wire.AccessDenied)
 	}

@@ -27,6 +27,7 @@ type node struct {
 	linked     linkedNames          // of a directory
 	dead       atomic.Bool          // the kernel takes it for a directory that has been removed
 	apartFrom  atomic.Pointer[node] // the usual one, if it was made for a rename and has not been opened
+	standIn    atomic.Bool          // it was made for a rename, and is shown as another kind of file; see standInKind
 	rival      atomic.Pointer[node] // of a directory that has had two for that reason, the other
 	removals   atomic.Uint64        // of a directory: the kernel's calls that may have taken a name from it
 

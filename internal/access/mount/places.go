@@ -109,6 +109,7 @@ func (fs *fileSystem) rememberFile(avoided uint64, dir *node, a *wire.Attr, stal
 	n := fs.nodes.remember(id, a, dir)
 	if apart {
 		n.apartFrom.Store(fs.nodes.get(avoided))
+		n.standIn.Store(standInKind(a) != 0)
 	}
 	if isSpare(id) {
 		t.addSister(n)

@@ -98,11 +98,29 @@ func (c *call) refuseSecondNode(n *node) fuse.Status {
 	}
 	if usual := n.apartFrom.Swap(nil); rival != nil {
 		c.fs.places.replace(n, rival) // or later look-ups would find this one again
-	} else if usual == nil {
+	} else if usual == nil && !n.standIn.Load() {
 		return fuse.OK
 	}
+	return c.findUsualNode()
+}
+
+// findUsualNode starts a call again, now that it has shown itself to be no rename.
+func (c *call) findUsualNode() fuse.Status {
 	c.fs.sightings.forget(c.thread())
 	return c.lookStatus(errPathChanged)
+}
+
+// standInKind returns the kind of file as which a second node is shown, or zero for its own. The kernel would open
+// a FIFO, or connect to a socket, without asking. It must ask to open a regular file or to follow a link, and
+// every request that would show the wrong kind gets findUsualNode. See journal/bugs/X820-a-second-node-for-a-fifo.md.
+func standInKind(a *wire.Attr) uint32 {
+	switch a.Mode & unix.S_IFMT {
+	case unix.S_IFIFO:
+		return unix.S_IFREG // an open may refuse to follow links
+	case unix.S_IFSOCK:
+		return unix.S_IFLNK
+	}
+	return 0
 }
 
 // mayBeRenaming reports whether two look-ups may be those of one rename's names.

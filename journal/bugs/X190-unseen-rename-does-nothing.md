@@ -7,8 +7,20 @@
 - **Why it is open:** the mount gets only look-ups, the same as two `open(O_PATH)` calls send, and nothing after them. It could refuse them all, but a cut-off site must serve reads.
 - **Tried:** giving each such flagged look-up a new node, so that the kernel sees two files, and asks. The rename is then refused, as it should be. But `fuse_dentry_revalidate` drops a name whose node has changed,
   so at a cut-off site one `cat` made `getcwd` fail with `ENOENT` for a program in that directory. That is a commoner wrong answer than the bug, so it was undone.
-- **Not built:** doing so only when a look-up repeats the last, since `realpath` sends just that for each directory. Or only while the directory is locked, which `NOTIFY_INVAL_ENTRY` would show by waiting:
-  any change that is waiting for the cut to heal holds the same lock.
+- **Tried, for fewer look-ups,** on mounts in process namespaces of their own. Each refused the marked test's rename, and each gave a wrong answer to programs that rename nothing, so none was kept.
+
+  | a new node only | what went wrong |
+  |---|---|
+  | if the look-up repeats the last | after one `stat` of a file that was open, `/proc` showed it as deleted. The prototype also failed an open with `ESTALE` |
+  | the same, and not for directories | the same, and a directory's rename still did nothing |
+  | if `NOTIFY_INVAL_ENTRY` waits 200 ms for the directory's lock | beside a loop of refused `rmdir`s, 557 of 580 `getcwd`s failed, and reads fell from 751 to 52 |
+  | if such a message, sent at the name's last look-up, is still waiting | right once the cut had settled. But beside a loop of `mkdir`s as it began, 901 of 1,568 `getcwd`s failed, against none |
+  | the same, unless a change is waiting in the mount | 911 of 1,558 |
+
+  The lock shows only that someone holds it, and only the clock can say that they will not let go. Any call that is slow while it has the lock passes for a rename, and in a cut many are.
+  A mount that was killed while that message waited did end, 3 times of 3.
+- **Nothing that is known could cure it.** The only answers that stop such a rename are an error or another node, and they must be given before anything shows that it is one.
+  Waiting for current answers would stop the reads that a cut-off site has promised.
 - **Narrowed** by [X521](X521-two-renames-both-win.md), which tells two names of one file apart for any caller. Left are two paths to one name, and callers outside the mount's process namespace
   whose look-ups interleave, since they all have the number zero.
 - **Test:** `TestX190ARenameThatTheMountCannotSeeDoesNotSucceedOnFlaggedLookUps`, marked as a known bug.

@@ -20,6 +20,9 @@
   drops pages before it answers, and those may be locked until the saver's lease ends. It also moves every reader to the newest generation, and adds to the protocol.
 - **What cannot be had:** the kernel gave those 0 bytes while the mount's process was stopped, and nothing makes its size expire. So a save that ever stops waiting for a paused or
   cut-off mount leaves the wrong answer, and one that never does lets any reader stop all writers for good.
-- **Left to try,** for mounts that are running and in reach: the same, but only for saves that make the file longer, and with an answer that waits for no page.
-  Raising the size may itself wait for the last one, and a page that was filled out with zeros has to go first ([L7](L7-the-kernels-size-and-pages.md)).
+- **Tried, an answer that waits for no page,** for saves that make the file longer. Only the reader's half was built, and a request by hand stood for the primary's message.
+  A follower has the last page, filled out with zeros ([L7](L7-the-kernels-size-and-pages.md)). Raising the size over it gave `splice` zeros after 297 of 300 appends, which is worse than a late end.
+  Dropping that page first, or storing the new bytes in it, gave none, but the kernel takes the page's lock for both. So that is the attempt above again, with its waits.
+- **Nothing is left that could cure it in the mount:** it gets no request, and a save cannot wait for it for ever. The kernel can. Linux's maintainers have since made `sendfile` and `splice`
+  ask, for a file that is open for direct I/O, as most are here. That was read and not tried, and it leaves AIO and `io_uring`.
 - **Tests:** `TestX526...` in `test/posix`, marked as a known bug.

@@ -31,6 +31,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = cmp.Or(f.Flush(c), err)
 		fs.timeSave(f, began)
 		c.catchUpSisters(f.node)
+		c.noteCurrent(f.node.ino) // it may have been opened before a flagged description of it
 	}
 	err = cmp.Or(earlier.Wait(c), err)
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.

@@ -53,6 +53,7 @@ type fileSystem struct {
 	following      stalePaths // to the name after a symbolic link
 	flagged        stalePaths // the threads that have had a stale look-up since their last rename or link
 	untold         untoldFlags
+	doubts         doubtTable
 	saves          stages.Log
 
 	calls    atomic.Int64   // in progress
@@ -77,6 +78,7 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		protected:     o.Protected,
 		direct:        !o.OldKernel,
 		drops:         make(chan struct{}, maxDrops),
+		doubts:        doubtTable{byReader: map[reader]*doubts{}},
 		nodes:         nodeTable{grown: wait.NewNotifier()},
 	}
 	fs.nodes.remember(wire.RootIno, cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}), nil)

@@ -60,6 +60,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	if stale {
 		fs.flagged.set(c, new(stalePath))
+		c.noteFlaggedLookup(dir, name, attr)
 	}
 	n.stalePaths.set(c, c.step(dir, name, attr, stale, toLink))
 	return fuse.OK
@@ -111,7 +112,7 @@ func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name strin
 	create.Dir, create.Name, create.Exclusive = dir.ref(), []byte(name), true
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Create{Create: create}})
 	if err == nil {
-		fs.fillEntry(out, dir, name, reply.Attr, false)
+		c.noteCurrent(fs.fillEntry(out, dir, name, reply.Attr, false).ino)
 	}
 	return fs.dirStatus(err)
 }
@@ -156,6 +157,9 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 		return status
 	}
 	if err := c.guardName(dir, string(remove.Name)); err != nil {
+		return fs.dirStatus(err)
+	}
+	if err := c.refuseUnread(dir, string(remove.Name)); err != nil {
 		return fs.dirStatus(err)
 	}
 	defer c.countLinks(dir, string(remove.Name))()

@@ -98,6 +98,7 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 	}
 	f.losses.Store(fs.router.Losses())
 	fs.untold.take(c.thread()) // the handle has it
+	c.noteOpened(f)
 	n.open.add(f)
 	if f.writable {
 		fs.writable.add(f)

@@ -43,6 +43,9 @@ func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	c.beginGetXattr(name, len(dest))
+	if name == staleXattr {
+		c.noteAsksForFlag()
+	}
 	get := c.getXattr
 	if strings.HasPrefix(name, wire.StateXattrs) {
 		get = c.getState

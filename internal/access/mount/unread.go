@@ -1,0 +1,228 @@
+package mount
+
+import (
+	"maps"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// mv copies a tree, without seeing that its answers are flagged, and then removes whatever is there by then. So the
+// mount remembers what it showed each process flagged, and lets it remove nothing that those answers may have hidden.
+// Package stalereads is the gateways' counterpart. See journal/bugs/X1100-mv-deleted-what-it-never-copied.md.
+
+const (
+	// doubtKept is how long after a process's last flagged answer, or question about the flag, it is remembered.
+	doubtKept = 24 * time.Hour
+	// maxDoubts bounds the names, the directories and the inodes that are kept for one process.
+	maxDoubts = 1 << 19
+)
+
+var errUnread = wire.Errorf(wire.StaleRefused, "a program may not remove what it was not shown while this site was cut off; run it again")
+
+// A reader is a process or, if that cannot be seen, all such of one user's.
+type reader struct {
+	process
+	uid uint32
+}
+
+func (c *call) reader() reader {
+	id, _ := strconv.ParseUint(field(c.fs.threads.Status(c.from.Pid), "Tgid"), 10, 32)
+	switch {
+	case id == 0:
+		return reader{uid: c.from.Uid}
+	case !c.fs.seeSyscall: // its start needs the same lock
+		return reader{process: process{id: uint32(id)}}
+	}
+	return reader{process: process{uint32(id), thread(id).started()}}
+}
+
+// An entryName is a name in a directory, by its inode.
+type entryName struct {
+	dir  uint64
+	name string
+}
+
+// A fileState has a time as well, since the generation of a save that was never committed is used again.
+type fileState struct {
+	ino, generation uint64
+	modified        int64
+}
+
+func stateOf(a *wire.Attr) fileState {
+	if a.Mode&unix.S_IFMT != unix.S_IFREG {
+		return fileState{ino: a.Ino}
+	}
+	return fileState{a.Ino, a.Generation, a.Mtime}
+}
+
+// doubts are what one reader was shown flagged.
+type doubts struct {
+	last       time.Time
+	asks       bool // for the flag, and so decides for itself
+	overflowed bool
+
+	listed map[uint64]bool      // directories
+	given  map[entryName]uint64 // the inode that it found there
+	known  map[uint64]knowledge // of each inode that it has been shown
+}
+
+// knowledge is the zero value for an inode that was only listed.
+type knowledge struct {
+	flagged fileState // in which it was opened or described
+	current bool      // the reader has since opened or made it, with no flag
+}
+
+// keep adds to one of the maps, and reports whether there was room.
+func keep[K comparable, V any](m map[K]V, key K, value V) bool {
+	if _, has := m[key]; !has && len(m) >= maxDoubts {
+		return false
+	}
+	m[key] = value
+	return true
+}
+
+// give notes a flagged answer about a name. A description does not replace an earlier answer, which may have been copied.
+func (d *doubts) give(at entryName, a *wire.Attr, opened bool) {
+	if before := d.known[a.Ino]; opened || before.flagged.ino == 0 {
+		d.overflowed = !keep(d.known, a.Ino, knowledge{flagged: stateOf(a)}) || d.overflowed
+	}
+	if opened || d.given[at] == 0 {
+		d.overflowed = !keep(d.given, at, a.Ino) || d.overflowed
+	}
+}
+
+// hides reports whether a flagged answer may have kept a file from the reader. The way leads from it up to the root.
+func (d *doubts) hides(file fileState, way []entryName) bool {
+	switch k := d.known[file.ino]; {
+	case k.current:
+		return false
+	case d.overflowed, k.flagged.ino != 0 && k.flagged != file:
+		return true
+	}
+	ino := file.ino
+	for _, at := range way {
+		if given, has := d.given[at]; has {
+			return given != ino
+		}
+		if _, known := d.known[ino]; known || d.listed[at.dir] {
+			return !known
+		}
+		ino = at.dir
+	}
+	return false
+}
+
+// doubtTable holds each reader's.
+type doubtTable struct {
+	some     atomic.Bool // that do not ask; it spares the look at /proc, as there are seldom any
+	mu       sync.Mutex
+	byReader map[reader]*doubts
+	pruned   time.Time
+}
+
+// withDoubts calls f with the caller's doubts, unless it asks for the flag. Only if begin is set need it have any yet.
+func (c *call) withDoubts(begin bool, f func(*doubts)) {
+	t := &c.fs.doubts
+	if !begin && !t.some.Load() {
+		return
+	}
+	who, now := c.reader(), leaseclock.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.pruned) > time.Second {
+		some := false
+		maps.DeleteFunc(t.byReader, func(r reader, d *doubts) bool {
+			over := now.Sub(d.last) > doubtKept || c.fs.threads.ThreadEnded(r.id)
+			some = some || !over && !d.asks
+			return over
+		})
+		t.some.Store(some)
+		t.pruned = now
+	}
+	d := t.byReader[who]
+	if begin {
+		if d == nil {
+			d = &doubts{listed: map[uint64]bool{}, given: map[entryName]uint64{}, known: map[uint64]knowledge{}}
+			t.byReader[who] = d
+		}
+		d.last = now
+	}
+	if d != nil && !d.asks {
+		if f(d); !d.asks {
+			t.some.Store(true)
+		}
+	}
+}
+
+func (c *call) noteAsksForFlag() {
+	c.withDoubts(true, func(d *doubts) { *d = doubts{last: d.last, asks: true} })
+}
+
+func (c *call) noteFlaggedListing(dir *node, shown []uint64) {
+	c.withDoubts(true, func(d *doubts) {
+		d.overflowed = !keep(d.listed, dir.ino, true) || d.overflowed
+		for _, ino := range shown {
+			keep(d.known, ino, d.known[ino])
+		}
+	})
+}
+
+// noteFlaggedLookup leaves out the look-ups of a change, which show the program nothing.
+func (c *call) noteFlaggedLookup(dir *node, name string, a *wire.Attr) {
+	if c.systemCall().looksByPath() {
+		c.withDoubts(true, func(d *doubts) { d.give(entryName{dir.ino, name}, a, false) })
+	}
+}
+
+func (c *call) noteOpened(f *openFile) {
+	if !f.Stale() {
+		c.noteCurrent(f.node.ino)
+	} else if dir, name := f.node.parent.Load(), f.node.name.Load(); dir != nil && name != nil {
+		a := f.Attr()
+		c.withDoubts(true, func(d *doubts) { d.give(entryName{dir.ino, *name}, a, true) })
+	}
+}
+
+func (c *call) noteCurrent(ino uint64) {
+	c.withDoubts(false, func(d *doubts) { keep(d.known, ino, knowledge{current: true}) })
+}
+
+// refuseUnread comes before a removal. A change that follows its look-up is a race that a local disk has too.
+func (c *call) refuseUnread(dir *node, name string) error {
+	doubted := false
+	if c.withDoubts(false, func(*doubts) { doubted = true }); !doubted {
+		return nil
+	}
+	lookup := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}
+	reply, err := c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: lookup})
+	if err != nil {
+		return err
+	}
+	way := c.fs.places.wayUp(dir, name)
+	c.withDoubts(false, func(d *doubts) {
+		if d.hides(stateOf(reply.Attr), way) {
+			err = errUnread
+		}
+	})
+	if err != nil && c.reader().id == 0 { // running it again would not make it another reader
+		c.noteCurrent(reply.Attr.Ino)
+	}
+	return err
+}
+
+// wayUp returns a name, and those of the directories above it, as the kernel last found them.
+func (t *placeTable) wayUp(dir *node, name string) (way []entryName) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for ; dir != nil && len(way) < unix.PathMax; dir, name = dir.parent.Load(), dir.place.name {
+		way = append(way, entryName{dir.ino, name})
+	}
+	return way
+}

@@ -1,0 +1,94 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// cutOffAfterChanges makes a tree, cuts the south off, and changes the tree in the north.
+// All that is confirmed only then has "new" in it.
+func cutOffAfterChanges(t *testing.T, g *gridtest.Grid) (north string) {
+	north = g.Mount(gridtest.North)
+	shell(t, north, "mkdir -p run/sub swapped && for f in run/same run/sub/same run/changed run/replaced run/reread run/before single; do echo old > $f; done")
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	shell(t, north, `rm run/replaced && mv run/before run/after && rmdir swapped && mkdir -p swapped run/dir/deep &&
+		for f in run/after run/changed run/replaced run/reread run/sub/added run/dir/deep/added swapped/added single; do echo new > $f; done`)
+	return north
+}
+
+func healUntilCurrent(t *testing.T, g *gridtest.Grid, south string) {
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to be writable", func() error { return os.WriteFile(south+"/probe", nil, 0o644) })
+}
+
+// The test's own process does as mv does, and so must not ask for the flag.
+func TestX1100AMoveOutOfACutOffMountRemovesOnlyWhatItCopied(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	south := g.Mount(gridtest.South)
+	north := cutOffAfterChanges(t, g)
+	for _, dir := range []string{"/run", "/swapped"} {
+		succeed(t, os.CopyFS(t.TempDir(), os.DirFS(south+dir)))
+	}
+	single, err := os.Open(south + "/single")
+	succeed(t, err)
+	old, err := io.ReadAll(single)
+	succeed(t, errors.Join(err, single.Close()))
+	if string(old) != "old\n" {
+		t.Fatalf("the cut-off site read %q", old)
+	}
+	healUntilCurrent(t, g, south)
+
+	_, err = os.ReadFile(south + "/run/reread")
+	succeed(t, errors.Join(err, os.Mkdir(south+"/run/own", 0o755), os.WriteFile(south+"/run/own/f", nil, 0o644)))
+	for _, name := range []string{"/run", "/swapped", "/single"} {
+		if err := os.RemoveAll(south + name); !errors.Is(err, unix.EIO) {
+			t.Errorf("removing %s: %v", name, err)
+		}
+	}
+	shell(t, north, `grep new run/after run/changed run/replaced run/sub/added run/dir/deep/added swapped/added single &&
+		test $(find run swapped single -type f | wc -l) = 7 && test ! -e run/own`)
+	shell(t, south, "rm -r run swapped") // a process that saw nothing flagged
+
+	_, err = unix.Getxattr(south, "user.twinfs.stale", nil)
+	succeed(t, errors.Join(err, os.Remove(south+"/single")))
+}
+
+func TestX1100AMountThatCannotSeeProcessesRefusesTheirUserOnce(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.NeedFUSE(t)
+	if err := exec.Command("unshare", "--pid", "--fork", "true").Run(); err != nil {
+		gridtest.Skip(t, "it needs a process namespace, and so root: %v", err)
+	}
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	south := g.AddMountWith(&unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South)
+	cutOffAfterChanges(t, g)
+	shell(t, south, "grep old single && ls run/sub")
+	healUntilCurrent(t, g, south)
+	shell(t, south, "! rm single && ! rm run/sub/added && rm run/sub/same && rm single run/sub/added")
+}
+
+func TestX1102ACopyAndARemovalByTwoProcessesLoseNothing(t *testing.T) {
+	knownbug.Open(t, "X1102")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	south, local := g.Mount(gridtest.South), t.TempDir()
+	cutOffAfterChanges(t, g)
+	shell(t, south, "cp single "+local)
+	healUntilCurrent(t, g, south)
+	shell(t, south, fmt.Sprintf("rm single; grep -qs new single %s/single", local))
+}

@@ -162,6 +162,36 @@ func TestX972TwoNodesOfADirectoryAreNotBothLocked(t *testing.T) {
 	}
 }
 
+func TestX1101FourNodesOfADirectoryAreLockedOnce(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	_, north, mount := startWithMountInContainer(t)
+	succeed(t, north.Mkdir(t.Context(), "0", 0o755))
+	above, err := unix.Open(mount, unix.O_PATH|unix.O_CLOEXEC, 0)
+	succeed(t, err)
+	defer unix.Close(above)
+	var handles []int // like working directories
+	for i := range 4 {
+		if i > 0 {
+			succeed(t, north.Rename(t.Context(), fmt.Sprint(i-1), fmt.Sprint(i)))
+		}
+		fd, err := unix.Openat(above, fmt.Sprint(i), unix.O_PATH|unix.O_CLOEXEC, 0)
+		succeed(t, err)
+		defer unix.Close(fd)
+		handles = append(handles, fd)
+	}
+	first, err := unix.Openat(handles[3], ".", unix.O_CLOEXEC, 0) // but not yet locked, which /proc/locks would show
+	succeed(t, err)
+	defer unix.Close(first)
+	for _, at := range handles {
+		if lockDir(t, at, ".") == nil && unix.Flock(first, unix.LOCK_EX|unix.LOCK_NB) == nil {
+			t.Error("two have the lock")
+		}
+	}
+	_, err = os.ReadDir(mount + "/3")
+	succeed(t, err)
+}
+
 func TestX980ADirectoryCanBeListedByNameWhicheverNodeIsOpen(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()

@@ -28,7 +28,7 @@ type node struct {
 	dead       atomic.Bool          // the kernel takes it for a directory that has been removed
 	apartFrom  atomic.Pointer[node] // the usual one, if it was made for a rename and has not been opened
 	standIn    atomic.Bool          // it was made for a rename, and is shown as another kind of file; see standInKind
-	rival      atomic.Pointer[node] // of a directory that has had two for that reason, the other
+	family     atomic.Uint64        // of a directory that has had several for that reason: the id of the first
 	removals   atomic.Uint64        // of a directory: the kernel's calls that may have taken a name from it
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock

@@ -74,8 +74,8 @@ func (fs *fileSystem) rememberApart(avoided uint64, dir *node, name string, a *w
 	n := fs.nodes.remember(id, a, dir)
 	if usual != nil {
 		n.apartFrom.Store(usual)
-		n.rival.Store(usual)
-		usual.rival.Store(n)
+		usual.family.CompareAndSwap(0, usual.id)
+		n.family.Store(usual.family.Load())
 	}
 	t.put(n, at)
 	if isSpare(id) {

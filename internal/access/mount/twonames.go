@@ -3,6 +3,7 @@ package mount
 import (
 	"maps"
 	"path"
+	"slices"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -90,11 +91,16 @@ func (c *call) rememberFound(now sighting, a *wire.Attr, stale bool) *node {
 // refuseSecondNode has an open of a node that was meant for a rename start again, and find the usual one. For a file
 // it does so only once, since a call that names a descriptor cannot find another.
 //
-// Either of a directory's nodes may be a working directory. Its locks last only while it is open, so whichever is opened first keeps the other shut.
+// Any of a directory's nodes may be a working directory. Its locks last only while it is open, so whichever is opened first keeps the others shut.
 func (c *call) refuseSecondNode(n *node) fuse.Status {
-	rival := n.rival.Load()
-	if rival != nil && (rival.streams.Load() == 0 || n.streams.Load() > 0) {
-		return fuse.OK
+	var rival *node
+	if family := n.family.Load(); family != 0 {
+		sisters := c.fs.sistersOf(n)
+		i := slices.IndexFunc(sisters, func(other *node) bool { return other.family.Load() == family && other.streams.Load() > 0 })
+		if i < 0 || n.streams.Load() > 0 {
+			return fuse.OK
+		}
+		rival = sisters[i]
 	}
 	if usual := n.apartFrom.Swap(nil); rival != nil {
 		c.fs.places.replace(n, rival) // or later look-ups would find this one again

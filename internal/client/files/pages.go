@@ -195,7 +195,7 @@ func (p *Pages) takePages(h *Handle, pages []byte, off int64) error {
 		page.update(stored)
 		at += pageSize
 	}
-	p.writer = h
+	p.setWriter(h)
 	p.writtenBack.Add(1)
 	p.pending.Store(true)
 	p.keepTwins(pages, off)
@@ -268,8 +268,43 @@ func (d *dirtyPage) changed() (from, to int64) {
 func (p *Pages) clearDirty() {
 	p.dirtyPages.Add(-pageSize * int64(len(p.dirty)))
 	clear(p.dirty)
-	p.writer, p.tooLate = nil, nil
+	p.setWriter(nil)
+	p.tooLate = nil
 	p.pending.Store(false)
+}
+
+// setWriter keeps the Pages listed in their writer's vnode. The caller holds p.mu.
+func (p *Pages) setWriter(h *Handle) {
+	if h == p.writer {
+		return
+	}
+	if h != nil {
+		h.vnode.mu.Lock()
+		h.vnode.unmerged = append(h.vnode.unmerged, p)
+		h.vnode.mu.Unlock()
+	}
+	if p.writer != nil {
+		v := p.writer.vnode
+		v.mu.Lock()
+		i := slices.Index(v.unmerged, p)
+		v.unmerged = slices.Delete(v.unmerged, i, i+1)
+		v.mu.Unlock()
+	}
+	p.writer = h
+}
+
+// publish saves all that must be saved before a lock lets others in. The stores of mappings are
+// merged in vnodes of their own, and that may go on after the program that made them has died.
+func (v *vnode) publish(ctx context.Context) error {
+	v.mu.Lock()
+	unmerged := slices.Clone(v.unmerged)
+	v.mu.Unlock()
+	for _, p := range unmerged {
+		if err := p.Settle(ctx); err != nil {
+			return err
+		}
+	}
+	return v.sync(ctx)
 }
 
 // Save saves all that has been written back. It must come before anything else that reads

@@ -84,6 +84,8 @@ type writeBuffer struct {
 	changed chan struct{} // closed at the next change, if someone waits for one
 	offered *wire.BlobID  // its name in a save that did not wait for the stores
 	upload  *upload       // the latest attempt
+	// reliesOn is the last upload that succeeded, once the bytes have been freed for that.
+	reliesOn *wire.Upload
 }
 
 func (buf *writeBuffer) notify() {

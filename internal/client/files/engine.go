@@ -113,7 +113,7 @@ func New(o Options) *Engine {
 	e.vnodes = newVnodeTable(func(ino uint64, private bool) *vnode { return &vnode{engine: e, ino: ino, private: private} })
 	e.space = &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)}
 	e.space.shares.limit = cmp.Or(o.UserSpool, DefaultUserSpool)
-	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits}
+	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits, moves: make(chan struct{}, movesAtOnce)}
 	e.contents = &contentReader{blobs: blobs, cache: cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), grid: o.Dialer.Grid.ID, workers: e.workers}
 	e.prefetcher = &prefetcher{router: o.Router, contents: e.contents, workers: e.workers}
 	e.mappings = &mappings{router: o.Router, workers: e.workers, vnodes: e.vnodes, scratch: o.Spool}

@@ -147,6 +147,7 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 		for i, u := range slices.SortedFunc(maps.Values(f.users), writersFirst) {
 			hold := &wire.Hold{Ino: ino, Signature: f.signature, Version: f.version, Until: f.until, Uid: u.uid, OnlyReads: !u.wrote, Pinned: f.pinned}
 			if i == 0 {
+				hold.UploadStores = f.uploadStores
 				holds = append(holds, hold)
 			} else {
 				spare = append(spare, hold)
@@ -166,6 +167,7 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 type openFile struct {
 	signature, version, until uint64 // as in a Hold
 	pinned                    bool
+	uploadStores              []uint32
 	users                     map[uint32]user
 }
 
@@ -180,6 +182,7 @@ func (t *vnodeTable) byInode() map[uint64]*openFile {
 		}
 		f.version, f.until = min(f.version, v.base.held), max(f.until, v.base.seen+1)
 		f.pinned = f.pinned || v.private && !v.onlyWrites
+		f.uploadStores = v.addUploadStores(f.uploadStores)
 		f.signature = cmp.Or(f.signature, v.base.attr.GetSignature())
 		users := v.users
 		if len(users) == 0 { // it is being opened

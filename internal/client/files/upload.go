@@ -22,6 +22,7 @@ type uploader struct {
 	workers *workers
 	space   *space
 	limits  *limits
+	moves   chan struct{} // has an item for each upload that is being moved
 }
 
 // target is the inode that a buffer is uploaded for. Without an access the inode
@@ -113,17 +114,32 @@ func (up *uploader) startUpload(buf *writeBuffer, t target, u, have *upload) {
 			}
 			u.err = up.send(ctx, u, source, t, have)
 		}
-		buf.mu.Lock()
-		defer buf.mu.Unlock()
-		if u.err == nil && buf.state == bufferEvicting && buf.upload == u && !u.session.Ended() {
-			buf.free()
+		if u.err == nil && buf.isEvicting() { // a slow writer's upload may have outlasted its stores
+			u.result, u.sites = up.move(ctx, u, source, t)
 		}
-		close(u.done)
-		buf.notify()
+		if buf.finishUpload(u) {
+			up.followStores(ctx, buf, t, u)
+		}
 	})
 }
 
-func (up *uploader) send(ctx context.Context, u *upload, source *writeBuffer, t target, have *upload) (err error) {
+// finishUpload makes an attempt's outcome known, and reports whether the buffer now has nothing else.
+func (buf *writeBuffer) finishUpload(u *upload) (relied bool) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	good := u.err == nil && buf.upload == u && !u.session.Ended()
+	if good && buf.state == bufferEvicting {
+		buf.free()
+	}
+	if relied = good && buf.state == bufferFreed; relied {
+		buf.reliesOn = u.result
+	}
+	close(u.done)
+	buf.notify()
+	return relied
+}
+
+func (up *uploader) job(ctx context.Context, u *upload, source *writeBuffer, t target) storeclient.Upload {
 	job := storeclient.Upload{Ino: t.ino, User: t.user, TellPrimary: u.awaited, Grant: func() *wire.Grant {
 		if t.access == nil {
 			return u.session.Grant()
@@ -133,6 +149,11 @@ func (up *uploader) send(ctx context.Context, u *upload, source *writeBuffer, t 
 	if source != nil {
 		job.Source, job.Postponed = bufferSource{source}, func() { source.postpone(up.limits.lead) }
 	}
+	return job
+}
+
+func (up *uploader) send(ctx context.Context, u *upload, source *writeBuffer, t target, have *upload) (err error) {
+	job := up.job(ctx, u, source, t)
 	sites := up.router.Sites()
 	switch {
 	case have != nil && !have.session.Ended():

@@ -101,6 +101,15 @@ func (c *Comparison) note(e *Entry, l *wire.ListedCopy) {
 // Differences returns how many things Reconcile has to put right.
 func (c *Comparison) Differences() int { return len(c.missing) + len(c.unknown) + len(c.damaged) }
 
+// Unknown names the copies that are only on the disk.
+func (c *Comparison) Unknown() []BlobName {
+	names := make([]BlobName, len(c.unknown))
+	for i, l := range c.unknown {
+		names[i] = nameListed(l)
+	}
+	return names
+}
+
 // Missing returns how many copies of the index are not on the disk.
 func (c *Comparison) Missing() int { return len(c.missing) }
 

@@ -105,6 +105,10 @@ func (r forRepair) Retains(ctx context.Context, store uint32, d catalog.Dead) bo
 
 func (r forRepair) Pins(d catalog.Dead) bool { return r.sessions.Pins(d) }
 
+func (r forRepair) ReliesOn(session uint64, store uint32, age time.Duration) bool {
+	return r.sessions.ReliesOn(session, store, age)
+}
+
 func (r forRepair) Unreported() time.Duration { return r.sessions.Unreported() }
 
 func (r forRepair) UnreportedPins() time.Duration { return r.sessions.UnreportedPins() }

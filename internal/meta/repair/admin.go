@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -115,9 +114,18 @@ func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) e
 		return wire.Errorf(wire.Invalid, "the disk of %s may hold files that a promotion or a restore gave up; "+
 			"salvage them and run `twinfs node release %s`, or give them up with --force", name, r.sites[site])
 	case store.Info.State == wire.StoreInfo_DRAINING:
-		return r.checkUnread(ctx, store.Info)
+		return cmp.Or(r.checkUnsaved(ctx, store.Info), r.checkUnread(ctx, store.Info), r.checkStillDrained(ctx, name))
 	}
 	return nil
+}
+
+// checkStillDrained comes last, since a save may have given a file a copy on the store during the other checks.
+func (r *Repairer) checkStillDrained(ctx context.Context, name string) error {
+	store, err := view(ctx, r, func(rd kv.Reader) (*wire.StoreReport, error) { return inspect(rd, name) })
+	if err == nil && store.Copies > 0 {
+		return wire.Errorf(wire.NotEmpty, "%s has contents that have just been saved", name)
+	}
+	return err
 }
 
 // checkStranger is checkNeedless for a store that the catalog does not know. It may have
@@ -137,19 +145,7 @@ func (r *Repairer) checkStranger(ctx context.Context, name string) error {
 // And it may have opened any file since its last report.
 func (r *Repairer) checkUnread(ctx context.Context, store *wire.StoreInfo) error {
 	reported := r.clusterState.Load().pinsReported
-	for span := (catalog.Span{Through: math.MaxUint64}); ; {
-		var page []catalog.Candidate
-		err := r.primary.View(ctx, func(rd kv.Reader) error {
-			page = nil
-			_, err := catalog.EachDead(rd, wire.BothSites, store.Id, span, func(c catalog.Candidate, _ catalog.Verdict) bool {
-				page = append(page, c)
-				return len(page) < deleteBatch
-			})
-			return err
-		})
-		if err != nil || len(page) == 0 {
-			return err
-		}
+	return r.eachDeadPage(ctx, store.Id, func(page []catalog.Candidate) error {
 		for _, c := range page {
 			if !c.Orphan && c.Place > reported {
 				return wire.Errorf(wire.NotEmpty, "%s has contents that a program may have opened since it last reported", store.Name)
@@ -158,8 +154,8 @@ func (r *Repairer) checkUnread(ctx context.Context, store *wire.StoreInfo) error
 				return wire.Errorf(wire.NotEmpty, "%s has contents that a program may still be reading", store.Name)
 			}
 		}
-		span.After = page[len(page)-1].Place
-	}
+		return nil
+	})
 }
 
 // othersSuffice reports whether every file has a copy on a store that answers, or else the

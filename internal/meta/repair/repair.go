@@ -59,6 +59,8 @@ type Primary interface {
 	Retains(ctx context.Context, store uint32, d catalog.Dead) bool
 	// Pins reports whether such a client may be one that stays at its generation.
 	Pins(d catalog.Dead) bool
+	// ReliesOn reports whether a session may yet save an upload that it made to a store, at least the given time ago.
+	ReliesOn(session uint64, store uint32, age time.Duration) bool
 	// Unreported returns how far back the opens go that clients may have yet to report.
 	Unreported() time.Duration
 	// UnreportedPins is the same for handles that stay at their generation.
@@ -101,6 +103,7 @@ type Repairer struct {
 	patience       atomic.Int64  // with an order to destage, in nanoseconds
 	fetched        atomic.Uint64 // see Fetched
 	composed       atomic.Uint64 // the number of the last blob that compaction named
+	lastCopies     sync.Map      // a lastCopy by store, for those that an operator has tried to remove
 
 	complaints complaints
 }

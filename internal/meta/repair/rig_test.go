@@ -47,6 +47,7 @@ type rig struct {
 	bug  atomic.Pointer[func(*wire.StoreCommand)]
 
 	uncompared atomic.Bool
+	writing    atomic.Bool // the session relies on its uploads
 
 	silentSince time.Time // under mu: since when some client has not reported, if one has not
 	silentPins  bool      // under mu: that client has a handle that stays at its generation
@@ -227,6 +228,10 @@ func (g *rig) UnreportedPins() (d time.Duration) {
 		}
 	})
 	return d
+}
+
+func (g *rig) ReliesOn(id uint64, _ uint32, _ time.Duration) bool {
+	return id == session && g.writing.Load()
 }
 
 func (g *rig) Close() error { return nil }

@@ -210,20 +210,29 @@ func (k *storeWorker) auditSome(ctx context.Context) error {
 	return nil
 }
 
-// compare compares one page, from the start of the span, and records what it finds.
-func (k *storeWorker) compare(ctx context.Context, span catalog.Span) (*catalog.Comparison, *catalog.Store, error) {
-	c, err := view(ctx, k.Repairer, func(rd kv.Reader) (*catalog.Comparison, error) { return catalog.Expect(rd, k.id, span) })
+// compareOnly compares one page, from the start of the span.
+func (r *Repairer) compareOnly(ctx context.Context, store uint32, span catalog.Span) (*catalog.Comparison, error) {
+	c, err := view(ctx, r, func(rd kv.Reader) (*catalog.Comparison, error) { return catalog.Expect(rd, store, span) })
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	reply := new(wire.StoreCommandReply)
 	if !c.Store.Abandoned() && !empty(c.Span) {
 		list := &wire.ListCopies{After: c.After, Through: c.Through, Limit: catalog.InventoryPage}
-		if reply, err = k.order(ctx, c.Store, 0, &wire.StoreCommand{List: list}); err != nil {
-			return nil, nil, err
+		if reply, err = r.order(ctx, c.Store, 0, &wire.StoreCommand{List: list}); err != nil {
+			return nil, err
 		}
 	}
 	c.Observe(reply.Copies, reply.More)
+	return c, nil
+}
+
+// compare is compareOnly, and records what it finds.
+func (k *storeWorker) compare(ctx context.Context, span catalog.Span) (*catalog.Comparison, *catalog.Store, error) {
+	c, err := k.compareOnly(ctx, k.id, span)
+	if err != nil {
+		return nil, nil, err
+	}
 	if c.Differences() == 0 && c.Through <= c.Store.Compared {
 		return c, c.Store, nil
 	}

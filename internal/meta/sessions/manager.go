@@ -90,6 +90,7 @@ type Manager struct {
 
 	retaining  sync.Mutex // never held with mu
 	retained   retained
+	draining   map[uint32]bool // the stores that are being drained
 	complained time.Time
 	capacity   atomic.Uint64 // of all the stores
 }
@@ -149,7 +150,8 @@ type session struct {
 	horizon              moment // if it has been cut off since its last report, that was before this
 	horizonAt            time.Time
 
-	pinsKnown bool // it has itself reported in this epoch, and has not merely been given up on
+	uploadStores []uint32 // see ReliesOn
+	pinsKnown    bool     // it has itself reported in this epoch, and has not merely been given up on
 
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold
@@ -245,6 +247,7 @@ func (m *Manager) KeepFor(who limits.Person, id uint64, holds []*wire.Hold) erro
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
 	if kept := holds[:min(len(holds), maxHolds)]; !s.gone {
+		m.noteUploadStores(s, kept)
 		if p := s.passed; p != nil {
 			p.share.resize(m.room, p.share.who, 0) // its room is for the list that takes its place
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Stores keep two kinds of copy that no file has, and so no quota counts: uploads that are not yet
@@ -89,6 +90,10 @@ func (m *Manager) Retains(ctx context.Context, store uint32, d catalog.Dead) boo
 	m.retaining.Lock()
 	defer m.retaining.Unlock()
 	name := copyName{store, d.Serial}
+	if m.draining[store] && slices.ContainsFunc(purposes, func(p purpose) bool { return p.upload }) {
+		m.retained.remove(name) // its writer makes another in its place, for which there must be room
+		return true
+	}
 	if c, ok := m.retained.copies[name]; ok && slices.Contains(purposes, c.purpose) {
 		m.retained.add(name, retainedCopy{c.purpose, d.Size, time.Now()})
 		return true
@@ -161,7 +166,7 @@ func (m *Manager) allowance(r kv.Reader, uid uint32) uint64 {
 	return math.MaxUint64 // until it is known
 }
 
-// reviewRetained forgets the copies that are no longer asked about, and learns the stores' capacity.
+// reviewRetained forgets the copies that are no longer asked about, and learns the stores' capacity and which are draining.
 func (m *Manager) reviewRetained(ctx context.Context) error {
 	m.retaining.Lock()
 	for name, c := range m.retained.copies {
@@ -170,11 +175,15 @@ func (m *Manager) reviewRetained(ctx context.Context) error {
 		}
 	}
 	m.retaining.Unlock()
-	return m.primary.View(ctx, func(r kv.Reader) error {
+	draining := map[uint32]bool{}
+	err := m.primary.View(ctx, func(r kv.Reader) error {
 		stores, err := catalog.Stores(r)
 		var capacity uint64
 		for _, s := range stores {
 			capacity += s.Capacity
+			if s.State == wire.StoreInfo_DRAINING {
+				draining[s.Id] = true
+			}
 		}
 		if err == nil {
 			m.capacity.Store(capacity)
@@ -184,6 +193,12 @@ func (m *Manager) reviewRetained(ctx context.Context) error {
 		}
 		return err
 	})
+	if err == nil {
+		m.retaining.Lock()
+		defer m.retaining.Unlock()
+		m.draining = draining
+	}
+	return err
 }
 
 // askedEvery is how often deletion comes back to a copy. If it is slower, less is counted.

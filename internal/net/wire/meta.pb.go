@@ -2966,11 +2966,12 @@ type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"`                  // as in a Ref; without it the hold is ignored
-	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`                               // as in a Caller: whom the old generations and uncommitted uploads count against
-	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`                           // the first version that the client has not seen; zero is no limit
-	OnlyReads     bool                   `protobuf:"varint,60,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"` // no upload counts against this user; a file has a hold for each who has it open
-	Pinned        bool                   `protobuf:"varint,61,opt,name=pinned,proto3" json:"pinned,omitempty"`                        // a handle stays at its generation, and once that is replaced cannot ask where it has moved
+	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"`                                  // as in a Ref; without it the hold is ignored
+	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`                                               // as in a Caller: whom the old generations and uncommitted uploads count against
+	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`                                           // the first version that the client has not seen; zero is no limit
+	OnlyReads     bool                   `protobuf:"varint,60,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"`                 // no upload counts against this user; a file has a hold for each who has it open
+	Pinned        bool                   `protobuf:"varint,61,opt,name=pinned,proto3" json:"pinned,omitempty"`                                        // a handle stays at its generation, and once that is replaced cannot ask where it has moved
+	UploadStores  []uint32               `protobuf:"varint,62,rep,packed,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"` // those that have unsaved bytes of the file, which the client no longer has itself
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3052,6 +3053,13 @@ func (x *Hold) GetPinned() bool {
 		return x.Pinned
 	}
 	return false
+}
+
+func (x *Hold) GetUploadStores() []uint32 {
+	if x != nil {
+		return x.UploadStores
+	}
+	return nil
 }
 
 // Create makes an inode of any type. Reply: attr, created, and for a regular
@@ -5204,7 +5212,7 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
 	"\x05holds\x18\x03 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"\r\n" +
-	"\vReportTaken\"\xaf\x01\n" +
+	"\vReportTaken\"\xd4\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -5213,7 +5221,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x1d\n" +
 	"\n" +
 	"only_reads\x18< \x01(\bR\tonlyReads\x12\x16\n" +
-	"\x06pinned\x18= \x01(\bR\x06pinned\"\xe3\x04\n" +
+	"\x06pinned\x18= \x01(\bR\x06pinned\x12#\n" +
+	"\rupload_stores\x18> \x03(\rR\fuploadStores\"\xe3\x04\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +

@@ -15,7 +15,7 @@ import "time"
 //     and an access key can accept stale listings.
 //   - Receipts have a sealed digest, a store's boot number says so, and Verify can ask for one.
 //   - A client reports a hold for each user of an open file, and says who only reads,
-//     and whether a handle stays at its generation.
+//     whether a handle stays at its generation, and which stores its unsaved uploads rely on.
 //   - An open can ask for a whole layout (Open.whole). A store says that its copying advances
 //     (StoreHeartbeat.fetched), and the primary tells a change that waits for that (Reply.awaits_copy).
 //   - A client lists the changes whose callers have left, in Requests.Withdrawn.

@@ -1,0 +1,89 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A buffer that is freed before its save has only its upload, which no file has, and so draining a store does not
+// move it. So the client does that. It also reports which stores it relies on, and the removal of one waits for that to end.
+
+const (
+	checkStoresEvery = 2 * time.Second
+	movesAtOnce      = 4
+)
+
+// followStores keeps a freed buffer's upload off the stores that are leaving, until ctx ends.
+func (up *uploader) followStores(ctx context.Context, buf *writeBuffer, t target, u *upload) {
+	for wait.Sleep(ctx, checkStoresEvery) && !u.session.Ended() {
+		result, sites := up.move(ctx, u, nil, t)
+		if result == u.result {
+			continue
+		}
+		// A save may be reading the old one, which is therefore left as it is.
+		moved := &upload{ino: u.ino, cancel: u.cancel, done: u.done, session: u.session, sites: sites, result: result}
+		buf.mu.Lock()
+		if buf.upload == u {
+			buf.upload, buf.reliesOn = moved, result
+		}
+		buf.mu.Unlock()
+		u = moved
+	}
+}
+
+// move returns what is to replace a finished upload's result and sites. They are its own if it
+// need not move, or cannot for now.
+func (up *uploader) move(ctx context.Context, u *upload, source *writeBuffer, t target) (*wire.Upload, wire.Sites) {
+	if !up.blobs.IsDisplaced(ctx, u.result) {
+		return u.result, u.sites
+	}
+	select {
+	case up.moves <- struct{}{}:
+		defer func() { <-up.moves }()
+	case <-ctx.Done():
+		return u.result, u.sites
+	}
+	job, sites := up.job(ctx, u, source, t), up.router.Sites()
+	job.ID, job.TellPrimary = u.result.Id, false
+	result, err := up.blobs.Move(ctx, job, u.result)
+	if errors.Is(err, wire.Unauthorized) && up.reauthorize(ctx, u.session, t) == nil {
+		result, err = up.blobs.Move(ctx, job, u.result)
+	}
+	if err != nil {
+		return u.result, u.sites
+	}
+	if sites != up.router.Sites() {
+		sites = 0
+	}
+	return result, sites
+}
+
+func (buf *writeBuffer) isEvicting() bool {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.state == bufferEvicting
+}
+
+// addUploadStores adds to a sorted set the stores that the vnode's freed buffers rely on. The caller holds v.mu.
+func (v *vnode) addUploadStores(stores []uint32) []uint32 {
+	for _, d := range [...]*dirtySet{v.saving, v.open} {
+		if d == nil {
+			continue
+		}
+		for _, buf := range d.buffers {
+			buf.mu.Lock()
+			for _, r := range buf.reliesOn.GetReceipts() {
+				if i, found := slices.BinarySearch(stores, r.GetCopy().GetStore()); !found {
+					stores = slices.Insert(stores, i, r.GetCopy().GetStore())
+				}
+			}
+			buf.mu.Unlock()
+		}
+	}
+	return stores
+}

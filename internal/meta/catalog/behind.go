@@ -27,3 +27,13 @@ func Missed(r kv.Reader, site int, ino uint64, c Contents) (bool, error) {
 	f := reading(peekingStores{r}).openContents(ino, c)
 	return !f.savedAt.Has(site) && !f.sites(Env{Sites: wire.BothSites}).Has(site), f.close()
 }
+
+// noteArrival comes before a flush that may complete a site's copy. The file is then not missed again, whatever
+// becomes of that copy: the site may have taken part in a rename or an fsync of it, which an older state would undo.
+func (f *file) noteArrival(env Env) {
+	for site := range 2 {
+		if env.Sites.Has(site) && f.short.lacking[site] == 0 {
+			f.savedAt |= wire.SiteSet(site)
+		}
+	}
+}

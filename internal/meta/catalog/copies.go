@@ -39,6 +39,7 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt, answered Answered) 
 			}
 		}
 		if changed {
+			f.noteArrival(env)
 			f.flush()
 			mended += int(packBits(wasShort && f.shortAsOne().underReplicated == 0))
 		}
@@ -119,6 +120,7 @@ func Prove(tx kv.Txn, env Env, readings []Reading) error {
 				b.Copies[i].Damaged, b.Copies[i].Unproven = !sound, false
 				f.tidy(env, b, NoAnswers)
 			})
+			f.noteArrival(env)
 			f.flush()
 		}
 	}

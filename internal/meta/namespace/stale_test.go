@@ -15,6 +15,7 @@ type returning struct {
 	*client
 	stores      [2][2]*catalog.Store
 	checkpoints []kv.Reader
+	lastBlob    uint64
 }
 
 func newReturning(t *testing.T) *returning {
@@ -47,6 +48,7 @@ func (g *returning) addTo(file *wire.Ref, size uint64) {
 		holders = slices.Concat(holders, g.stores[1][:1])
 	}
 	upload := &wire.Upload{Id: &wire.BlobID{Session: g.session, Number: g.next()}, Size: size}
+	g.lastBlob = upload.Id.Number
 	for _, store := range holders {
 		receipt := &wire.Receipt{Ino: file.Ino, Blob: upload.Id, Size: size, Copy: &wire.Copy{Store: store.ID, Serial: store.Began() | g.next()}}
 		g.env.Seal.SealReceipt(receipt)
@@ -398,4 +400,27 @@ func TestK1AStaleReadCrossesAGapOnlyForAFileThatDidNotChangeInIt(t *testing.T) {
 	equal(t, "a file that is owed from before the gap", g.ask(g.client, lookupOf("d/owed")).Attr.Size, 50)
 	equal(t, "a file that was saved in the gap", g.ask(g.client, lookupOf("d/f")).Attr.Size, 9)
 	equal(t, "one that has been removed since", wire.KindOf(g.ask(g.client, &wire.Lookup{Dir: removed}).Failure.Err()), wire.Gone)
+}
+
+func TestX1097AFileThatHasReachedASiteIsNotMissedAgainWhenItsCopyIsInDoubt(t *testing.T) {
+	g := newReturning(t)
+	g.leave()
+	g.put("new", 7)
+	file, blob := g.ref("new"), &wire.BlobID{Session: g.session, Number: g.lastBlob}
+	g.put("still owed", 9)
+	g.rejoin()
+	south := g.stores[1][0]
+	receipt := &wire.Receipt{Ino: file.Ino, Blob: blob, Size: 7, Copy: &wire.Copy{Store: south.ID, Serial: south.Began() | g.next()}}
+	g.env.Seal.SealReceipt(receipt)
+	g.update(func(tx kv.Txn) error {
+		_, err := catalog.AddCopies(tx, g.env, []*wire.Receipt{receipt}, catalog.NoAnswers)
+		return err
+	})
+	equal(t, "the size once it has arrived", g.ask(g.client, lookupOf("new")).Attr.GetSize(), 7)
+	g.ok(g.renameOf("new", "d/f"))
+	g.update(func(tx kv.Txn) error {
+		_, err := catalog.Register(tx, "south1", 1, &wire.RegisterStore{Boot: 2, Stamp: 1, LastSerial: south.Began() | g.next()})
+		return err
+	})
+	equal(t, "the size", g.ask(g.client, lookupOf("d/f")).Attr.GetSize(), 7)
 }

@@ -27,11 +27,16 @@ func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
 // ReadPlaced is ReadAt for a program, which may go on reading where this ends. It is shown no append that
 // another machine's could still move on. Those that were made before the call are saved first, and the file ends before the rest.
 func (h *Handle) ReadPlaced(ctx context.Context, p []byte, off int64) (int, error) {
-	if err := h.PlaceAppends(ctx, off, int64(len(p))); err != nil {
-		return 0, err
-	}
+	placed := false
 	return h.readAt(ctx, p, off, func(ctx context.Context, off, length int64) ([]piece, int64, error) {
+		// Only now is it known what is in the range: locating may move the vnode to a shorter generation.
 		pieces, end, err := h.locate(ctx, off, length)
+		if !placed && h.vnode.firstMovable(pieces) >= 0 {
+			if placed = true; h.vnode.sync(ctx) != nil && ctx.Err() != nil {
+				return nil, 0, ctx.Err()
+			}
+			pieces, end, err = h.locate(ctx, off, length)
+		}
 		if i := h.vnode.firstMovable(pieces); i >= 0 {
 			return pieces[:i], pieces[i].off, nil
 		}
@@ -41,7 +46,11 @@ func (h *Handle) ReadPlaced(ctx context.Context, p []byte, off int64) (int, erro
 
 // PlaceAppends saves the appends in a range, if their place is not yet certain. Their writer hears if that fails.
 func (h *Handle) PlaceAppends(ctx context.Context, off, length int64) error {
-	if pieces, _, _ := h.vnode.locate(off, length); h.vnode.firstMovable(pieces) >= 0 && h.vnode.sync(ctx) != nil {
+	pieces, _, err := h.locate(ctx, off, length)
+	if err != nil {
+		return err
+	}
+	if h.vnode.firstMovable(pieces) >= 0 && h.vnode.sync(ctx) != nil {
 		return ctx.Err()
 	}
 	return nil

@@ -5,9 +5,11 @@ import fcntl
 import glob
 import os
 import random
+import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from doors import TOP, contents, identify, open_door
+from doors import TOP, contents, identify, open_door, read_all
 from grid import NORTH, SERVERS, SITES, SOUTH, WITNESS, Child, metas, now, other, sleep, stores
 from sequels import Program, at_once, mend, opened, step_all
 from stories import MIB, story
@@ -246,3 +248,227 @@ def changes_in_flight_lose_their_names_to_the_site_that_takes_over(grid, t):
         t.expect(all(outcomes[key] == "EIO" for key in shown), "a change that a reader saw, and that lost its name, has an unknown outcome",
                  dict(shown=collections.Counter(outcomes[key] for key in shown), taken=len(taken)))
         t.expect(all(outcomes[key] != "ok" and t.read(reader, key) == "rival" for key in taken), "each name has one winner", None, "PR58")
+
+
+@story("PR27", limit=600)
+def files_that_arrived_are_renamed_and_lose_their_copies(grid, t):
+    """X1097. A site is still catching up on a large file. One of its stores then loses its disk, and the other site is lost."""
+    for wiped in False, True:
+        keys = [f"{wiped}-{number}" for number in range(12)]
+        for key in keys:
+            t.north.save(key, contents("old", 300_000))
+        grid.lab("kill", SOUTH)
+        t.need(grid.alone(NORTH), "single-site")
+        for key in keys:
+            t.north.save(key + "-new", contents("new", MIB))
+        t.north.save("large", os.urandom(200 * MIB))
+        grid.lab("link", "--mbit", "40"), grid.lab("start", SOUTH)
+        arrived = lambda _: all(b"," in os.getxattr(t.north.path(key + "-new"), "user.twinfs.sites") for key in keys)
+        t.need(grid.in_sync() and grid.until(arrived, 120), "files at both sites")
+        for key in keys:
+            os.rename(t.north.path(key + "-new"), t.north.path(key))
+        grid.lab("link", "--mbit", "2")
+        t.need(grid.status().get("single_site_files"), "a site that is still behind")
+        if wiped:
+            grid.lab("wipe", stores(SOUTH)[0]), grid.lab("start", SOUTH)
+            sleep(4)
+        grid.lab("kill", NORTH, WITNESS)
+        sleep(6)
+        seen = collections.Counter(at_once(lambda key: t.read(t.south, key), keys).values())
+        t.expect(set(seen) <= ({"new", "EIO"} if wiped else {"new"}), "no flagged read undoes a rename that both sites confirmed", dict(seen, wiped=wiped))
+        grid.lab("link", "--mbit", "10000"), grid.lab("start", *SERVERS)
+        t.need(grid.healthy(), "a healthy grid")
+
+
+@story("PR29")
+def a_tree_is_moved_out_of_a_cut_off_site_as_the_link_heals(grid, t):
+    """X1100. One process does as `mv` does: it copies all, and then removes by a fresh listing. It never asks for the flag."""
+    def move(folder):
+        copied = {}
+        for name in os.listdir(folder):
+            with open(f"{folder}/{name}", "rb") as file:
+                copied[name] = identify(file.read())
+        yield "copied"
+        for name in os.listdir(folder):
+            t.result(os.unlink, f"{folder}/{name}")
+        yield " ".join(copied.values())
+
+    for cut in False, True:
+        home = grid.status()["lease_site"]
+        near, far = (open_door(grid, site + "-mount") for site in (home, other(home)))
+        os.mkdir(near.path(top := f"tree-{cut}"))
+        for name in "untouched", "overwritten", "replaced":
+            near.save(f"{top}/{name}", contents("old-" + name, 300_000))
+        if cut:
+            grid.lab("cut", home, other(home))
+            t.need(grid.alone(home), "single-site")
+            sleep(6)
+        saves = {"added": near.save, "overwritten": near.save, "replaced": near.put}
+        for name, save in saves.items():
+            save(f"{top}/{name}", contents(name, 300_000))
+        mover = Program(move, far.path(top))
+        t.need(mover.step() == "copied", "a copy")
+        mend(grid, t)
+        t.need(grid.until(lambda _: "added" in far.list(top)[0] and far.list(top)[1] is False), "a current listing")
+        copied = mover.step().split()
+        mover.child.kill()
+        left = {name: t.read(near, f"{top}/{name}") for name in saves}
+        t.expect(all(name in copied or left[name] == name for name in saves), "each confirmed save was copied, or is still there", (copied, left))
+        if not cut:
+            t.expect(not near.list(top)[0], "with no cut, everything is removed", None, "PR43")
+
+
+@story("PR47", "--both-kinds")
+def a_log_of_two_machines_is_followed(grid, t):
+    """X1087. As with `tail -f`, on the mount of a job that keeps the log open. The other machine opens it for each line."""
+    def job(path):
+        with opened(path, os.O_WRONLY | os.O_APPEND) as fd:
+            for number in range(6):
+                yield t.result(os.write, fd, b"the job's step %d\n" % number)
+        yield "ok"
+
+    for name in grid.mounts:
+        for rival in grid.mounts:
+            door, key, shown = open_door(grid, name), f"{name}-{rival}", b""
+            door.save(key, b"")
+            writer, outcomes = Program(job, door.path(key)), set()
+            with opened(door.path(key), os.O_RDONLY) as fd:
+                for number in range(7):
+                    outcomes.add(writer.step())
+                    shown += read_all(fd)
+                    outcomes.add(t.result(open_door(grid, rival).save, key, b"another's error %d\n" % number, os.O_APPEND))
+                    os.fstat(fd)
+                    shown += read_all(fd)
+            writer.child.kill()
+            whole = t.south.get(key)[0]
+            right = outcomes == {"ok"} and shown == whole and len(set(whole.splitlines())) == whole.count(b"\n") == 13
+            t.expect(right, f"a follower on {name} sees each line once, with {rival} appending", None if right else repr((outcomes, shown, whole)))
+
+
+@story("PR70")
+def versions_that_are_out_of_reach_are_restored(grid, t):
+    """X1080. The file has since been overwritten, replaced or deleted, and the only site with that version is lost."""
+    versions, south, wanted = "project/.twinfs-versions", open_door(grid, SOUTH + "-command"), {}
+    fates = {"overwritten": t.south.save, "replaced": t.south.put, "deleted": lambda key, _: t.south.delete(key)}
+    os.mkdir(t.north.path("project"))
+    grid.must("versions", "on", f"twinfs:/{TOP}/project", "--keep", "1h")
+    grid.lab("kill", SOUTH)
+    t.need(grid.alone(NORTH), "single-site")
+    for fate in fates:
+        t.north.save("project/" + fate, contents("wanted", 30 * MIB))
+    grid.lab("link", "--mbit", "2"), grid.lab("start", SOUTH)
+    t.need(grid.in_sync(), "two-site")
+    sleep(2)
+    for fate, meet in fates.items():
+        t.south.save("project/" + fate, contents("middle", 100))
+        meet("project/" + fate, contents("current", 100))
+        wanted[fate] = max((f"{versions}/{name}" for name in t.south.list(versions)[0] if name.startswith(fate + "@")),
+                           key=lambda key: os.stat(t.south.path(key)).st_size)
+
+    def restore():
+        return {fate: (t.result(south.run, "versions", "restore", f"twinfs:/{TOP}/{key}"), t.read(south, "project/" + fate)) for fate, key in wanted.items()}
+
+    grid.lab("kill", NORTH)
+    t.need(grid.alone(SOUTH), "single-site")
+    seen = restore()
+    t.expect(all(said != "ok" and held == ("absent" if fate == "deleted" else "current") for fate, (said, held) in seen.items()),
+             "a restore that fails leaves the name as it was", seen)
+    grid.lab("link", "--mbit", "10000"), grid.lab("start", NORTH)
+    t.need(grid.healthy(), "a healthy grid")
+    t.expect(set((seen := restore()).values()) == {("ok", "wanted")}, "with the other site back, each is restored", seen)
+
+
+@story("PR57")
+def rclone_cleans_up_after_uploads_that_fail(grid, t):
+    """X1082. It follows a failed PUT with a DELETE. Its requests are imitated, and it is run too where it is installed."""
+    agent, large, credentials = {"User-Agent": "rclone/v1.60.1"}, contents("new", 3 * MIB), grid.dir + "/credentials"
+    os.mkdir(t.north.path("project"))
+    grid.must("quota", "set", "project", f"/{TOP}/project", "--bytes", "1MiB")
+    for name, url in grid.gateways.items():
+        door, key = open_door(grid, name), "project/" + name
+        door.put(key, contents("old", 100))
+        t.need(t.result(door.put, key, large, agent) != "ok", "an upload that fails")
+        t.result(door.request, "DELETE", key, None, agent)
+        t.expect((seen := t.read(t.north, key)) == "old", "the old file outlasts a failed upload, and the DELETE that follows", seen)
+        seen = t.result(door.request, "DELETE", key, None, agent), t.read(t.north, key)
+        t.expect(seen == ("ok", "absent"), "a deletion that is meant is made", seen)
+        if shutil.which("rclone"):
+            door.put(key, contents("old", 100))
+            with open(source := grid.scratch + "/large", "wb") as file:
+                file.write(large)
+            done = subprocess.run(["rclone", "--config", "/dev/null", "--ca-cert", f"{credentials}/{name}.crt", "--client-cert", credentials + "/admin.pem",
+                                   "--client-key", credentials + "/admin.pem", "--webdav-vendor", "owncloud", "--webdav-url", url,
+                                   "copyto", source, f":webdav:{TOP}/{key}"], capture_output=True, timeout=120)
+            t.need(b"507" in done.stderr, "an rclone that meets the quota")
+            t.expect((seen := t.read(t.north, key)) == "old" and done.returncode, "rclone fails, and leaves the old file", seen)
+
+
+@story("PR19", "", "grace=2s", limit=600)
+def voters_start_on_empty_and_old_disks_beside_a_stale_site(grid, t):
+    """X960. Of the sole site's servers and the witness, two start empty, and one as it was before the sites parted. The stores run on."""
+    voters, south = [*metas(NORTH), WITNESS], open_door(grid, SOUTH + "-command")
+    grid.lab("stop", *grid.clients)  # an open session would put off deletion
+    for old in WITNESS, voters[0]:
+        south.put(old, contents("old", 300_000))
+        t.need(grid.lab("save-disk", old, "old"), "a copy of a disk")
+        t.need(grid.in_sync(), "two-site")
+        grid.lab("kill", SOUTH)
+        t.need(grid.alone(NORTH), "single-site")
+        for key in (keys := [old, old + "-new"]):
+            south.put(key, contents("new", 300_000))
+        sleep(2)
+        grid.lab("kill", *voters)
+        t.need(all([grid.lab("save-disk", voter, "own") for voter in voters]), "copies of the disks")
+        t.need(all([grid.lab("rollback", old, "old") if voter == old else grid.lab("wipe", voter) for voter in voters]), "other disks")
+        grid.lab("start", *voters, SOUTH)
+        grid.in_sync(15)
+        (data, flag), saved = answer_of(t, south, old), t.result(south.put, "other", b"x")
+        t.expect((flag or isinstance(data, str)) and saved != "ok", f"with {old} old, the stale site gives no unflagged answer, and takes no write", (flag, saved))
+        sleep(25)
+        t.need(all([grid.lab("rollback", voter, "own") for voter in voters]), "their own disks")
+        grid.lab("start", *voters)
+        resumed, seen = grid.in_sync(), [t.read(south, key) for key in keys]
+        t.expect(resumed and seen == ["new"] * 2, "with their own disks back, the grid resumes with every save", (bool(resumed), seen), "PR20")
+        if not resumed:
+            return
+        t.need(grid.until(lambda s: s["single_site_files"] == 0 and not s.get("stores_in_survey"), 180), "every file at both sites")
+
+
+@story("PR76")
+def revocations_outlast_a_promotion_and_a_restore(grid, t):
+    """X840. Each is made in the history that is given up, and is not in the administrator's list, as if made from another folder."""
+    voters = metas(NORTH) + metas(SOUTH)
+    gets_in = lambda user: (grid.cli("--credential", user, "stat", "/" + TOP).returncode == 0,
+                            t.result(open_door(grid, SOUTH + "-gateway", user).get, "file") == "ok")
+
+    def revoke(user):
+        t.need(gets_in(user) == (True, True), "a credential that works")
+        grid.must("credential", "revoke", "user/" + user)
+        os.unlink(grid.dir + "/revocations")
+
+    def judge(user, after):
+        grid.must("credential", "renew", "user/kept")
+        t.need(grid.until(lambda _: all(gets_in("kept"))), "a renewed credential that works")
+        t.expect(not any(seen := gets_in(user)), f"a revoked credential is refused after a {after}", seen)
+
+    t.north.save("file", contents("file", 100))
+    for user in "ada", "bob", "kept":
+        grid.must("user", "add", user), grid.must("credential", "issue", "user/" + user)
+    grid.lab("kill", SOUTH)
+    t.need(grid.alone(NORTH), "single-site")
+    revoke("ada")
+    grid.lab("kill", NORTH), grid.lab("start", SOUTH)
+    sleep(4)
+    grid.must("promote", SOUTH, "--lose", NORTH)
+    judge("ada", "promotion")
+    grid.lab("start", NORTH)
+    t.need(grid.in_sync(), "two-site")
+    grid.must("credential", "renew", "user/bob")
+    grid.must("backup", backup := grid.scratch + "/backup")
+    revoke("bob")
+    grid.lab("kill", WITNESS, *grid.clients), grid.lab("wipe", *voters)
+    grid.must("restore", backup, voters[0])
+    grid.lab("start", *voters, WITNESS)
+    t.need(grid.in_sync(), "two-site")
+    grid.lab("start", *grid.clients)
+    judge("bob", "restore")

@@ -1,12 +1,15 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -57,5 +60,50 @@ func TestX1087AReaderWhoFollowsALogOfTwoMachinesGetsWhatItEndsUpHolding(t *testi
 	follow()
 	if whole := fileText(t, there+"/log"); string(seen) != whole {
 		t.Errorf("it read %d bytes, %.90q, and the log has %d, %.90q", len(seen), seen, len(whole), whole)
+	}
+}
+
+// unsavedLog has a line that the far site's mount has yet to save. Starting any program would save it.
+func unsavedLog(t *testing.T) (g *gridtest.Grid, job, tail *os.File) {
+	gridtest.Long(t)
+	g = gridtest.Start(t, "--stores=2")
+	succeed(t, os.WriteFile(g.Mount(gridtest.North)+"/log", []byte("start\n"), 0o644))
+	path := g.Mount(gridtest.South) + "/log"
+	job, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	succeed(t, err)
+	tail, err = os.Open(path)
+	succeed(t, err)
+	t.Cleanup(func() { job.Close(); tail.Close() })
+	_, err = job.WriteString("mine\n")
+	succeed(t, err)
+	return g, job, tail
+}
+
+func TestX1098AReadAsACutBeginsDropsNoAppends(t *testing.T) {
+	g, job, tail := unsavedLog(t)
+	g.Cut(gridtest.North, gridtest.South)
+	if got, err := io.ReadAll(tail); string(got) != "start\nmine\n" {
+		t.Errorf("it read %q, %v", got, err)
+	}
+	g.Heal()
+	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(g.Mount(gridtest.South)+"/back", 0o755) })
+	succeed(t, job.Close())
+}
+
+func TestX1099AnAppendThatWasReadKeepsItsPlaceThroughACut(t *testing.T) {
+	knownbug.Open(t, "X1099")
+	g, job, tail := unsavedLog(t)
+	seen, err := io.ReadAll(tail)
+	succeed(t, err)
+	g.Cut(gridtest.North, gridtest.South)
+	other, err := os.OpenFile(g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND, 0)
+	succeed(t, err)
+	_, err = other.WriteString("theirs\n")
+	succeed(t, errors.Join(err, other.Close()))
+	g.Heal()
+	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(g.Mount(gridtest.South)+"/back", 0o755) })
+	succeed(t, job.Close())
+	if whole := fileText(t, g.Mount(gridtest.North)+"/log"); !strings.HasPrefix(whole, string(seen)) {
+		t.Errorf("it read %q, and the log has %q", seen, whole)
 	}
 }

@@ -167,40 +167,44 @@ func (v *vnode) leaseFor(ctx context.Context, goOn bool) (l *lease, first bool, 
 	return v.lease, true, nil
 }
 
-// leaseAndEdit asks for what an edit needs, and for what its handle is likely to write next.
 func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
-	v, router := h.vnode, h.vnode.engine.router
-	l, first, err := v.leaseFor(ctx, true)
+	l, first, err := h.vnode.leaseFor(ctx, true)
 	if err != nil {
 		return err
 	}
 	if first {
 		defer close(l.begun)
 	}
-	ask := &wire.RangeLease{Id: l.ID(), First: first}
-	if !e.appends { // appenders are in nobody's way unless they have more than they need
-		v.mu.Lock()
-		ask.Whole, ask.Ahead = v.seemsAlone(), h.pattern.after(e.Range).ahead().Bounds()
-		v.mu.Unlock()
-	}
-	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: ask, Offset: e.From, Length: e.To - e.From, Append: e.appends}
-	term := router.BeginTerm()
-	reply, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
-
-	v.mu.Lock()
-	if err == nil || first {
-		l.confirm(term, reply.GetLeased())
-		l.found = reply.GetAttr()
-		if !l.covers(e.need) {
-			l.state = leaseEnded
-		}
-	}
-	v.mu.Unlock()
-	if err != nil {
+	if err := h.extendLease(ctx, l, first, e.need); err != nil {
 		return err
 	}
 	e.granted = l
 	return h.edit(ctx, e)
+}
+
+// extendLease asks for what is needed, and for what the handle is likely to write next.
+func (h *Handle) extendLease(ctx context.Context, l *lease, first bool, n need) error {
+	v, router := h.vnode, h.vnode.engine.router
+	ask := &wire.RangeLease{Id: l.ID(), First: first}
+	if !n.appends && n != everything { // appenders are in nobody's way unless they have more than they need
+		v.mu.Lock()
+		ask.Whole, ask.Ahead = v.seemsAlone(), h.pattern.after(n.Range).ahead().Bounds()
+		v.mu.Unlock()
+	}
+	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: ask, Offset: n.From, Length: n.To - n.From, Append: n.appends}
+	term := router.BeginTerm()
+	reply, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err == nil || first {
+		l.confirm(term, reply.GetLeased())
+		l.found = reply.GetAttr()
+		if !l.covers(n) {
+			l.state = leaseEnded
+		}
+	}
+	return err
 }
 
 // MayBeSetID reports whether the file may have had a set-ID bit at the last write. It asks no server.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,53 +21,6 @@ const (
 // end of the file, and that is no error. All come from one state of the vnode.
 func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
 	return h.readAt(ctx, p, off, h.locate)
-}
-
-// ReadPlaced is ReadAt for a program, which may go on reading where this ends. It is shown no append that
-// another machine's could still move on. Those that were made before the call are saved first, and the file ends before the rest.
-func (h *Handle) ReadPlaced(ctx context.Context, p []byte, off int64) (int, error) {
-	placed := false
-	return h.readAt(ctx, p, off, func(ctx context.Context, off, length int64) ([]piece, int64, error) {
-		// Only now is it known what is in the range: locating may move the vnode to a shorter generation.
-		pieces, end, err := h.locate(ctx, off, length)
-		if !placed && h.vnode.firstMovable(pieces) >= 0 {
-			if placed = true; h.vnode.sync(ctx) != nil && ctx.Err() != nil {
-				return nil, 0, ctx.Err()
-			}
-			pieces, end, err = h.locate(ctx, off, length)
-		}
-		if i := h.vnode.firstMovable(pieces); i >= 0 {
-			return pieces[:i], pieces[i].off, nil
-		}
-		return pieces, end, err
-	})
-}
-
-// PlaceAppends saves the appends in a range, if their place is not yet certain. Their writer hears if that fails.
-func (h *Handle) PlaceAppends(ctx context.Context, off, length int64) error {
-	pieces, _, err := h.locate(ctx, off, length)
-	if err != nil {
-		return err
-	}
-	if h.vnode.firstMovable(pieces) >= 0 && h.vnode.sync(ctx) != nil {
-		return ctx.Err()
-	}
-	return nil
-}
-
-// firstMovable returns the index of the first append that another machine's may come before, or -1. While no save can be made
-// there is none: trying would lose what the writer may yet save, and reads are flagged.
-func (v *vnode) firstMovable(pieces []piece) int {
-	i := slices.IndexFunc(pieces, func(p piece) bool { return p.appended })
-	if i < 0 || v.private || v.engine.router.Writable() != nil {
-		return -1
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.lease != nil && v.lease.covers(everything) {
-		return -1
-	}
-	return i
 }
 
 func (h *Handle) readAt(ctx context.Context, p []byte, off int64, locate func(context.Context, int64, int64) ([]piece, int64, error)) (int, error) {

@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -29,5 +32,11 @@ func TestX1094ARequestThatNamesNoUploadOrVersionLeavesTheObject(t *testing.T) {
 				t.Errorf("%s ?%s gave %s, and then there are %d bytes (%s)", method, query, answer.Status, now.ContentLength, now.Status)
 			}
 		}
+	}
+	out, err := w.adaAt(t, gridtest.North).DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
+		Bucket: new("partly"), Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key"), VersionId: new("")}}},
+	})
+	if succeed(t, err); len(out.Deleted) > 0 {
+		t.Error("DeleteObjects took an empty version id for none")
 	}
 }

@@ -130,7 +130,7 @@ func (backend) DeleteObjects(ctx context.Context, in *awss3.DeleteObjectsInput) 
 }
 
 func (x *exchange) deleteListed(bucket *client.Dir, bucketName string, o types.ObjectIdentifier) error {
-	if version := aws.ToString(o.VersionId); version != "" && version != "null" {
+	if o.VersionId != nil && *o.VersionId != "null" {
 		return invalid("objects have no version ids")
 	}
 	conditions := vgw.ObjectDeletePreconditions{IfMatchLastModTime: o.LastModifiedTime, IfMatchSize: o.Size}

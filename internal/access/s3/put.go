@@ -151,12 +151,12 @@ func (x *exchange) putEmptyFolder(t target, contents *body) error {
 // openSource opens what a copy is of.
 func (x *exchange) openSource(header string, conditions vgw.PreConditions) (o *openObject, bucket, key string, err error) {
 	// It is decoded only once it has been cut, since a key may itself end like that.
-	encoded, version, _ := strings.Cut(strings.TrimPrefix(header, "/"), "?versionId=")
+	encoded, version, named := strings.Cut(strings.TrimPrefix(header, "/"), "?versionId=")
 	source, err := url.QueryUnescape(encoded)
 	bucket, key, ok := strings.Cut(source, "/")
 	if err != nil || !ok {
 		return nil, "", "", invalid("the source must be a bucket and a key, encoded as in a URL")
-	} else if version != "" && version != "null" {
+	} else if named && version != "null" {
 		return nil, "", "", invalid("objects have no version ids")
 	}
 	if o, err = x.open(bucket, key, conditions); err != nil {

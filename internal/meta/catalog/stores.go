@@ -44,7 +44,7 @@ const (
 	Up      State = iota
 	Down          // silent, or its disk is failing; its copies are expected back
 	Gone          // down for so long that its copies are given up
-	Removed       // gone by an operator's word, and not taken back without it
+	Removed       // gone by an operator's word, and given no new copies without it
 )
 
 // Room is how much a store can take.
@@ -251,9 +251,12 @@ func register(tx kv.Txn, name string, site int, req *wire.RegisterStore, foreign
 		k.eachStore(func(other *Store) { s.ID = other.ID + 1 })
 	}
 	onDisk := max(req.Stamp, req.LastSerial>>wire.IncarnationShift)
+	// A removed store that has run since was added again, in the history that a restore or a promotion gave up.
+	addedAgain := s.State == Removed && onDisk > s.Incarnation && Kept(tx, s.Site)
 	switch {
-	case s.State == Removed:
-		return nil, wire.Errorf(wire.NotPermitted, "store %s was removed from the grid; `twinfs node add` takes it back", name)
+	case s.State == Removed && !addedAgain:
+		return nil, wire.Errorf(wire.NotPermitted,
+			"store %s was removed from the grid; `twinfs node add` takes it back, or `twinfs node undrain` if cluster.toml still lists it", name)
 	case s.Site != site || site < 0 || site > 1:
 		return nil, wire.Errorf(wire.Invalid, "store %s cannot move to site %d", name, site)
 	case s.ID == 1 && s.Incarnation == 0 && onDisk > 0 && !Kept(tx, site):
@@ -269,6 +272,9 @@ func register(tx kv.Txn, name string, site int, req *wire.RegisterStore, foreign
 		tx.Put(keepKey(site), newValue(1)) // the disk is from a history that this catalog does not know
 	}
 	k.alter(s, func() {
+		if addedAgain {
+			s.setDraining(true) // it may have last copies, but only an operator can say that it is here to stay
+		}
 		s.Address, s.State, s.ReadOnly, s.Room = req.Address, Up, false, Room{req.Capacity, req.Free, req.Full}
 		if s.boot == req.Boot && s.boot != 0 {
 			return // the same request again

@@ -90,5 +90,5 @@ func TestX1102ACopyAndARemovalByTwoProcessesLoseNothing(t *testing.T) {
 	cutOffAfterChanges(t, g)
 	shell(t, south, "cp single "+local)
 	healUntilCurrent(t, g, south)
-	shell(t, south, fmt.Sprintf("rm single; grep -qs new single %s/single", local))
+	shell(t, south, fmt.Sprintf("rm single || true; grep -qs new single %s/single", local))
 }

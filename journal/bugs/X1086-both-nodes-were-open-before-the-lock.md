@@ -3,5 +3,9 @@
 - **Found by** [X1084](X1084-a-moved-directory-was-locked-twice.md)'s fixer, as what that leaves.
 - **Shows:** as X1084, if both nodes are open before either is locked, or if the lock's owner is outside the mount's process namespace.
 - **Cause:** the kernel tells the mount of no lock on a directory.
-- **Left to try:** treating any open as a lock. Then listing a moved directory that another program merely has open could give `ESTALE`.
+- **Tried,** on real mounts, and dropped. Both passed the test, but fail programs that take no lock at all:
+  - Treating any open as a lock. While another program merely had the moved directory open, opening `.` from within it gave `ESTALE` 100 times of 100, against none before.
+  - Doing so only for an open by name. That spares `.`, and so leaves the bug there. But the kernel will not move a directory during another rename between directories:
+    beside a loop of those, listing the directory by its new name gave `ESTALE` 86 times of 100, against none before.
+- **Left to try:** nothing that is known. The mount can act only at the open, when it cannot know whether a lock will follow.
 - **Test:** `TestX1086...` in `test`, marked as a known bug.

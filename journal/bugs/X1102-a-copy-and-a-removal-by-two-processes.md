@@ -4,5 +4,9 @@
 - **Shows:** as X1100, with `cp -r a b && rm -r a`. Also with a mover that has asked for the flag and ignores it. And with one that the mount cannot see, if it repeats a refused removal,
   its user has asked for the flag, or it only described the name that was then replaced.
 - **Cause:** to the mount, that `rm` is the same as one that is meant, which must succeed.
-- **Left to try:** remembering by session or by user. Then `rm` would fail after a mere `ls` during a cut.
+- **Tried,** on real mounts, and dropped. Both passed the test, but failed X1100's:
+  - Remembering by session. After a mere `ls -R` during the cut, `rm -rf` gave `EIO` three times of three, though the tree had been listed again since the heal.
+  - Remembering by user, and refusing each file once. Three runs of `rm -rf` in a row still failed. And a mover that tries twice, as Go's `os.RemoveAll` does, then deleted a file that it had not copied, which is X1100 again.
+- **Left to try:** no rule can refuse only the harmful removal, as `cp f b; rm f` and `cat f; rm f` can ask the same of the mount. Nor can a mount know of a copy that was made through another.
+  Refusing more widely, as by session, would narrow the loss at the cost above. `--stale refuse` ends it.
 - **Test:** `TestX1102...` in `test`, marked as a known bug.

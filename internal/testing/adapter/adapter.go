@@ -33,6 +33,8 @@ type Client struct {
 	Files    Files    // nil for a gateway
 	Syscalls Syscalls // nil but for a mount
 	Gateway  *Gateway // nil but for a gateway
+	// LossesHeard counts the fsyncs that have failed for its worker, if it writes behind. The judge sees each of those.
+	LossesHeard atomic.Int64
 
 	inUse    sync.RWMutex
 	dead     atomic.Bool

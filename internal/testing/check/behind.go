@@ -261,6 +261,14 @@ func (w *behindWorker) barrier(do func() error) error {
 	return err
 }
 
+func (w *behindWorker) syncBarrier(dir adapter.Descriptor) error {
+	err := w.barrier(dir.Sync)
+	if err != nil {
+		w.LossesHeard.Add(1)
+	}
+	return err
+}
+
 func (w *behindWorker) noteSafe() { w.states = w.states[len(w.states)-1:] }
 
 func (w *behindWorker) save(name string) {
@@ -305,7 +313,7 @@ func (w *behindWorker) syncFolder() (tried bool) {
 		}
 		defer dir.Close()
 		tried = true
-		return w.barrier(dir.Sync)
+		return w.syncBarrier(dir)
 	})
 	if w.round.Errno == "" {
 		w.noteSafe()
@@ -380,7 +388,7 @@ func (w *behindWorker) expectReport(ctx context.Context) {
 		release := w.Use()
 		dir, err := w.Syscalls.Open(".", os.O_RDONLY)
 		if err == nil {
-			err = w.barrier(dir.Sync)
+			err = w.syncBarrier(dir)
 			dir.Close()
 		}
 		release()

@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
@@ -105,13 +107,30 @@ func metadataFills(n *Injector) {
 			return err
 		}
 	}
-	n.Step("make folders", eachFolder((*adapter.Client).Mkdir))
+	n.Step("make folders", eachFolder(n.mkdir))
 	n.fillDisk(100<<20, servers...)
 	n.awaitCalls(NoSpace, n.home, n.away)
 	n.awaitStatus("word that saves fail", func(r *status.Report) bool {
 		return r.Mode == status.TwoSite && strings.HasPrefix(r.Summary, "Saves fail")
 	})
 	n.Step("delete them", eachFolder((*adapter.Client).Rmdir))
+}
+
+// mkdir makes a folder. A mount that lost changes in an earlier fault refuses their user's until an fsync has
+// reported that. Its worker is that user, and may not have heard yet.
+func (n *Injector) mkdir(c *adapter.Client, name string) error {
+	heard := c.LossesHeard.Load()
+	err := c.Mkdir(name)
+	if !c.WritesBehind || !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	n.Await("the report of a loss", func() error {
+		if c.LossesHeard.Load() == heard {
+			return err
+		}
+		return nil
+	})
+	return cmp.Or(n.err, c.Mkdir(name))
 }
 
 func siteDisksFail(n *Injector) {

@@ -47,6 +47,10 @@ func TestX960StoresKeepTheFilesOfAHistoryThatTheVotersHaveForgotten(t *testing.T
 		}
 		return nil
 	})
+	g.north = g.Client(gridtest.North)
+	for range 2 {
+		g.outlastTheSweep(gridtest.South)
+	}
 	for name, data := range since {
 		if !g.intactAt(gridtest.North, data) {
 			t.Errorf("%s has been deleted", name)

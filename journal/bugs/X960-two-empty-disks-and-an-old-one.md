@@ -10,4 +10,5 @@
 - **Left:** [X1000](X1000-old-disks-with-the-stores-away.md) and [X1001](X1001-no-store-heard-of-the-parting.md).
 - **Cost:** a small file on each store, written when the membership changes. After restarts together with an empty disk, writes resume up to 2 s later if a store hangs.
   A store that lies can then hold them up until it is stopped and the servers restarted. Three messages have a new field.
+  If the witness is the empty one and a sole site's servers have restarted, writes wait until they can reach the other site's.
 - **Tests:** `TestX960...` in `test`, `internal/testing/sim`, `internal/cluster/membership` and `internal/store`.

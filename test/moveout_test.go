@@ -81,6 +81,31 @@ func TestX1100AMountThatCannotSeeProcessesRefusesTheirUserOnce(t *testing.T) {
 	shell(t, south, "! rm single && ! rm run/sub/added && rm run/sub/same && rm single run/sub/added")
 }
 
+// What was only listed or described is read by its name later, and by then that may be another file's.
+func TestX1103AMoveOutOfACutOffMountKeepsWhatWasRenamedUnread(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	north, south := g.Mount(gridtest.North), g.Mount(gridtest.South)
+	shell(t, north, "mkdir -p run/out run/entered && for f in same log described out/f entered/f; do echo old > run/$f; done")
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	shell(t, north+"/run", `for f in log described out entered; do mv $f $f.1; done &&
+		mkdir out entered && for f in log described out/f entered/f; do echo new > $f; done`)
+	_, errRun := os.ReadDir(south + "/run")
+	_, errEntered := os.ReadDir(south + "/run/entered")
+	_, err := os.Lstat(south + "/run/described")
+	succeed(t, errors.Join(errRun, errEntered, err))
+	healUntilCurrent(t, g, south)
+
+	for _, name := range []string{"log.1", "described.1", "out.1/f", "entered.1/f"} {
+		if err := os.Remove(south + "/run/" + name); !errors.Is(err, unix.EIO) {
+			t.Errorf("removing %s: %v", name, err)
+		}
+	}
+	succeed(t, os.Remove(south+"/run/same"))
+}
+
 func TestX1102ACopyAndARemovalByTwoProcessesLoseNothing(t *testing.T) {
 	knownbug.Open(t, "X1102")
 	gridtest.Long(t)

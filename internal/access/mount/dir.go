@@ -100,7 +100,7 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 		out.AddDirEntry(fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR, Ino: cmp.Or(stream.node.parent.Load(), stream.node).ino})
 		stream.cursor.rewind()
 	}
-	var shown []uint64
+	var shown []*wire.Entry
 	err := stream.cursor.list(max(in.Offset, dots)-dots,
 		func(after []byte) ([]*wire.Entry, bool, error) {
 			reply, err := c.readDir(stream.node, &wire.ReadDir{After: after, Held: stream.grant})
@@ -110,7 +110,7 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 		},
 		func(e *wire.Entry) bool {
 			if stream.stale.Load() {
-				shown = append(shown, e.Attr.GetIno())
+				shown = append(shown, e)
 			}
 			return out.AddDirEntry(fuse.DirEntry{Name: string(e.Name), Mode: e.Attr.GetMode(), Ino: e.Attr.GetIno()})
 		})

@@ -69,13 +69,15 @@ type doubts struct {
 	overflowed bool
 
 	listed map[uint64]bool      // directories
+	shown  map[entryName]uint64 // the inode that a listing had there
 	given  map[entryName]uint64 // the inode that it found there
-	known  map[uint64]knowledge // of each inode that it has been shown
+	known  map[uint64]knowledge // of each inode
 }
 
 // knowledge is the zero value for an inode that was only listed.
 type knowledge struct {
 	flagged fileState // in which it was opened or described
+	opened  bool      // in that state, and so it may have been copied
 	current bool      // the reader has since opened or made it, with no flag
 }
 
@@ -91,7 +93,7 @@ func keep[K comparable, V any](m map[K]V, key K, value V) bool {
 // give notes a flagged answer about a name. A description does not replace an earlier answer, which may have been copied.
 func (d *doubts) give(at entryName, a *wire.Attr, opened bool) {
 	if before := d.known[a.Ino]; opened || before.flagged.ino == 0 {
-		d.overflowed = !keep(d.known, a.Ino, knowledge{flagged: stateOf(a)}) || d.overflowed
+		d.overflowed = !keep(d.known, a.Ino, knowledge{flagged: stateOf(a), opened: opened}) || d.overflowed
 	}
 	if opened || d.given[at] == 0 {
 		d.overflowed = !keep(d.given, at, a.Ino) || d.overflowed
@@ -99,6 +101,7 @@ func (d *doubts) give(at entryName, a *wire.Attr, opened bool) {
 }
 
 // hides reports whether a flagged answer may have kept a file from the reader. The way leads from it up to the root.
+// A file that was not opened is read by its path later, so all of that must be as it was shown.
 func (d *doubts) hides(file fileState, way []entryName) bool {
 	switch k := d.known[file.ino]; {
 	case k.current:
@@ -108,11 +111,14 @@ func (d *doubts) hides(file fileState, way []entryName) bool {
 	}
 	ino := file.ino
 	for _, at := range way {
-		if given, has := d.given[at]; has {
-			return given != ino
-		}
-		if _, known := d.known[ino]; known || d.listed[at.dir] {
-			return !known
+		given, has := d.given[at]
+		switch k := d.known[ino]; {
+		case has && given != ino:
+			return true
+		case k.current, k.opened:
+			return false
+		case !has && d.listed[at.dir] && d.shown[at] != ino:
+			return true
 		}
 		ino = at.dir
 	}
@@ -149,7 +155,7 @@ func (c *call) withDoubts(begin bool, f func(*doubts)) {
 	d := t.byReader[who]
 	if begin {
 		if d == nil {
-			d = &doubts{listed: map[uint64]bool{}, given: map[entryName]uint64{}, known: map[uint64]knowledge{}}
+			d = &doubts{listed: map[uint64]bool{}, shown: map[entryName]uint64{}, given: map[entryName]uint64{}, known: map[uint64]knowledge{}}
 			t.byReader[who] = d
 		}
 		d.last = now
@@ -165,11 +171,11 @@ func (c *call) noteAsksForFlag() {
 	c.withDoubts(true, func(d *doubts) { *d = doubts{last: d.last, asks: true} })
 }
 
-func (c *call) noteFlaggedListing(dir *node, shown []uint64) {
+func (c *call) noteFlaggedListing(dir *node, shown []*wire.Entry) {
 	c.withDoubts(true, func(d *doubts) {
 		d.overflowed = !keep(d.listed, dir.ino, true) || d.overflowed
-		for _, ino := range shown {
-			keep(d.known, ino, d.known[ino])
+		for _, e := range shown {
+			keep(d.shown, entryName{dir.ino, string(e.Name)}, e.Attr.GetIno())
 		}
 	})
 }

@@ -66,7 +66,7 @@ func TestX960TheStoresKeepWhatThreeOldDisksHaveForgotten(t *testing.T) {
 func TestX1000EmptyAndOldDisksElectNobodyWhileTheirStoresAreAway(t *testing.T) {
 	knownbug.Open(t, "X1000")
 	tell(t, func(s story) {
-		s.northgateForgets(southmereDies, Northgate)
+		s.northgateForgets(southmereIsCutOff, Northgate) // or Southmere's stores would have heard, and would object
 		s.KillStores(allStores[:storesPerSite]...)
 		s.referee.amnesia = true
 		s.Start(all...)

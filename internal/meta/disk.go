@@ -93,4 +93,4 @@ type watchedJournal struct {
 func (j watchedJournal) DiskStalled() bool { return j.disk.Stalled() }
 
 // Checkpointed implements replication.Journal.
-func (j watchedJournal) Checkpointed() uint64 { return j.Checkpoints.Newest() }
+func (j watchedJournal) Checkpointed() []uint64 { return j.Checkpoints.Ends() }

@@ -7,7 +7,7 @@ Its neighbour took those records as a `Tail` (X125). With no checkpoint, it woul
 
 **Cause.** X122's checkpoint is kept before commits are fetched, and here there were none to fetch.
 
-**Fix.** A server that has committed nothing since its newest checkpoint offers only the records up to that checkpoint.
+**Fix.** A server that has committed nothing since its newest checkpoint offers only the records up to that checkpoint. [X1003](X1003-a-second-checkpoint-let-missed-changes-pass.md) was what was left.
 
 **Tests.** `TestX250...`, in `internal/testing/sim` and `internal/meta/metadb`. The first shows that the records pass; the `EIO` itself was not reproduced.
 

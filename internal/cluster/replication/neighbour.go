@@ -68,8 +68,10 @@ func (r *Replica) offerTail(theirs *wire.Position) {
 	records := r.journal.Recent(prev.Seq+1, batchBytes)
 	// Those after a checkpoint may name contents that the site lacks. The neighbour keeps a
 	// checkpoint of its own only if it has commits to fetch, so until there are some they stay here.
-	if kept := r.journal.Checkpointed(); kept != 0 && kept >= r.journal.Committed() {
-		records = records[:min(uint64(len(records)), kept-min(kept, prev.Seq))]
+	for _, kept := range r.journal.Checkpointed() {
+		if kept != 0 && kept >= r.journal.Committed() {
+			records = records[:min(uint64(len(records)), kept-min(kept, prev.Seq))]
+		}
 	}
 	if len(records) > 0 {
 		r.send(r.ID.Neighbour(), &wire.PeerMessage{Tail: &wire.Tail{Prev: prev, Records: records}})

@@ -69,8 +69,8 @@ type Journal interface {
 	NearlyFull() bool
 	// DiskStalled says that the disk is keeping something waiting, records or not.
 	DiskStalled() bool
-	// Checkpointed returns the last record of the newest state that was kept before a catch-up, or zero.
-	Checkpointed() uint64
+	// Checkpointed returns the last record of each state that was kept before a catch-up.
+	Checkpointed() []uint64
 }
 
 // A Host does the rest of a replica's I/O.

@@ -88,9 +88,6 @@ func (c *Checkpoints) Oldest() uint64 {
 	return 0
 }
 
-// Newest is Oldest for the newest.
-func (c *Checkpoints) Newest() uint64 { return cmp.Or(c.Ends()...) }
-
 // Add durably keeps the keys as the Latest view shows them, until Drop. If it fails, it leaves a gap.
 // The history must not be changed meanwhile.
 func (c *Checkpoints) Add() error {

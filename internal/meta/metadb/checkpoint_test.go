@@ -142,10 +142,10 @@ func TestX250TheNewestCheckpointIsKnownAfterAPowerLoss(t *testing.T) {
 	}
 	_, last := l.Last()
 	for _, l := range []*DB{l, openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small)} {
-		if got := l.Checkpoints.Newest(); got != last {
-			t.Errorf("the newest ends at record %d, want %d", got, last)
+		if got := l.Checkpoints.Ends(); len(got) != 2 || got[0] != last || got[1] != last-1 {
+			t.Errorf("they end at records %d, want %d and the one before", got, last)
 		}
-		if l.Checkpoints.Drop(); l.Checkpoints.Newest() != 0 {
+		if l.Checkpoints.Drop(); len(l.Checkpoints.Ends()) != 0 {
 			t.Error("one that was dropped still counts")
 		}
 	}

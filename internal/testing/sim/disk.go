@@ -21,7 +21,7 @@ type disk struct {
 	first, synced, committed, retained uint64
 	whole                              bool
 
-	checkpointed uint64 // where the journal ended when it last began to catch up
+	checkpointed []uint64 // where the journal ended each time that it began to catch up
 
 	full, suspect bool // as its probe says
 }
@@ -67,7 +67,7 @@ func (d *disk) Retained() uint64         { return d.retained }
 func (d *disk) Whole() bool              { return d.whole }
 func (d *disk) NearlyFull() bool         { return d.full }
 func (d *disk) DiskStalled() bool        { return d.suspect }
-func (d *disk) Checkpointed() uint64     { return d.checkpointed }
+func (d *disk) Checkpointed() []uint64   { return d.checkpointed }
 func (d *disk) SetWhole() error          { d.whole = true; return nil }
 
 func (d *disk) Check(r *wire.Record) error { return kv.Changes(r.Changes).Check() }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
@@ -172,7 +173,7 @@ func (p *process) Send(to membership.ID, m *wire.PeerMessage) {
 func (p *process) step(m *wire.PeerMessage) {
 	if m.Append != nil {
 		if m.Append.LeftOut && !p.leftOut && p.disk.whole {
-			p.disk.checkpointed = p.disk.end()
+			p.disk.checkpointed = append(slices.Clip(p.disk.checkpointed), p.disk.end())
 		}
 		p.leftOut = m.Append.LeftOut
 	}

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -89,5 +91,35 @@ func TestX952FiveEmptyVotersWaitForTheStores(t *testing.T) {
 	}
 	if epoch := g.Status().Epoch; epoch != 0 {
 		t.Errorf("the voters are in epoch %d", epoch)
+	}
+}
+
+// Three voters are still on the last release, which has no guard against this. All else has been upgraded.
+func TestX1004TheLastReleasesVotersElectNobodyBesideThreeEmptyDisks(t *testing.T) {
+	knownbug.Open(t, "X1004")
+	g := gridtest.New(t)
+	_, g.Program = buildLastRelease(t)
+	g.Up("--mounts=0")
+	upgraded := []string{"northgate-meta2", "southmere-meta2"}
+	for _, store := range g.Config().Stores() {
+		upgraded = append(upgraded, store.Name)
+	}
+	succeed(t, g.Lab.Install(t.Context(), gridtest.Binary(t), upgraded...))
+	g.Terminate(upgraded...)
+	g.Start(upgraded...)
+	g.WaitHealthy()
+
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	succeed(t, g.Client(gridtest.North).WriteFile(t.Context(), "newer", noise(1<<20), 0o644))
+	g.Kill(northgatesVoters...)
+	g.Wipe(northgatesVoters...)
+	g.Start(append(northgatesVoters, gridtest.South)...)
+	south := g.Client(gridtest.South)
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		if south.Mkdir(t.Context(), "refused", 0o755) == nil {
+			_, err := south.ReadFile(t.Context(), "newer")
+			t.Fatalf("the stale site takes changes, and reading the newer file gives: %v", err)
+		}
 	}
 }

@@ -5,5 +5,12 @@
   or if none of the three disks is empty, since the stores are then not asked.
   Nor do they stop release 0.1.0's witness, on an old disk, from voting with a site that ran on. The newer files are kept once their stores return.
 - **Cause:** with those stores silent, all that the voters can see is the same as after a site's destruction and a restart, which must not need an operator.
-- **Left to try:** asking the stores after every power cut. One store could then keep the grid from starting. Waiting for silent stores would let a dead site do so.
+- **Tried, and not kept:**
+  - Waiting until a store at each site has answered. The test then passes. But after a power cut with one empty disk and one site's stores dead, real processes stayed
+    read-only until those stores were started, 15 s later, while the status said that writes would resume by themselves. Without it they had a primary, and offered `twinfs mode single-site`.
+    One new, empty store would also end the wait.
+  - Asking the stores though no disk is empty (in the simulation only). Three old disks then elect nobody, and a plain power cut still recovers. The test, whose stores are silent, still fails.
+    It was not run on real processes. Any one store that lies could then keep the grid from starting after a power cut.
+- **No whole fix:** by the cause above, whatever stops this case also stops a grid that restarts with a site's stores dead. Both attempts together would do so after every power cut.
+- **Left to try:** either attempt is a choice of safety over availability, and neither was shown to be wrong. The first needs the status to name the silent stores. Neither has had the whole-grid tests.
 - **Test:** `TestX1000...` in `internal/testing/sim`, expected to fail.

@@ -5,5 +5,10 @@
   The save's copies are then deleted as orphans. Not seen on real processes: the test takes the stores' knowledge away.
 - **Cause:** a save does not wait until its stores have the membership's milestone.
 - **Done:** stores send a heartbeat as soon as they hear that the mode has changed, which is when clients do. After a single server's drop it takes up to 1.3 s.
-- **Left to try:** a milestone in each receipt, which the primary would check. Saves would wait for the stores after each change of the membership.
+- **Tried, and not kept:** the primary held back a save's answer until the stores with its copies had shown the present milestone in a heartbeat.
+  - In the simulation, with stores that never learn it, 73 single-site saves were confirmed without this and none with it.
+  - On real processes, on a busy machine, the slowest save across a follower's orderly stop rose from 30-76 ms to 1.6-2.6 s (four stops each).
+  - It was not whole. A store shows a milestone before that is on its disk, and a store that is down was not waited for. One of release 0.1.0 shows none, so its saves would wait for ever.
+- **Left to try:** the same, with a heartbeat field for the milestone that is on disk, a heartbeat on demand, and no wait for 0.1.0's stores.
+  The test erases what the stores know after the save, so such a fix needs one that keeps them from learning it.
 - **Test:** `TestX1001...` in `internal/testing/sim`, expected to fail.

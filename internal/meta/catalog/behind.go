@@ -21,19 +21,16 @@ func (s *Store) canSpare(size uint64) bool {
 }
 
 // Missed reports whether a file was last saved without a site, which does not have all its
-// contents yet. Inline bytes are part of the state. A save that reached the site was not
-// missed, whatever has become of its copies there since.
+// contents yet. Inline bytes are part of the state. A file that has reached the site was not missed, whatever has
+// become of its copies there since: the site may have taken part in a rename or an fsync of it, which an older state would undo.
 func Missed(r kv.Reader, site int, ino uint64, c Contents) (bool, error) {
 	f := reading(peekingStores{r}).openContents(ino, c)
-	return !f.savedAt.Has(site) && !f.sites(Env{Sites: wire.BothSites}).Has(site), f.close()
+	return !f.savedAt.Has(site) && f.short.lacking[site] > 0 && !f.sites(Env{Sites: wire.BothSites}).Has(site), f.close()
 }
 
-// noteArrival comes before a flush that may complete a site's copy. The file is then not missed again, whatever
-// becomes of that copy: the site may have taken part in a rename or an fsync of it, which an older state would undo.
-func (f *file) noteArrival(env Env) {
-	for site := range 2 {
-		if env.Sites.Has(site) && f.short.lacking[site] == 0 {
-			f.savedAt |= wire.SiteSet(site)
-		}
+// noteReached comes before a site loses a copy, so that Missed does not take that for one which has yet to arrive.
+func (f *file) noteReached(site int) {
+	if f.short.lacking[site] == 0 {
+		f.savedAt |= wire.SiteSet(site)
 	}
 }

@@ -258,7 +258,6 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 		f.release(slices.DeleteFunc(f.uses, func(u use) bool { return u.id == b.ID }))
 		b.born = f.version
 		f.add(b, nil)
-		f.noteArrival(env)
 		f.flush()
 	}
 	return f.close()

@@ -39,7 +39,6 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt, answered Answered) 
 			}
 		}
 		if changed {
-			f.noteArrival(env)
 			f.flush()
 			mended += int(packBits(wasShort && f.shortAsOne().underReplicated == 0))
 		}
@@ -120,7 +119,6 @@ func Prove(tx kv.Txn, env Env, readings []Reading) error {
 				b.Copies[i].Damaged, b.Copies[i].Unproven = !sound, false
 				f.tidy(env, b, NoAnswers)
 			})
-			f.noteArrival(env)
 			f.flush()
 		}
 	}
@@ -252,6 +250,7 @@ func (k *txnContext) markDamaged(name BlobName, store uint32, serial uint64) {
 		return
 	}
 	if i := b.find(store, serial); i >= 0 && (!b.Copies[i].Damaged || b.Copies[i].Unproven) {
+		f.noteReached(b.Copies[i].Site)
 		f.change(b, func() { b.Copies[i].Damaged, b.Copies[i].Unproven = true, false })
 		f.flush()
 	}

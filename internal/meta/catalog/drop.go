@@ -111,7 +111,7 @@ func NextRelease(r kv.Reader, span Span) (place uint64) {
 }
 
 // Release carries out a deferred release. What lies below its pages joins the queue.
-func Release(tx kv.Txn, env Env, place uint64) error {
+func Release(tx kv.Txn, place uint64) error {
 	var r release
 	k, key := writing(tx), queueKey(releases, place)
 	if !k.load(key, func(d *decoder) { r = d.release() }) {
@@ -137,7 +137,6 @@ func Release(tx kv.Txn, env Env, place uint64) error {
 		if r.isSweep() && !f.sweep() {
 			f.deferSweep()
 		}
-		f.noteArrival(env)
 		f.flush()
 	}
 	return k.close()

@@ -50,7 +50,7 @@ func TestACutOfAnySizeReadsAFewPagesWhetherOrNotItIsRefused(t *testing.T) {
 			for place := NextRelease(w.keys, everything); place != 0; place = NextRelease(w.keys, everything) {
 				reads = &meter{Reader: w.keys}
 				tx = kv.NewDraft(reads)
-				if w.must(Release(tx, w.env, place)); reads.keys > 2*releasePages {
+				if w.must(Release(tx, place)); reads.keys > 2*releasePages {
 					t.Fatalf("one step read %d keys", reads.keys)
 				}
 				w.must(w.keys.Apply(tx.Changes()))

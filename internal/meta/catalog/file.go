@@ -8,7 +8,7 @@ import (
 // head is the value of a file's own key. A file that was written once has no other.
 type head struct {
 	version uint64     // of its layout; at least the number of the record that last saved it
-	savedAt wire.Sites // the sites that its last save was meant for, or has since reached
+	savedAt wire.Sites // the sites that its last save was meant for, and see noteReached
 	blobs   uint64
 	churn   uint64   // blobs added since compaction last looked at it
 	review  uint64   // its place in the queue of fragmented files, or zero

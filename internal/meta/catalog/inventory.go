@@ -180,6 +180,7 @@ func (k *txnContext) forget(s *Store, serial uint64) {
 	}
 	f, b, i := k.openCopy(s, e)
 	if b != nil {
+		f.noteReached(s.Site)
 		if s.GivenUp() {
 			f.noteFormer(b, b.Copies[i])
 		}

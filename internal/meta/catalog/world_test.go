@@ -335,7 +335,7 @@ func (w *world) prove() {
 
 func (w *world) release() {
 	for place := NextRelease(w.keys, everything); place != 0; place = NextRelease(w.keys, everything) {
-		w.update(func(tx kv.Txn) error { return Release(tx, w.env, place) })
+		w.update(func(tx kv.Txn) error { return Release(tx, place) })
 	}
 }
 

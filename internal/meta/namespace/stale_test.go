@@ -424,3 +424,25 @@ func TestX1097AFileThatHasReachedASiteIsNotMissedAgainWhenItsCopyIsInDoubt(t *te
 	})
 	equal(t, "the size", g.ask(g.client, lookupOf("d/f")).Attr.GetSize(), 7)
 }
+
+func TestX1161AFileThatLacksNothingAfterAnAbsenceIsNotMissedWhenItsCopyIsLost(t *testing.T) {
+	g := newReturning(t)
+	g.put("new", 9)
+	file, blob := g.ref("new"), g.lastBlob
+	g.leave()
+	g.ok(&wire.Save{File: file, Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE, Offset: 7}}})
+	g.put("still owed", 9)
+	g.rejoin()
+	g.ok(g.renameOf("new", "d/f"))
+	south := g.stores[1][0]
+	g.update(func(tx kv.Txn) error {
+		name := catalog.BlobName{Ino: file.Ino, ID: catalog.BlobID{Session: g.session, Number: blob}}
+		for serial := blob; serial < blob+4; serial++ { // one is its copy's
+			if err := catalog.MarkDamaged(tx, name, &wire.Copy{Store: south.ID, Serial: south.Began() | serial}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	equal(t, "the size", g.ask(g.client, lookupOf("d/f")).Attr.GetSize(), 7)
+}

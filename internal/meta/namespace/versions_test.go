@@ -27,7 +27,7 @@ func (g *grid) expireHistory() {
 	}
 	everything := catalog.Span{Through: 1 << 62}
 	for place := catalog.NextRelease(g.keys, everything); place != 0; place = catalog.NextRelease(g.keys, everything) {
-		g.update(func(tx kv.Txn) error { return catalog.Release(tx, g.env, place) })
+		g.update(func(tx kv.Txn) error { return catalog.Release(tx, place) })
 	}
 }
 

@@ -174,7 +174,7 @@ func (r *Repairer) release(ctx context.Context) {
 		})
 		if err == nil && next != 0 {
 			last = next
-			err = r.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) error { return catalog.Release(tx, env, next) })
+			err = r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.Release(tx, next) })
 		}
 		r.note(ctx, "releasing blobs", err)
 		if err == nil {

@@ -103,6 +103,21 @@ func TestX979AKilledClientsRenameLeavesALaterSaveAtItsPath(t *testing.T) {
 	}
 }
 
+func TestX1060AKilledClientsMoveLeavesAPathWithDotDotWhole(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	from, to := strings.Repeat("f", 250), strings.Repeat("t", 250)
+	g := gridtest.Start(t, "--mounts=0", "--stores=2")
+	succeed(t, os.Mkdir(g.AddMount(gridtest.North)+"/"+from, 0o755))
+	path := g.AddMount(gridtest.North) + "/" + from + "/../saved"
+	if !leaveARenameOnItsWay(t, g, from, to, func() { succeed(t, os.WriteFile(path, []byte("later"), 0o644)) }) {
+		return
+	}
+	if data, err := os.ReadFile(path); string(data) != "later" {
+		t.Errorf("the path of a confirmed save has %q (%v)", data, err)
+	}
+}
+
 // keepDelegated goes on working in a directory, so that a mount which writes behind has no other kind of change to make there.
 func keepDelegated(dir string, wanted bool) (stop func()) {
 	if !wanted {

@@ -12,6 +12,7 @@ import (
 // followedLinks keeps the symbolic links that each user has read, until a change has told the primary of them.
 // A dead client's late change to such a link then cannot take the path from under a save. One report is enough,
 // since a change to the link that is made after it is from a client that was alive when the link was read.
+// Directories that it has looked up are kept in the same way.
 // See journal/bugs/X979-a-late-change-above-a-save.md.
 type followedLinks struct {
 	mu     sync.Mutex

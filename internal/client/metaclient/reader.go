@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
@@ -43,6 +44,9 @@ func (r *reader) read(ctx context.Context, req *wire.Request, current bool) (*wi
 		return nil, err
 	}
 	reply, err := r.query(ctx, req, current, r.cache != nil)
+	if found := reply.GetAttr(); req.GetLookup() != nil && found.GetMode()&syscall.S_IFMT == syscall.S_IFDIR {
+		r.followed.note(req.Caller, found.Ino, time.Now()) // a path may leave it again by "..", which the kernel tells nobody
+	}
 	if missed != nil && errors.Is(err, wire.NotFound) && !reply.GetStale() {
 		missed()
 	}

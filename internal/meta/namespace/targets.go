@@ -84,7 +84,7 @@ func namesSymlink(r kv.Reader, entry []byte) bool {
 	return err == nil && kind == typeSymlink
 }
 
-// followed returns the targets for the symbolic links that a client names, and the directories that they are in.
+// followed returns the targets for the symbolic links that a client names, the directories that they are in, and those that it names.
 // A false word only costs whoever changes them a round trip.
 func (c *call) followed(inos []uint64) (targets []Target, dirs []uint64) {
 	if len(inos) > wire.MaxFollowed || slices.Contains(inos, 0) {
@@ -92,6 +92,8 @@ func (c *call) followed(inos []uint64) (targets []Target, dirs []uint64) {
 	}
 	for _, ino := range inos {
 		switch link, err := loadInode(c.r, ino); {
+		case err == nil && link.isDir():
+			dirs = append(dirs, ino)
 		case err != nil || link.kind() != typeSymlink:
 		case link.links > 1:
 			targets = append(targets, untoldPath)

@@ -75,11 +75,19 @@ func TestX979AdministratorsChangesShareATarget(t *testing.T) {
 }
 
 func TestX1060AMoveAndASaveWhosePathLeftItByDotDotShareATarget(t *testing.T) {
-	knownbug.Open(t, "X1060")
 	c := newGrid(t).root
 	c.create("d", typeDir|0o755)
 	c.write("f", "first")
-	c.stat("d")
-	saved := c.targetsOf(c.appendOf(c.ref("f"), nil, "later")) // as its client sends it, for d/../f
+	saved := c.targetsOf(c.appendOf(c.ref("f"), nil, "later"), c.ref("d").Ino) // as its client sends it, for d/../f
 	wantOvertaken(t, c.targetsOf(c.renameOf("d", "old")), saved)
+}
+
+func TestX1141AMoveOfAWorkingDirectoryAndASaveAboveItShareATarget(t *testing.T) {
+	knownbug.Open(t, "X1141")
+	c := newGrid(t).root
+	c.create("d", typeDir|0o755)
+	c.create("old", typeDir|0o755)
+	c.write("f", "first")
+	saved := c.targetsOf(c.appendOf(c.ref("f"), nil, "later")) // as its client sends it, for ../f in d
+	wantOvertaken(t, c.targetsOf(c.renameOf("d", "old/d")), saved)
 }

@@ -621,7 +621,7 @@ type Request struct {
 	Provisional bool       `protobuf:"varint,103,opt,name=provisional,proto3" json:"provisional,omitempty"`                    // for a change: the client can use a provisional reply
 	IgnoreHolds bool       `protobuf:"varint,101,opt,name=ignore_holds,json=ignoreHolds,proto3" json:"ignore_holds,omitempty"` // for a read: the reply is flagged as stale, and never Held
 	Delegated   *Delegated `protobuf:"bytes,160,opt,name=delegated,proto3" json:"delegated,omitempty"`
-	// For a change: the symbolic links that its caller has lately read, and no change has reported. Its path may have
+	// For a change: the symbolic links and directories that its caller has lately passed, and no change has reported. Its path may have
 	// led through them. Zero stands for more than MaxFollowed.
 	Followed []uint64 `protobuf:"varint,279,rep,packed,name=followed,proto3" json:"followed,omitempty"`
 	// Types that are valid to be assigned to Op:

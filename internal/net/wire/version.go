@@ -22,7 +22,7 @@ import "time"
 //   - A voter says when it is saving its log, and a cut-off server offers its records to its neighbour.
 //     One key ends all sessions.
 //   - The primary can ask for an echo at once (Replies.echo_wanted). An older client sends it with its next ping.
-//   - A change names the symbolic links that its caller has followed (Request.followed). An older client names none.
+//   - A change names the symbolic links and directories that its caller has followed (Request.followed). An older client names none.
 //   - The witness says which commit it has saved (Gossip.witnessed), and a sole site waits for that.
 //   - A voter whose disk was empty notes that on it, until a promotion that it was excused for has come (MembershipLog.blank).
 //   - A history that was set aside says if it is from a conflict (Diverged.ambiguous).

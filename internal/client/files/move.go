@@ -63,6 +63,19 @@ func (up *uploader) move(ctx context.Context, u *upload, source *writeBuffer, t 
 	return result, sites
 }
 
+// movedFrom reports whether u is what followStores has made of another upload.
+func (u *upload) movedFrom(old *upload) bool { return u != nil && u != old && u.done == old.done }
+
+// latest returns a finished upload of the buffer's as it now is, after any moves.
+func (buf *writeBuffer) latest(u *upload) *upload {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.upload.movedFrom(u) {
+		return buf.upload
+	}
+	return u
+}
+
 func (buf *writeBuffer) isEvicting() bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()

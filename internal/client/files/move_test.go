@@ -16,7 +16,40 @@ func TestX1121AnUnsavedUploadOutlastsTheRemovalOfItsStores(t *testing.T) {
 	h, want := g.create(t, writer, nil), noise(1, 3<<20)
 	check(t, h.WriteAt(ctx, want, 0))
 	check(t, h.emptySpool(ctx))
-	copies := h.last.buffers[0].stored(ctx).Copies
+	removeStoresOf(t, operator, h.last.buffers[0])
+	check(t, h.Flush(ctx))
+	wantSaved(t, g.engine(t), h, want)
+}
+
+// The save waits for its second upload while the stores of the first are removed.
+func TestX1123ASaveThatIsWaitingFollowsAMovedUpload(t *testing.T) {
+	g := startGrid(t)
+	ctx, writer := t.Context(), g.engine(t)
+	h, want := g.create(t, writer, nil), noise(1, 3<<20)
+	check(t, h.WriteAt(ctx, want, 0))
+	check(t, h.emptySpool(ctx))
+	check(t, h.WriteAt(ctx, []byte("tail"), int64(len(want))))
+	first, tail := h.last.buffers[0], h.last.buffers[1]
+
+	// A slow upload of the tail: it has its outcome only once the stores have gone.
+	slow := &upload{ino: h.vnode.ino, cancel: func() {}, done: make(chan struct{})}
+	tail.mu.Lock()
+	tail.upload = slow
+	tail.mu.Unlock()
+	saved := make(chan error, 1)
+	go func() { saved <- h.Flush(ctx) }()
+
+	removeStoresOf(t, g.engine(t), first)
+	slow.err = writer.uploads.send(ctx, slow, tail, target{ino: slow.ino, access: h.access, user: h.user()}, nil)
+	close(slow.done)
+	check(t, <-saved)
+	wantSaved(t, g.engine(t), h, append(want, "tail"...))
+}
+
+// removeStoresOf drains and removes each store that has a copy of a freed buffer.
+func removeStoresOf(t *testing.T, operator *Engine, buf *writeBuffer) {
+	ctx := t.Context()
+	copies := buf.stored(ctx).Copies
 
 	stores, err := operator.Stores(ctx)
 	check(t, err)
@@ -34,10 +67,8 @@ func TestX1121AnUnsavedUploadOutlastsTheRemovalOfItsStores(t *testing.T) {
 			err = change(wire.ChangeStore_REMOVE)
 		}
 		check(t, err)
-		if slices.ContainsFunc(h.last.buffers[0].stored(ctx).Copies, c.EqualVT) {
+		if slices.ContainsFunc(buf.stored(ctx).Copies, c.EqualVT) {
 			t.Errorf("%s was removed with a copy of the upload", name)
 		}
 	}
-	check(t, h.Flush(ctx))
-	wantSaved(t, g.engine(t), h, want)
 }

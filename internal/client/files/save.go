@@ -368,6 +368,9 @@ func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session) 
 			return nil, wire.SessionExpired
 		}
 	}
+	for i, buf := range s.buffers { // the first may have been moved during the wait for the last
+		uploads[i] = buf.latest(uploads[i])
+	}
 	return uploads, nil
 }
 

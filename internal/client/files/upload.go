@@ -77,11 +77,14 @@ func (up *uploader) uploadEarly(buf *writeBuffer, t target) {
 	}
 }
 
-// topUp replaces a finished upload with one that has the copies now required.
+// topUp replaces a finished upload with one that has the copies now required. One that has been moved
+// meanwhile is left for the next round to try, since its old stores may be gone.
 func (up *uploader) topUp(buf *writeBuffer, t target, have *upload) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	up.startUpload(buf, t, &upload{}, have)
+	if !buf.upload.movedFrom(have) {
+		up.startUpload(buf, t, &upload{}, have)
+	}
 }
 
 // uploadBesideSave begins to upload a buffer that has just been offered, without its bytes.

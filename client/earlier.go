@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -167,6 +168,12 @@ func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name
 			return wire.Errorf(wire.Exists, "what has the name now would not be kept; move that away first")
 		}
 	}
+	if version != 0 { // going back to the trash would change its name there
+		_, err := d.client.changeVersion(ctx, &wire.VersionChange{File: file.Ref(), Version: version, OnlyCheck: true})
+		if err != nil && !errors.Is(err, wire.NotFound) { // which is all that an older server says of a deleted file
+			return err
+		}
+	}
 	interim := history.AsideName(name, file.Ino)
 	reply, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: file.Ino, Dir: d.ref, Name: []byte(interim)})
 	if err != nil {
@@ -177,6 +184,7 @@ func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name
 		_, err = d.client.do(ctx, &wire.Request{Op: &wire.Request_Rename{Rename: rename}})
 	}
 	if err != nil {
+		err = fmt.Errorf("%w; the deleted file is now called %s", err, interim)
 		return errors.Join(err, d.remove(ctx, interim, reply.Attr.Mode&syscall.S_IFMT == syscall.S_IFDIR))
 	}
 	return nil

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -293,5 +294,52 @@ func TestX1080ARestoreThatFailsLeavesTheNameAsItWas(t *testing.T) {
 		if size := shell(t, p, "wc -c < .twinfs-versions/"+wanted); size != "33999" {
 			t.Errorf("%s now has %s bytes", wanted, size)
 		}
+	}
+}
+
+func TestX1124ARestoreThatIsRefusedLeavesTheTrashAsItWas(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	p := g.Mount(gridtest.North) + "/p"
+	succeed(t, os.Mkdir(p, 0o755))
+	g.Run("versions", "on", "/p", "--keep", "1h")
+	f, err := os.Create(p + "/f")
+	succeed(t, err)
+	for i := range int64(17_000) { // too many pieces to be put back at once
+		_, err := f.WriteAt([]byte("x"), i*2)
+		succeed(t, err)
+	}
+	succeed(t, f.Close())
+	wanted := shell(t, p, "echo last > f; rm f; cd .twinfs-versions; ls -S f@* | head -1")
+	if err := g.Client(gridtest.North).RestoreEarlier(t.Context(), "p/"+wanted); err == nil || !strings.Contains(err.Error(), "too many pieces") {
+		t.Fatalf("restoring %s: %v", wanted, err)
+	}
+	g.Run("trash", "restore", "/p/f")
+	if got := shell(t, p, "cat f"); got != "last" {
+		t.Errorf("the file has %.20q", got)
+	}
+}
+
+func TestX1125ARestoreThatCannotTakeTheNameLeavesTheTrashAsItWas(t *testing.T) {
+	knownbug.Open(t, "X1125")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	shell(t, g.Mount(gridtest.North), "mkdir -m 1777 p")
+	g.Run("versions", "on", "/p", "--keep", "1h")
+	g.Run("user", "add", "ada")
+	g.Run("credential", "issue", "user/ada")
+	ctx, ada := t.Context(), g.ClientOf("user/ada", gridtest.North)
+	succeed(t, ada.WriteFile(ctx, "/p/f", []byte("hers"), 0o644))
+	succeed(t, ada.Remove(ctx, "/p/f"))
+	versions, err := ada.EarlierVersions(ctx, "/p/f")
+	succeed(t, err)
+	succeed(t, g.Client(gridtest.North).WriteFile(ctx, "/p/f", []byte("another's"), 0o644))
+	if err := ada.RestoreEarlier(ctx, "/p/"+versions[0].Label); err == nil {
+		t.Fatal("another's file was replaced in a sticky directory")
+	}
+	if trash := g.Run("trash", "list", "/p"); strings.Contains(trash, "aside") {
+		t.Errorf("the trash has:\n%s", trash)
 	}
 }

@@ -416,6 +416,8 @@ func (c *call) versionChange(op *wire.VersionChange) (result, error) {
 		return result{}, err
 	case n.kind() != typeFile:
 		return result{}, wire.Errorf(wire.Invalid, "only a regular file has versions")
+	case op.OnlyCheck:
+		return result{}, c.checkRevert(n, op.Version)
 	case !op.Discard:
 		return result{n, showAttr | showLayout, mayRead}, c.revert(n, op.Version)
 	case !c.owns(n):
@@ -424,6 +426,29 @@ func (c *call) versionChange(op *wire.VersionChange) (result, error) {
 		return result{}, errNoVersion
 	}
 	return result{}, n.discardVersions(c.tx)
+}
+
+func (c *call) mayRevert(n *inode) error {
+	switch {
+	case !c.permits(n, mayRead) || !c.owns(n) && !c.permits(n, mayWrite):
+		return wire.AccessDenied
+	case !c.owns(n) && n.kept.count >= maxVersionsForOthers:
+		return wire.Errorf(wire.OverLimit, "the file has so many versions that only its owner may restore one; copy it instead")
+	}
+	return nil
+}
+
+// checkRevert returns why revert would refuse a version even once the file had a name. It does not weigh quotas.
+func (c *call) checkRevert(n *inode, until int64) error {
+	_, err := c.readableVersion(n, until, 0)
+	if err := cmp.Or(err, c.mayRevert(n)); err != nil {
+		return err
+	}
+	short, err := catalog.VersionShortfalls(c.r, n.ino, uint64(until), c.env.Sites, 1)
+	if len(short) > 0 && err == nil {
+		return wire.Errorf(wire.NeedsRepair, "that version is short of a copy")
+	}
+	return err
 }
 
 // revert puts back a version, or with zero the empty file that was made. Unlike other writes it
@@ -437,15 +462,11 @@ func (c *call) revert(n *inode, until int64) (err error) {
 	if until != 0 {
 		v, err = c.readableVersion(n, until, 0)
 	}
-	switch {
-	case err != nil:
+	if err := cmp.Or(err, c.mayRevert(n)); err != nil {
 		return err
-	case !c.permits(n, mayRead) || !c.owns(n) && !c.permits(n, mayWrite):
-		return wire.AccessDenied
-	case n.links == 0:
+	}
+	if n.links == 0 {
 		return wire.Errorf(wire.NotFound, "the file has been deleted; take it out of the trash first")
-	case !c.owns(n) && n.kept.count >= maxVersionsForOthers:
-		return wire.Errorf(wire.OverLimit, "the file has so many versions that only its owner may restore one; copy it instead")
 	}
 	// What is replaced is always kept: in the version's own project, if the file's keeps none.
 	project := cmp.Or(k.project, v.project)

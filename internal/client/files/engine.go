@@ -89,6 +89,8 @@ type Engine struct {
 	limits limits
 	stores storelist.Copy
 	losses lossTable
+	// unawaited has the dirty sets whose saves go on without their callers, each with its caller's uid.
+	unawaited sync.Map
 
 	rootIsOpen bool
 

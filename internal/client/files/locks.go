@@ -172,7 +172,7 @@ func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 		}
 		return err
 	}
-	if err := h.vnode.publish(ctx); err != nil {
+	if err := h.publish(ctx); err != nil {
 		return err
 	}
 	return cmp.Or(h.takeLock(ctx, r, held), h.unpublished(held))
@@ -389,7 +389,7 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 		defer e.vnodes.release(v)
 		var saveErr error
 		if saveFirst {
-			saveErr = v.publish(e.workers.ctx)
+			saveErr = h.publish(e.workers.ctx)
 		} else {
 			v.awaitSaving(e.workers.ctx)
 		}

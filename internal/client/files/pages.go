@@ -41,6 +41,7 @@ type mappings struct {
 	scratch    func() (spool.File, error) // for twins
 	dirtyPages atomic.Int64               // bytes that have yet to be merged
 	heldReads  atomic.Int64               // that are waiting for a lease
+	unmerged   sync.Map                   // the Pages that have stores to save, each with its writer's vnode
 }
 
 // Pages saves what programs store through shared mappings of one file.
@@ -273,38 +274,16 @@ func (p *Pages) clearDirty() {
 	p.pending.Store(false)
 }
 
-// setWriter keeps the Pages listed in their writer's vnode. The caller holds p.mu.
+// setWriter keeps the Pages listed for as long as they have stores to save. The caller holds p.mu.
 func (p *Pages) setWriter(h *Handle) {
-	if h == p.writer {
-		return
-	}
-	if h != nil {
-		h.vnode.mu.Lock()
-		h.vnode.unmerged = append(h.vnode.unmerged, p)
-		h.vnode.mu.Unlock()
-	}
-	if p.writer != nil {
-		v := p.writer.vnode
-		v.mu.Lock()
-		i := slices.Index(v.unmerged, p)
-		v.unmerged = slices.Delete(v.unmerged, i, i+1)
-		v.mu.Unlock()
+	switch {
+	case h == p.writer:
+	case h == nil:
+		p.unmerged.Delete(p)
+	default:
+		p.unmerged.Store(p, h.vnode)
 	}
 	p.writer = h
-}
-
-// publish saves all that must be saved before a lock lets others in. The stores of mappings are
-// merged in vnodes of their own, and that may go on after the program that made them has died.
-func (v *vnode) publish(ctx context.Context) error {
-	v.mu.Lock()
-	unmerged := slices.Clone(v.unmerged)
-	v.mu.Unlock()
-	for _, p := range unmerged {
-		if err := p.Settle(ctx); err != nil {
-			return err
-		}
-	}
-	return v.sync(ctx)
 }
 
 // Save saves all that has been written back. It must come before anything else that reads

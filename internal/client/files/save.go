@@ -38,6 +38,7 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 	v.mu.Unlock()
 	if err == nil {
 		err = d.outcome(ctx)
+		h.noteUnawaited(d)
 	}
 	if deferred != nil {
 		_, made := deferred.Wait(ctx)

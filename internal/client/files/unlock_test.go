@@ -44,3 +44,39 @@ func TestX1120ALockOutlastsTheSaveOfAKilledProgramsStores(t *testing.T) {
 		})
 	}
 }
+
+func TestX1126ALockOutlastsAKilledProgramsSavesOfOtherFiles(t *testing.T) {
+	g := startGrid(t)
+	killed, kill := context.WithCancel(t.Context())
+	kill()
+	for _, via := range []string{"mapping", "write"} {
+		t.Run(via, func(t *testing.T) {
+			ctx, e, other := t.Context(), g.engine(t), g.engine(t)
+			lock, data := g.create(t, e, nil), g.create(t, e, []byte("old"))
+			next := reopen(t, other, lock, readWrite)
+			check(t, lock.Lock(ctx, LockRequest{Lock: exclusiveLock()}))
+			resume := data.vnode.writing.Unlock
+			if via == "mapping" { // the lock's descriptor is closed first, so nobody has asked for a save
+				pages := data.NewPages(func(ranges.Range) {})
+				defer pages.Close()
+				_, err := pages.Read(ctx, data, make([]byte, pageSize), 0)
+				check(t, err)
+				check(t, pages.WriteBack(ctx, data, []byte("new"), 0))
+				pages.mu.Lock()
+				resume = pages.mu.Unlock
+			} else {
+				check(t, data.WriteAt(ctx, []byte("new"), 0))
+				data.vnode.writing.Lock()
+				_ = data.Flush(killed)
+			}
+			_ = lock.Unlock(killed, exclusiveLock().Owner, false)
+			time.Sleep(300 * time.Millisecond)
+			early := next.Lock(ctx, LockRequest{Lock: exclusiveLock()})
+			resume()
+			wantKind(t, early, wire.Locked)
+
+			check(t, next.Lock(ctx, LockRequest{Lock: exclusiveLock(), Wait: true}))
+			wantSaved(t, other, data, []byte("new"))
+		})
+	}
+}

@@ -34,7 +34,6 @@ type vnode struct {
 	writers   []*Handle
 	users     []user
 	locks     lockTable
-	unmerged  []*Pages // those with stores that have been written back, and are not yet saved
 
 	onlyWrites bool // it is private, and its handle reads nothing of the base
 

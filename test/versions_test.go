@@ -330,7 +330,7 @@ func TestX1125ARestoreThatCannotTakeTheNameLeavesTheTrashAsItWas(t *testing.T) {
 	g.Run("versions", "on", "/p", "--keep", "1h")
 	g.Run("user", "add", "ada")
 	g.Run("credential", "issue", "user/ada")
-	ctx, ada := t.Context(), g.ClientOf("user/ada", gridtest.North)
+	ctx, ada := t.Context(), g.ClientOf("ada", gridtest.North)
 	succeed(t, ada.WriteFile(ctx, "/p/f", []byte("hers"), 0o644))
 	succeed(t, ada.Remove(ctx, "/p/f"))
 	versions, err := ada.EarlierVersions(ctx, "/p/f")

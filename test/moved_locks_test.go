@@ -48,6 +48,28 @@ func TestX1084ADirectoryStaysLockedWhenAnotherMachineMovesIt(t *testing.T) {
 	}
 }
 
+func TestX1104AMovedAndLockedDirectoryCanBeEnteredAndListed(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	here, there := g.Mount(gridtest.North), g.Mount(gridtest.South)
+	shell(t, here, "mkdir -p done run/itself run/above/out")
+	for moved, locked := range map[string]string{"itself": "itself", "above": "above/out"} {
+		succeed(t, lockDir(t, unix.AT_FDCWD, here+"/run/"+locked))
+		succeed(t, os.Rename(there+"/run/"+moved, there+"/done/"+moved))
+		shell(t, here, "cd done/"+locked+" && ls && find . && /bin/pwd -P | grep /done/ && ! flock -n . true")
+	}
+}
+
+func TestX1108AJobCanListItsMovedDirectoryWhileAnotherHasItLocked(t *testing.T) {
+	knownbug.Open(t, "X1108")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	here, there := g.Mount(gridtest.North), g.Mount(gridtest.South)
+	shell(t, here, "mkdir -p done run/job && cd run/job && mv "+there+"/run/job "+there+"/done && flock -s "+here+"/done/job ls")
+}
+
 func TestX1086AMovedDirectoryThatWasOpenedTwiceIsNotLockedTwice(t *testing.T) {
 	knownbug.Open(t, "X1086")
 	gridtest.Long(t)

@@ -106,6 +106,33 @@ func TestX1103AMoveOutOfACutOffMountKeepsWhatWasRenamedUnread(t *testing.T) {
 	succeed(t, os.Remove(south+"/run/same"))
 }
 
+// listedWhileCutOff returns a mount's directory, which the test's own process has listed flagged.
+func listedWhileCutOff(t *testing.T) (dir string) {
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	south := g.Mount(gridtest.South)
+	cutOffAfterChanges(t, g)
+	_, err := os.ReadDir(south + "/run")
+	succeed(t, err)
+	healUntilCurrent(t, g, south)
+	return south + "/run"
+}
+
+func TestX1106AProgramMayRemoveTheFileThatItMadeWithMknod(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	own := listedWhileCutOff(t) + "/own"
+	succeed(t, errors.Join(unix.Mknod(own, unix.S_IFREG|0o644, 0), os.Remove(own)))
+}
+
+func TestX1107AProgramMayRemoveAFileThatWasMadeAfterTheCut(t *testing.T) {
+	knownbug.Open(t, "X1107")
+	gridtest.Long(t)
+	t.Parallel()
+	dir := listedWhileCutOff(t)
+	shell(t, dir, "echo later > job")
+	succeed(t, os.Remove(dir+"/job"))
+}
+
 func TestX1102ACopyAndARemovalByTwoProcessesLoseNothing(t *testing.T) {
 	knownbug.Open(t, "X1102")
 	gridtest.Long(t)

@@ -64,6 +64,9 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 		}
 	}
 	n := fs.fillEntry(out, dir, name, attr, false)
+	if !opens { // or else the OPEN notes it
+		c.noteCurrent(n.ino)
+	}
 	if made.call.number != unix.SYS_MKNODAT { // whose thread must not get a maker's rights in a later open
 		made.answered = time.Now()
 		n.made.Store(made)

@@ -82,6 +82,7 @@ func (c *call) rememberFound(now sighting, a *wire.Attr, stale bool) *node {
 	if first.ino == a.Ino && c.mayBeRenaming(first, now) && (stale || !c.hasBothNames(first, a)) {
 		avoided = first.node
 	}
+	c.preferLockedNode(place{now.dir.id, now.name}, a)
 	n := c.fs.rememberApart(avoided, now.dir, now.name, a, stale)
 	now.node, now.ino, now.ctime = n.id, a.Ino, a.Ctime
 	c.fs.sightings.add(c, now)

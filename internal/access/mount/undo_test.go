@@ -1,6 +1,10 @@
 package mount
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
 
 func TestX620AStatDoesNotEndTheSuspicionOfATruncation(t *testing.T) {
 	f := &openFile{node: &node{}}
@@ -85,6 +89,21 @@ func TestX983NoSizeThatTheKernelMayHaveIsCleared(t *testing.T) {
 		k.toldLocked(100)
 		if c.then(&k); !k.mayUndoTo(c.size) {
 			t.Errorf("%s: a truncation to %d passes for real", name, c.size)
+		}
+	}
+}
+
+func TestX983TheAnswerToAQuestionAboutCapabilitiesClearsNoSize(t *testing.T) {
+	fs := &fileSystem{}
+	n := &node{id: 2, ino: 2}
+	fs.nodes.shard(n.id).nodes = map[uint64]*node{n.id: n}
+	n.open.add(&openFile{node: n})
+	n.cache.toldLocked(100)
+	n.cache.toldLocked(200)
+	for _, room := range []int{0, capabilityLength} { // as for a program that asks for the length
+		fs.GetXAttr(nil, &fuse.InHeader{NodeId: n.id}, capabilityXattr, make([]byte, room))
+		if !n.cache.mayUndoTo(100) || !n.cache.likelyUndoesTo(100) {
+			t.Errorf("after a question with room for %d bytes, a truncation that is on its way passes for real", room)
 		}
 	}
 }

@@ -2,6 +2,7 @@
 
 - **Found by** the fixer of [X820](X820-a-second-node-for-a-fifo.md), as what that leaves.
 - **Shows:** in X820's case, a descriptor that is opened with `O_PATH` gives `ESTALE` to `fstat`, and to an open through `/proc`. That open used to succeed, and share no bytes.
+  For unseen callers, `lchmod` and a bind mount of the FIFO give `ESTALE` too, and an open of the socket with `O_NOFOLLOW` gives `ELOOP`.
   By reading, `statx` with `AT_STATX_DONT_SYNC` shows the stand-in's kind, and an `inotify` watch hears nothing, as on any second node.
 - **Cause:** these send only the look-up, as a rename does.
 - **Why it is open:** the mount must answer before it can know which call it is. The usual node lets two renames both win, and an error fails the call,

@@ -15,4 +15,5 @@
 - **Cost:** removing `security.capability` gives `EOPNOTSUPP`, as setting it does. The 100 ms are gone. The rest is for callers that cannot be seen:
   - Lengthening a file to within a size that it had before takes three more round trips. After a change of size, an `fallocate`, or a write through the page cache, takes one more.
   - X552's `EIO` can come for any size between two that this machine has known, if the file is longer than it knows, or the kernel asks no question. An `fstat` or two ends that.
-  - Emptying a file gives `EIO` while another descriptor, that was opened with `O_TRUNC`, has not been used at all.
+  - Emptying a file gives `EIO` while another descriptor, that was opened with `O_TRUNC`, has not been used at all: [X1043](X1043-an-idle-truncating-open.md).
+- **It also brought** [X1041](X1041-a-write-was-taken-for-a-change-by-path.md) and [X1042](X1042-lengthening-needed-the-right-to-write.md), and widened [X1044](X1044-a-programs-removal-of-capabilities.md).

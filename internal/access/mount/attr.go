@@ -130,10 +130,15 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	if n.standIn.Load() {
 		return c.findUsualNode()
 	}
+	beforeWrite := n.endsRemoval(in)
 	if f != nil && change == nil && f.mayUndoWrite(c, in.Size) {
 		return fs.status(f.answerUndo(c, in.Size, out))
 	}
-	if update.Handle == nil {
+	if beforeWrite {
+		if err := c.guardCaller(); err != nil {
+			return fs.status(err)
+		}
+	} else if update.Handle == nil {
 		if status := c.revalidateToChange(n); !status.Ok() {
 			return status
 		}

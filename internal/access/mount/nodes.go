@@ -42,6 +42,8 @@ type node struct {
 	paged atomic.Bool // the kernel may have pages of it
 	cache kernelCache
 
+	lostCapabilities atomic.Bool // they were removed, and no change of attributes has followed
+
 	mapping sync.Mutex                  // held to change the next two
 	mappers int                         // opens through which it could be mapped for writing
 	pages   atomic.Pointer[files.Pages] // nil if there are none

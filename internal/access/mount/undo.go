@@ -17,6 +17,9 @@ import (
 // errNoUndo is ignored by the kernel, if it was the kernel that asked.
 var errNoUndo = wire.Errorf(wire.Unknown, "the file may have changed size elsewhere, and this truncation may only be the kernel's, after a failed write")
 
+// errNoTouch is for a descriptor that has outlived its caller's right to write. Nobody has been made to save.
+var errNoTouch = wire.Errorf(wire.Unknown, "the caller may no longer write the file, so others' unsaved bytes cannot be ruled out")
+
 // sizeBounds are the least and the most that the kernel's size may be.
 type sizeBounds struct{ floor, ceiling uint64 }
 
@@ -122,6 +125,12 @@ func (c *call) expectTruncation(n *node) {
 	}
 }
 
+// endsRemoval reports, once, whether a change of attributes is the empty one with which the kernel follows its removal
+// of capabilities before a write or an allocation. That names no descriptor, but came by no path.
+func (n *node) endsRemoval(in *fuse.SetAttrIn) bool {
+	return n.lostCapabilities.Swap(false) && in.Valid&^fuse.FATTR_KILL_SUIDGID == 0
+}
+
 // clearBelowFloor needs the cache's lock.
 func (k *kernelCache) clearBelowFloor() {
 	k.undo.atLeast(k.floor)
@@ -148,8 +157,10 @@ func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 	if err := f.requireSize(c, size, lengthens); err != nil {
 		return err
 	}
+	untouched := false
 	if unseen {
-		if err := f.touch(c); err != nil {
+		err := f.touch(c)
+		if untouched = errors.Is(err, errNoTouch); err != nil && !untouched {
 			return err
 		}
 		// That has had other machines save what they had written, which a real truncation would cut off.
@@ -159,9 +170,15 @@ func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 	}
 	if lengthens && f.Attr().Size < size {
 		defer c.beginResize(f.node)()
-		if err := f.lengthen(c, size); err != nil {
+		err := f.lengthen(c, size)
+		if err == nil && untouched { // only now have the others had to save
+			err = f.requireSize(c, size, false)
+		}
+		if err != nil {
 			return err
 		}
+	} else if untouched {
+		return errNoTouch
 	}
 	c.fs.convertAttr(&out.Attr, c.impose(f.node, f.Attr()))
 	f.node.cache.truncated(out.Size)
@@ -197,8 +214,8 @@ func (f *openFile) touch(c *call) error {
 		return err
 	}
 	_, err := c.fs.engine.SetAttr(c, c.caller(), f.node.ref(), files.AttrUpdate{Change: &wire.AttrChange{MtimeNow: true}})
-	if errors.Is(err, wire.NotPermitted) { // the descriptor has outlived the caller's right to write, and nobody has been made to save
-		return errNoUndo
+	if errors.Is(err, wire.NotPermitted) {
+		return errNoTouch
 	}
 	return err
 }

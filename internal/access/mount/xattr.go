@@ -159,7 +159,9 @@ func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, nam
 	if name == capabilityXattr {
 		c := fs.begin(cancel, in, untilKilled)
 		defer c.end()
-		c.expectTruncation(fs.nodes.get(in.NodeId))
+		n := fs.nodes.get(in.NodeId)
+		c.expectTruncation(n)
+		n.lostCapabilities.Store(true)
 		return fuse.ENOTSUP // which the kernel's own removal takes for success
 	}
 	return fs.setXattr(cancel, in, name, &wire.SetXattr{Remove: true})

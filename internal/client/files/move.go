@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -51,11 +52,12 @@ func (up *uploader) move(ctx context.Context, u *upload, source *writeBuffer, t 
 	job, sites := up.job(ctx, u, source, t), up.router.Sites()
 	job.ID, job.TellPrimary = u.result.Id, false
 	result, err := up.blobs.Move(ctx, job, u.result)
+	have := cmp.Or(result, u.result)
 	if errors.Is(err, wire.Unauthorized) && up.reauthorize(ctx, u.session, t) == nil {
-		result, err = up.blobs.Move(ctx, job, u.result)
+		result, err = up.blobs.Move(ctx, job, have)
 	}
 	if err != nil {
-		return u.result, u.sites
+		return cmp.Or(result, have), u.sites
 	}
 	if sites != up.router.Sites() {
 		sites = 0

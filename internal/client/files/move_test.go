@@ -72,3 +72,36 @@ func removeStoresOf(t *testing.T, operator *Engine, buf *writeBuffer) {
 		}
 	}
 }
+
+// The second site has no store left to take a copy, so only the first site's can move.
+func TestX1127AMoveThatIsHalfMadeIsKept(t *testing.T) {
+	g := startGrid(t)
+	ctx, writer, operator := t.Context(), g.engine(t), g.engine(t)
+	h, want := g.create(t, writer, nil), noise(1, 3<<20)
+	check(t, h.WriteAt(ctx, want, 0))
+	check(t, h.emptySpool(ctx))
+	holds := func(s *wire.StoreInfo) bool {
+		return slices.ContainsFunc(h.last.buffers[0].stored(ctx).Copies, func(c *wire.Copy) bool { return c.Store == s.Id })
+	}
+	stores, err := operator.Stores(ctx)
+	check(t, err)
+	near := stores[slices.IndexFunc(stores, func(s *wire.StoreInfo) bool { return s.Site == 0 && holds(s) })]
+	far := slices.DeleteFunc(slices.Clone(stores), func(s *wire.StoreInfo) bool { return s.Site == 0 })
+	change := func(action wire.ChangeStore_Action, stores ...*wire.StoreInfo) {
+		for _, s := range stores {
+			upkeep := &wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: &wire.ChangeStore{Name: s.Name, Action: action}}}
+			_, err := operator.router.Do(ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: upkeep}})
+			check(t, err)
+		}
+	}
+	change(wire.ChangeStore_DRAIN, far...)
+	change(wire.ChangeStore_DRAIN, near)
+	for limit := time.Now().Add(2 * time.Minute); holds(near); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("the copy that could be moved was not kept")
+		}
+	}
+	change(wire.ChangeStore_RESTORE, far...)
+	check(t, h.Flush(ctx))
+	wantSaved(t, g.engine(t), h, want)
+}

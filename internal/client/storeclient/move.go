@@ -17,7 +17,8 @@ func (c *Client) IsDisplaced(ctx context.Context, have *wire.Upload) bool {
 	return l != nil && slices.ContainsFunc(have.Receipts, func(r *wire.Receipt) bool { return isLeaving(l.stateOf(r)) })
 }
 
-// Move replaces those copies, from store to store where it can. u.Source may be nil.
+// Move replaces those copies, from store to store where it can. u.Source may be nil. If it fails after
+// replacing some, it returns that upload with the error, so that the next try need not make them again.
 func (c *Client) Move(ctx context.Context, u Upload, have *wire.Upload) (*wire.Upload, error) {
 	l, err := c.listing(ctx)
 	if err != nil {
@@ -36,7 +37,30 @@ func (c *Client) Move(ctx context.Context, u Upload, have *wire.Upload) (*wire.U
 		}
 	}
 	up.donors = slices.Concat(draining, up.receipts, gone) // the first spares the link between the sites
-	return up.run(ctx)
+	moved, err := up.run(ctx)
+	if err != nil {
+		return l.partlyMoved(have, up.receipts), err
+	}
+	return moved, nil
+}
+
+// partlyMoved returns an upload with new copies in the place of those that are leaving their sites, or nil if there are none.
+func (l *listing) partlyMoved(have *wire.Upload, receipts []*wire.Receipt) (moved *wire.Upload) {
+	for _, made := range receipts {
+		to := l.byID[made.GetCopy().GetStore()]
+		if to == nil || slices.Contains(have.Receipts, made) {
+			continue
+		}
+		if moved == nil {
+			moved = have.CloneVT()
+		}
+		replaced := func(r *wire.Receipt) bool {
+			s := l.byID[r.GetCopy().GetStore()]
+			return s == nil || s.Site == to.Site && isLeaving(s.State)
+		}
+		moved.Receipts = append(slices.DeleteFunc(moved.Receipts, replaced), made)
+	}
+	return moved
 }
 
 func isLeaving(s wire.StoreInfo_State) bool {

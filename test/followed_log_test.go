@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -105,5 +107,24 @@ func TestX1099AnAppendThatWasReadKeepsItsPlaceThroughACut(t *testing.T) {
 	succeed(t, job.Close())
 	if whole := fileText(t, g.Mount(gridtest.North)+"/log"); !strings.HasPrefix(whole, string(seen)) {
 		t.Errorf("it read %q, and the log has %q", seen, whole)
+	}
+}
+
+func TestX1162SendfileHoldsThePlaceOfAppendsToAFileThatCouldBeMapped(t *testing.T) {
+	g, job, tail := unsavedLog(t)
+	both, err := os.OpenFile(job.Name(), os.O_RDWR, 0)
+	succeed(t, err)
+	defer both.Close()
+	out, err := os.Create(t.TempDir() + "/out")
+	succeed(t, err)
+	defer out.Close()
+	_, err = unix.Sendfile(int(out.Fd()), int(tail.Fd()), nil, 100)
+	succeed(t, err)
+	other, err := os.OpenFile(g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND, 0)
+	succeed(t, err)
+	_, err = other.WriteString("theirs\n")
+	succeed(t, errors.Join(err, other.Close(), job.Close()))
+	if seen, whole := fileText(t, out.Name()), fileText(t, other.Name()); !strings.HasPrefix(whole, seen) {
+		t.Errorf("it sent %q, and the log has %q", seen, whole)
 	}
 }

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from doors import TOP, contents, identify, open_door, read_all
 from grid import NORTH, SERVERS, SITES, SOUTH, WITNESS, Child, metas, now, other, sleep, stores
 from sequels import Program, at_once, mend, opened, step_all
-from stories import MIB, story
+from stories import MIB, files_below, story
 
 
 def answer_of(t, door, key):
@@ -253,24 +253,27 @@ def changes_in_flight_lose_their_names_to_the_site_that_takes_over(grid, t):
 @story("PR27", limit=600)
 def files_that_arrived_are_renamed_and_lose_their_copies(grid, t):
     """X1097. A site is still catching up on a large file. One of its stores then loses its disk, and the other site is lost."""
-    for wiped in False, True:
-        keys = [f"{wiped}-{number}" for number in range(12)]
+    for wiped in True, False:
+        keys = [f"{wiped}-{number}" for number in range(24)]
         for key in keys:
             t.north.save(key, contents("old", 300_000))
         grid.lab("kill", SOUTH)
         t.need(grid.alone(NORTH), "single-site")
         for key in keys:
             t.north.save(key + "-new", contents("new", MIB))
-        t.north.save("large", os.urandom(200 * MIB))
+        t.north.save(f"large-{wiped}", os.urandom(200 * MIB))
         grid.lab("link", "--mbit", "40"), grid.lab("start", SOUTH)
-        arrived = lambda _: all(b"," in os.getxattr(t.north.path(key + "-new"), "user.twinfs.sites") for key in keys)
-        t.need(grid.in_sync() and grid.until(arrived, 120), "files at both sites")
+        arrived = lambda: [key for key in keys if b"," in os.getxattr(t.north.path(key + "-new"), "user.twinfs.sites")]
+        t.need(grid.in_sync() and grid.until(lambda _: len(arrived()) >= 12, 120), "files at both sites")
+        sleep(3)
+        keys = arrived()  # others may wait behind the large one
         for key in keys:
             os.rename(t.north.path(key + "-new"), t.north.path(key))
         grid.lab("link", "--mbit", "2")
         t.need(grid.status().get("single_site_files"), "a site that is still behind")
         if wiped:
-            grid.lab("wipe", stores(SOUTH)[0]), grid.lab("start", SOUTH)
+            fullest = max(stores(SOUTH), key=lambda store: sum(os.path.getsize(path) < 2 * MIB for path in files_below(f"{grid.dir}/nodes/{store}", MIB)))
+            grid.lab("wipe", fullest), grid.lab("start", SOUTH)
             sleep(4)
         grid.lab("kill", NORTH, WITNESS)
         sleep(6)

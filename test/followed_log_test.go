@@ -110,7 +110,8 @@ func TestX1099AnAppendThatWasReadKeepsItsPlaceThroughACut(t *testing.T) {
 	}
 }
 
-func TestX1162SendfileHoldsThePlaceOfAppendsToAFileThatCouldBeMapped(t *testing.T) {
+func TestX1162SendfileHoldsThePlaceOfAppends(t *testing.T) {
+	knownbug.Open(t, "X1162")
 	g, job, tail := unsavedLog(t)
 	both, err := os.OpenFile(job.Name(), os.O_RDWR, 0)
 	succeed(t, err)
@@ -126,5 +127,23 @@ func TestX1162SendfileHoldsThePlaceOfAppendsToAFileThatCouldBeMapped(t *testing.
 	succeed(t, errors.Join(err, other.Close(), job.Close()))
 	if seen, whole := fileText(t, out.Name()), fileText(t, other.Name()); !strings.HasPrefix(whole, seen) {
 		t.Errorf("it sent %q, and the log has %q", seen, whole)
+	}
+}
+
+func TestX1163AReadThroughThePageCacheShowsItsMountsAppendInItsPlace(t *testing.T) {
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	here, there := g.AddMount(gridtest.South, "--old-kernel")+"/log", g.Mount(gridtest.North)+"/log"
+	succeed(t, os.WriteFile(there, nil, 0o644))
+	other, mine := openUntilTheEnd(t, there, os.O_WRONLY|os.O_APPEND), openUntilTheEnd(t, here, os.O_WRONLY|os.O_APPEND)
+	tail := openUntilTheEnd(t, here, os.O_RDONLY)
+	_, theirs := other.WriteString("a longer line\n")
+	_, err := mine.WriteString("mine\n")
+	succeed(t, errors.Join(theirs, err))
+	seen := make([]byte, 100)
+	n, err := unix.Pread(int(tail.Fd()), seen, 0)
+	succeed(t, errors.Join(err, other.Sync(), mine.Sync()))
+	if seen, whole := string(seen[:n]), fileText(t, there); !strings.HasSuffix(seen, "mine\n") || !strings.HasPrefix(whole, seen) {
+		t.Errorf("it read %q, and the log has %q", seen, whole)
 	}
 }

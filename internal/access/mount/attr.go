@@ -70,6 +70,12 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		fs.fillAttr(&out.Attr, n, expected)
 		return fuse.OK
 	}
+	// A read through the page cache asks this first. Its pages would be too late, as the kernel has the size by then.
+	if f := fs.files.get(in.Fh()); f != nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		if err := f.PlaceAppends(c); err != nil {
+			return fs.status(err)
+		}
+	}
 	reply, err := c.getAttr(n, false)
 	if status := c.revalidateToShow(n); !status.Ok() {
 		return status

@@ -30,27 +30,35 @@ func (h *Handle) ReadPlaced(ctx context.Context, p []byte, off int64) (int, erro
 	})
 }
 
-// PlaceAppends makes the place of the appends in a range certain, if the primary is in reach.
-func (h *Handle) PlaceAppends(ctx context.Context, off, length int64) error {
-	pieces, _, err := h.locate(ctx, off, length)
-	if err == nil && h.vnode.firstMovable(pieces) >= 0 && h.vnode.holdEnd(ctx) != nil {
+// PlaceAppends makes the place of the unsaved appends certain, if the handle could read them and the primary is in reach.
+func (h *Handle) PlaceAppends(ctx context.Context) error {
+	v := h.vnode
+	v.mu.Lock()
+	movable := !v.endIsHeld() && slices.ContainsFunc(v.unsaved(), func(l *layer) bool { return len(l.appends) > 0 })
+	v.mu.Unlock()
+	if movable && h.access.read && v.holdEnd(ctx) != nil {
 		return ctx.Err()
 	}
-	return err
+	return nil
 }
 
 // firstMovable returns the index of the first append that another machine's may come before, or -1.
 func (v *vnode) firstMovable(pieces []piece) int {
 	i := slices.IndexFunc(pieces, func(p piece) bool { return p.appended })
-	if i < 0 || v.private {
+	if i < 0 {
 		return -1
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if l := v.lease; l != nil && l.covers(everything) && l.found.GetGeneration() <= v.base.generation() {
+	if v.endIsHeld() {
 		return -1
 	}
 	return i
+}
+
+func (v *vnode) endIsHeld() bool {
+	l := v.lease
+	return v.private || l != nil && l.covers(everything) && l.found.GetGeneration() <= v.base.generation()
 }
 
 // holdEnd keeps other machines from changing the file until the vnode's edits have been saved.

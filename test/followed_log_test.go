@@ -111,7 +111,6 @@ func TestX1099AnAppendThatWasReadKeepsItsPlaceThroughACut(t *testing.T) {
 }
 
 func TestX1162SendfileHoldsThePlaceOfAppends(t *testing.T) {
-	knownbug.Open(t, "X1162")
 	g, job, tail := unsavedLog(t)
 	both, err := os.OpenFile(job.Name(), os.O_RDWR, 0)
 	succeed(t, err)
@@ -145,5 +144,18 @@ func TestX1163AReadThroughThePageCacheShowsItsMountsAppendInItsPlace(t *testing.
 	succeed(t, errors.Join(err, other.Sync(), mine.Sync()))
 	if seen, whole := string(seen[:n]), fileText(t, there); !strings.HasSuffix(seen, "mine\n") || !strings.HasPrefix(whole, seen) {
 		t.Errorf("it read %q, and the log has %q", seen, whole)
+	}
+}
+
+func TestX1164SendfileReachesItsMountsAppendBehindAnothersUnsavedOne(t *testing.T) {
+	knownbug.Open(t, "X1164")
+	g, _, tail := unsavedLog(t)
+	_, err := openUntilTheEnd(t, g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND).WriteString("a longer line\n")
+	succeed(t, err)
+	out := openUntilTheEnd(t, t.TempDir()+"/out", os.O_WRONLY|os.O_CREATE)
+	_, err = unix.Sendfile(int(out.Fd()), int(tail.Fd()), nil, 100)
+	succeed(t, err)
+	if sent := fileText(t, out.Name()); !strings.HasSuffix(sent, "mine\n") {
+		t.Errorf("it sent %q", sent)
 	}
 }

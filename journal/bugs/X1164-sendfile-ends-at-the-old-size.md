@@ -1,0 +1,7 @@
+# X1164. `sendfile` can stop short of its own mount's append (open)
+
+- **Found by** a tester of [X1163](X1163-a-read-ended-at-the-old-size.md)'s fix, by reading.
+- **Shows:** as X1163, if another machine's append comes first. What is sent is the start of the file, and the rest follows after an `fstat`.
+- **Cause:** it came with [X1162](X1162-appends-move-under-sendfile.md)'s fix. The kernel has taken the size before the mount hears of the call.
+- **Tried:** taking no lease, which is X1162, and sends bytes that the file never has there. Raising the size waits for the page that is being filled ([X526](X526-sendfile-misses-appends.md)).
+- **Test:** `TestX1164...` in `test`, marked as a known bug.

@@ -169,8 +169,8 @@ func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name
 		}
 	}
 	if version != 0 { // going back to the trash would change its name there
-		_, err := d.client.changeVersion(ctx, &wire.VersionChange{File: file.Ref(), Version: version, OnlyCheck: true})
-		if err != nil && !errors.Is(err, wire.NotFound) { // which is all that an older server says of a deleted file
+		_, err := d.client.changeVersion(ctx, wire.VersionCheck(file.Ref(), version))
+		if err != nil && !errors.Is(err, wire.NotFound) { // which is all that an older server says
 			return err
 		}
 	}

@@ -417,7 +417,7 @@ func (c *call) versionChange(op *wire.VersionChange) (result, error) {
 	case n.kind() != typeFile:
 		return result{}, wire.Errorf(wire.Invalid, "only a regular file has versions")
 	case op.OnlyCheck:
-		return result{}, c.checkRevert(n, op.Version)
+		return result{}, c.checkRevert(n, -op.Version) // see wire.VersionCheck
 	case !op.Discard:
 		return result{n, showAttr | showLayout, mayRead}, c.revert(n, op.Version)
 	case !c.owns(n):

@@ -467,6 +467,7 @@ type VersionChange struct {
 	// Instead, delete some of the oldest versions for good. It fails with NotFound if there are none.
 	Discard bool `protobuf:"varint,3,opt,name=discard,proto3" json:"discard,omitempty"`
 	// Change nothing, and fail if the version could not be put back. The file may be in the trash. The reply is empty.
+	// The version is then negated: see VersionCheck.
 	OnlyCheck     bool `protobuf:"varint,4,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

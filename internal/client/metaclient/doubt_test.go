@@ -128,3 +128,17 @@ func TestX984ARefusalAfterALongWaitForALivePrimaryIsTrue(t *testing.T) {
 		}, wire.Changed), wire.Changed)
 	})
 }
+
+// A site's death is promised to cost only a pause.
+func TestX1166ATrueRefusalOutlastsASlowFailoverFromADeadSite(t *testing.T) {
+	knownbug.Open(t, "X1166")
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		wantKind(t, refusedAfter(t, g, r, func() {
+			g.kill(north1)
+			g.kill(north2)
+			g.stand(stale(1), south1, south2)
+			time.Sleep(staleAfter + time.Second/2)
+			g.stand(primary(2), south1)
+		}, wire.NotFound), wire.NotFound)
+	})
+}

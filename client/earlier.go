@@ -153,8 +153,7 @@ func (c *Client) revert(ctx context.Context, file *wire.Attr, version int64) (er
 	return err
 }
 
-// undelete takes a version of a file out of the trash, in the place of another if that is not nil. If that
-// takes more than one change, it is made ready under a name of its own, so that the name changes once or not at all.
+// undelete takes a version of a file out of the trash, in the place of another if that is not nil.
 func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name string, replaced *wire.Attr) error {
 	if replaced == nil && version == 0 {
 		_, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: file.Ino, Dir: d.ref, Name: []byte(name)})
@@ -168,26 +167,12 @@ func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name
 			return wire.Errorf(wire.Exists, "what has the name now would not be kept; move that away first")
 		}
 	}
-	if version != 0 { // going back to the trash would change its name there
-		_, err := d.client.changeVersion(ctx, wire.VersionCheck(file.Ref(), version))
-		if err != nil && !errors.Is(err, wire.NotFound) { // which is all that an older server says
-			return err
-		}
+	restore := &wire.TrashChange_Restore{Ino: file.Ino, Version: version, Replaces: replaced.GetIno()}
+	_, err := d.client.changeTrash(ctx, &wire.TrashChange{Dir: d.ref, Name: []byte(name), Restore: restore})
+	if errors.Is(err, wire.NotFound) { // which is all that an older server says
+		return fmt.Errorf("%w; if the grid or the mount is still of release 0.1.0, take the file out of the trash first", err)
 	}
-	interim := history.AsideName(name, file.Ino)
-	reply, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: file.Ino, Dir: d.ref, Name: []byte(interim)})
-	if err != nil {
-		return err
-	}
-	if err = d.client.revert(ctx, file, version); err == nil {
-		rename := &wire.Rename{FromDir: d.ref, FromName: []byte(interim), ToDir: d.ref, ToName: []byte(name), NoReplace: replaced == nil}
-		_, err = d.client.do(ctx, &wire.Request{Op: &wire.Request_Rename{Rename: rename}})
-	}
-	if err != nil {
-		err = fmt.Errorf("%w; the deleted file is now called %s", err, interim)
-		return errors.Join(err, d.remove(ctx, interim, reply.Attr.Mode&syscall.S_IFMT == syscall.S_IFDIR))
-	}
-	return nil
+	return err
 }
 
 func (c *Client) changeVersion(ctx context.Context, change *wire.VersionChange) (*wire.Reply, error) {

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -322,7 +321,6 @@ func TestX1124ARestoreThatIsRefusedLeavesTheTrashAsItWas(t *testing.T) {
 }
 
 func TestX1125ARestoreThatCannotTakeTheNameLeavesTheTrashAsItWas(t *testing.T) {
-	knownbug.Open(t, "X1125")
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
@@ -341,5 +339,25 @@ func TestX1125ARestoreThatCannotTakeTheNameLeavesTheTrashAsItWas(t *testing.T) {
 	}
 	if trash := g.Run("trash", "list", "/p"); strings.Contains(trash, "aside") {
 		t.Errorf("the trash has:\n%s", trash)
+	}
+}
+
+func TestX1125ADeletedFilesVersionIsRestoredWhileASiteIsDown(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c, edit, read := startHistoryGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("versions", "on", "/p")
+	first := strings.Repeat("first ", 100<<10)
+	edit("/p/f", first)
+	edit("/p/f", "second")
+	g.Run("rm", "/p/f")
+	versions, err := c.EarlierVersions(t.Context(), "/p/f")
+	succeed(t, err)
+	g.Kill(gridtest.South) // which leaves the version short of a copy
+	edit("/p/f", "another")
+	succeed(t, c.RestoreEarlier(t.Context(), "/p/"+versions[len(versions)-1].Label))
+	if got := read("/p/f"); got != first {
+		t.Errorf("the file has %.20q", got)
 	}
 }

@@ -6,3 +6,4 @@
 - **Fix:** it is reverted under a name of its own, and renamed last.
 - **Cost:** one more commit if the name is free. A command that is killed can leave that other name, as it always could if the name was in use.
 - **Test:** `TestX1080...` in `test`.
+- **Since:** [X1125](X1125-a-restore-that-fails-late-renames-the-trash-entry.md) has made the restore one change, which replaces this fix.

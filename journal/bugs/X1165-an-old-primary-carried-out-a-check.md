@@ -6,3 +6,4 @@
 - **Fix:** the check names the version by its negation, which no file has.
 - **Cost:** none.
 - **Test:** `TestX1165...` in `meta/namespace`.
+- **Since:** [X1125](X1125-a-restore-that-fails-late-renames-the-trash-entry.md) has made the restore one change, which replaces this fix.

@@ -18,6 +18,7 @@ func Stranded(req *wire.Request, reply *wire.Reply, ranWith, sites wire.Sites) b
 }
 
 func saved(req *wire.Request, reply *wire.Reply) bool {
-	saves := wire.SaveIn(req) != nil || req.GetVersionChange() != nil || req.GetLink().GetJoin() != nil
+	_, _, reverts := req.PutsBack()
+	saves := wire.SaveIn(req) != nil || reverts || req.GetLink().GetJoin() != nil
 	return saves && reply.Failure == nil && reply.Layout != nil
 }

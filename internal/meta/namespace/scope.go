@@ -267,7 +267,11 @@ func mayMove(from, to reach) bool { return to.at&auth.Create != 0 && to.within&^
 
 // restoreInScope treats taking a file out of the trash as a rename from where it was. No scope allows discarding one.
 func (c *call) restoreInScope(op *wire.TrashChange) bool {
-	return !op.GetDiscard() && c.pastInScope(op.GetIno()) && mayMove(c.reachOfInode(op.GetIno()), c.reachOfName(op.GetDir().GetIno(), op.GetName()))
+	to := c.reachOfName(op.GetDir().GetIno(), op.GetName())
+	if op.GetRestore().GetReplaces() != 0 && to.at&auth.Modify == 0 {
+		return false
+	}
+	return !op.GetDiscard() && c.pastInScope(op.Inode()) && mayMove(c.reachOfInode(op.Inode()), to)
 }
 
 func (c *call) renameInScope(op *wire.Rename) bool {

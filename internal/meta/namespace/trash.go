@@ -160,7 +160,7 @@ func (c *call) escapesTrash(n, to *inode) (bool, error) {
 }
 
 func (c *call) trashChange(op *wire.TrashChange) (result, error) {
-	n, err := loadInode(c.r, op.GetIno())
+	n, err := loadInode(c.r, op.Inode())
 	switch {
 	case err != nil && err != wire.Gone:
 		return result{}, err
@@ -171,7 +171,46 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 	case op.Discard:
 		n.discard(c.tx)
 		return result{}, nil
+	case op.Restore != nil:
+		return c.restore(n, op)
 	}
+	return c.takeOut(n, op)
+}
+
+// restore is up to three changes in one. Each meets the quotas as it would alone.
+func (c *call) restore(n *inode, op *wire.TrashChange) (res result, err error) {
+	err = c.step(func() error {
+		p, err := c.find(op.Dir, op.Name)
+		if err != nil || p.file == nil || p.file.ino != op.Restore.Replaces {
+			return err
+		}
+		return c.remove(&wire.Remove{Dir: op.Dir, Name: op.Name, Directory: n.isDir()})
+	})
+	if err != nil {
+		return result{}, err
+	}
+	err = c.step(func() (err error) {
+		res, err = c.takeOut(n, op)
+		return err
+	})
+	switch {
+	case err != nil, op.Restore.Version == 0:
+		return res, err
+	case n.kind() != typeFile:
+		return result{}, errNotVersioned
+	}
+	return result{n, showAttr | showLayout, mayRead}, c.step(func() error { return c.revert(n, op.Restore.Version) })
+}
+
+// step runs a part of a change, and settles its quotas apart from the others'.
+func (c *call) step(do func() error) error {
+	r, tx := c.r, c.tx
+	defer func() { c.r, c.tx = r, tx }()
+	return c.atomically(tx.Draft, do)
+}
+
+// takeOut gives a free name to an inode in the trash.
+func (c *call) takeOut(n *inode, op *wire.TrashChange) (result, error) {
 	to, err := c.find(op.Dir, op.Name)
 	switch {
 	case err != nil:

@@ -108,7 +108,10 @@ func decodeVersion(key, value []byte) (*version, error) {
 	return v, r.Close("version")
 }
 
-var errNoVersion = wire.Errorf(wire.NotFound, "there is no such version, or it is no longer kept")
+var (
+	errNoVersion    = wire.Errorf(wire.NotFound, "there is no such version, or it is no longer kept")
+	errNotVersioned = wire.Errorf(wire.Invalid, "only a regular file has versions")
+)
 
 func loadVersion(r kv.Reader, ino uint64, until int64) (*version, error) {
 	key := versionKey(ino, until)
@@ -415,9 +418,7 @@ func (c *call) versionChange(op *wire.VersionChange) (result, error) {
 	case err != nil:
 		return result{}, err
 	case n.kind() != typeFile:
-		return result{}, wire.Errorf(wire.Invalid, "only a regular file has versions")
-	case op.OnlyCheck:
-		return result{}, c.checkRevert(n, -op.Version) // see wire.VersionCheck
+		return result{}, errNotVersioned
 	case !op.Discard:
 		return result{n, showAttr | showLayout, mayRead}, c.revert(n, op.Version)
 	case !c.owns(n):
@@ -436,19 +437,6 @@ func (c *call) mayRevert(n *inode) error {
 		return wire.Errorf(wire.OverLimit, "the file has so many versions that only its owner may restore one; copy it instead")
 	}
 	return nil
-}
-
-// checkRevert returns why revert would refuse a version even once the file had a name. It does not weigh quotas.
-func (c *call) checkRevert(n *inode, until int64) error {
-	_, err := c.readableVersion(n, until, 0)
-	if err := cmp.Or(err, c.mayRevert(n)); err != nil {
-		return err
-	}
-	short, err := catalog.VersionShortfalls(c.r, n.ino, uint64(until), c.env.Sites, 1)
-	if len(short) > 0 && err == nil {
-		return wire.Errorf(wire.NeedsRepair, "that version is short of a copy")
-	}
-	return err
 }
 
 // revert puts back a version, or with zero the empty file that was made. Unlike other writes it

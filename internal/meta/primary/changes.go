@@ -203,11 +203,11 @@ func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
 	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
-	revert := c.GetVersionChange()
-	if revert != nil {
-		ino = revert.GetFile().GetIno()
+	file, version, reverts := c.PutsBack()
+	if reverts {
+		ino = file
 	}
-	if p.repairer.ExpediteVersion(ctx, ino, uint64(revert.GetVersion())) != nil {
+	if p.repairer.ExpediteVersion(ctx, ino, uint64(version)) != nil {
 		// Another attempt at the same change may have worked meanwhile. The rules
 		// know, so they have the last word.
 		repairs = 0

@@ -465,10 +465,7 @@ type VersionChange struct {
 	File    *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Version int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // zero for the empty file that was made
 	// Instead, delete some of the oldest versions for good. It fails with NotFound if there are none.
-	Discard bool `protobuf:"varint,3,opt,name=discard,proto3" json:"discard,omitempty"`
-	// Change nothing, and fail if the version could not be put back. The file may be in the trash. The reply is empty.
-	// The version is then negated: see VersionCheck.
-	OnlyCheck     bool `protobuf:"varint,4,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
+	Discard       bool `protobuf:"varint,3,opt,name=discard,proto3" json:"discard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,13 +521,6 @@ func (x *VersionChange) GetDiscard() bool {
 	return false
 }
 
-func (x *VersionChange) GetOnlyCheck() bool {
-	if x != nil {
-		return x.OnlyCheck
-	}
-	return false
-}
-
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
@@ -572,13 +562,11 @@ const file_history_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12$\n" +
 	"\x04held\x18\x03 \x01(\v2\x10.twinfs.v1.GrantR\x04held\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\x04R\x04from\"\x86\x01\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\"m\n" +
 	"\rVersionChange\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x18\n" +
-	"\adiscard\x18\x03 \x01(\bR\adiscard\x12\x1d\n" +
-	"\n" +
-	"only_check\x18\x04 \x01(\bR\tonlyCheckB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\adiscard\x18\x03 \x01(\bR\adiscardJ\x04\b\x04\x10\x05B,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once

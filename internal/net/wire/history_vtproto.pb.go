@@ -174,7 +174,6 @@ func (m *VersionChange) CloneVT() *VersionChange {
 	r.File = m.File.CloneVT()
 	r.Version = m.Version
 	r.Discard = m.Discard
-	r.OnlyCheck = m.OnlyCheck
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -400,9 +399,6 @@ func (this *VersionChange) EqualVT(that *VersionChange) bool {
 		return false
 	}
 	if this.Discard != that.Discard {
-		return false
-	}
-	if this.OnlyCheck != that.OnlyCheck {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -831,16 +827,6 @@ func (m *VersionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OnlyCheck {
-		i--
-		if m.OnlyCheck {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Discard {
 		i--
 		if m.Discard {
@@ -1044,9 +1030,6 @@ func (m *VersionChange) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	if m.Discard {
-		n += 2
-	}
-	if m.OnlyCheck {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2225,26 +2208,6 @@ func (m *VersionChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Discard = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnlyCheck", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OnlyCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -797,6 +797,7 @@ type TrashChange struct {
 	Dir           *Ref                   `protobuf:"bytes,2,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Discard       bool                   `protobuf:"varint,4,opt,name=discard,proto3" json:"discard,omitempty"`
+	Restore       *TrashChange_Restore   `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +858,75 @@ func (x *TrashChange) GetDiscard() bool {
 		return x.Discard
 	}
 	return false
+}
+
+func (x *TrashChange) GetRestore() *TrashChange_Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// Restore does more in the same change, so that a failure leaves all as it was. It stands in for
+// ino, which is left zero: a server that does not know of it then finds nothing in the trash.
+type TrashChange_Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`   // unless zero, it is put back as by a VersionChange, and the reply has a layout too
+	Replaces      uint64                 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"` // the inode that is to lose the name, if it still has it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashChange_Restore) Reset() {
+	*x = TrashChange_Restore{}
+	mi := &file_quota_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashChange_Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashChange_Restore) ProtoMessage() {}
+
+func (x *TrashChange_Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_quota_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashChange_Restore.ProtoReflect.Descriptor instead.
+func (*TrashChange_Restore) Descriptor() ([]byte, []int) {
+	return file_quota_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *TrashChange_Restore) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *TrashChange_Restore) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TrashChange_Restore) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 var File_quota_proto protoreflect.FileDescriptor
@@ -953,12 +1023,17 @@ const file_quota_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\x03R\adeleted\x12\x1d\n" +
 	"\n" +
 	"deleted_by\x18\x05 \x01(\rR\tdeletedBy\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"o\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xfc\x01\n" +
 	"\vTrashChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x18\n" +
-	"\adiscard\x18\x04 \x01(\bR\adiscardB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\adiscard\x18\x04 \x01(\bR\adiscard\x128\n" +
+	"\arestore\x18\x05 \x01(\v2\x1e.twinfs.v1.TrashChange.RestoreR\arestore\x1aQ\n" +
+	"\aRestore\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\x04R\breplacesB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_quota_proto_rawDescOnce sync.Once
@@ -973,37 +1048,39 @@ func file_quota_proto_rawDescGZIP() []byte {
 }
 
 var file_quota_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_quota_proto_goTypes = []any{
-	(Quota_Kind)(0),          // 0: twinfs.v1.Quota.Kind
-	(QuotaQuery_Question)(0), // 1: twinfs.v1.QuotaQuery.Question
-	(*Quota)(nil),            // 2: twinfs.v1.Quota
-	(*QuotaQuery)(nil),       // 3: twinfs.v1.QuotaQuery
-	(*QuotaPage)(nil),        // 4: twinfs.v1.QuotaPage
-	(*QuotaChange)(nil),      // 5: twinfs.v1.QuotaChange
-	(*TrashQuery)(nil),       // 6: twinfs.v1.TrashQuery
-	(*TrashPage)(nil),        // 7: twinfs.v1.TrashPage
-	(*Trashed)(nil),          // 8: twinfs.v1.Trashed
-	(*TrashChange)(nil),      // 9: twinfs.v1.TrashChange
-	(*Ref)(nil),              // 10: twinfs.v1.Ref
-	(*Attr)(nil),             // 11: twinfs.v1.Attr
+	(Quota_Kind)(0),             // 0: twinfs.v1.Quota.Kind
+	(QuotaQuery_Question)(0),    // 1: twinfs.v1.QuotaQuery.Question
+	(*Quota)(nil),               // 2: twinfs.v1.Quota
+	(*QuotaQuery)(nil),          // 3: twinfs.v1.QuotaQuery
+	(*QuotaPage)(nil),           // 4: twinfs.v1.QuotaPage
+	(*QuotaChange)(nil),         // 5: twinfs.v1.QuotaChange
+	(*TrashQuery)(nil),          // 6: twinfs.v1.TrashQuery
+	(*TrashPage)(nil),           // 7: twinfs.v1.TrashPage
+	(*Trashed)(nil),             // 8: twinfs.v1.Trashed
+	(*TrashChange)(nil),         // 9: twinfs.v1.TrashChange
+	(*TrashChange_Restore)(nil), // 10: twinfs.v1.TrashChange.Restore
+	(*Ref)(nil),                 // 11: twinfs.v1.Ref
+	(*Attr)(nil),                // 12: twinfs.v1.Attr
 }
 var file_quota_proto_depIdxs = []int32{
 	0,  // 0: twinfs.v1.Quota.kind:type_name -> twinfs.v1.Quota.Kind
 	1,  // 1: twinfs.v1.QuotaQuery.question:type_name -> twinfs.v1.QuotaQuery.Question
-	10, // 2: twinfs.v1.QuotaQuery.file:type_name -> twinfs.v1.Ref
+	11, // 2: twinfs.v1.QuotaQuery.file:type_name -> twinfs.v1.Ref
 	2,  // 3: twinfs.v1.QuotaPage.quotas:type_name -> twinfs.v1.Quota
 	0,  // 4: twinfs.v1.QuotaChange.kind:type_name -> twinfs.v1.Quota.Kind
-	10, // 5: twinfs.v1.QuotaChange.dir:type_name -> twinfs.v1.Ref
-	10, // 6: twinfs.v1.TrashQuery.dir:type_name -> twinfs.v1.Ref
+	11, // 5: twinfs.v1.QuotaChange.dir:type_name -> twinfs.v1.Ref
+	11, // 6: twinfs.v1.TrashQuery.dir:type_name -> twinfs.v1.Ref
 	8,  // 7: twinfs.v1.TrashPage.files:type_name -> twinfs.v1.Trashed
-	11, // 8: twinfs.v1.Trashed.attr:type_name -> twinfs.v1.Attr
-	10, // 9: twinfs.v1.TrashChange.dir:type_name -> twinfs.v1.Ref
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 8: twinfs.v1.Trashed.attr:type_name -> twinfs.v1.Attr
+	11, // 9: twinfs.v1.TrashChange.dir:type_name -> twinfs.v1.Ref
+	10, // 10: twinfs.v1.TrashChange.restore:type_name -> twinfs.v1.TrashChange.Restore
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_quota_proto_init() }
@@ -1019,7 +1096,7 @@ func file_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quota_proto_rawDesc), len(file_quota_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,8 +28,8 @@ import "time"
 //   - A history that was set aside says if it is from a conflict (Diverged.ambiguous).
 //   - Servers pass on the certificates of machines that have replaced others.
 //   - A server sends notices to a dialer that waits for its turn to shake hands.
-//   - A client can ask whether a version could be put back (VersionChange.only_check). It names it in a way
-//     that an older server refuses.
+//   - One change can take a file out of the trash, put back a version and replace another file (TrashChange.restore).
+//     It names the file in a way that an older server refuses.
 //   - A key says when an inode was last put in another project.
 //   - A directory has keys for what was in it and is in the trash.
 //   - An access key has an era, which a restore or a forced promotion ends.

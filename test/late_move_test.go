@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -165,5 +166,27 @@ func TestX979MovesAboveAMountThatWritesBehindLoseNothing(t *testing.T) {
 	succeed(t, dir.WriteFile("saved", []byte("last"), 0o644))
 	if entries, err := os.ReadDir(fmt.Sprint(g.AddMount(gridtest.South), "/top", moves, "/d")); len(entries) != made+1 {
 		t.Errorf("of %d names, %d are there (%v)", made+1, len(entries), err)
+	}
+}
+
+func TestX1141AKilledClientsMoveOfAWorkingDirectoryLeavesThePathToItsParent(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	name := strings.Repeat("d", 250)
+	from, to := "p/"+name, "q/"+name
+	g := gridtest.Start(t, "--mounts=0", "--stores=2")
+	mount := g.AddMount(gridtest.North)
+	succeed(t, os.MkdirAll(mount+"/"+from, 0o755))
+	succeed(t, os.Mkdir(mount+"/q", 0o755))
+	dir, err := os.Open(mount + "/" + from)
+	succeed(t, err)
+	defer dir.Close()
+	path := fmt.Sprintf("/proc/self/fd/%d/../saved", dir.Fd())
+	time.Sleep(wire.EchoLasts) // for the mount to forget that it looked the directory up
+	if !leaveARenameOnItsWay(t, g, from, to, func() { succeed(t, os.WriteFile(path, []byte("later"), 0o644)) }) {
+		return
+	}
+	if _, err := g.Client(gridtest.North).Stat(t.Context(), from+"/../saved"); err != nil {
+		t.Errorf("the path of a confirmed save: %v", err)
 	}
 }

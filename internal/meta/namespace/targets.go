@@ -60,6 +60,7 @@ func (c *call) written(before kv.Reader, req *wire.Request) (targets []Target, d
 			targets, dirs = append(targets, Target{Ino: idOf(key), Name: string(key[keyHead:])}), append(dirs, idOf(key))
 			if ino, kind, err := decodeEntry(value); err == nil && kind == typeDir && req.GetRename() != nil {
 				targets = append(targets, Target{Ino: ino, Name: wholeTree}, AnyPath)
+				targets = append(targets, c.leftBehind(before, ino, idOf(key))...)
 			}
 			if req.GetCreate() == nil && namesSymlink(before, key) {
 				targets = append(targets, AnyPath)
@@ -76,6 +77,21 @@ func (c *call) written(before kv.Reader, req *wire.Request) (targets []Target, d
 		}
 	}
 	return targets, dirs
+}
+
+// leftBehind returns the tree that a directory leaves by a move, since a program that is in the directory
+// reaches that by ".." with no look-up. A target holds others off, so there is none for a caller
+// who could not have moved all of that tree anyway.
+func (c *call) leftBehind(before kv.Reader, ino, newParent uint64) []Target {
+	dir, err := loadInode(before, ino)
+	if err != nil || dir.parent == newParent {
+		return nil
+	}
+	parent, err := loadInode(before, dir.parent)
+	if err != nil || parent.mode&sticky != 0 && !c.owns(parent) {
+		return nil
+	}
+	return []Target{{Ino: parent.ino, Name: wholeTree}}
 }
 
 func namesSymlink(r kv.Reader, entry []byte) bool {

@@ -83,11 +83,30 @@ func TestX1060AMoveAndASaveWhosePathLeftItByDotDotShareATarget(t *testing.T) {
 }
 
 func TestX1141AMoveOfAWorkingDirectoryAndASaveAboveItShareATarget(t *testing.T) {
-	knownbug.Open(t, "X1141")
 	c := newGrid(t).root
 	c.create("d", typeDir|0o755)
 	c.create("old", typeDir|0o755)
 	c.write("f", "first")
 	saved := c.targetsOf(c.appendOf(c.ref("f"), nil, "later")) // as its client sends it, for ../f in d
 	wantOvertaken(t, c.targetsOf(c.renameOf("d", "old/d")), saved)
+}
+
+func TestX1260AMoveOfAWorkingDirectoryAndASaveTwoLevelsUpShareATarget(t *testing.T) {
+	knownbug.Open(t, "X1260")
+	c := newGrid(t).root
+	for _, dir := range []string{"a", "a/d", "old", "old/a"} {
+		c.create(dir, typeDir|0o755)
+	}
+	c.write("f", "first")
+	saved := c.targetsOf(c.appendOf(c.ref("f"), nil, "later")) // as its client sends it, for ../../f in a/d
+	wantOvertaken(t, c.targetsOf(c.renameOf("a/d", "old/a/d")), saved)
+}
+
+func TestX1141AMoveOutOfAStickyDirectoryHoldsNobodyElseOff(t *testing.T) {
+	c := newGrid(t).root.as(1000, 1000)
+	c.create("d", typeDir|0o755)
+	c.create("old", typeDir|0o755)
+	if slices.Contains(c.targetsOf(c.renameOf("d", "old/d")), Target{Ino: wire.RootIno, Name: wholeTree}) {
+		t.Error("any user could hold off every change in the grid")
+	}
 }

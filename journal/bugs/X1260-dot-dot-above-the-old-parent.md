@@ -1,0 +1,10 @@
+# X1260. A killed client's late move of a working directory can break a path that starts with `../..` (open)
+
+- **Found by** [X1141](X1141-dot-dot-from-a-working-directory.md)'s fixer, as what that leaves.
+- **Shows:** as X1141, if the path climbs above the parent that the directory leaves, or that parent is sticky and not the mover's. The file's absolute path is unharmed.
+- **Cause:** the kernel does not tell a mount of `..`, so any change in the grid may have come by way of the directory.
+- **Tried:** having such a move meet every change in the grid. The test then passed. But with a round trip of 40 ms, one loop of moves took the 90th percentile of saves
+  in an unrelated tree from 48 to 83 ms, and itself went from 44 to 83 ms a move. By the code, any user whose client withheld its echo could stop all changes in the grid
+  for 1 s with each move. That is worse than the bug, so it was dropped.
+- **Not tried:** having the mount read each caller's working directory. It could only narrow this, as a path can start at any descriptor, and a mount cannot see every program.
+- **Test:** `TestX1260...` in `meta/namespace`, expected to fail.

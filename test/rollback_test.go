@@ -178,3 +178,33 @@ func TestX642ARollbackOfANameBringsBackTheDirectoryThatHadIt(t *testing.T) {
 		t.Errorf("the rollback (%v, %q) does not say what it left", err, output)
 	}
 }
+
+// Two directories are swapped, and a project is then made around one, so that neither can be moved back.
+func TestX1261ARollbackThatCannotMoveADirectoryBackLeavesItItsName(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, _, edit, read := startHistoryGrid(t)
+	g.Run("mkdir", "-p", "/p/d", "/p/inner/d")
+	g.Run("versions", "on", "/p")
+	edit("/p/d/f", "was outside")
+	edit("/p/inner/d/f", "was inside")
+	time.Sleep(1500 * time.Millisecond) // a history begins at a whole second
+	then := time.Now().Format(time.RFC3339Nano)
+	g.Run("mv", "/p/d", "/p/swapping")
+	g.Run("mv", "/p/inner/d", "/p/d")
+	g.Run("mv", "/p/swapping", "/p/inner/d")
+	g.Run("quota", "set", "project", "/p/inner", "--bytes", "1TiB")
+	gridtest.Eventually(t, "the files to be counted", func() error {
+		if projectAt(t, g.Client(gridtest.North), "/p/inner").Counting {
+			return client.ErrChanged
+		}
+		return nil
+	})
+	output, err := g.Try("versions", "rollback", "/p", "--to", then)
+	if names := g.Run("find", "/p"); err == nil || strings.Contains(names, "aside") {
+		t.Fatalf("the rollback (%v, %q) left:\n%s", err, output, names)
+	}
+	if got := read("/p/d/f"); got != "was inside" {
+		t.Errorf("the file has %q", got)
+	}
+}

@@ -34,6 +34,7 @@ type extra struct {
 	within   *extra // the directory that it is in, if that was made since
 	inTheWay bool   // of a wanted name
 	fate     fate
+	former   *spot // what it was called, if it has been moved aside and that has yet to be reported
 }
 
 type fate int

@@ -101,6 +101,7 @@ func (o Rollback) Run(ctx context.Context) error {
 			}
 		}
 	}
+	each(ctx, r.workers, r.extras, r.bringBack)
 	each(ctx, r.workers, slices.Collect(maps.Values(r.changed)), r.revert)
 	return context.Cause(ctx)
 }
@@ -175,13 +176,23 @@ func (r *rollback) clearTheWay(ctx context.Context, x *extra) {
 	aside.name = AsideName(x.name, file.Ino)
 	aside.path = path.Join(path.Dir(x.path), aside.name)
 	if moved := r.change(ctx, "", x.path, renaming(file, x.spot, aside)); moved {
-		x.spot = aside
+		x.former, x.spot = new(x.spot), aside
+	}
+}
+
+// bringBack gives its name back to what was moved aside and could go no further, or else says where it is.
+func (r *rollback) bringBack(ctx context.Context, x *extra) {
+	if x.former == nil || x.fate != staying || r.dryRun {
+		return
+	}
+	if _, err := r.ask(ctx, renaming(x.entry.Attr, x.spot, *x.former)); err != nil {
+		r.failed(x.path, fmt.Errorf("it was moved aside from %s, and cannot have that name back: %w", x.former.path, err))
 	}
 }
 
 func (r *rollback) remove(ctx context.Context, x *extra) {
 	remove := &wire.Remove{Dir: x.dir, Name: []byte(x.name), Directory: isDir(x.entry.Attr)}
-	x.fate = staying
+	x.fate, x.former = staying, nil
 	if removed := r.change(ctx, Remove, x.path, &wire.Request{Expect: expecting(x.spot, x.entry.Attr), Op: &wire.Request_Remove{Remove: remove}}); removed {
 		x.fate = dealtWith
 	}
@@ -238,10 +249,10 @@ func (r *rollback) dispose(ctx context.Context, x *extra) {
 	case x.entry.Born > r.at, hasOtherName:
 		r.remove(ctx, x)
 	case x.entry.Born <= 1: // it has no stamp
-		x.fate = staying
+		x.fate, x.former = staying, nil
 		r.failed(x.path, errOfUnknownAge)
 	default:
-		x.fate = staying
+		x.fate, x.former = staying, nil
 		r.failed(x.path, errMovedIn)
 	}
 }

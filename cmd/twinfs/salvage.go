@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -136,7 +137,7 @@ func (a *app) salvageDir(ctx context.Context, name string) (to salvage.Destinati
 			return nil, nil, err
 		}
 		root, err := os.OpenRoot(name)
-		return localSalvage{root}, root.Close, err
+		return &localSalvage{Root: root}, root.Close, err
 	}
 	c, err := a.client(ctx, true)
 	if err != nil {
@@ -154,9 +155,22 @@ func (a *app) salvageDir(ctx context.Context, name string) (to salvage.Destinati
 
 const createNew = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 
-type localSalvage struct{ *os.Root }
+type localSalvage struct {
+	*os.Root
+	renaming sync.Mutex
+}
 
-func (d localSalvage) Create(name string) (salvage.File, error) {
+// Rename looks first, as not every file system can refuse to replace. On some, two of the grid's names are one.
+func (d *localSalvage) Rename(oldName, newName string) error {
+	d.renaming.Lock()
+	defer d.renaming.Unlock()
+	if _, err := d.Lstat(newName); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return d.Root.Rename(oldName, newName)
+}
+
+func (d *localSalvage) Create(name string) (salvage.File, error) {
 	return d.OpenFile(name, createNew, 0o600)
 }
 
@@ -174,6 +188,10 @@ func (d gridSalvage) MkdirAll(name string, perm fs.FileMode) error {
 }
 
 func (d gridSalvage) Symlink(target, name string) error { return d.dir.Symlink(d.ctx, target, name) }
+
+func (d gridSalvage) Rename(oldName, newName string) error {
+	return d.dir.RenameWith(d.ctx, oldName, newName, client.RenameOptions{NoReplace: true})
+}
 
 func (d gridSalvage) Remove(name string) error { return d.dir.Remove(d.ctx, name) }
 

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -18,6 +19,8 @@ type Destination interface {
 	Create(name string) (File, error)
 	MkdirAll(name string, perm fs.FileMode) error
 	Symlink(target, name string) error
+	// Rename fails if the new name exists.
+	Rename(oldName, newName string) error
 	Remove(name string) error
 	Chown(name string, uid, gid int) error
 	Chmod(name string, mode fs.FileMode) error
@@ -39,6 +42,8 @@ type rescue struct {
 	to   Destination // nil if it is only listed
 	out  File
 	err  error
+
+	partial string // out's name until it is whole, so that a killed command leaves nothing that looks recovered
 
 	// A file's first bytes wait for finish, so that small files are saved many at once.
 	first       []byte
@@ -76,7 +81,8 @@ func (r *rescue) create() error {
 	if err := r.to.MkdirAll(path.Dir(r.name), 0o755); err != nil {
 		return err
 	}
-	out, err := r.to.Create(r.name)
+	r.partial = path.Join(path.Dir(r.name), ".twinfs-partial-"+rand.Text())
+	out, err := r.to.Create(r.partial)
 	if err != nil {
 		return err
 	}
@@ -90,11 +96,7 @@ func (r *rescue) finish() Item {
 		r.err = r.complete()
 	}
 	if r.out != nil {
-		if r.err = errors.Join(r.err, r.out.Close()); r.err != nil {
-			r.err = errors.Join(r.err, r.to.Remove(r.name))
-		} else {
-			r.err = r.setAttributes()
-		}
+		r.err = r.keep(errors.Join(r.err, r.out.Close()))
 	}
 	attr := r.file.Attr
 	item := Item{Change: strings.ToLower(r.file.Change.String()), Path: string(r.file.Path), Size: attr.Size, UID: attr.Uid}
@@ -102,6 +104,17 @@ func (r *rescue) finish() Item {
 		item.Error = r.err.Error()
 	}
 	return item
+}
+
+// keep gives the file its name, unless it has failed. Whole contents are worth keeping without their attributes.
+func (r *rescue) keep(err error) error {
+	if err == nil {
+		attrErr := r.setAttributes()
+		if err = r.to.Rename(r.partial, r.name); err == nil {
+			return attrErr
+		}
+	}
+	return errors.Join(err, r.to.Remove(r.partial))
 }
 
 func (r *rescue) complete() error {
@@ -123,8 +136,8 @@ func (r *rescue) complete() error {
 func (r *rescue) setAttributes() error {
 	attr := r.file.Attr
 	// Only root can give a file away.
-	if err := r.to.Chown(r.name, int(attr.Uid), int(attr.Gid)); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := r.to.Chown(r.partial, int(attr.Uid), int(attr.Gid)); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	return errors.Join(r.to.Chmod(r.name, fs.FileMode(attr.Mode).Perm()), r.to.Chtimes(r.name, time.Unix(0, attr.Atime), time.Unix(0, attr.Mtime)))
+	return errors.Join(r.to.Chmod(r.partial, fs.FileMode(attr.Mode).Perm()), r.to.Chtimes(r.partial, time.Unix(0, attr.Atime), time.Unix(0, attr.Mtime)))
 }

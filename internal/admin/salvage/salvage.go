@@ -7,7 +7,7 @@
 //
 // Invariants:
 //   - Neither history is changed, and nothing is overwritten.
-//   - A file that cannot be read whole is reported, and leaves nothing behind.
+//   - A file that cannot be read whole is reported, and leaves nothing behind. None has its name before it is whole.
 //   - The cost follows what the old history changed, as long as it has kept track.
 //
 // Why it is built this way:

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/parallel"
+	"github.com/twinfs/twinfs/internal/base/paths"
 	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -268,7 +269,7 @@ func (d *Dir) Rollback(ctx context.Context, name string, to time.Time, o Rollbac
 		name = top.Path()
 	}
 	if name != "/" {
-		dir, last, err = d.holder(ctx, path.Clean(name))
+		dir, last, err = d.holder(ctx, paths.Clean(name))
 	} else {
 		dir, err = d.openDir(ctx, name)
 	}

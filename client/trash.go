@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/parallel"
+	"github.com/twinfs/twinfs/internal/base/paths"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -56,14 +57,14 @@ func (d *Dir) Trash(ctx context.Context, name string) iter.Seq2[Trashed, error] 
 // survivor returns the nearest directory above name that still exists, and name as
 // the trash would spell it.
 func (d *Dir) survivor(ctx context.Context, name string) (*Dir, string, error) {
-	above, rest := path.Clean(name), ""
+	above, rest := paths.Clean(name), ""
 	if first, _, _ := strings.Cut(strings.TrimPrefix(above, "/"), "/"); first == "?" {
 		root, err := d.openDir(ctx, "/")
 		return root, strings.TrimPrefix(above, "/"), err
 	}
 	for {
 		if last := path.Base(above); last != "/" && last != "." && last != ".." {
-			above, rest = path.Dir(above), path.Join(last, rest)
+			above, rest = paths.Dir(above), path.Join(last, rest)
 		}
 		dir, err := d.openDir(ctx, above)
 		if err == nil {

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/paths"
 )
 
 func init() { register(groupFiles, findCommand) }
@@ -34,14 +34,14 @@ Symbolic links are not followed. In a number, +N is more than N, and -N less.
 	var f finder
 	cmd.Flags().BoolVar(&f.json, "json", false, "print each file as a line of JSON")
 	cmd.Flags().SetInterspersed(false) // -name is not the flags -n, -a, -m and -e
-	var paths []string
+	var starts []string
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		end := slices.IndexFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "-") || arg == "!" || arg == "(" })
 		if end < 0 {
 			end = len(args)
 		}
-		paths = args[:end]
-		if err := argCount(1, -1)(cmd, paths); err != nil {
+		starts = args[:end]
+		if err := argCount(1, -1)(cmd, starts); err != nil {
 			return err
 		}
 		if err := f.parse(args[end:], cmd.Flags()); err != nil {
@@ -50,7 +50,7 @@ Symbolic links are not followed. In a number, +N is more than N, and -N less.
 		return nil
 	}
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		if err := a.checkGridPaths(ctx, paths); err != nil {
+		if err := a.checkGridPaths(ctx, starts); err != nil {
 			return err
 		}
 		f.printer = a.newPrinter(ctx, cmd, c, f.format)
@@ -58,7 +58,7 @@ Symbolic links are not followed. In a number, +N is more than N, and -N less.
 		if err := f.checkOwners(); err != nil {
 			return err
 		}
-		for _, written := range paths {
+		for _, written := range starts {
 			name := gridPath(written)
 			entry, err := c.Lookup(ctx, name)
 			if err == nil {
@@ -117,7 +117,7 @@ func (f *finder) visit(ctx context.Context, name string, entry *client.Entry, de
 		if err != nil {
 			return err
 		}
-		f.note(f.visit(ctx, path.Join(name, child.Name()), dir.Entry(child), depth+1))
+		f.note(f.visit(ctx, paths.Join(name, child.Name()), dir.Entry(child), depth+1))
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/paths"
 )
 
 func init() { register(groupFiles, lsCommand) }
@@ -92,7 +92,7 @@ func (l *lister) listDir(ctx context.Context, dir *client.Dir, name string) erro
 		if strings.HasPrefix(info.Name(), ".") && !l.all && !l.json {
 			continue
 		}
-		if err := l.print(ctx, path.Join(name, info.Name()), info.Name(), info); err != nil {
+		if err := l.print(ctx, paths.Join(name, info.Name()), info.Name(), info); err != nil {
 			return err
 		}
 		if l.recursive && info.IsDir() {
@@ -102,7 +102,7 @@ func (l *lister) listDir(ctx context.Context, dir *client.Dir, name string) erro
 	for _, info := range below {
 		sub, err := dir.Entry(info).Dir(ctx)
 		if err == nil {
-			err = l.listDir(ctx, sub, path.Join(name, info.Name()))
+			err = l.listDir(ctx, sub, paths.Join(name, info.Name()))
 		}
 		l.note(err)
 		if ctx.Err() != nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/paths"
 	"github.com/twinfs/twinfs/internal/client/history"
 )
 
@@ -45,7 +46,7 @@ func versionsCommand(a *app) *cobra.Command {
 			return fmt.Errorf("%s is not a version; `twinfs versions list` shows them", args[0])
 		}
 		dir, label := path.Split(gridPath(args[0]))
-		return c.RestoreEarlier(ctx, strings.TrimSuffix(path.Clean(dir), "/"+history.DirName)+"/"+label) // as the shell completes it on a mount
+		return c.RestoreEarlier(ctx, strings.TrimSuffix(paths.Clean(dir), "/"+history.DirName)+"/"+label) // as the shell completes it on a mount
 	})
 	discard := &cobra.Command{
 		Use:     "discard PATH",
@@ -114,7 +115,7 @@ func versionsListCommand(a *app) *cobra.Command {
 			fmt.Fprintf(out, columns, "UNTIL", "BY", "SIZE", "VERSION")
 		}
 		for _, v := range versions {
-			shown, size := a.shown(path.Join(dir, v.Label)), human.Bytes(v.Size)
+			shown, size := a.shown(paths.Join(dir, v.Label)), human.Bytes(v.Size)
 			if v.Mode.IsDir() {
 				size = "directory"
 			}
@@ -134,7 +135,7 @@ func versionsListCommand(a *app) *cobra.Command {
 
 // listVersions returns versions, oldest first for each name, and the directory that they are in.
 func listVersions(ctx context.Context, c *client.Client, name string) (dir string, versions []client.Earlier, err error) {
-	name = path.Clean(name)
+	name = paths.Clean(name)
 	info, missing := c.Lstat(ctx, name)
 	switch {
 	case missing == nil && info.IsDir():
@@ -147,7 +148,7 @@ func listVersions(ctx context.Context, c *client.Client, name string) (dir strin
 		err = missing
 	}
 	slices.Reverse(versions)
-	return path.Dir(name), versions, err
+	return paths.Dir(name), versions, err
 }
 
 // parseMoment reads a time, or how long ago it was.

@@ -13,6 +13,7 @@ type scriptedPulse struct {
 	flowsUntil, turnsAwayUntil time.Time
 	standing                   transport.Standing // as it says when it does
 	accepted                   bool
+	refusesUntil               time.Time
 }
 
 func lastBeat(end time.Time) time.Time {
@@ -22,8 +23,9 @@ func lastBeat(end time.Time) time.Time {
 	return end
 }
 
-func (p scriptedPulse) Flowed() time.Time { return lastBeat(p.flowsUntil) }
-func (p scriptedPulse) Accepted() bool    { return p.accepted }
+func (p scriptedPulse) Flowed() time.Time  { return lastBeat(p.flowsUntil) }
+func (p scriptedPulse) Accepted() bool     { return p.accepted }
+func (p scriptedPulse) Refused() time.Time { return lastBeat(p.refusesUntil) }
 
 func (p scriptedPulse) Crowded(least transport.Standing) time.Time {
 	if p.standing < least {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -192,7 +191,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	secure := tls.Client(socket, settings)
 	err := h.greet(ctx, secure, socket)
 	h.pulse.noteHandshake(err)
-	if err := h.busy.note(err); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+	if err := h.busy.note(err); hungUp(err) {
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)

@@ -3,8 +3,10 @@ package transport
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc/peer"
@@ -18,9 +20,9 @@ const flowBytes = 1 << 10
 //
 // The zero Pulse is ready for use, and a nil one records nothing.
 type Pulse struct {
-	flowed, keptWaiting atomic.Pointer[time.Time]
-	crowded             [Writable + 1]atomic.Pointer[time.Time]
-	accepted            atomic.Bool
+	flowed, keptWaiting, refused atomic.Pointer[time.Time]
+	crowded                      [Writable + 1]atomic.Pointer[time.Time]
+	accepted                     atomic.Bool
 }
 
 // Feeling returns a dialer whose connections, which must all be to one peer, report to p.
@@ -39,6 +41,10 @@ func (p *Pulse) Crowded(least Standing) time.Time { return timeOf(&p.crowded[lea
 
 // KeptWaiting returns when a handshake last ran out of time.
 func (p *Pulse) KeptWaiting() time.Time { return timeOf(&p.keptWaiting) }
+
+// Refused returns when a connection last found nothing listening at the peer's address. Silence is not
+// a refusal, nor is a router's word that there is no route. But a firewall can feign one.
+func (p *Pulse) Refused() time.Time { return timeOf(&p.refused) }
 
 // Accepted reports whether the peer's kernel took the latest connection, if any was tried, and its handshake met nothing
 // worse than a long wait. That is no proof of life: a process that hangs looks the same.
@@ -75,6 +81,13 @@ func (p *Pulse) noteAccepted(accepted bool) {
 	}
 }
 
+func (p *Pulse) noteDial(err error) {
+	p.noteAccepted(err == nil)
+	if p != nil && errors.Is(err, syscall.ECONNREFUSED) {
+		p.refused.Store(new(time.Now()))
+	}
+}
+
 func (p *Pulse) noteCrowded(standing Standing) {
 	if p != nil {
 		for s := range standing + 1 {
@@ -92,8 +105,14 @@ func (p *Pulse) noteHandshake(err error) {
 		p.noteCrowded(Running)
 	default:
 		p.accepted.Store(false)
+		if hungUp(err) {
+			p.refused.Store(new(time.Now()))
+		}
 	}
 }
+
+// hungUp reports whether a handshake was cut short without a word. That is how a proxy passes on a refusal.
+func hungUp(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) }
 
 func timedOut(err error) bool {
 	e, ok := errors.AsType[net.Error](err)

@@ -41,7 +41,7 @@ func (d *Dialer) connector(to config.Node, busy *busyWait) func(context.Context,
 		}
 		c, err := d.connect(ctx, to)
 		failed.Store(err != nil)
-		d.pulse.noteAccepted(err == nil)
+		d.pulse.noteDial(err)
 		if err != nil {
 			return nil, busy.note(err)
 		}

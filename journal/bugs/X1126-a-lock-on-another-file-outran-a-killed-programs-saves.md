@@ -6,4 +6,4 @@
 - **Fix:** releasing or weakening a lock also saves the written-back pages of every file that its user has open on that client, and waits for that user's saves whose callers have left (`files/publish.go`).
 - **Test:** `TestX1126...` in `files`.
 - **Cost:** an unlock can wait for the same user's other mapped files, with at most 32 MiB of pages between them, and for any writes to those.
-- **Not changed:** a `write` is saved by the close of its own file. If the lock's descriptor is closed before that one, the lock is free first, however the program ends.
+- **Left:** a plain `write` to a file that is closed after the lock is let go, which is [X1280](X1280-an-unlock-left-other-files-unsaved.md).

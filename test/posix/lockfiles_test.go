@@ -3,11 +3,13 @@ package posix
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -217,4 +219,68 @@ func loseLocksOn(t *testing.T, mount func(*gridtest.Grid) string, serves func(ot
 			}
 		})
 	}
+}
+
+func TestX1280AnUnlockSavesWhatWasWrittenUnderItToOtherFiles(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	byFlock := func(f *os.File) error { return flock(f, unix.LOCK_EX) }
+	byFcntl := func(f *os.File) error { return lockRange(f, unix.F_WRLCK, 0, 0) }
+	for name, way := range map[string]struct{ take, letGo func(*os.File) error }{
+		"an unlock":          {byFlock, func(f *os.File) error { return flock(f, unix.LOCK_UN) }},
+		"a weakening":        {byFcntl, func(f *os.File) error { return lockRange(f, unix.F_RDLCK, 0, 0) }},
+		"a close with flock": {byFlock, (*os.File).Close},
+		"a close with fcntl": {byFcntl, (*os.File).Close},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := mounts.fresh(t)
+			ours, theirs := openBoth(t, dir.join("lock"))
+			result := dir.join("result")
+			save(t, result.here, "old")
+			f := open(t, result.here, os.O_WRONLY)
+			must(t, way.take(ours))
+			write(t, f, "new")
+			must(t, way.letGo(ours))
+			must(t, errors.Join(flock(theirs, unix.LOCK_SH), lockRange(theirs, unix.F_RDLCK, 0, 0)))
+			wantContents(t, result.there, "new")
+		})
+	}
+}
+
+func TestX1280AnUnlockDuringACutDropsNothingFromOtherFiles(t *testing.T) {
+	gridtest.Long(t) // not parallel: another test's child would close a copy of the descriptor, which saves
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	lock, log := open(t, dir.here+"/lock", os.O_RDWR|os.O_CREATE), open(t, dir.here+"/log", os.O_RDWR|os.O_CREATE)
+	must(t, log.Sync())
+	must(t, flock(lock, unix.LOCK_EX))
+	write(t, log, "a line")
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	gridtest.Eventually(t, "the mount to refuse changes", func() error {
+		if err := os.Mkdir(dir.here+"/probe", 0o755); !errors.Is(err, unix.EROFS) {
+			return fmt.Errorf("mkdir gives %v", err)
+		}
+		return nil
+	})
+	_ = flock(lock, unix.LOCK_UN)
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(dir.here+"/healed", 0o755) })
+	must(t, log.Close())
+	wantContents(t, dir.there+"/log", "a line")
+}
+
+func TestX1284UnlockingARangeSavesWhatWasWrittenUnderItToOtherFiles(t *testing.T) {
+	knownbug.Open(t, "X1284") // not parallel, as above
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	ours, theirs := openBoth(t, dir.join("lock"))
+	result := dir.join("result")
+	save(t, result.here, "old")
+	must(t, lockRange(ours, unix.F_WRLCK, 0, 1))
+	write(t, open(t, result.here, os.O_WRONLY), "new")
+	must(t, errors.Join(lockRange(ours, unix.F_UNLCK, 0, 1), lockRange(theirs, unix.F_WRLCK, 0, 1)))
+	wantContents(t, result.there, "new")
 }

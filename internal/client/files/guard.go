@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -12,15 +13,22 @@ import (
 type Guard struct {
 	epoch    metaclient.LockEpoch
 	released atomic.Bool
+	writers  sync.Map // the open handles that have been written to under it, as keys
 }
 
 // Guard returns one for the lock that an owner has just been given, or nil if it has none.
 func (h *Handle) Guard(owner uint64, flock bool) *Guard {
-	held := h.vnode.heldBy(lockOwner{owner, flock})
+	v := h.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forfeitLocks()
+	held := v.locks.byOwner[lockOwner{owner, flock}]
 	if held == nil {
 		return nil
 	}
-	return &Guard{epoch: held.epoch}
+	guard := &Guard{epoch: held.epoch}
+	held.guards = slices.Clone(held.guards).with(Guards{guard})
+	return guard
 }
 
 // Release says that the holder is letting go, and no longer believes in the lock.
@@ -48,6 +56,9 @@ func (h *Handle) WorkUnder(locks Guards) {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	h.under = h.under.with(locks)
+	for _, g := range locks {
+		g.writers.Store(h, nil)
+	}
 }
 
 // WorkUnder adds to the locks that the stores rely on.

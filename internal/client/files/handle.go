@@ -297,6 +297,9 @@ func (h *Handle) Discard() {
 		v.noteGivenUp() // a close that failed for another reason may not have
 	}
 	v.writers = slices.DeleteFunc(v.writers, func(w *Handle) bool { return w == h })
+	for _, g := range h.under {
+		g.writers.Delete(h)
+	}
 	v.mu.Unlock()
 	if closed {
 		return

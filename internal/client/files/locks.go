@@ -93,6 +93,7 @@ type heldLock struct {
 	exclusive bool // some of them may be
 	state     lockState
 	losses    LossMark // as of the first of them
+	guards    Guards   // that have been made of them
 	// leaving is set once all are to be released. From then on it is not replaced, only
 	// removed. The kernel gives the name of an owner that has gone to the next, without
 	// waiting, and that one must neither inherit these locks nor lose its own with them.
@@ -172,7 +173,7 @@ func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 		}
 		return err
 	}
-	if err := h.publish(ctx); err != nil {
+	if err := h.publish(ctx, held); err != nil {
 		return err
 	}
 	return cmp.Or(h.takeLock(ctx, r, held), h.unpublished(held))
@@ -297,6 +298,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	}
 	if before != nil {
 		held.exclusive, held.state, held.losses = held.exclusive || before.exclusive, before.state, before.losses
+		held.guards = before.guards
 	}
 	if v.locks.byOwner == nil {
 		v.locks.byOwner = map[lockOwner]*heldLock{}
@@ -389,7 +391,7 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 		defer e.vnodes.release(v)
 		var saveErr error
 		if saveFirst {
-			saveErr = h.publish(e.workers.ctx)
+			saveErr = h.publish(e.workers.ctx, held)
 		} else {
 			v.awaitSaving(e.workers.ctx)
 		}
@@ -399,6 +401,9 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 		for retryable(err) || err != nil && coversEverything(l) && !held.epoch.Ended() {
 			if !wait.Sleep(e.workers.ctx, time.Second) {
 				return
+			}
+			if saveFirst {
+				_ = h.saveGuarded(e.workers.ctx, held) // their writers hear of a failure
 			}
 			err = h.sendUnlock(held, l, true)
 		}

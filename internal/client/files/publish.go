@@ -1,13 +1,54 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"slices"
 )
 
 // publish saves all that must be saved before a lock lets others in. A program may lock one file to guard
 // others, and its saves go on after it has been killed. So that includes what its user has left behind in any file.
-func (h *Handle) publish(ctx context.Context) error {
+func (h *Handle) publish(ctx context.Context, held *heldLock) error {
+	guarded := h.saveGuarded(ctx, held)
+	return cmp.Or(h.saveOwnAndLeftBehind(ctx), guarded)
+}
+
+// saveGuarded saves what the user has written to other files under a lock. A save that fails drops its bytes,
+// so none is begun that is sure to, or for a lock that others may have had since.
+func (h *Handle) saveGuarded(ctx context.Context, held *heldLock) (err error) {
+	h.vnode.mu.Lock()
+	guards := held.guards
+	h.vnode.mu.Unlock()
+	if len(guards) == 0 || held.epoch.Ended() || h.vnode.engine.router.Writable() != nil {
+		return nil
+	}
+	var saves []*dirtySet
+	for _, g := range guards {
+		for writer := range g.writers.Range {
+			if writer := writer.(*Handle); writer.vnode != h.vnode && writer.user() == h.user() {
+				saves = append(saves, writer.startSave())
+			}
+		}
+	}
+	for _, d := range saves {
+		err = cmp.Or(err, d.outcome(ctx))
+	}
+	return err
+}
+
+// startSave returns the dirty set that has the last of the handle's unsaved work, or nil.
+func (h *Handle) startSave() *dirtySet {
+	v := h.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if h.last == nil || h.last.state == dirtyFinished {
+		return nil
+	}
+	v.want(h.last)
+	return h.last
+}
+
+func (h *Handle) saveOwnAndLeftBehind(ctx context.Context) error {
 	v, e := h.vnode, h.vnode.engine
 	// A dying program's pages are written back before any of its files is closed.
 	for pages, of := range e.mappings.unmerged.Range {

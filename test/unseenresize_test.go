@@ -130,7 +130,6 @@ func whileResizing(t *testing.T, other *client.Client, check func(size int64), c
 }
 
 func TestX1044AFailedUnseenWriteLengthensNothingBesideARemovalOfCapabilities(t *testing.T) {
-	knownbug.Open(t, "X1044")
 	gridtest.Long(t)
 	t.Parallel()
 	_, north, mount := startWithMountInContainer(t)

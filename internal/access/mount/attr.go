@@ -136,6 +136,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	if n.standIn.Load() {
 		return c.findUsualNode()
 	}
+	defer n.cache.forgetWarnings()
 	beforeWrite := n.endsRemoval(in)
 	if f != nil && change == nil && f.mayUndoWrite(c, in.Size) {
 		return fs.status(f.answerUndo(c, in.Size, out))

@@ -38,6 +38,7 @@ type kernelCache struct {
 	growing        uint64 // what a Grow that is under way gives it
 	imposed        *imposedSize
 	undo           undoSizes
+	warnings       warnings
 
 	view   files.View // which every page is of, unless it is zero
 	padded bool       // some page may be filled out with zeros,
@@ -74,7 +75,8 @@ func (k *kernelCache) raise(size uint64) {
 }
 
 func (k *kernelCache) setLikely(size uint64) {
-	k.likely, k.undo.likely = size, k.undo.likely.or(exactly(size))
+	k.likely = size
+	k.undo.likely, k.undo.lately = k.undo.likely.or(exactly(size)), k.undo.lately.or(exactly(size))
 }
 
 // show returns the attributes for a reply. They are either noted before a correction

@@ -55,7 +55,8 @@ type undoSizes struct {
 	sizeBounds
 	zero     bool       // zero is among them too
 	emptying int        // truncating opens that may not have returned
-	likely   sizeBounds // those since a program's truncation was last made or expected; the rest may lengthen the file
+	likely   sizeBounds // those since a program's truncation was last made; the rest may lengthen the file
+	lately   sizeBounds // those since capabilities were last removed, which are the likely ones if the kernel removed them
 }
 
 func (u *undoSizes) fallsTo(size uint64) { u.floor = min(u.floor, size) }
@@ -72,6 +73,9 @@ func (k *kernelCache) mayUndoTo(size uint64) bool {
 func (k *kernelCache) likelyUndoesTo(size uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.warnings.heeded() {
+		return k.undo.lately.has(size)
+	}
 	return k.undo.likely.has(size)
 }
 
@@ -93,48 +97,6 @@ func (f *openFile) noteUse() {
 		defer k.mu.Unlock()
 		k.undo.emptying--
 	}
-}
-
-// capabilityLength is that of a usual value.
-const capabilityLength = 20
-
-// wantsWarning reports whether to answer a question about the length of a file's capabilities as if it had some.
-// The kernel asks before a program's truncation, and then removes them under the inode's lock: see expectTruncation.
-// For a program's own question it goes on to ask for the value, and passes on that there is none.
-func (c *call) wantsWarning(n *node) bool {
-	k := &n.cache
-	k.mu.Lock()
-	several := k.undo.floor != k.undo.ceiling || k.undo.zero
-	k.mu.Unlock()
-	return several && !n.open.empty() && c.systemCall() == unknownCall
-}
-
-// expectTruncation clears the sizes below the file's, having made sure that the kernel has none of them.
-// The caller's request has the inode's lock.
-func (c *call) expectTruncation(n *node) {
-	k := &n.cache
-	if f := n.anyOpen(); f != nil {
-		k.mu.Lock()
-		k.floor = min(k.floor, k.undo.floor) // a slow caller may have imposed that size since it was raised
-		k.mu.Unlock()
-		c.followVnode(f, func() uint64 { return c.fs.engine.Overlay(n.attr.Load()).Size })
-		c.correct(n, func(k *kernelCache) correction { // which waits for any other call that is raising it
-			k.clearBelowFloor()
-			return correction{}
-		})
-	}
-}
-
-// endsRemoval reports, once, whether a change of attributes is the empty one with which the kernel follows its removal
-// of capabilities before a write or an allocation. That names no descriptor, but came by no path.
-func (n *node) endsRemoval(in *fuse.SetAttrIn) bool {
-	return n.lostCapabilities.Swap(false) && in.Valid&^fuse.FATTR_KILL_SUIDGID == 0
-}
-
-// clearBelowFloor needs the cache's lock.
-func (k *kernelCache) clearBelowFloor() {
-	k.undo.atLeast(k.floor)
-	k.undo.likely = exactly(k.floor)
 }
 
 // mayUndoWrite reports whether a plain truncation through the file may be of that kind.
@@ -163,7 +125,9 @@ func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 		if untouched = errors.Is(err, errNoTouch); err != nil && !untouched {
 			return err
 		}
-		// That has had other machines save what they had written, which a real truncation would cut off.
+		// By now a program that only asked about capabilities has come back for their value.
+		lengthens = lengthens && !f.node.cache.likelyUndoesTo(size)
+		// The touch has had other machines save what they had written, which a real truncation would cut off.
 		if err := f.requireSize(c, size, lengthens); err != nil {
 			return err
 		}

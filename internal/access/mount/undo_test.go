@@ -100,7 +100,7 @@ func TestX983TheAnswerToAQuestionAboutCapabilitiesClearsNoSize(t *testing.T) {
 	n.open.add(&openFile{node: n})
 	n.cache.toldLocked(100)
 	n.cache.toldLocked(200)
-	for _, room := range []int{0, capabilityLength} { // as for a program that asks for the length
+	for _, room := range []int{0, firstLength} { // as for a program that asks for the length
 		fs.GetXAttr(nil, &fuse.InHeader{NodeId: n.id}, capabilityXattr, make([]byte, room))
 		if !n.cache.mayUndoTo(100) || !n.cache.likelyUndoesTo(100) {
 			t.Errorf("after a question with room for %d bytes, a truncation that is on its way passes for real", room)

@@ -93,6 +93,23 @@ func TestX1042SuchALengtheningDoesNotSucceedOverAnothersUnsavedBytes(t *testing.
 	}
 }
 
+func TestX1281AnUnseenUserCanLengthenASetIDFile(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, north, mount := startWithMountInContainer(t)
+	g.Run("user", "add", "ada", "--uid", "2001")
+	for _, size := range []int64{0, 500} {
+		name := fmt.Sprint("program", size)
+		succeed(t, north.WriteFile(t.Context(), name, noise(1000), 0o644))
+		succeed(t, os.Chmod(mount+"/"+name, os.ModeSetuid|os.ModeSetgid|0o777))
+		f := openUntilTheEnd(t, mount+"/"+name, os.O_RDWR|os.O_TRUNC)
+		succeed(t, truncateAsStranger(f, size))
+		if info, err := north.Stat(t.Context(), name); err != nil || info.Size() != size || info.Mode() != 0o777 {
+			t.Errorf("a truncation to %d left %v, %v", size, info, err)
+		}
+	}
+}
+
 func TestX1043AnUnseenProgramCanEmptyAFileBesideAnIdleDescriptor(t *testing.T) {
 	knownbug.Open(t, "X1043")
 	gridtest.Long(t) // not parallel: another test's child would close a copy of the descriptor, which is a use

@@ -5,4 +5,4 @@
 - **Cause:** a suspected truncation first sets the file's time, to have other machines save. That needs the right to write by the mode.
 - **Fix:** without that right, one that lengthens goes on. The allocation has the others save, and the size is checked after it.
 - **Tests:** `TestX1042...`. The second guards the check.
-- **Cost:** one more round trip in that case. By reading, a set-ID file still gives `EIO`: see [X1043](X1043-an-idle-truncating-open.md).
+- **Cost:** one more round trip in that case. Set-ID files were left to [X1281](X1281-lengthening-a-set-id-file.md).

@@ -4,5 +4,5 @@
 - **Showed:** it left set-ID bits. Through a descriptor that had outlived its right to write, it left another mount's unsaved bytes.
 - **Cause:** it is stood in for by setting the time, which clears no bit, and whose refusal was ignored.
 - **Fix:** it fails in both cases.
-- **Cost:** those give `EIO`, where the mount cannot see the caller.
+- **Cost:** those give `EIO`, where the mount cannot see the caller. Since [X1281](X1281-lengthening-a-set-id-file.md), the first clears the bits instead.
 - **Test:** `TestX971...` in `test`, for the first. The second was rerun by hand.

@@ -139,7 +139,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	defer n.cache.forgetWarnings()
 	beforeWrite := n.endsRemoval(in)
 	if f != nil && change == nil && f.mayUndoWrite(c, in.Size) {
-		return fs.status(f.answerUndo(c, in.Size, out))
+		return fs.status(f.answerUndo(c, in, out))
 	}
 	if beforeWrite {
 		if err := c.guardCaller(); err != nil {

@@ -1,10 +1,10 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -110,11 +110,11 @@ func (f *openFile) mayUndoWrite(c *call, size uint64) bool {
 
 // answerUndo cuts nothing off. It succeeds if there is surely nothing to cut, since the truncation may be
 // real after all: an unseen program's, or that of the core file of one that was killed in a write.
-func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
+func (f *openFile) answerUndo(c *call, in *fuse.SetAttrIn, out *fuse.AttrOut) error {
 	if err := c.fs.router.Writable(); err != nil {
 		return err
 	}
-	unseen := c.systemCall() == unknownCall
+	size, unseen := in.Size, c.systemCall() == unknownCall
 	lengthens := unseen && !f.node.cache.likelyUndoesTo(size)
 	if err := f.requireSize(c, size, lengthens); err != nil {
 		return err
@@ -134,15 +134,22 @@ func (f *openFile) answerUndo(c *call, size uint64, out *fuse.AttrOut) error {
 	}
 	if lengthens && f.Attr().Size < size {
 		defer c.beginResize(f.node)()
-		err := f.lengthen(c, size)
-		if err == nil && untouched { // only now have the others had to save
-			err = f.requireSize(c, size, false)
-		}
-		if err != nil {
+		if err := f.lengthen(c, size); err != nil {
 			return err
 		}
 	} else if untouched {
 		return errNoTouch
+	}
+	// A failed write clears these bits on a local disk too.
+	if unseen && (c.from.Uid != 0 || in.Valid&fuse.FATTR_KILL_SUIDGID != 0) && f.MayBeSetID() {
+		if err := cmp.Or(f.clearSetID(c), f.Refresh(c)); err != nil {
+			return err
+		}
+	}
+	if untouched { // only now have the others had to save
+		if err := f.requireSize(c, size, false); err != nil {
+			return err
+		}
 	}
 	c.fs.convertAttr(&out.Attr, c.impose(f.node, f.Attr()))
 	f.node.cache.truncated(out.Size)
@@ -171,9 +178,6 @@ func (f *openFile) lengthen(c *call, size uint64) error {
 
 // touch sets the time of modification, as even a truncation to the same size does.
 func (f *openFile) touch(c *call) error {
-	if f.Attr().Mode&(unix.S_ISUID|unix.S_ISGID) != 0 && c.from.Uid != 0 { // it would clear those too
-		return errNoUndo
-	}
 	if err := f.guardWriter(c); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -122,6 +123,26 @@ func TestX1106AProgramMayRemoveTheFileThatItMadeWithMknod(t *testing.T) {
 	t.Parallel()
 	own := listedWhileCutOff(t) + "/own"
 	succeed(t, errors.Join(unix.Mknod(own, unix.S_IFREG|0o644, 0), os.Remove(own)))
+}
+
+func TestX1283AProgramMayRemoveAnUnchangedFileThatItHasTouched(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	south := g.Mount(gridtest.South)
+	cutOffAfterChanges(t, g)
+	wants := map[string]error{south + "/run/same": nil, south + "/run/changed": unix.EIO}
+	for path := range wants {
+		_, err := os.Lstat(path)
+		succeed(t, err)
+	}
+	healUntilCurrent(t, g, south)
+	for path, want := range wants {
+		succeed(t, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
+		if err := os.Remove(path); !errors.Is(err, want) {
+			t.Errorf("removing %s: %v", path, err)
+		}
+	}
 }
 
 func TestX1107AProgramMayRemoveAFileThatWasMadeAfterTheCut(t *testing.T) {

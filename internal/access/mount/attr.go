@@ -168,7 +168,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	if err != nil {
 		return fs.status(err)
 	}
-	attr, err := fs.engine.SetAttr(c, c.caller(), n.ref(), update)
+	attr, err := c.setAttr(n, update)
 	if err == nil && f != nil && update.Size != nil && in.Valid&fuse.FATTR_KILL_SUIDGID != 0 && f.MayBeSetID() {
 		err = f.clearSetID(c)
 		attr = f.Attr()
@@ -183,6 +183,18 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		n.cache.spoil() // it may be saved all the same, and the kernel will keep its pages
 	}
 	return fs.status(err)
+}
+
+func (c *call) setAttr(n *node, update files.AttrUpdate) (*wire.Attr, error) {
+	touched := func(*wire.Attr) {}
+	if change := update.Change; change != nil && (change.Mtime != nil || change.MtimeNow) {
+		touched = c.beginTouch(n)
+	}
+	attr, err := c.fs.engine.SetAttr(c, c.caller(), n.ref(), update)
+	if err == nil {
+		touched(attr)
+	}
+	return attr, err
 }
 
 // deferAttrs leaves a change for the file's close, and returns the result, or else nil. The caller

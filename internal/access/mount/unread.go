@@ -200,6 +200,27 @@ func (c *call) noteCurrent(ino uint64) {
 	c.withDoubts(false, func(d *doubts) { keep(d.known, ino, knowledge{current: true}) })
 }
 
+// beginTouch comes before a change of a file's time, and returns the function to call with its result. If the file was
+// still as the caller had been shown it, the new time is no sign of anything hidden.
+func (c *call) beginTouch(n *node) (touched func(*wire.Attr)) {
+	var shown fileState
+	c.withDoubts(false, func(d *doubts) { shown = d.known[n.ino].flagged })
+	if shown.ino == 0 {
+		return func(*wire.Attr) {}
+	}
+	get := &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref()}}
+	reply, err := c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.callerWithoutGroups(), Op: get})
+	unchanged := err == nil && stateOf(reply.Attr) == shown
+	return func(after *wire.Attr) {
+		c.withDoubts(false, func(d *doubts) {
+			if k := d.known[n.ino]; unchanged && k.flagged == shown && after.Generation == shown.generation {
+				k.flagged = stateOf(after)
+				d.known[n.ino] = k
+			}
+		})
+	}
+}
+
 // refuseUnread comes before a removal. A change that follows its look-up is a race that a local disk has too.
 func (c *call) refuseUnread(dir *node, name string) error {
 	doubted := false

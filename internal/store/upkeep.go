@@ -88,11 +88,11 @@ func (s *server) awaitHeartbeat(ctx context.Context) bool {
 func (s *server) heartbeat(ctx context.Context) bool {
 	space := s.disk.Space()
 	sent, received := transport.Crossed()
-	credentials := s.revocations.toAsk()
+	credentials, fault := s.revocations.toAsk(), s.disk.Fault()
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
 		Incarnation: cmp.Or(s.identity.Load(), new(identity)).incarnation, Findings: s.disk.Findings(), Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Credentials: credentials,
-		Disk: s.disk.Fault(), Care: s.care(), Fetched: s.fetched.Swap(0), Milestone: s.milestones.last(),
+		Disk: fault, Care: s.care(), Fetched: s.fetched.Swap(0), Milestone: s.milestones.last(),
 	}}})
 	s.reported.sent, s.reported.received = sent, received
 	s.acknowledged.Store(err == nil && !reply.GetRegister())
@@ -102,7 +102,9 @@ func (s *server) heartbeat(ctx context.Context) bool {
 	}
 	s.milestones.learn(reply.GetMilestone())
 	s.revocations.heard(credentials, reply.GetRevoked())
-	return reply.GetRegister()
+	// No primary tells a failing store of a milestone.
+	sound := fault == nil || fault.Kind == wire.DiskFault_FULL
+	return reply.GetRegister() || sound && s.mustMarkParting(reply.GetMilestone())
 }
 
 // noteDamage drops what does not fit: the primary finds it in the inventory.

@@ -2,8 +2,15 @@
 
 - **Found by** [X956](X956-old-voters-hide-empty-disks.md)'s fixer, by reading, and then shown on real processes.
 - **Shows:** in mid-upgrade, a sole site's servers and the witness start on empty disks. If a stale server and two more voters still run 0.1.0, they elect it.
-  It takes writes, and a confirmed file is missing. As in [X912](X912-three-empty-disks.md), its copies may then be deleted; that was not checked.
+  It takes writes, and a confirmed file is missing. As in [X912](X912-three-empty-disks.md), its copies were then deleted.
 - **Cause:** X912, in 0.1.0's code. It is listed because this release promises to work beside that one.
+- **Fixed, for the copies on upgraded stores** (`store/oldprimary.go`). Their site keeps them until `twinfs node release`, after the upgrade too.
+  - A store whose site goes on alone under a primary of 0.1.0 registers again. A primary of either release that does not know that incarnation stops deleting there.
+  - A store that has a [milestone](X960-two-empty-disks-and-an-old-one.md) deletes nothing for a primary of 0.1.0, which cannot check it. The next upgraded primary does.
+    That alone would not do: if 0.1.0 went on alone, there is no milestone, and its upgraded successor deletes the copies.
+- **Cost:** under a primary of 0.1.0, a site's loss makes the other's upgraded stores register once more, and uploads that are under way start again.
+  If such a primary follows an upgraded one, upgraded stores free no space until it is upgraded or replaced.
 - **No fix for the election:** the three are a majority, and need no message from a node of this release. Their primary then answers clients by itself.
-- **Left to try,** for the copies alone: upgraded stores could put off every deletion while the primary is 0.1.0's. That has not been built.
-- **Test:** `TestX1004...` in `test`, expected to fail. It runs that release's binary.
+- **No fix for the other copies:** stores of 0.1.0 obey it. Nor is a store told when a primary of 0.1.0 drops a single server, so it has nothing to mark.
+  The moment before a store hears of the parting is as in [X1001](X1001-no-store-heard-of-the-parting.md).
+- **Tests:** `TestX1004...` in `test`, with that release's binary. The one for the election is expected to fail.

@@ -59,6 +59,19 @@ func TestALoadedGridIsUpgradedFromTheLastRelease(t *testing.T) {
 	g.Run("fsck")
 }
 
+func TestX1121NoStoreIsRemovedThroughAPrimaryOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	const store = "northgate-store1"
+	g := gridtest.New(t)
+	_, g.Program = buildLastRelease(t)
+	g.Up("--mounts=0")
+	g.Run("node", "drain", store)
+	g.Program = ""
+	wantRefusal(t, g, "upgrade the metadata servers first", "node", "remove", store)
+	g.Run("node", "remove", store, "--force")
+}
+
 // readAroundHiddenBytes has a mount read files whose grants hide parts of their blobs (G6).
 func readAroundHiddenBytes(t *testing.T, writer, reader string) {
 	for _, size := range []int{1000, 100 << 10, 3 << 20} {

@@ -7,7 +7,9 @@
   A removal asks the store for its newest copies, and waits for each session with an uncommitted one there until it has reported since, without naming the store (`repair/uploads.go`).
   The copies on a draining store do not count against their writer, so that there is room for the new ones.
 - **Not built:** waiting for the save. An idle writer, or one that keeps its file open after giving up an upload, would have held the removal up for ever.
-- **Tests:** `TestX1121...` in `files`, `meta/repair` and `meta/sessions`.
+- **Tests:** `TestX1121...` in `files`, `meta/repair`, `meta/sessions` and `test`.
 - **Cost:** a field in protocol 5. A client with such uploads lists the stores every 2 to 15 s, and may wait up to 1 s for that at the end of a full blob.
   A removal waits for the moves and two reports. A writer that has died with an uncommitted copy there delays it until `session_autoclose` (10 minutes).
-- **Not covered:** a client of release 0.1.0, which neither moves nor reports its uploads.
+- **Beside release 0.1.0:** its clients neither move nor report their uploads, so a removal waits until such a copy is saved, or its session has ended (`Manager.HidesUploads`).
+  Its primary would not wait, so `node remove` asks in a way that it refuses (`REMOVE_SAFELY`): only `--force` removes a store until it is upgraded.
+  That release's own command, sent to its own primary, does as it always did.

@@ -59,6 +59,9 @@ func reportOf(s *catalog.Store) *wire.StoreReport {
 }
 
 func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.StoreReport, error) {
+	if req.GetAction() == wire.ChangeStore_REMOVE_SAFELY {
+		req = &wire.ChangeStore{Name: req.Name, Action: wire.ChangeStore_REMOVE}
+	}
 	before, err := view(ctx, r, func(rd kv.Reader) (*wire.StoreReport, error) { return inspect(rd, req.GetName()) })
 	if errors.Is(err, wire.NotFound) && req.GetAction() == wire.ChangeStore_REMOVE && !req.Force {
 		err = cmp.Or(r.checkStranger(ctx, req.Name), err)

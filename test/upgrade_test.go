@@ -109,3 +109,23 @@ func buildLastRelease(t *testing.T) (version, program string) {
 	runTool(t, "", "go", "build", "-C", source, "-ldflags=-w -X github.com/twinfs/twinfs/internal/net/transport.release="+heading[1], "./cmd/twinfs")
 	return heading[1], filepath.Join(source, "twinfs")
 }
+
+// The witness alone is still on the last release, and the other site's servers start on empty disks.
+func TestX1241TheStatusNamesAnOldWitnessThatKeepsWritesFromResuming(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.New(t)
+	_, g.Program = buildLastRelease(t)
+	g.Up("--mounts=0")
+	g.Program = ""
+	g.Kill(gridtest.North, gridtest.South)
+	succeed(t, g.Lab.Install(t.Context(), gridtest.Binary(t), gridtest.North, gridtest.South))
+	g.Wipe("southmere-meta1", "southmere-meta2")
+	g.Start(gridtest.North, gridtest.South)
+	g.WaitFor("the true reason", func(r *status.Report) bool { return strings.Contains(strings.Join(r.Why, " "), "release 0.1.0") })
+
+	succeed(t, g.Lab.Install(t.Context(), gridtest.Binary(t), theWitness))
+	g.Terminate(theWitness)
+	g.Start(theWitness)
+	g.WaitHealthy()
+}

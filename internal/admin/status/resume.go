@@ -45,13 +45,13 @@ func (s *survey) explainReadOnly(r *Report) {
 		r.Summary = "Writes are refused, and so are reads: no metadata server that answers has a whole namespace."
 	}
 
-	o := s.outlook()
+	o, doubted := s.outlook(), !s.best.Serving && slices.ContainsFunc(s.answers, (*wire.Status).GetDoubtsOldVoters)
 	if lost := slices.IndexFunc(s.grid.Sites[:], r.down); lost >= 0 && s.metasShareAMachine(1-lost) {
 		r.why("%s is down or out of reach, and %s's metadata servers share a machine. A change must be put on two.", s.grid.Sites[lost], s.grid.Sites[1-lost])
 		r.todo("Bring %s back, or move one of those servers to another machine.", s.grid.Sites[lost])
 		return
 	} else if lost >= 0 {
-		s.explainLostSite(r, lost, o.Writes())
+		s.explainLostSite(r, lost, o.Writes() && !doubted)
 	} else if !s.best.Serving {
 		r.why("No server holds the write lease.")
 	}
@@ -59,6 +59,9 @@ func (s *survey) explainReadOnly(r *Report) {
 	case !s.best.Serving && slices.ContainsFunc(s.answers, (*wire.Status).GetContradicted):
 		r.why("A store has served a later history than any voter remembers. Some voters' disks are empty, and others are old.")
 		r.todo("Put the voters' own disks back. If those are lost, `twinfs promote` says what going on would lose.")
+	case doubted:
+		r.why("Three voters' disks may have been empty, counting voters of release 0.1.0, which do not say. Writes will not resume unaided.")
+		r.todo("Upgrade the voters that run 0.1.0, the witness first, or put the voters' own disks back. Failing that, `twinfs promote` says what going on would lose.")
 	case !o.Writes():
 		s.explainRemedies(r, o)
 	case deaf != "":

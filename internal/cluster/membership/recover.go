@@ -123,8 +123,11 @@ func (v *Voter) saidBlank() (blank Set) {
 // needsOrder reports whether a voter that has caught up takes part only in a forced promotion. One that ran on may
 // have been cut off, and release 0.1.0's voters would make up its majority though they have forgotten why.
 func (v *Voter) needsOrder() bool {
-	return v.excuse != nil || v.mayHideBlank() != 0 && v.forgotten(v.saidBlank())
+	return v.excuse != nil || v.DoubtsOldVoters()
 }
+
+// DoubtsOldVoters reports whether it counts voters of release 0.1.0 among three empty disks, and so elects nobody unordered.
+func (v *Voter) DoubtsOldVoters() bool { return v.mayHideBlank() != 0 && v.forgotten(v.saidBlank()) }
 
 // gridIsNew reports whether voters that know of no epoch may begin the first. One that has no word
 // from the stores goes by a server that has caught up, so that all start together.

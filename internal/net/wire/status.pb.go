@@ -82,13 +82,14 @@ type Status struct {
 	Voters           []*VoterStatus         `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
 	Stores           []*StoreInfo           `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
 	Backlog          *Backlog               `protobuf:"bytes,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Events           []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                           // the last membership changes, oldest first
-	Committed        *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
-	WaitingFor       string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
-	ReadLease        bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`   // this server follows a primary, under its lease
-	Conflict         bool                   `protobuf:"varint,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                      // two histories have met, and an operator must choose one
-	Contradicted     bool                   `protobuf:"varint,96,opt,name=contradicted,proto3" json:"contradicted,omitempty"`              // it does not vote, since a store knows of a history that the voters have forgotten
-	OnlySite         uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`      // as in the membership
+	Events           []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                                             // the last membership changes, oldest first
+	Committed        *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                                       // the newest commit that any voter has heard of
+	WaitingFor       string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                   // why this server cannot take changes, in plain words
+	ReadLease        bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`                     // this server follows a primary, under its lease
+	Conflict         bool                   `protobuf:"varint,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                                        // two histories have met, and an operator must choose one
+	Contradicted     bool                   `protobuf:"varint,96,opt,name=contradicted,proto3" json:"contradicted,omitempty"`                                // it does not vote, since a store knows of a history that the voters have forgotten
+	DoubtsOldVoters  bool                   `protobuf:"varint,97,opt,name=doubts_old_voters,json=doubtsOldVoters,proto3" json:"doubts_old_voters,omitempty"` // it does not vote, since three disks may have been empty, counting those of release 0.1.0
+	OnlySite         uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`                        // as in the membership
 	Traffic          *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	SilentStores     uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
 	HungUpStores     []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"`                                                                   // their streams have ended since they were last heard
@@ -236,6 +237,13 @@ func (x *Status) GetConflict() bool {
 func (x *Status) GetContradicted() bool {
 	if x != nil {
 		return x.Contradicted
+	}
+	return false
+}
+
+func (x *Status) GetDoubtsOldVoters() bool {
+	if x != nil {
+		return x.DoubtsOldVoters
 	}
 	return false
 }
@@ -703,7 +711,8 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xe9\t\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x95\n" +
+	"\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -722,7 +731,8 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"read_lease\x18( \x01(\bR\treadLease\x12\x1a\n" +
 	"\bconflict\x182 \x01(\bR\bconflict\x12\"\n" +
-	"\fcontradicted\x18` \x01(\bR\fcontradicted\x12\x1b\n" +
+	"\fcontradicted\x18` \x01(\bR\fcontradicted\x12*\n" +
+	"\x11doubts_old_voters\x18a \x01(\bR\x0fdoubtsOldVoters\x12\x1b\n" +
 	"\tonly_site\x18\r \x01(\rR\bonlySite\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
 	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +

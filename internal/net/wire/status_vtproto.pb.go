@@ -38,6 +38,7 @@ func (m *Status) CloneVT() *Status {
 	r.ReadLease = m.ReadLease
 	r.Conflict = m.Conflict
 	r.Contradicted = m.Contradicted
+	r.DoubtsOldVoters = m.DoubtsOldVoters
 	r.OnlySite = m.OnlySite
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
@@ -437,6 +438,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.Contradicted != that.Contradicted {
 		return false
 	}
+	if this.DoubtsOldVoters != that.DoubtsOldVoters {
+		return false
+	}
 	if len(this.LostChanges) != len(that.LostChanges) {
 		return false
 	}
@@ -676,6 +680,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.DoubtsOldVoters {
+		i--
+		if m.DoubtsOldVoters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Contradicted {
 		i--
@@ -1465,6 +1481,9 @@ func (m *Status) SizeVT() (n int) {
 		}
 	}
 	if m.Contradicted {
+		n += 3
+	}
+	if m.DoubtsOldVoters {
 		n += 3
 	}
 	if len(m.LostChanges) > 0 {
@@ -2598,6 +2617,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Contradicted = bool(v != 0)
+		case 97:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtsOldVoters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DoubtsOldVoters = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostChanges", wireType)

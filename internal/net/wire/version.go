@@ -42,6 +42,7 @@ import "time"
 //   - A store remembers the last membership that a primary told it of, and shows it to the next, and to a server that asks (Milestone).
 //     The status says if that keeps a server from voting.
 //   - A voter says that it does not hide an empty disk, as those of 4 do (Gossip.keeps_blank).
+//     The status says if those keep a server from voting.
 //   - A removal of a store is asked for in a way that an older server refuses (ChangeStore.REMOVE_SAFELY).
 const (
 	OldestProtocol = 4

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/admin/status"
@@ -212,7 +213,6 @@ func TestX840ARevocationFromAnotherFolderOutlastsAForcedPromotion(t *testing.T) 
 }
 
 func TestX1061AnAdministratorsRevocationFromAnotherFolderOutlastsARestore(t *testing.T) {
-	knownbug.Open(t, "X1061")
 	g := startGridWithAda(t)
 	g.Run("credential", "issue", "admin/bob")
 	file := filepath.Join(t.TempDir(), "backup")
@@ -221,6 +221,48 @@ func TestX1061AnAdministratorsRevocationFromAnotherFolderOutlastsARestore(t *tes
 	g.must(os.Remove(revocations.Path(g.Config())))
 	g.startAgainFrom(file)
 	if _, err := g.Try("--credential=bob", "mkdir", "/after"); err == nil {
+		t.Error("the credential works again")
+	}
+}
+
+// The administrator who promotes can go on, and so can one whom the authority lets in afterwards.
+func TestX1061AnAdministratorsRevocationFromAnotherFolderOutlastsAForcedPromotion(t *testing.T) {
+	gridtest.Long(t)
+	g := startGridWithAda(t)
+	g.Run("credential", "issue", "admin/bob")
+	g.Run("credential", "issue", "admin/carol")
+	g.WaitHealthy()
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.Run("credential", "revoke", "admin/bob")
+	g.must(os.Remove(revocations.Path(g.Config())))
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	gridtest.Eventually(t, "the promotion", func() error {
+		_, err := g.Try("--credential=carol", "promote", gridtest.North, "--lose", gridtest.South)
+		return err
+	})
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	wantRefusal(t, g.Grid, "revoked", "--credential=bob", "mkdir", "/bobs")
+	g.Run("--credential=carol", "mkdir", "/carols")
+
+	time.Sleep(time.Second) // a certificate's time is in whole seconds
+	g.Run("credential", "issue", "admin/dave", "--offline")
+	g.Run("--credential=dave", "credential", "renew", "admin/dave")
+	g.Run("--credential=dave", "mkdir", "/daves")
+}
+
+func TestX1240TheFirstAdministratorsRevocationFromAnotherFolderOutlastsARestore(t *testing.T) {
+	knownbug.Open(t, "X1240")
+	g, dir := startGridWithAda(t), t.TempDir()
+	g.Run("credential", "issue", "admin/admin", "--out", dir+"/stolen.pem")
+	g.Run("backup", dir+"/backup")
+	stolen, err := auth.Inspect(dir + "/stolen.pem")
+	g.must(err)
+	g.Run("credential", "revoke", "admin/admin", stolen.Serial)
+	g.must(os.Remove(revocations.Path(g.Config())))
+	g.startAgainFrom(dir + "/backup")
+	if _, err := g.Try("--credential="+dir+"/stolen.pem", "mkdir", "/after"); err == nil {
 		t.Error("the credential works again")
 	}
 }

@@ -116,6 +116,7 @@ func (r *registry) revokeMissing(list []revocations.Entry) error {
 // whatIsRevoked is what to say after a restore or a forced promotion.
 func whatIsRevoked(grid *config.Grid) string {
 	return "Every access key is revoked, and every credential of a user or a centre: `twinfs credential renew` those that are still trusted. " +
+		"So are administrators', but for admin/admin's and one that ordered the promotion; if none is left, issue one with --offline. " +
 		"Other credentials that were revoked in the changes that are given up work again if " + revocations.Path(grid) + " does not list them; revoke them again."
 }
 

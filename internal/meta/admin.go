@@ -61,7 +61,11 @@ func (s *server) promote(from *caller, req *wire.Promote) error {
 		if told := time.Duration(from.toldStatus.Load()); told == 0 || now-told >= planLasts {
 			return wire.Errorf(wire.Invalid, "the order is older than %v, so it may lose more than was shown; give it again", planLasts)
 		}
-		return r.Force(now)
+		if err := r.Force(now); err != nil {
+			return err
+		}
+		s.driver.promoter = from.Peer.Serial
+		return nil
 	})
 	s.holder.Log.Warn("asked to promote itself by force", "by", from.Peer.Holder(), "error", err)
 	return err

@@ -44,6 +44,7 @@ type driver struct {
 	mu          sync.Mutex
 	replica     *replication.Replica // nil before it starts and after it stops
 	cacheLeases primary.CacheLeases  // of the present primary, or the last
+	promoter    string               // the serial of the credential that last ordered a promotion here, which that spares
 	outbox      []outgoing           // what the present step has sent
 	lags        [membership.Witness]lagGauge
 }

@@ -68,7 +68,9 @@ func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	last, _ := h.database.Last()
 	promotions := replication.ForcedSince(r, last)
 	if promotions > 0 {
-		accounts.RevokeUsersAndCentres(tx, time.Now().UnixNano())
+		accounts.Distrust(tx, time.Now().UnixNano(), h.driver.promoter)
+	} else {
+		h.driver.promoter = ""
 	}
 	err := namespace.RecoverFromForce(tx, promotions, r.ForcedEpoch)
 	return tx.Changes(), errors.Join(err, view.Close())

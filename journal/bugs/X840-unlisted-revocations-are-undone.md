@@ -7,5 +7,5 @@
 - **Cost:** users and centres are shut out until each has a new certificate, or has logged in again, even after a promotion that loses nothing. Links to share end, and a save that is tried meanwhile fails for good.
   Their certificates can no longer be issued offline, and tokens that do not say when they were issued no longer work. Tokens go by the clock of the machine that restores or is promoted.
   Two new keys, one or both read for each such request. A server of release 0.1.0 ignores them, and what it issues afterwards must be issued again.
-- **Left:** [X1061](X1061-an-administrators-revocation-is-undone.md).
+- **Left:** [X1061](X1061-an-administrators-revocation-is-undone.md), since fixed, and [X1240](X1240-spared-credentials.md).
 - **Tests:** `TestX840...` in `test` and `accounts`.

@@ -155,7 +155,7 @@ func unpack(ctx context.Context, r *reader, dir string, seen uint64) (epoch, seq
 //
 // It also ends the backup's sessions. A client that outlived the restore would believe in
 // locks that the backup lacks, and the primary would free nothing while it awaited the rest.
-// And it revokes the access keys and the credentials of users and centres, as nothing says for sure which have been revoked since.
+// And it revokes the access keys and the credentials of users, centres and administrators, as nothing says for sure which have been revoked since.
 func markRestored(dir string, epoch, seq uint64, age time.Duration, revoked []revocations.Entry, log *slog.Logger) error {
 	l, err := metadb.Open(vfs.Default, dir, metadb.Options{CacheBytes: 64 << 20, Log: log})
 	if err != nil {
@@ -166,7 +166,7 @@ func markRestored(dir string, epoch, seq uint64, age time.Duration, revoked []re
 	skipNumbers(tx, age)
 	catalog.KeepOrphans(tx, 0)
 	catalog.KeepOrphans(tx, 1)
-	accounts.RevokeUsersAndCentres(tx, time.Now().UnixNano())
+	accounts.Distrust(tx, time.Now().UnixNano(), "")
 	if err = errors.Join(namespace.EndAllSessions(tx), accounts.RevokeAllKeys(tx), revokeAgain(tx, revoked), view.Close()); err == nil {
 		l.Append([]*wire.Record{{Epoch: epoch, Seq: seq + 1, Changes: tx.Changes()}})
 		l.Commit(seq + 1)

@@ -33,7 +33,7 @@ import "time"
 //   - A key says when an inode was last put in another project.
 //   - A directory has keys for what was in it and is in the trash.
 //   - An access key has an era, which a restore or a forced promotion ends.
-//   - A key says when those last revoked the credentials of users and centres, and another who has had new ones.
+//   - A key says when those last revoked the credentials of users, centres and administrators, and another who has had new ones.
 //   - A key says that a session has a handle that reads, and stays at its generation.
 //   - A key says which inline blobs were saved in a site's present absence.
 //   - A key has the recent truncations of a user, group or project that is over a limit.

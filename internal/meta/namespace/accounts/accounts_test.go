@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -239,7 +240,7 @@ func TestX840OnlyWhatIsIssuedAfterHistoryWasLostIsTrusted(t *testing.T) {
 	for era := range int64(2) {
 		old, renewed, then := fmt.Sprint("old", era), fmt.Sprint("new", era), 100*(era+1)
 		f.expect(nil, issue("user/ada", old), issue("centre/harwell", old))
-		_ = f.Update(func(tx kv.Txn) error { RevokeUsersAndCentres(tx, then); return nil })
+		_ = f.Update(func(tx kv.Txn) error { Distrust(tx, then, ""); return nil })
 		listed, _ := Query(f, admin, &wire.AccountQuery{Table: wire.AccountQuery_HOLDERS})
 		for _, holder := range listed.Holders {
 			if !certificateOf(holder, old).Revoked {
@@ -260,4 +261,24 @@ func TestX840OnlyWhatIsIssuedAfterHistoryWasLostIsTrusted(t *testing.T) {
 		token.TokenIssued++
 		f.resolve(nil, token, "", 0)
 	}
+}
+
+func TestX1061OnlyThePromotersCredentialOutlastsALostHistory(t *testing.T) {
+	f, bob, then := newFixture(t), auth.Identity{Role: auth.RoleAdmin, Name: "bob"}, time.Unix(1000, 0)
+	f.expect(nil, issue("admin/bob", "stolen"), issue("admin/bob", "promoter"))
+	_ = f.Update(func(tx kv.Txn) error { Distrust(tx, then.UnixNano(), "promoter"); return nil })
+	for _, renewed := range []string{"first", "second"} {
+		f.resolve(wire.Unauthorized, bob, "stolen", 0)
+		f.resolve(wire.Unauthorized, bob, "unlisted", 0)
+		f.resolve(nil, bob, "promoter", 0)
+		f.expect(nil, issue("admin/bob", renewed))
+		f.resolve(nil, bob, renewed, 0)
+	}
+	f.expect(nil, revoke("admin/bob", "promoter"))
+	f.resolve(wire.Unauthorized, bob, "promoter", 0)
+
+	bob.Issued = then.Add(time.Second)
+	f.resolve(nil, bob, "offline", 0)
+	bob.ShortLived = true
+	f.resolve(wire.Unauthorized, bob, "offline", 0)
 }

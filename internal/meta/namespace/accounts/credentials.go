@@ -57,7 +57,7 @@ func checkRevoked(r kv.Reader, peer auth.Identity) error {
 	if err == nil && revoked(holder, peer.Serial) {
 		return wire.Errorf(wire.Unauthorized, "credential %s of %s is revoked; ask for a new one", peer.Serial, holder.Name)
 	}
-	if err == nil && distrusted.coversCertificate(r, holder, peer.Serial) {
+	if err == nil && distrusted.coversCertificate(r, holder, peer) {
 		return wire.Errorf(wire.Unauthorized, "credential %s of %s was revoked by a restore or a forced promotion, or issued offline since; ask for a new one", peer.Serial, holder.Name)
 	}
 	return err

@@ -2,7 +2,9 @@ package accounts
 
 import (
 	"bytes"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -10,25 +12,30 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A history that goes on without its newest changes cannot know what they revoked. So it trusts no credential that a user
-// or a centre had before. Those of administrators and nodes are spared, as they are needed to issue new ones.
-// See journal/bugs/X840-unlisted-revocations-are-undone.md.
+// A history that goes on without its newest changes cannot know what they revoked. So it trusts no credential that a user,
+// a centre or an administrator had before. Spared are those that the grid was made with, which are needed to run it and to issue new ones,
+// and the one that ordered a promotion. See X840, X1061 and X1240 in journal/bugs.
 
 const (
 	distrustTable = 'r'
 	reissuedTable = 'R'
 )
 
-// RevokeUsersAndCentres refuses all their certificates and tokens so far. It writes one key, however many they are.
-func RevokeUsersAndCentres(tx kv.Txn, now int64) {
-	tx.Put(nameKey(distrustTable, ""), codec.NewWriter(11).Int(now))
+// firstAdmin is the holder of the credential that a new grid's owner gets.
+const firstAdmin = "admin/admin"
+
+// Distrust refuses all those certificates and tokens so far, but for the certificate with the spared serial, if any.
+// It writes one key, however many they are.
+func Distrust(tx kv.Txn, now int64, spared string) {
+	tx.Put(nameKey(distrustTable, ""), append(codec.NewWriter(11).Int(now), spared...))
 }
 
-// A distrust is the last RevokeUsersAndCentres that covers a holder, as it is stored, or nil.
+// A distrust is the last Distrust that covers a holder, as it is stored, or nil.
 type distrust []byte
 
 func distrustOf(r kv.Reader, holder string) distrust {
-	if role, _, _ := strings.Cut(holder, "/"); auth.Role(role) != auth.RoleUser && auth.Role(role) != auth.RoleCentre {
+	role, _, _ := strings.Cut(holder, "/")
+	if !slices.Contains([]auth.Role{auth.RoleUser, auth.RoleCentre, auth.RoleAdmin}, auth.Role(role)) || holder == firstAdmin {
 		return nil
 	}
 	value, _ := r.Get(nameKey(distrustTable, ""))
@@ -44,6 +51,10 @@ func (d distrust) time() int64 {
 	return fields.Int()
 }
 
+func (d distrust) spares(serial string) bool {
+	return serial != "" && string(d[len(codec.NewWriter(11).Int(d.time())):]) == serial
+}
+
 // coversListed reports whether the certificates in the holder's record are from before it.
 func (d distrust) coversListed(r kv.Reader, holder string) bool {
 	if d == nil {
@@ -53,15 +64,22 @@ func (d distrust) coversListed(r kv.Reader, holder string) bool {
 	return !bytes.Equal(since, d)
 }
 
-func (d distrust) coversCertificate(r kv.Reader, holder *wire.Holder, serial string) bool {
-	return d != nil && (certificateOf(holder, serial) == nil || d.coversListed(r, holder.Name))
+func (d distrust) coversCertificate(r kv.Reader, holder *wire.Holder, peer auth.Identity) bool {
+	switch {
+	case d == nil || d.spares(peer.Serial):
+		return false
+	case certificateOf(holder, peer.Serial) != nil:
+		return d.coversListed(r, holder.Name)
+	}
+	// With every administrator shut out, only the authority can let one in again.
+	return peer.Role != auth.RoleAdmin || peer.ShortLived || !peer.Issued.After(time.Unix(0, d.time()))
 }
 
 // showDistrust marks the certificates that are refused though their holder's record does not say so.
 func showDistrust(r kv.Reader, holder *wire.Holder) {
-	if distrustOf(r, holder.Name).coversListed(r, holder.Name) {
+	if d := distrustOf(r, holder.Name); d.coversListed(r, holder.Name) {
 		for _, c := range holder.Certificates {
-			c.Revoked = true
+			c.Revoked = c.Revoked || !d.spares(c.Serial)
 		}
 	}
 }

@@ -22,7 +22,7 @@ The test asks for a 9 ms round trip, on a 32-core virtual machine that had other
 | a timerfd for each flow, read through Go's poller | 9.13 ms | 9.16 ms |
 
 An idle Go process waits for timers in whole milliseconds, but wakes at once for a descriptor. We do not subtract the
-0.15 ms that remains, so the link is never faster than asked.
+0.15 ms that remains, so the link is never faster than asked. The flows have since come to [share their timers](bugs/X1221-the-link-ran-out-of-descriptors.md).
 
 One connection carried 2.4 GB/s uncapped, and 256 connections 46,000 one-byte messages a second, of the 57,000 that
 their round trips allow (`go test -bench . ./internal/testing/lab/link`).

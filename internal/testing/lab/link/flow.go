@@ -41,6 +41,7 @@ func (p parcel) cost() int64 { return int64(cap(p.data)) + parcelOverhead }
 // flow is one direction of one connection. One goroutine sends, and one delivers.
 type flow struct {
 	path     *path
+	alarms   *alarms
 	src, dst *nonblock.Conn
 	room     *semaphore.Weighted
 	arrived  wait.Notifier // signals that inFlight has grown
@@ -49,17 +50,15 @@ type flow struct {
 	inFlight []parcel
 }
 
-func newFlow(p *path, src, dst *net.TCPConn) *flow {
+func newFlow(p *path, a *alarms, src, dst *net.TCPConn) *flow {
 	src.SetReadBuffer(senderBuffer)
 	transport.SuitDistance(dst)
-	return &flow{path: p, src: nonblock.Wrap(src), dst: nonblock.Wrap(dst), room: semaphore.NewWeighted(window), arrived: wait.NewNotifier()}
+	return &flow{path: p, alarms: a, src: nonblock.Wrap(src), dst: nonblock.Wrap(dst), room: semaphore.NewWeighted(window), arrived: wait.NewNotifier()}
 }
 
 // send reads from the source as fast as the path and the congestion window
 // allow, and gives each parcel its time of arrival.
 func (f *flow) send(ctx context.Context) {
-	alarm := newAlarm(ctx)
-	defer alarm.close()
 	tcp := newCongestion()
 	buf := buffers.Get().(*buffer)
 	for {
@@ -85,10 +84,10 @@ func (f *flow) send(ctx context.Context) {
 		}
 		if hasRoom := leaves.Add(-queueDepth); hasRoom.After(now) {
 			f.path.waiting.Add(1)
-			alarm.sleepUntil(hasRoom)
+			f.alarms.sleepUntil(ctx, hasRoom)
 			f.path.waiting.Add(-1)
 		}
-		alarm.sleepUntil(resume)
+		f.alarms.sleepUntil(ctx, resume)
 	}
 }
 
@@ -134,15 +133,13 @@ func (f *flow) takeDue(batch []parcel, now time.Time) []parcel {
 
 // deliver writes parcels when they are due, until the stream or its reader ends.
 func (f *flow) deliver(ctx context.Context) {
-	alarm := newAlarm(ctx)
-	defer alarm.close()
 	var batch []parcel
 	for {
 		due, ok := f.next(ctx)
 		if !ok {
 			return
 		}
-		alarm.sleepUntil(due)
+		f.alarms.sleepUntil(ctx, due)
 		if !f.path.awaitOpen(ctx) {
 			return
 		}

@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -130,24 +131,31 @@ func (l *Link) Paths() []PathState {
 // Serve relays connections until ctx ends, and then closes them and listener.
 func (l *Link) Serve(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	alarms := newAlarms()
+	defer alarms.close()
 	var relays sync.WaitGroup
 	defer relays.Wait()
+	var warn sync.Once
 	for {
 		c, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			time.Sleep(10 * time.Millisecond) // out of descriptors, until some relay ends
+			// It is out of descriptors, until some relay ends. To the grid that is a fault which nobody asked for.
+			warn.Do(func() {
+				slog.Warn("the emulated link has no room for more connections; raise `ulimit -n`", "error", err)
+			})
+			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		relays.Go(func() { l.relay(ctx, c.(*net.TCPConn)) })
+		relays.Go(func() { l.relay(ctx, alarms, c.(*net.TCPConn)) })
 	}
 }
 
 const crossingTimeout = 10 * time.Second
 
 // relay serves one connection. Whatever goes wrong, the dialer sees it closed.
-func (l *Link) relay(ctx context.Context, near *net.TCPConn) {
+func (l *Link) relay(ctx context.Context, alarms *alarms, near *net.TCPConn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { near.Close() })
@@ -173,7 +181,7 @@ func (l *Link) relay(ctx context.Context, near *net.TCPConn) {
 	context.AfterFunc(ctx, func() { far.Close() })
 
 	var senders, deliverers sync.WaitGroup
-	for _, f := range []*flow{newFlow(out, near, far), newFlow(back, far, near)} {
+	for _, f := range []*flow{newFlow(out, alarms, near, far), newFlow(back, alarms, far, near)} {
 		senders.Go(func() { f.send(ctx) })
 		deliverers.Go(func() { f.deliver(ctx) })
 	}

@@ -279,3 +279,21 @@ func BenchmarkSmallMessages(b *testing.B) {
 	talkers.Wait()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "messages/s")
 }
+
+func TestX1221AConnectionCostsTheLinkOnlyItsTwoSockets(t *testing.T) {
+	descriptors := func() int {
+		open, err := os.ReadDir("/proc/self/fd")
+		check(t, err)
+		return len(open)
+	}
+	const connections, ownEnds, timers = 50, 2, 20
+	r := newRig(t, Conditions{RTT: time.Millisecond})
+	before := descriptors()
+	for range connections {
+		near, far := r.connect("a", "b")
+		roundTrip(t, near, far)
+	}
+	if used := descriptors() - before - connections*ownEnds; used > 2*connections+timers {
+		t.Errorf("%d connections take %d descriptors", connections, used)
+	}
+}

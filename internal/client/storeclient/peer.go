@@ -72,6 +72,7 @@ type peer struct {
 	answered   time.Time // when it last answered a ping
 	revived    time.Time // when it last answered after leaving the client unanswered
 	lapsesFrom time.Time // when, giving no answer, it was first waited for or last listed as up
+	jammedFrom time.Time // when, with no new connection getting through, it was first waited for
 	revivals   int       // in a row
 	disowned   time.Time // when it was last given up on its own word
 

@@ -20,6 +20,10 @@ const (
 	// At the usual pace, the crowd's pings and repeated requests would take all its time.
 	crowdedPace = 10
 
+	// jamLasts is for how long a store that the primary hears is waited for, while no new connection gets through
+	// to it. It outlasts the idle connections that take the room. A firewall that is set wrongly looks the same for ever.
+	jamLasts = 2 * idleTicks * tick
+
 	// A store that keeps being given up too soon is allowed slowTicks of silence, or nothing long would ever finish there.
 	slowAfterRevivals = 2
 	slowTicks         = 3 * silentTicks
@@ -59,7 +63,7 @@ func (c *Client) onlySlow(store *wire.StoreInfo, allowed lapse) bool {
 	c.mu.Lock()
 	p := c.peers[peerKey{store.Id, store.Address}]
 	c.mu.Unlock()
-	if p == nil || !p.pulse.Accepted() && !p.crowded() {
+	if p == nil {
 		return false
 	}
 	// The list says nothing of the path from here, unless the servers at the store's site answer.
@@ -70,12 +74,33 @@ func (c *Client) onlySlow(store *wire.StoreInfo, allowed lapse) bool {
 	if now.Sub(p.disowned) < revivalLasts {
 		return false // its disk hangs, and the list cannot say so if the primary's does too
 	}
+	if p.jammedLocked(inReach && listedUp(store), now) {
+		return true
+	}
+	if !p.pulse.Accepted() && !p.crowded() {
+		return false
+	}
 	unanswered := p.unansweredLocked()
 	if unanswered && inReach && (listedUp(store) || p.lapsesFrom.IsZero() && allowed.unlisted > 0) {
 		p.lapsesFrom = now
 	}
 	return now.Sub(p.revived) < revivalLasts || p.crowded() || inReach && now.Sub(p.pulse.Crowded(transport.Running)) < allowed.crowded ||
 		unanswered && now.Sub(p.lapsesFrom) <= allowed.unlisted
+}
+
+// jammedLocked reports whether a store is still waited for that new connections do not reach, though
+// those that exist show that it runs, and that its site is in reach.
+func (p *peer) jammedLocked(heardOf bool, now time.Time) bool {
+	if !heardOf {
+		p.jammedFrom = time.Time{} // it may be off, and come back to a jam
+	}
+	if !heardOf || !p.pulse.Jammed() {
+		return false
+	}
+	if !p.jammedFrom.After(p.answered) {
+		p.jammedFrom = now
+	}
+	return now.Sub(p.jammedFrom) < jamLasts
 }
 
 // crowded reports whether the store has lately said that too many are connecting to it.
@@ -96,12 +121,13 @@ func (u *uploader) waitsForSlowStore() bool {
 		return false
 	}
 	slow := func(s *wire.StoreInfo) bool { return s != nil && u.client.onlySlow(s, toUpload) }
+	some := false
 	for _, site := range u.missing(l, u.client.opts.Sites()) {
-		if slices.ContainsFunc(l.bySite[site], slow) {
-			return true
+		for _, s := range l.bySite[site] {
+			some = slow(s) || some // each is asked, or their waits would follow one another
 		}
 	}
-	return slices.ContainsFunc(u.earlier, func(id uint32) bool { return slow(l.byID[id]) })
+	return some || slices.ContainsFunc(u.earlier, func(id uint32) bool { return slow(l.byID[id]) })
 }
 
 // reviveLocked notes that the store has answered after it left the client unanswered.

@@ -22,7 +22,7 @@ const flowBytes = 1 << 10
 type Pulse struct {
 	flowed, keptWaiting, refused atomic.Pointer[time.Time]
 	crowded                      [Writable + 1]atomic.Pointer[time.Time]
-	accepted                     atomic.Bool
+	accepted, jammed             atomic.Bool
 }
 
 // Feeling returns a dialer whose connections, which must all be to one peer, report to p.
@@ -49,6 +49,10 @@ func (p *Pulse) Refused() time.Time { return timeOf(&p.refused) }
 // Accepted reports whether the peer's kernel took the latest connection, if any was tried, and its handshake met nothing
 // worse than a long wait. That is no proof of life: a process that hangs looks the same.
 func (p *Pulse) Accepted() bool { return p.accepted.Load() }
+
+// Jammed reports whether the latest connection was dropped or closed before its handshake had ended. So it is when
+// a queue or a table on the way is full, but also when the peer's machine is off.
+func (p *Pulse) Jammed() bool { return p.jammed.Load() }
 
 // OnFlow is Flowed for a server. It has flowed called as bytes arrive on the connection of the call that ctx
 // is from, until stop, or until a later call on that connection asks. The connection is not read meanwhile.
@@ -83,7 +87,11 @@ func (p *Pulse) noteAccepted(accepted bool) {
 
 func (p *Pulse) noteDial(err error) {
 	p.noteAccepted(err == nil)
-	if p != nil && errors.Is(err, syscall.ECONNREFUSED) {
+	if p == nil || err == nil {
+		return
+	}
+	p.jammed.Store(timedOut(err))
+	if errors.Is(err, syscall.ECONNREFUSED) {
 		p.refused.Store(new(time.Now()))
 	}
 }
@@ -97,8 +105,12 @@ func (p *Pulse) noteCrowded(standing Standing) {
 }
 
 func (p *Pulse) noteHandshake(err error) {
+	if p == nil {
+		return
+	}
+	p.jammed.Store(hungUp(err))
 	switch {
-	case p == nil || err == nil:
+	case err == nil:
 	case timedOut(err):
 		p.keptWaiting.Store(new(time.Now()))
 	case turnedAway(err):

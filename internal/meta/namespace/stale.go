@@ -121,8 +121,13 @@ func (f fallback) replaceEntries(entries []*wire.Entry) {
 // Most programs replace a file by putting a new inode under its name, so names come first.
 // Each is an ordinary request, and passes that state's own checks of permission.
 func (f fallback) lookups(dir *wire.Ref, names [][]byte, file *wire.Attr, open bool) []*wire.Request {
-	lookup := func(from *wire.Ref, names [][]byte) *wire.Request {
-		return &wire.Request{Caller: f.req.Caller, IgnoreHolds: true, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: from, Names: names, Open: open}}}
+	lookup := func(from *wire.Ref, names [][]byte) *wire.Request { return f.lookup(from, names, open) }
+	if slices.ContainsFunc(names, isDots) { // in an older state, ".." may lead to any other directory
+		holder := f.holder(f.latest, dir, names)
+		if holder == nil {
+			return []*wire.Request{lookup(file.Ref(), nil)}
+		}
+		dir, names = holder.Ref(), names[len(names)-1:]
 	}
 	tries := []*wire.Request{lookup(dir, names)}
 	// The directory may itself have been replaced.
@@ -134,11 +139,60 @@ func (f fallback) lookups(dir *wire.Ref, names [][]byte, file *wire.Attr, open b
 	return append(tries, lookup(file.Ref(), nil))
 }
 
+func (f fallback) lookup(from *wire.Ref, names [][]byte, open bool) *wire.Request {
+	return &wire.Request{Caller: f.req.Caller, IgnoreHolds: true, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: from, Names: names, Open: open}}}
+}
+
+// holder returns the directory that has the last of some names, or nil.
+func (f fallback) holder(state kv.Reader, dir *wire.Ref, names [][]byte) *wire.Attr {
+	return Read(state, f.env, f.lookup(dir, names[:len(names)-1], false)).Attr
+}
+
+// A route is a file and the directories above the name that led to it, short of the root.
+// Those need not be the ones above its first name.
+type route []uint64
+
+// routeTo returns the route by which a request led to a file, or nil if that cannot be told.
+func (f fallback) routeTo(state kv.Reader, req *wire.Request, ino uint64) route {
+	op := req.GetLookup()
+	if len(op.GetNames()) == 0 {
+		return ancestry(state, ino)
+	}
+	holder := f.holder(state, op.Dir, op.Names)
+	if holder == nil {
+		return nil
+	}
+	return append(route{ino}, ancestry(state, holder.Ino)...)
+}
+
+// A pin is a noted inode on a route, with its distance from the file. The site took part in putting
+// it there, so another file may stand in only if its route has the same inode at the same distance.
+type pin struct {
+	ino    uint64
+	height int
+}
+
+func (p pin) isOff(r route) bool { return p.height >= len(r) || r[p.height] != p.ino }
+
+// pinsOf returns the nearest pin, if there is one. A route that is unknown allows no other file.
+func (f fallback) pinsOf(state kv.Reader, req *wire.Request, file uint64) []pin {
+	r := f.routeTo(state, req, file)
+	if r == nil {
+		return []pin{{file, 0}}
+	}
+	for height, ino := range r {
+		if isNoted(state, ino) {
+			return []pin{{ino, height}}
+		}
+	}
+	return nil
+}
+
 // newestReadable returns the first answer from an older state that shows a file which the site has,
 // and which may stand in for the given one.
 func (f fallback) newestReadable(latest *wire.Attr, tries []*wire.Request) *wire.Reply {
 	ino := latest.Ino
-	noted := []uint64{nearestNoted(f.latest, ino)}
+	pins := f.pinsOf(f.latest, tries[0], ino)
 	ledTo := make(map[*wire.Request]*wire.Attr) // in the next newer state, if that is not the latest
 	for _, state := range f.older {
 		var unsettled []*wire.Request // those that led to a file which the site lacked then too
@@ -150,17 +204,17 @@ func (f fallback) newestReadable(latest *wire.Attr, tries []*wire.Request) *wire
 			}
 			found, newer := reply.Attr.Ino, cmp.Or(ledTo[req], latest)
 			ledTo[req] = reply.Attr
-			isOutside := func(top uint64) bool { return top != 0 && !slices.Contains(ancestry(state, found), top) }
+			isOff := func(p pin) bool { return p.isOff(f.routeTo(state, req, found)) }
 			switch {
 			case beforeGap(state) && (found != newer.Ino || reply.Attr.Generation != newer.Generation):
-			case found != ino && slices.ContainsFunc(noted, isOutside): // it had the path before a change that the site took part in
+			case found != ino && slices.ContainsFunc(pins, isOff): // it had the path before a change that the site took part in
 			case found != ino && f.hasLater(reply.Attr): // opened by its inode, it would give contents that the path never had
 			case !f.lacks(state, reply.Attr):
 				f.update(reply.Attr)
 				return reply
 			case req.GetLookup().GetOpen() && reply.Grant == nil: // the caller had been shut out by then
 			default:
-				noted, unsettled = append(noted, nearestNoted(state, found)), append(unsettled, req)
+				pins, unsettled = append(pins, f.pinsOf(state, req, found)...), append(unsettled, req)
 			}
 		}
 		tries = unsettled
@@ -209,16 +263,6 @@ func ancestry(r kv.Reader, ino uint64) (inos []uint64) {
 	return inos
 }
 
-// nearestNoted returns the first of an inode's ancestry that is noted, or zero.
-func nearestNoted(r kv.Reader, ino uint64) uint64 {
-	for _, ino := range ancestry(r, ino) {
-		if isNoted(r, ino) {
-			return ino
-		}
-	}
-	return 0
-}
-
 func isNoted(r kv.Reader, ino uint64) bool {
 	_, found := r.Get(key(notedTable, ino, nil))
 	return found
@@ -255,11 +299,15 @@ func (c *call) note(n *inode, setsMtime bool) error {
 }
 
 // owedToSiteInSync reports whether a site that is catching up lacks a file, or may lack one in a directory.
+// It may be the sole site.
 func (c *call) owedToSiteInSync(n *inode) (bool, error) {
-	if c.env.Sites != wire.BothSites || !n.isDir() && n.contents.Stored == 0 {
+	if !n.isDir() && n.contents.Stored == 0 {
 		return false, nil
 	}
 	for site := range 2 {
+		if !c.env.Sites.Has(site) {
+			continue
+		}
 		owed, err := catalog.Behind(c.r, site)
 		if err == nil && owed && !n.isDir() {
 			owed, err = catalog.Missed(c.r, site, n.ino, n.contents)

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -44,10 +43,11 @@ type Checkpoints struct {
 	lifetime   *engine.Lifetime
 	log        *slog.Logger
 
-	changing sync.Mutex               // held while one is made or removed
-	mu       sync.RWMutex             // held for reading while any is read
-	list     []checkpoint             // oldest first
-	ends     atomic.Pointer[[]uint64] // their last records, newest first
+	changing sync.Mutex                       // held while one is made or removed
+	mu       sync.RWMutex                     // held for reading while any is read
+	list     []checkpoint                     // oldest first
+	names    atomic.Pointer[[]checkpointName] // newest first
+	made     uint64                           // the highest number in any name so far; needs changing
 }
 
 // set needs changing, unless the database is being opened.
@@ -55,16 +55,15 @@ func (c *Checkpoints) set(list []checkpoint) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.list = list
-	var ends []uint64
+	var names []checkpointName
 	for _, each := range slices.Backward(list) {
-		end, _ := strconv.ParseUint(each.name, 16, 64) // a stray name counts as none
-		ends = append(ends, end)
+		names = append(names, parseCheckpointName(each.name))
 	}
-	c.ends.Store(&ends)
+	c.names.Store(&names)
 }
 
 type checkpoint struct {
-	name string // its last record, in a form that sorts
+	name string // a checkpointName
 	db   *pebble.DB
 	gap  bool
 }
@@ -72,12 +71,15 @@ type checkpoint struct {
 // BeforeGap reports whether a checkpoint is missing between this one and the next newer state.
 func (c checkpoint) BeforeGap() bool { return c.gap }
 
-// Ends returns the last record of each, newest first. It never waits, and the caller must not change them.
-func (c *Checkpoints) Ends() []uint64 {
-	if ends := c.ends.Load(); ends != nil {
-		return *ends
+// Ends returns the last record of each, newest first, apart from records that have been replaced since.
+// It never waits for the disk.
+func (c *Checkpoints) Ends() (ends []uint64) {
+	if names := c.names.Load(); names != nil {
+		for _, name := range *names {
+			ends = append(ends, name.endIn(c.history.begun()))
+		}
 	}
-	return nil
+	return ends
 }
 
 // Oldest returns the last record of the oldest, or zero.
@@ -134,10 +136,14 @@ func (c *Checkpoints) discard(name string) {
 
 func (c *Checkpoints) add() error {
 	end, unapplied := c.history.unapplied()
-	name := checkpointName(end.seq)
-	if slices.ContainsFunc(c.list, func(old checkpoint) bool { return old.name == name }) {
-		return nil
+	epoch := c.history.begun().of(end.seq)
+	if len(c.list) > 0 {
+		if newest := parseCheckpointName(c.list[len(c.list)-1].name); newest.epoch == epoch && newest.seq == end.seq {
+			return nil
+		}
 	}
+	c.made++
+	name := checkpointName{c.made, epoch, end.seq}.String()
 	// It is built where a crash leaves nothing behind.
 	staged := c.fs.PathJoin(c.stagingDir, name)
 	err := c.build(staged, end, unapplied)
@@ -213,8 +219,6 @@ func (c *Checkpoints) options() *pebble.Options {
 	return o
 }
 
-func checkpointName(seq uint64) string { return fmt.Sprintf("%016x", seq) }
-
 func (c *Checkpoints) path(name string) string {
 	return c.fs.PathJoin(c.dir, name)
 }
@@ -227,6 +231,7 @@ func (c *Checkpoints) load() error {
 	}
 	slices.Sort(names)
 	for _, name := range names {
+		c.made = max(c.made, parseCheckpointName(name).number)
 		if err := c.open(name); err != nil {
 			c.log.Error("a checkpoint cannot be opened, and is dropped", "name", name, "error", err)
 			c.discard(name)
@@ -241,7 +246,7 @@ func (c *Checkpoints) open(name string) error {
 		return err
 	}
 	// Pebble takes damage at the end of a manifest for a torn write, and opens an earlier state.
-	if p, err := readFlushed(db, positionKey, decodePosition); err != nil || checkpointName(p.seq) != name {
+	if p, err := readFlushed(db, positionKey, decodePosition); err != nil || p.seq != parseCheckpointName(name).seq {
 		return errors.Join(cmp.Or(err, fmt.Errorf("it ends at record %d", p.seq)), db.Close())
 	}
 	_, err = c.fs.Stat(c.fs.PathJoin(c.path(name), gapFile))

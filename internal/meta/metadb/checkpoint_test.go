@@ -2,12 +2,14 @@ package metadb
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // kept returns what each checkpoint holds, newest first.
@@ -148,5 +150,56 @@ func TestX250TheNewestCheckpointIsKnownAfterAPowerLoss(t *testing.T) {
 		if l.Checkpoints.Drop(); len(l.Checkpoints.Ends()) != 0 {
 			t.Error("one that was dropped still counts")
 		}
+	}
+}
+
+// The first checkpoint has records that are then cut, so the second ends at a lower number, and the third at the same.
+func TestX1322CheckpointsKeepTheirOrderWhenRecordsAreCut(t *testing.T) {
+	disk := newCrashable()
+	l := openDatabase(t, disk, small)
+	fill(t, l, "a", 5)
+	propose(l, "n", "never committed")
+	propose(l, "n", "first")
+	must(t, l.Checkpoints.Add())
+	must(t, l.Cut(5))
+	l.Append([]*wire.Record{{Epoch: 2, Seq: 6, Changes: changes("n", "second")}})
+	must(t, l.Checkpoints.Add())
+	propose(l, "n", "third")
+	must(t, l.Checkpoints.Add())
+	wake(t, l)
+	for _, l := range []*DB{l, openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small)} {
+		must(t, l.Checkpoints.Add()) // the same state is kept once
+		wantKept(t, l, "third", "second", "first")
+		if got := l.Checkpoints.Ends(); !slices.Equal(got, []uint64{7, 6, 5}) {
+			t.Errorf("they end at records %d", got)
+		}
+	}
+}
+
+func TestACheckpointOfTheFirstReleaseCountsAsOlder(t *testing.T) {
+	disk := vfs.NewMem()
+	l := openDatabase(t, disk, small)
+	propose(l, "n", "first")
+	wake(t, l)
+	must(t, l.Checkpoints.Add())
+	made, named := l.Checkpoints.path(l.Checkpoints.list[0].name), l.Checkpoints.path("0000000000000001")
+	must(t, l.Close())
+	must(t, disk.Rename(made, named))
+	l = openDatabase(t, disk, small)
+	propose(l, "n", "second")
+	must(t, l.Checkpoints.Add())
+	must(t, l.Close())
+	wantKept(t, openDatabase(t, disk, small), "second", "first")
+}
+
+// wantKept checks the key "n" in each checkpoint, newest first.
+func wantKept(t *testing.T, l *DB, want ...string) {
+	t.Helper()
+	var got []string
+	for _, state := range kept(t, l) {
+		got = append(got, state["n"])
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("kept %q, want %q", got, want)
 	}
 }

@@ -47,6 +47,13 @@ func (h *history) Last() (epoch, seq uint64) {
 	return h.epochs.of(h.tail.last()), h.tail.last()
 }
 
+// begun returns where each epoch began.
+func (h *history) begun() epochs {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.epochs
+}
+
 // Synced returns how far the history is durable. It is held back while too much
 // waits to be applied, which slows the primary to this server's pace.
 func (h *history) Synced() uint64 { return h.locked(&h.synced) }

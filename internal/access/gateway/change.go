@@ -65,6 +65,29 @@ func (x *exchange) pin(now *client.Info) (precondition, error) {
 	return precondition{version: now.Version()}, nil
 }
 
+// pinToReplace is pin for a request that saves a file in place of old, which may be nil.
+func (x *exchange) pinToReplace(old *client.Info) (precondition, error) {
+	pin, err := x.pin(old)
+	if err == nil && old != nil {
+		err = x.refuseAlias(x.path)
+	}
+	return pin, err
+}
+
+// refuseAlias keeps what is at a path from being removed or replaced by way of a symbolic link to a directory.
+// A listing shows such a link as a directory, so a program that mirrors a tree would take the files there for spare copies.
+func (x *exchange) refuseAlias(p string) error {
+	actual, err := x.resolve(p)
+	if err == nil && actual != p {
+		return errAlias(actual)
+	}
+	return err
+}
+
+func errAlias(actual string) error {
+	return refuse(http.StatusForbidden, fmt.Sprintf("nothing is removed or replaced through a symbolic link to a directory; if you mean %q, name that", actual))
+}
+
 func listed(tags string, info *client.Info) bool {
 	for tag := range strings.SplitSeq(tags, ",") {
 		tag = strings.TrimSpace(tag)
@@ -106,7 +129,7 @@ func (x *exchange) put() error {
 	if err != nil {
 		return err
 	}
-	pin, err := x.pin(old)
+	pin, err := x.pinToReplace(old)
 	if err != nil {
 		return err
 	}
@@ -165,6 +188,9 @@ func (x *exchange) source(stat statFunc) (*client.Info, client.Version, error) {
 // remove takes a directory with all that is in it, but never follows a link.
 func (x *exchange) remove() error {
 	info, version, err := x.source(x.grid.Lstat)
+	if err == nil {
+		err = x.refuseAlias(x.path)
+	}
 	switch {
 	case err != nil:
 		return err

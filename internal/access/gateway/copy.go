@@ -55,6 +55,9 @@ func (x *exchange) destination(source string) (to destination, err error) {
 	if to.old, err = x.look(x.grid.Lstat, to.path); to.old != nil && !to.overwrite {
 		return to, errPrecondition
 	}
+	if to.old != nil && to.path != path.Clean(u.Path) {
+		return to, errAlias(to.path)
+	}
 	return to, err
 }
 
@@ -130,8 +133,8 @@ func (x *exchange) move() error {
 	if err != nil {
 		return err
 	}
-	from, err := x.resolve(x.path)
-	if err != nil {
+	from := x.path
+	if err := x.refuseAlias(from); err != nil {
 		return err
 	}
 	to, err := x.destination(from)

@@ -116,7 +116,7 @@ func (t *transfer) putOptions() (o client.PutOptions, err error) {
 	if _, err := t.grid.OpenDir(t.ctx, path.Dir(t.path)); err != nil {
 		return o, creating(err, false)
 	}
-	pin, err := t.pin(old)
+	pin, err := t.pinToReplace(old)
 	return client.PutOptions{Exclusive: pin.absent || !t.overwrite, IfVersion: pin.version}, err
 }
 

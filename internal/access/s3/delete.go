@@ -55,6 +55,7 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 			return err
 		}
 	}
+	bucket = bucket.WithoutSymlinks() // what lies beyond a link to a directory is another key's
 	switch {
 	case isFolderKey(key):
 		err = x.deleteFolder(bucket, key, o.entry)

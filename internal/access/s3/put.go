@@ -19,6 +19,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A target is where an object is to be saved, and on what condition.
@@ -71,7 +72,14 @@ func (x *exchange) place(t target, n client.NewFile, save func(dir *client.Dir, 
 		n.Replace = client.Never
 	}
 	err = x.inParent(t.bucket, t.key, func(dir *client.Dir, name string) (err error) {
-		info, err = save(dir, name, n)
+		// A link to a directory is not listed, so the client cannot know that the name is another key's.
+		throughLink := dir.Path() != path.Join(t.bucket.Path(), path.Dir(t.key))
+		if throughLink {
+			n.Replace = client.Never
+		}
+		if info, err = save(dir, name, n); throughLink && !t.ifAbsent && errors.Is(err, fs.ErrExist) {
+			return wire.Errorf(wire.AccessDenied, "%s is not replaced through a symbolic link to a directory", path.Join(dir.Path(), name))
+		}
 		return err
 	})
 	if t.ifAbsent && errors.Is(err, fs.ErrExist) {

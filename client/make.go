@@ -181,11 +181,15 @@ func (u *Upload) CommitAs(d *Dir, name string, n NewFile, ifVersion Version) (*E
 		d.describe(u.ctx, &err, "save", name)
 		return nil, err
 	}
-	create := n.request()
-	create.Dir, create.Name = dir.ref, last
-	u.dir, u.name, u.put.Expect = dir, string(last), ifVersion.expectedAt(dir, last)
-	u.put.Recreate(create)
+	u.aimAt(dir, last, n.request(), ifVersion)
 	return u.Commit()
+}
+
+// aimAt replaces the name and the creation that the Upload was begun with.
+func (u *Upload) aimAt(dir *Dir, name []byte, create *wire.Create, ifVersion Version) {
+	create.Dir, create.Name = dir.ref, name
+	u.dir, u.name, u.put.Expect = dir, string(name), ifVersion.expectedAt(dir, name)
+	u.put.Recreate(create)
 }
 
 func (u *Upload) commit() (*Info, error) {

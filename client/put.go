@@ -36,6 +36,7 @@ type PutOptions struct {
 // and safe, readers see the old file or none. An error from r, or the end of ctx,
 // aborts it and changes nothing, unless the error is ErrUnknownOutcome.
 //
+// The path is followed again once r has ended, and the file goes where it leads then.
 // The file is a new one, which takes the name as it would by a rename. So the caller
 // must be allowed to remove what has the name at that moment, and its other names and its
 // readers keep the old contents. The caller must also be allowed to write to the old
@@ -82,7 +83,12 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	if err := fill(ctx, u.put, io.TeeReader(r, u.sums)); err != nil {
 		return nil, err
 	}
-	u.put.Expect = o.IfVersion.expectedAt(u.dir, []byte(u.name))
+	// That may have taken hours, and the directory that the path led to may be a backup by now.
+	dir, last, err := d.fileEntry(ctx, name, !o.Exclusive)
+	if err != nil {
+		return nil, err
+	}
+	u.aimAt(dir, last, create.CloneVT(), o.IfVersion)
 	return u.commit()
 }
 

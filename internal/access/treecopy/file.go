@@ -169,7 +169,12 @@ func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fi
 			dataBytes += s.end - s.start
 		}
 		j.skippedBytes.Add(opened.info().size - dataBytes)
-		source, n.fill = opened, func(w sink) error { return pour(ctx, w, opened, spans, &j.bytes) }
+		source, n.fill = opened, func(w sink) error {
+			if err := pour(ctx, w, opened, spans, &j.bytes); err != nil {
+				return err
+			}
+			return checkStillNamed(ctx, to)
+		}
 	}
 	if n.attrs, err = j.attrsFor(ctx, source, from, to); err != nil {
 		return ref, err
@@ -193,6 +198,23 @@ func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fi
 		j.bytes.Add(dataBytes)
 	}
 	return ref, nil
+}
+
+// checkStillNamed fails if a destination that the user named is now in a directory of another name, such as a backup.
+func checkStillNamed(ctx context.Context, to entry) error {
+	d, onGrid := to.dir.(*gridDir)
+	if !onGrid || to.depth > 0 || to.via == "" {
+		return nil
+	}
+	held, err := d.Stat(ctx, ".")
+	if err != nil {
+		return err
+	}
+	named, err := d.Stat(ctx, to.via)
+	if err == nil && named.Inode() != held.Inode() {
+		return wire.Errorf(wire.Changed, "the directory of %s was moved during the copy", to.path)
+	}
+	return err
 }
 
 // howToReplace follows cp: a plain copy onto another's file leaves who may use that as it was.

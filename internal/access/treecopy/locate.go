@@ -101,6 +101,9 @@ func (l *locator) find(ctx context.Context, s side, p string) (e entry, err erro
 		l.parents[key] = d
 	}
 	e = entry{dir: d, name: name}
+	if _, ok := s.(gridSide); ok {
+		e.via = parent
+	}
 	f, err := d.find(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return e, nil

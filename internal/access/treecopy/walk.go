@@ -27,6 +27,7 @@ type entry struct {
 	path  string // as a user would write it
 	below string // its path from the top of the tree
 	depth int
+	via   string // the path by which dir was opened, if it is on the grid and this is the top
 
 	// For a destination:
 	work      *ownWork    // nil unless it is in a tree that this copy made

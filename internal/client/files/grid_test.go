@@ -32,21 +32,13 @@ var (
 type grid struct {
 	*testgrid.Grid
 	names atomic.Int64
+	stop  map[string]func() // by node
 }
 
 func startGrid(t *testing.T) *grid {
-	g := &grid{Grid: testgrid.New(t)}
-	run := map[string]func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error{
-		config.RoleMeta: meta.Run, config.RoleStore: store.Run, config.RoleWitness: witness.Run,
-	}
-	var servers sync.WaitGroup
-	t.Cleanup(servers.Wait)
+	g := &grid{Grid: testgrid.New(t), stop: make(map[string]func())}
 	for _, node := range g.Nodes {
-		servers.Go(func() {
-			if err := run[node.Role](t.Context(), g.Grid.Grid, node.Name, vfs.Default, slog.New(slog.DiscardHandler)); err != nil && t.Context().Err() == nil {
-				t.Errorf("%s: %v", node.Name, err)
-			}
-		})
+		g.start(t, node.Name, node.Role)
 	}
 	e := g.engine(t)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
@@ -58,6 +50,24 @@ func startGrid(t *testing.T) *grid {
 			t.Fatalf("the grid did not start: %d stores, %v", len(stores), err)
 		}
 	}
+}
+
+func (g *grid) start(t *testing.T, name, role string) {
+	run := map[string]func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error{
+		config.RoleMeta: meta.Run, config.RoleStore: store.Run, config.RoleWitness: witness.Run,
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var server sync.WaitGroup
+	server.Go(func() {
+		if err := run[role](ctx, g.Grid.Grid, name, vfs.Default, slog.New(slog.DiscardHandler)); err != nil && ctx.Err() == nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	})
+	g.stop[name] = func() {
+		cancel()
+		server.Wait()
+	}
+	t.Cleanup(g.stop[name])
 }
 
 // engine returns a new client, as another machine would have.

@@ -11,18 +11,23 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A buffer that is freed before its save has only its upload, which no file has, and so draining a store does not
-// move it. So the client does that. It also reports which stores it relies on, and the removal of one waits for that to end.
+// A buffer that is freed before its save has only its upload, which no file has, and so neither draining nor repair
+// sees it. So the client does their work. It also reports which stores it relies on, and the removal of one waits for that to end.
 
 const (
 	checkStoresEvery = 2 * time.Second
+	findCopiesEvery  = 5 // checks, as that asks each store
 	movesAtOnce      = 4
 )
 
-// followStores keeps a freed buffer's upload off the stores that are leaving, until ctx ends.
+// followStores keeps a freed buffer's upload at the sites in sync, and off the stores that are leaving, until ctx ends.
 func (up *uploader) followStores(ctx context.Context, buf *writeBuffer, t target, u *upload) {
-	for wait.Sleep(ctx, checkStoresEvery) && !u.session.Ended() {
-		result, sites := up.move(ctx, u, nil, t)
+	for checks := 1; wait.Sleep(ctx, checkStoresEvery) && !u.session.Ended(); checks++ {
+		have := u.result
+		if checks%findCopiesEvery == 0 {
+			have = up.withoutLost(ctx, u, t)
+		}
+		result, sites := up.move(ctx, u, have, nil, t)
 		if result == u.result {
 			continue
 		}
@@ -37,10 +42,20 @@ func (up *uploader) followStores(ctx context.Context, buf *writeBuffer, t target
 	}
 }
 
+// withoutLost returns a finished upload's result without the copies that its stores have lost.
+func (up *uploader) withoutLost(ctx context.Context, u *upload, t target) *wire.Upload {
+	job := up.job(ctx, u, nil, t)
+	left, refusal := up.blobs.WithoutLost(ctx, job, u.result)
+	if refusal != nil && up.reauthorize(ctx, u.session, t) == nil {
+		left, _ = up.blobs.WithoutLost(ctx, job, left) // the next check asks again
+	}
+	return left
+}
+
 // move returns what is to replace a finished upload's result and sites. They are its own if it
-// need not move, or cannot for now.
-func (up *uploader) move(ctx context.Context, u *upload, source *writeBuffer, t target) (*wire.Upload, wire.Sites) {
-	if !up.blobs.IsDisplaced(ctx, u.result) {
+// need not move, or cannot for now. Of its copies, only those in have count.
+func (up *uploader) move(ctx context.Context, u *upload, have *wire.Upload, source *writeBuffer, t target) (*wire.Upload, wire.Sites) {
+	if !up.blobs.IsDisplaced(ctx, have) {
 		return u.result, u.sites
 	}
 	select {
@@ -51,13 +66,13 @@ func (up *uploader) move(ctx context.Context, u *upload, source *writeBuffer, t 
 	}
 	job, sites := up.job(ctx, u, source, t), up.router.Sites()
 	job.ID, job.TellPrimary = u.result.Id, false
-	result, err := up.blobs.Move(ctx, job, u.result)
-	have := cmp.Or(result, u.result)
+	first, err := up.blobs.Move(ctx, job, have)
+	result := first
 	if errors.Is(err, wire.Unauthorized) && up.reauthorize(ctx, u.session, t) == nil {
-		result, err = up.blobs.Move(ctx, job, have)
+		result, err = up.blobs.Move(ctx, job, cmp.Or(first, have))
 	}
 	if err != nil {
-		return cmp.Or(result, have), u.sites
+		return cmp.Or(result, first, u.result), u.sites
 	}
 	if sites != up.router.Sites() {
 		sites = 0

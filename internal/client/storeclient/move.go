@@ -1,7 +1,9 @@
 package storeclient
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,13 +13,52 @@ import (
 // recentListingWait bounds the wait for a listing where an old one will do for now.
 const recentListingWait = time.Second
 
-// IsDisplaced reports whether an upload has a copy on a store that is being drained, or has been given up.
+// lostCopyWait bounds the wait for a store to say whether it has a copy.
+const lostCopyWait = 5 * time.Second
+
+// IsDisplaced reports whether an upload lacks a copy that a save would need now, or has
+// one on a store that is being drained, or has been given up.
 func (c *Client) IsDisplaced(ctx context.Context, have *wire.Upload) bool {
 	l := c.recentListing(ctx)
-	return l != nil && slices.ContainsFunc(have.Receipts, func(r *wire.Receipt) bool { return isLeaving(l.stateOf(r)) })
+	if l == nil {
+		return false
+	}
+	up := uploader{client: c, receipts: have.Receipts}
+	return len(up.missing(l, c.opts.Sites())) > 0 ||
+		slices.ContainsFunc(have.Receipts, func(r *wire.Receipt) bool { return isLeaving(l.stateOf(r)) })
 }
 
-// Move replaces those copies, from store to store where it can. u.Source may be nil. If it fails after
+// WithoutLost returns an upload without the copies that their stores say they no longer have, as on a new
+// disk. A store that does not answer keeps its copy. The only error is a store's refusal of the grant.
+func (c *Client) WithoutLost(ctx context.Context, u Upload, have *wire.Upload) (left *wire.Upload, refusal error) {
+	left = have
+	l := c.recentListing(ctx)
+	for _, r := range have.Receipts {
+		if l == nil || l.stateOf(r) != wire.StoreInfo_UP {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, lostCopyWait)
+		err := c.findCopy(asking, l.byID[r.Copy.Store], u.Grant(), r)
+		cancel()
+		switch {
+		case errors.Is(err, wire.NotFound), errors.Is(err, wire.Damaged):
+			left = left.CloneVT()
+			left.Receipts = slices.DeleteFunc(left.Receipts, r.EqualVT)
+		case errors.Is(err, wire.Unauthorized):
+			refusal = err
+		}
+	}
+	return left, refusal
+}
+
+// findCopy asks a store whether it has the copy that it gave a receipt for.
+func (c *Client) findCopy(ctx context.Context, store *wire.StoreInfo, grant *wire.Grant, r *wire.Receipt) error {
+	name := &wire.CopyName{Ino: r.Ino, Blob: r.Blob, Serial: r.Copy.GetSerial()}
+	reply, err := c.call(ctx, store, &wire.StoreRequest{Read: &wire.ReadCopy{Grant: grant, Copy: name, Checksum: r.Checksum}})
+	return cmp.Or(err, reply.GetFailure().Err())
+}
+
+// Move makes the copies that a displaced upload needs, from store to store where it can. u.Source may be nil. If it fails after
 // replacing some, it returns that upload with the error, so that the next try need not make them again.
 func (c *Client) Move(ctx context.Context, u Upload, have *wire.Upload) (*wire.Upload, error) {
 	l, err := c.listing(ctx)
@@ -37,6 +78,7 @@ func (c *Client) Move(ctx context.Context, u Upload, have *wire.Upload) (*wire.U
 		}
 	}
 	up.donors = slices.Concat(draining, up.receipts, gone) // the first spares the link between the sites
+	up.preferDonorAt(l, c.opts.Sites())
 	moved, err := up.run(ctx)
 	if err != nil {
 		return l.partlyMoved(have, up.receipts), err

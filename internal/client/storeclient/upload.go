@@ -1,7 +1,6 @@
 package storeclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -58,14 +57,7 @@ func (c *Client) TopUp(ctx context.Context, u Upload, have *wire.Upload) (*wire.
 		return nil, err
 	}
 	sites := c.opts.Sites()
-	// A store at a site that has just left would keep the save waiting until it was given up.
-	stays := func(r *wire.Receipt) bool {
-		s := l.byID[r.GetCopy().GetStore()]
-		return s != nil && sites.Has(int(s.Site))
-	}
-	if i := slices.IndexFunc(up.donors, stays); i > 0 {
-		up.donors[0], up.donors[i] = up.donors[i], up.donors[0]
-	}
+	up.preferDonorAt(l, sites)
 	if sites != 0 && len(up.missing(l, sites)) == 0 {
 		up.receipts = nil
 		if u.Source != nil {
@@ -73,6 +65,18 @@ func (c *Client) TopUp(ctx context.Context, u Upload, have *wire.Upload) (*wire.
 		}
 	}
 	return up.run(ctx)
+}
+
+// preferDonorAt puts a donor at one of the sites first. A store at a site that has just
+// left would keep a save waiting until it was given up.
+func (u *uploader) preferDonorAt(l *listing, sites wire.Sites) {
+	stays := func(r *wire.Receipt) bool {
+		s := l.byID[r.GetCopy().GetStore()]
+		return s != nil && sites.Has(int(s.Site))
+	}
+	if i := slices.IndexFunc(u.donors, stays); i > 0 {
+		u.donors[0], u.donors[i] = u.donors[i], u.donors[0]
+	}
 }
 
 // BlobOf returns the blob that an upload made, so that it can be read.
@@ -279,9 +283,7 @@ func (u *uploader) confirm(ctx context.Context, store *wire.StoreInfo, its func(
 		if !its(r) {
 			continue
 		}
-		name := &wire.CopyName{Ino: r.Ino, Blob: r.Blob, Serial: r.Copy.GetSerial()}
-		reply, err := u.client.call(ctx, store, &wire.StoreRequest{Read: &wire.ReadCopy{Grant: u.Grant(), Copy: name, Checksum: r.Checksum}})
-		if err := cmp.Or(err, reply.GetFailure().Err()); err != nil {
+		if err := u.client.findCopy(ctx, store, u.Grant(), r); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"time"
 
@@ -42,10 +43,9 @@ func nanoseconds(t time.Time) *int64 {
 }
 
 func (d *Dir) setAttr(ctx context.Context, op, name string, change *wire.AttrChange) error {
-	_, err := d.toChange().ask(ctx, op, name, func(file *wire.Ref) *wire.Request {
-		return &wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: file, Change: change}}}
+	return d.changeByName(ctx, op, name, func(file *wire.Ref) *wire.Request {
+		return &wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: file, Change: change, ByName: true}}}
 	})
-	return err
 }
 
 // Truncate sets a file's size.
@@ -93,10 +93,22 @@ func (d *Dir) RemoveXattr(ctx context.Context, name, attribute string) error {
 }
 
 func (d *Dir) setXattr(ctx context.Context, op, name string, set *wire.SetXattr) error {
-	_, err := d.toChange().ask(ctx, op, name, func(file *wire.Ref) *wire.Request {
-		set.File = file
+	return d.changeByName(ctx, op, name, func(file *wire.Ref) *wire.Request {
+		set := &wire.SetXattr{File: file, Name: set.Name, Value: set.Value, Remove: set.Remove, ByName: true}
 		return &wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}}
 	})
+}
+
+// maxOvertaken is how often a change follows its path, if the file keeps being replaced.
+const maxOvertaken = 32
+
+// changeByName is ask for a change. It begins again if the file has lost its name before the change is made.
+func (d *Dir) changeByName(ctx context.Context, op, name string, about func(*wire.Ref) *wire.Request) (err error) {
+	for range maxOvertaken {
+		if _, err = d.toChange().ask(ctx, op, name, about); !errors.Is(err, wire.Gone) || errors.Is(err, ErrUnknownOutcome) {
+			break
+		}
+	}
 	return err
 }
 

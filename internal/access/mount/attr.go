@@ -190,11 +190,27 @@ func (c *call) setAttr(n *node, update files.AttrUpdate) (*wire.Attr, error) {
 	if change := update.Change; change != nil && (change.Mtime != nil || change.MtimeNow) {
 		touched = c.beginTouch(n)
 	}
+	if change := update.Change; change != nil && update.Size == nil && (change.Mode != nil || change.Uid != nil || change.Gid != nil) {
+		update.ByName = c.changesByName(n)
+	}
 	attr, err := c.fs.engine.SetAttr(c, c.caller(), n.ref(), update)
+	n.noteIfNameless(err)
 	if err == nil {
 		touched(attr)
 	}
 	return attr, err
+}
+
+// changesByName reports whether a change of attributes is to fail with ESTALE if the file has been replaced, which makes
+// the kernel follow the path again. An open file is refused only once, as a path through /proc leads back to it.
+func (c *call) changesByName(n *node) bool {
+	return len(n.open.list()) == 0 || !n.nameless.Load() && c.systemCall().changesAttrsOfPath()
+}
+
+func (n *node) noteIfNameless(err error) {
+	if errors.Is(err, wire.Gone) {
+		n.nameless.Store(true)
+	}
 }
 
 // deferAttrs leaves a change for the file's close, and returns the result, or else nil. The caller

@@ -26,6 +26,7 @@ type node struct {
 	plantedFor userSet
 	linked     linkedNames          // of a directory
 	dead       atomic.Bool          // the kernel takes it for a directory that has been removed
+	nameless   atomic.Bool          // a change of its attributes has been refused, as it has no name left
 	apartFrom  atomic.Pointer[node] // the usual one, if it was made for a rename and has not been opened
 	standIn    atomic.Bool          // it was made for a rename, and is shown as another kind of file; see standInKind
 	family     atomic.Uint64        // of a directory that has had several for that reason: the id of the first

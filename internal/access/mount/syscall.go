@@ -46,6 +46,15 @@ func (c systemCall) getsXattrOfPath() bool {
 	return c.number == unix.SYS_GETXATTR || c.number == unix.SYS_LGETXATTR
 }
 
+// changesAttrsOfPath reports whether the call sets a mode, an owner or an extended attribute, and is tried again after ESTALE.
+func (c systemCall) changesAttrsOfPath() bool {
+	switch c.number {
+	case unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR:
+		return true
+	}
+	return false
+}
+
 // writeFlags returns the RWF flags of a pwritev2.
 func (c systemCall) writeFlags() uint64 {
 	if c.number != unix.SYS_PWRITEV2 {

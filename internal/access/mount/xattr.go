@@ -188,8 +188,10 @@ func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name s
 		return fs.status(err)
 	}
 	caller := c.caller()
+	set.ByName = c.changesByName(n)
 	return fs.status(fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
 		_, err := fs.router.Do(c, &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: set}})
+		n.noteIfNameless(err)
 		return err
 	}))
 }

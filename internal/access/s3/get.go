@@ -226,7 +226,13 @@ func (backend) GetObjectTagging(ctx context.Context, bucket, key, _ string) (map
 
 func (backend) PutObjectTagging(ctx context.Context, bucket, key, _ string, tags map[string]string) error {
 	return act(ctx, func(x *exchange) error {
-		return x.withObject(bucket, key, func(entry *client.Entry) error { return entry.SetXattr(x.ctx, tagsXattr, marshal(tags)) })
+		return x.withObject(bucket, key, func(*client.Entry) error {
+			dir, err := x.bucket(bucket)
+			if err != nil {
+				return err
+			}
+			return dir.SetXattr(x.ctx, key, tagsXattr, marshal(tags)) // by name, as the file may be overwritten meanwhile
+		})
 	})
 }
 

@@ -11,6 +11,7 @@ type AttrUpdate struct {
 	Change *wire.AttrChange
 	Size   *uint64
 	Handle *Handle // through which the call was made, if that is known
+	ByName bool    // as in wire.SetAttr
 }
 
 // SetAttr changes an inode's attributes, whether it is open or not, and returns once that
@@ -29,7 +30,7 @@ func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Re
 	}
 	var reply *wire.Reply
 	err := e.ChangeAttrs(ctx, caller, file, change, func() (err error) {
-		set := &wire.SetAttr{File: file, Change: change}
+		set := &wire.SetAttr{File: file, Change: change, ByName: u.ByName}
 		reply, err = e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
 		return err
 	})

@@ -48,6 +48,18 @@ func (c *call) replace(p place, n *inode, how wire.Create_Replace) error {
 	return c.unlink(p)
 }
 
+var errNameless = wire.Errorf(wire.Gone, "the file has just been replaced or removed")
+
+// loadToChange loads a file whose attributes are to be changed. A change that came by a name is too late
+// once that has gone, as a file that has overwritten this one has already taken its attributes.
+func (c *call) loadToChange(ref *wire.Ref, byName bool) (*inode, error) {
+	n, err := c.load(ref)
+	if err == nil && byName && n.kind() == typeFile && n.links == 0 {
+		return nil, errNameless
+	}
+	return n, err
+}
+
 // inheritAccess gives n what old would be left with if the caller wrote to it.
 func (c *call) inheritAccess(n, old *inode) error {
 	n.uid, n.gid, n.mode, n.access = old.uid, old.gid, old.mode, old.access

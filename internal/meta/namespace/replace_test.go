@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func (c *client) putOf(p, text string, how wire.Create_Replace) *wire.Create {
@@ -40,6 +41,17 @@ func TestAPutLeavesTheOldFileToItsOtherNames(t *testing.T) {
 	equal(t, "the snapshot's size", c.stat("snapshot").Size, 5)
 	equal(t, "the snapshot's names", c.stat("snapshot").Nlink, 1)
 	c.reclaimAll()
+}
+
+func TestX1305AChangeByNameIsNotLostToAnOverwrittenFilesOtherName(t *testing.T) {
+	knownbug.Open(t, "X1305")
+	c := newGrid(t).root
+	c.ok(c.putOf("f", "first", wire.Create_OVERWRITE))
+	c.ok(c.linkOf("f", "snapshot"))
+	chmod := c.chmodOf("f", 0o400)
+	chmod.ByName = true
+	c.ok(c.putOf("f", "second", wire.Create_OVERWRITE))
+	c.refused(wire.Gone, chmod)
 }
 
 func TestARetriedPutDoesNotReplaceALaterOne(t *testing.T) {

@@ -200,7 +200,7 @@ func (c *call) listXattr(op *wire.ListXattr) error {
 }
 
 func (c *call) setXattr(op *wire.SetXattr) error {
-	n, err := c.load(op.GetFile())
+	n, err := c.loadToChange(op.GetFile(), op.GetByName())
 	switch {
 	case err != nil:
 	case len(op.Value) > MaxXattrValue:

@@ -3753,10 +3753,13 @@ func (x *AttrChange) GetMtimeNow() bool {
 
 // SetAttr's reply: attr.
 type SetAttr struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Change        *AttrChange            `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
-	Keep          *KeepDigests           `protobuf:"bytes,160,opt,name=keep,proto3" json:"keep,omitempty"` // in place of a change
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	File   *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Change *AttrChange            `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	Keep   *KeepDigests           `protobuf:"bytes,160,opt,name=keep,proto3" json:"keep,omitempty"` // in place of a change
+	// The caller came by a path, and will follow it again if told Gone. That is the answer if the file has
+	// no name left: one that has overwritten it would lack the change. A server of protocol 4 does not check it.
+	ByName        bool `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3810,6 +3813,13 @@ func (x *SetAttr) GetKeep() *KeepDigests {
 		return x.Keep
 	}
 	return nil
+}
+
+func (x *SetAttr) GetByName() bool {
+	if x != nil {
+		return x.ByName
+	}
+	return false
 }
 
 // KeepDigests records digests of a file, and fails with Changed unless it still has this generation
@@ -3882,6 +3892,7 @@ type SetXattr struct {
 	MustCreate    bool                   `protobuf:"varint,4,opt,name=must_create,json=mustCreate,proto3" json:"must_create,omitempty"`
 	MustReplace   bool                   `protobuf:"varint,5,opt,name=must_replace,json=mustReplace,proto3" json:"must_replace,omitempty"`
 	Remove        bool                   `protobuf:"varint,6,opt,name=remove,proto3" json:"remove,omitempty"`
+	ByName        bool                   `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"` // as in SetAttr
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3954,6 +3965,13 @@ func (x *SetXattr) GetMustReplace() bool {
 func (x *SetXattr) GetRemove() bool {
 	if x != nil {
 		return x.Remove
+	}
+	return false
+}
+
+func (x *SetXattr) GetByName() bool {
+	if x != nil {
+		return x.ByName
 	}
 	return false
 }
@@ -5299,17 +5317,18 @@ const file_meta_proto_rawDesc = "" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_atimeB\b\n" +
-	"\x06_mtime\"\x89\x01\n" +
+	"\x06_mtime\"\xa3\x01\n" +
 	"\aSetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
-	"\x04keep\x18\xa0\x01 \x01(\v2\x16.twinfs.v1.KeepDigestsR\x04keep\"p\n" +
+	"\x04keep\x18\xa0\x01 \x01(\v2\x16.twinfs.v1.KeepDigestsR\x04keep\x12\x18\n" +
+	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\"p\n" +
 	"\vKeepDigests\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05ctime\x18\x02 \x01(\x03R\x05ctime\x12+\n" +
-	"\adigests\x18\x03 \x03(\v2\x11.twinfs.v1.DigestR\adigests\"\xb4\x01\n" +
+	"\adigests\x18\x03 \x03(\v2\x11.twinfs.v1.DigestR\adigests\"\xce\x01\n" +
 	"\bSetXattr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -5317,7 +5336,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vmust_create\x18\x04 \x01(\bR\n" +
 	"mustCreate\x12!\n" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
-	"\x06remove\x18\x06 \x01(\bR\x06remove\"\xe6\x02\n" +
+	"\x06remove\x18\x06 \x01(\bR\x06remove\x12\x18\n" +
+	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\"\xe6\x02\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +

@@ -1417,6 +1417,7 @@ func (m *SetAttr) CloneVT() *SetAttr {
 	r.File = m.File.CloneVT()
 	r.Change = m.Change.CloneVT()
 	r.Keep = m.Keep.CloneVT()
+	r.ByName = m.ByName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1462,6 +1463,7 @@ func (m *SetXattr) CloneVT() *SetXattr {
 	r.MustCreate = m.MustCreate
 	r.MustReplace = m.MustReplace
 	r.Remove = m.Remove
+	r.ByName = m.ByName
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4394,6 +4396,9 @@ func (this *SetAttr) EqualVT(that *SetAttr) bool {
 	if !this.Keep.EqualVT(that.Keep) {
 		return false
 	}
+	if this.ByName != that.ByName {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4465,6 +4470,9 @@ func (this *SetXattr) EqualVT(that *SetXattr) bool {
 		return false
 	}
 	if this.Remove != that.Remove {
+		return false
+	}
+	if this.ByName != that.ByName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9096,6 +9104,18 @@ func (m *SetAttr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ByName {
+		i--
+		if m.ByName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Keep != nil {
 		size, err := m.Keep.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9215,6 +9235,18 @@ func (m *SetXattr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByName {
+		i--
+		if m.ByName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Remove {
 		i--
@@ -11842,6 +11874,9 @@ func (m *SetAttr) SizeVT() (n int) {
 		l = m.Keep.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ByName {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11894,6 +11929,9 @@ func (m *SetXattr) SizeVT() (n int) {
 	}
 	if m.Remove {
 		n += 2
+	}
+	if m.ByName {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21350,6 +21388,26 @@ func (m *SetAttr) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21688,6 +21746,26 @@ func (m *SetXattr) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Remove = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

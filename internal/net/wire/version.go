@@ -44,6 +44,7 @@ import "time"
 //   - A voter says that it does not hide an empty disk, as those of 4 do (Gossip.keeps_blank).
 //     The status says if those keep a server from voting.
 //   - A removal of a store is asked for in a way that an older server refuses (ChangeStore.REMOVE_SAFELY).
+//   - A change of attributes can ask to be refused if its file has no name left (SetAttr.by_name).
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

@@ -1,0 +1,86 @@
+package access
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// whileOverwritten makes a change while a file is being saved again and again.
+func whileOverwritten(t *testing.T, c *client.Client, name string) func(change func()) {
+	save := func() error { return c.WriteFile(t.Context(), name, []byte("x"), 0o644) }
+	succeed(t, save())
+	return func(change func()) {
+		var saver errgroup.Group
+		begun := make(chan struct{})
+		saver.Go(func() error {
+			err := save()
+			close(begun)
+			for i := 0; i < 4 && err == nil; i++ {
+				err = save()
+			}
+			return err
+		})
+		defer func() { succeed(t, saver.Wait()) }()
+		<-begun
+		change()
+	}
+}
+
+func TestX1303AWithdrawalIsNotLostBesideAnOverwrite(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	race := whileOverwritten(t, w.ClientOf("ada", gridtest.North), "/f")
+	ada, stranger := w.visit(t, gridtest.South, "ada"), w.visit(t, gridtest.North, "")
+	for range 20 {
+		var link, id string
+		race(func() { link, id = ada.share("/f", "1h") })
+		stranger.holds(link, "x")
+		race(func() { ada.want(204, "POST /f?do=withdraw&id="+id, "") })
+		stranger.want(410, "GET "+link, "")
+	}
+}
+
+func TestX1304AChmodIsNotLostBesideAnOverwrite(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	north, path := g.Client(gridtest.North), g.Mount(gridtest.South)+"/f"
+	race := whileOverwritten(t, north, "/f")
+	for i := range 40 {
+		mode := fs.FileMode(0o600 + i)
+		var held *os.File
+		if i%2 == 1 { // another program may well be reading it
+			var err error
+			held, err = os.Open(path)
+			succeed(t, err)
+		}
+		var err error
+		race(func() { err = os.Chmod(path, mode) })
+		if !errors.Is(err, syscall.ESTALE) { // the kernel tries only twice
+			succeed(t, err)
+			info, err := north.Stat(t.Context(), "/f")
+			succeed(t, err)
+			equal(t, "the mode", info.Mode(), mode)
+		}
+		if held != nil {
+			held.Close()
+		}
+	}
+
+	// A file that has been replaced can still be changed by its descriptor.
+	held, err := os.Open(path)
+	succeed(t, err)
+	defer held.Close()
+	race(func() {})
+	succeed(t, held.Chmod(0o400))
+	succeed(t, os.Chmod(fmt.Sprint("/proc/self/fd/", held.Fd()), 0o440))
+}

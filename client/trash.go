@@ -43,15 +43,42 @@ type Trashed struct {
 // files whose paths are too long to be spelt may come last. An error is the last thing yielded.
 func (d *Dir) Trash(ctx context.Context, name string) iter.Seq2[Trashed, error] {
 	return func(yield func(Trashed, error) bool) {
-		above, whole, err := d.survivor(ctx, name)
-		if err == nil {
-			err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool { return yield(t, nil) })
-		}
+		err := d.listTrash(ctx, name, func(t Trashed) bool { return yield(t, nil) })
 		d.describe(ctx, &err, "trash", name)
 		if err != nil {
 			yield(Trashed{}, err)
 		}
 	}
+}
+
+func (d *Dir) listTrash(ctx context.Context, name string, visit func(Trashed) bool) error {
+	name, err := d.beyondLink(ctx, name)
+	if err != nil {
+		return err
+	}
+	above, whole, err := d.survivor(ctx, name)
+	if err != nil {
+		return err
+	}
+	return above.eachTrashedAt(ctx, whole, visit)
+}
+
+// beyondLink returns the path of the directory that "LINK/" names, and any other path as it is.
+func (d *Dir) beyondLink(ctx context.Context, name string) (string, error) {
+	if !paths.NamesDir(name) {
+		return name, nil
+	}
+	switch at, err := d.walk(ctx, paths.Clean(name), false); {
+	case absent(err), errors.Is(err, wire.NotDirectory), err == nil && at.kind != syscall.S_IFLNK:
+		return name, nil
+	case err != nil:
+		return "", err
+	}
+	dir, err := d.openDir(ctx, name)
+	if err != nil {
+		return "", err
+	}
+	return dir.Path(), nil
 }
 
 // survivor returns the nearest directory above name that still exists, and name as
@@ -197,6 +224,9 @@ type Restored struct {
 func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done Restored, err error) {
 	defer d.describe(ctx, &err, "restore", name)
 	d = d.toChange()
+	if name, err = d.beyondLink(ctx, name); err != nil {
+		return done, err
+	}
 	above, whole, err := d.survivor(ctx, name)
 	if err != nil {
 		return done, err

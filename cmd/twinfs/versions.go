@@ -135,8 +135,8 @@ func versionsListCommand(a *app) *cobra.Command {
 
 // listVersions returns versions, oldest first for each name, and the directory that they are in.
 func listVersions(ctx context.Context, c *client.Client, name string) (dir string, versions []client.Earlier, err error) {
-	name = paths.Clean(name)
 	info, missing := c.Lstat(ctx, name)
+	name = paths.Clean(name)
 	switch {
 	case missing == nil && info.IsDir():
 		versions, err = c.EarlierIn(ctx, name)

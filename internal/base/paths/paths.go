@@ -20,6 +20,9 @@ func Clean(p string) string {
 	return cmp.Or(strings.Join(names, "/"), ".")
 }
 
+// NamesDir reports whether a path ends as only a directory's can. A symbolic link there is followed. Clean loses this.
+func NamesDir(p string) bool { return strings.HasSuffix(p, "/") || strings.HasSuffix(p, "/.") }
+
 // Join returns the path of a name in a directory.
 func Join(dir, name string) string { return Clean(cmp.Or(dir, ".") + "/" + name) }
 

@@ -1,8 +1,10 @@
 package test
 
 import (
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -32,5 +34,61 @@ func TestX1340ASlashAfterALinkNamesItsDirectory(t *testing.T) {
 	g.Run("trash", "empty", "/p/latest/../out")
 	if left := g.Run("trash", "list", "/p"); !strings.Contains(left, "/p/out/f") || strings.Contains(left, "/p/runs/out/f") {
 		t.Errorf("the trash has:\n%s", left)
+	}
+}
+
+func TestX1341ALinkOnAMountLeadsWhereItDoesForTheKernel(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t)
+	edit := func(name, text string) { succeed(t, writeInPlace(t.Context(), c, name, []byte(text), 0o644)) }
+	mount, local := g.Mount(gridtest.North), t.TempDir()
+	g.Run("mkdir", "-p", "/p/runs/7/out", "/p/only-on-the-grid", local)
+	g.Run("versions", "on", "/")
+	for name, target := range map[string]string{
+		"latest": mount + "/p/runs/7", "local": local, "dangling": "/p/only-on-the-grid", "loop": "loop", "gone": "nothing",
+	} {
+		succeed(t, os.Symlink(target, mount+"/p/"+name))
+	}
+	kept := []string{local + "/f", "/p/only-on-the-grid/f"}
+	for _, name := range kept {
+		edit(name, "old")
+	}
+	time.Sleep(1500 * time.Millisecond) // a history begins at a whole second
+	then := time.Now().Format(time.RFC3339Nano)
+	for _, name := range kept {
+		edit(name, "new")
+	}
+
+	edit("/p/runs/7/out/f", "precious")
+	g.Run("rm", "/p/runs/7/out/f")
+	for _, dir := range []string{"/p/latest/", "/p/latest/out"} {
+		if listed := g.Run("trash", "list", mount+dir); !strings.Contains(listed, "/p/runs/7/out/f") {
+			t.Errorf("the trash of %s has:\n%s", dir, listed)
+		}
+	}
+	if output, err := g.Try("trash", "restore", mount+"/p/latest/out/f"); textOf(t, c, "/p/runs/7/out/f") != "precious" {
+		t.Errorf("nothing was restored: %v: %s", err, output)
+	}
+
+	for _, link := range []string{"/p/local", "/p/dangling", "/p/loop"} {
+		wantRefusal(t, g, "symbolic link", "versions", "discard", mount+link)
+		wantRefusal(t, g, "symbolic link", "trash", "empty", mount+link+"/f")
+	}
+	wantRefusal(t, g, "symbolic link", "versions", "rollback", mount+"/p/local", "--to", then)
+	wantRefusal(t, g, "symbolic link", "versions", "rollback", mount+"/p/dangling", "--to", then)
+	for _, name := range kept {
+		if textOf(t, c, name) != "new" || !strings.Contains(g.Run("versions", "list", name), "f@") {
+			t.Errorf("%s was rolled back, or has lost its versions", name)
+		}
+	}
+
+	// A link's own past is still within reach.
+	g.Run("trash", "list", mount+"/p/local")
+	g.Run("rm", "/p/gone")
+	succeed(t, c.Symlink(t.Context(), "nowhere", "/p/gone"))
+	g.Run("versions", "rollback", mount+"/p/gone", "--to", then)
+	if target, err := c.Readlink(t.Context(), "/p/gone"); target != "nothing" {
+		t.Errorf("after its rollback, the link leads to %q (%v)", target, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/auth/token/login"
+	"github.com/twinfs/twinfs/internal/base/paths"
 	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
@@ -34,11 +36,11 @@ func (a *app) lacksCredential(ctx context.Context) bool {
 // findAgent returns the agent through which a user with no credential acts: that of the
 // mount which has the first of the paths, or the working directory, or else of the only grid
 // that is mounted. It returns nil if the user has a credential, or there is no mount.
-func (a *app) findAgent(ctx context.Context, paths ...string) (*agent.Client, error) {
+func (a *app) findAgent(ctx context.Context, written ...string) (*agent.Client, error) {
 	if !a.lacksCredential(ctx) {
 		return nil, nil
 	}
-	for _, path := range slices.Concat(paths, []string{"."}) {
+	for _, path := range slices.Concat(written, []string{"."}) {
 		if m, _, found := agent.Locate(path); found && !onGrid(path) {
 			c, err := agent.Dial(ctx, m)
 			if err != nil || a.isOurs(c) {
@@ -79,9 +81,20 @@ func (a *app) orThroughMount(direct func(*cobra.Command, []string) error, indire
 	}
 }
 
+// A linkRule says whether a command follows a symbolic link that is the last name of a local path.
+type linkRule func(local string) bool
+
+func followsLink(string) bool { return true }
+func takesLink(string) bool   { return false }
+
+func followsLinkToDir(local string) bool {
+	info, err := os.Stat(local)
+	return err == nil && info.IsDir()
+}
+
 // commandOnMount is fileCommand, for a command whose arguments are all paths. They may be on a
 // mount, and run is given the grid's paths for them.
-func (a *app) commandOnMount(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+func (a *app) commandOnMount(cmd *cobra.Command, last linkRule, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
 	withClient := a.fileCommand(cmd, run).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
@@ -94,7 +107,7 @@ func (a *app) commandOnMount(cmd *cobra.Command, run func(ctx context.Context, c
 		}
 		a.shownOn, args = through, slices.Clone(args)
 		for i := range args {
-			if args[i], err = a.leaveMount(ctx, args[i]); err != nil {
+			if args[i], err = a.leaveMount(ctx, args[i], last); err != nil {
 				return err
 			}
 		}
@@ -104,8 +117,8 @@ func (a *app) commandOnMount(cmd *cobra.Command, run func(ctx context.Context, c
 }
 
 // leaveMount returns the grid's path for a path that is on a mount, or is the grid's already.
-func (a *app) leaveMount(ctx context.Context, written string) (string, error) {
-	name, c, err := a.throughMount(ctx, written)
+func (a *app) leaveMount(ctx context.Context, written string, last linkRule) (string, error) {
+	name, c, err := a.throughMount(ctx, written, last)
 	if err != nil {
 		return "", err
 	}
@@ -114,7 +127,8 @@ func (a *app) leaveMount(ctx context.Context, written string) (string, error) {
 }
 
 // throughMount returns the grid's path for a path on a mount, with the mount, and any other as it is.
-func (a *app) throughMount(ctx context.Context, written string) (string, *agent.Client, error) {
+// With no rule, it does not look for symbolic links on the mount.
+func (a *app) throughMount(ctx context.Context, written string, last linkRule) (string, *agent.Client, error) {
 	if onGrid(written) {
 		return written, nil, nil
 	}
@@ -124,6 +138,12 @@ func (a *app) throughMount(ctx context.Context, written string) (string, *agent.
 	m, below, found := agent.Locate(written)
 	if !found {
 		return written, nil, nil
+	}
+	if last != nil {
+		var err error
+		if m, below, err = agent.FollowLinks(m, below, paths.NamesDir(written) || last(written)); err != nil {
+			return "", nil, fmt.Errorf("%s: %w; for one of the grid's paths, write twinfs:PATH", written, err)
+		}
 	}
 	c, err := agent.Dial(ctx, m)
 	if err != nil {

@@ -48,7 +48,7 @@ func checkPath(written string) error {
 // one that would mean another file if it were taken to be on a mount.
 func (a *app) checkGridPaths(ctx context.Context, paths []string) error {
 	for _, written := range paths {
-		meant, _, err := a.throughMount(ctx, written)
+		meant, _, err := a.throughMount(ctx, written, nil)
 		if err != nil {
 			return err
 		}

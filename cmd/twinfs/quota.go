@@ -39,10 +39,10 @@ func quotaCommand(a *app) *cobra.Command {
 		Short:   "Make a project an ordinary directory again; no file is deleted",
 		Example: "  twinfs quota dissolve /projects/lhc",
 		Args:    argCount(1, 1),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
+	}, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
 		return c.DissolveProject(ctx, gridPath(args[0]))
 	}))
-	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+	return a.commandOnMount(cmd, followsLink, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		var owners []client.Quota
 		dir := "/"
 		if len(args) > 0 {
@@ -296,7 +296,7 @@ func quotaSetCommand(a *app) *cobra.Command {
 		limit := map[string]func(context.Context, uint32, client.Limits) error{"user": c.LimitUser, "group": c.LimitGroup}[kind]
 		switch {
 		case kind == "project":
-			if name, err = a.leaveMount(ctx, name); err != nil {
+			if name, err = a.leaveMount(ctx, name, followsLink); err != nil {
 				return err
 			}
 			if err := c.LimitProject(ctx, gridPath(name), limits); err != nil {

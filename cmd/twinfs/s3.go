@@ -170,7 +170,7 @@ the credential or token that made it. Its buckets are the directories in its roo
 			return errors.New("--valid cannot be negative")
 		}
 		key := &wire.AccessKey{Id: "TW" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Note: *note, AcceptsStale: *acceptStale}
-		onGrid, err := a.leaveMount(k.ctx, *root)
+		onGrid, err := a.leaveMount(k.ctx, *root, followsLink)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func trashCommand(a *app) *cobra.Command {
 		Short:   "Stop keeping what is deleted, and earlier versions; what the trash has stays until it expires",
 		Example: "  twinfs trash off /projects/lhc",
 		Args:    argCount(1, 1),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
+	}, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
 		project, err := existingProject(ctx, c, gridPath(args[0]))
 		if err != nil {
 			return err
@@ -36,7 +36,7 @@ func trashCommand(a *app) *cobra.Command {
 		Example: "  twinfs trash empty /projects/lhc/scratch",
 		Args:    argCount(1, 1),
 	}
-	a.commandOnMount(empty, func(ctx context.Context, c *client.Client, args []string) error {
+	a.commandOnMount(empty, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		n, err := c.EmptyTrash(ctx, gridPath(args[0]))
 		if err == nil || n > 0 {
 			fmt.Fprintf(empty.OutOrStdout(), "deleted %s for good\n", human.Count(n, "file"))
@@ -95,7 +95,7 @@ func trashOnCommand(a *app) *cobra.Command {
 // turnOnCommand completes `trash on` or `versions on`.
 func (a *app) turnOnCommand(cmd *cobra.Command, versions bool) *cobra.Command {
 	keep := cmd.Flags().String("keep", "", "for how long, in the trash and as versions, even what is kept already (otherwise as before, or at first 7d)")
-	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnMount(cmd, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
 		dir := gridPath(args[0])
 		age, err := parseAge("keep", *keep)
 		switch {
@@ -133,7 +133,7 @@ func trashListCommand(a *app) *cobra.Command {
 		Args:    argCount(0, 1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
-	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		const columns = "%-19s  %-12s  %8v  %10s  %12v  %s\n" // fixed, so that a long list streams
 		out := cmd.OutOrStdout()
 		if !*asJSON {
@@ -174,7 +174,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 	var o client.RestoreOptions
 	cmd.Flags().Uint64Var(&o.Inode, "inode", 0, "which of the files that have had the path, from the list")
 	since := cmd.Flags().String("since", "", "only what was deleted within this time, such as 2h")
-	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		if *since != "" {
 			age, err := parseAge("since", *since)
 			if err != nil {

@@ -29,7 +29,7 @@ func versionsCommand(a *app) *cobra.Command {
 		Short:   "Stop keeping earlier versions; those that are kept stay until they expire, and the trash stays on",
 		Example: "  twinfs versions off /projects/lhc",
 		Args:    argCount(1, 1),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
+	}, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
 		project, err := existingProject(ctx, c, gridPath(args[0]))
 		if err != nil {
 			return err
@@ -41,7 +41,7 @@ func versionsCommand(a *app) *cobra.Command {
 		Short:   "Give a name back a version from the list, and keep what it has now",
 		Example: "  twinfs versions restore /projects/lhc/notes.txt@2027-01-05T09.12.33.123Z",
 		Args:    argCount(1, 1),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
+	}, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		if _, _, ok := history.SplitLabel(path.Base(args[0])); !ok {
 			return fmt.Errorf("%s is not a version; `twinfs versions list` shows them", args[0])
 		}
@@ -54,7 +54,7 @@ func versionsCommand(a *app) *cobra.Command {
 		Example: "  twinfs versions discard /projects/lhc/scratch",
 		Args:    argCount(1, 1),
 	}
-	a.commandOnMount(discard, func(ctx context.Context, c *client.Client, args []string) error {
+	a.commandOnMount(discard, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
 		n, err := c.DiscardVersions(ctx, gridPath(args[0]))
 		if err == nil {
 			fmt.Fprintf(discard.OutOrStdout(), "deleted the earlier versions of %s for good\n", human.Count(n, "file"))
@@ -103,7 +103,7 @@ func versionsListCommand(a *app) *cobra.Command {
 		Args:    argCount(1, 1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print each version as a line of JSON")
-	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		dir, versions, err := listVersions(ctx, c, gridPath(args[0]))
 		if err != nil {
 			return err
@@ -177,10 +177,13 @@ func rollbackCommand(a *app) *cobra.Command {
 	to := cmd.Flags().String("to", "", "the time: local unless it ends in Z or an offset; or an age, such as 90m or 2d")
 	dryRun := cmd.Flags().BoolP("dry-run", "n", false, "print what would be done, and change nothing")
 	quiet := cmd.Flags().BoolP("quiet", "q", false, "print only what has to be left, and the totals")
-	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnMount(cmd, followsLinkToDir, func(ctx context.Context, c *client.Client, args []string) error {
 		at, err := parseMoment("to", *to)
 		if err != nil {
 			return err
+		}
+		if written := cmd.Flags().Arg(0); written != args[0] && linksToDir(ctx, c, args[0]) {
+			return fmt.Errorf("%s is a symbolic link that leads to a directory on the grid, but not on this machine; name that directory", written)
 		}
 		out, began, totals := cmd.OutOrStdout(), time.Now(), map[string]int{}
 		left, err := c.Rollback(ctx, gridPath(args[0]), at, client.RollbackOptions{DryRun: *dryRun, Report: func(s client.RollbackStep) {
@@ -202,6 +205,15 @@ func rollbackCommand(a *app) *cobra.Command {
 		}
 		return err
 	})
+}
+
+// linksToDir reports whether a rollback of one of the grid's paths would follow its last name.
+func linksToDir(ctx context.Context, c *client.Client, name string) bool {
+	if info, err := c.Lstat(ctx, name); err != nil || info.Type() != fs.ModeSymlink {
+		return false
+	}
+	_, err := c.OpenDir(ctx, name)
+	return err == nil
 }
 
 func describeRollback(totals map[string]int, dryRun bool) string {

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,7 +56,7 @@ func MountedOn(dir string) (Mount, bool) {
 }
 
 // Locate returns the mount that a local path is on, and the path below it, which need not
-// exist. Symbolic links are followed as far as the mount; those on it are left to the grid,
+// exist. Symbolic links are followed as far as the mount; those on it are left to FollowLinks,
 // unless ".." comes after them. An empty path is on no mount.
 func Locate(local string) (m Mount, below string, found bool) {
 	mounts := Mounts()
@@ -86,4 +88,46 @@ func Locate(local string) (m Mount, below string, found bool) {
 		}
 	}
 	return Mount{}, "", false
+}
+
+const maxSymlinks = 40 // as in Linux
+
+// FollowLinks goes on from Locate, through the symbolic links that are on the mount. The grid would take an absolute one
+// from its own root, and let a relative one climb above the mounted directory. It fails if one leads off the mounts.
+func FollowLinks(m Mount, below string, followLast bool) (Mount, string, error) {
+	for range maxSymlinks {
+		next, err := throughFirstLink(m.Dir, below, followLast)
+		if err != nil || next == "" {
+			return m, below, err
+		}
+		var found bool
+		if m, below, found = Locate(next); !found {
+			return m, "", fmt.Errorf("a symbolic link leads to %s, which is not on a mount", next)
+		}
+	}
+	return m, "", syscall.ELOOP
+}
+
+// throughFirstLink returns dir/below with its first symbolic link replaced by the target, or "" if it has none.
+func throughFirstLink(dir, below string, followLast bool) (string, error) {
+	names := strings.Split(below, "/")
+	for i, name := range names {
+		if name == "." || i == len(names)-1 && !followLast {
+			break
+		}
+		switch target, err := os.Readlink(dir + "/" + name); {
+		case errors.Is(err, syscall.EINVAL): // it is no link
+			dir += "/" + name
+		case errors.Is(err, syscall.ENOENT), errors.Is(err, syscall.ENOTDIR), errors.Is(err, syscall.ENAMETOOLONG):
+			return "", nil
+		case err != nil:
+			return "", err
+		default:
+			if !filepath.IsAbs(target) {
+				target = dir + "/" + target
+			}
+			return strings.Join(append([]string{target}, names[i+1:]...), "/"), nil
+		}
+	}
+	return "", nil
 }

@@ -99,7 +99,7 @@ func (r *rescue) finish() Item {
 		r.err = r.keep(errors.Join(r.err, r.out.Close()))
 	}
 	attr := r.file.Attr
-	item := Item{Change: strings.ToLower(r.file.Change.String()), Path: string(r.file.Path), Size: attr.Size, UID: attr.Uid}
+	item := Item{Change: strings.ToLower(r.file.Change.String()), Path: string(r.file.Path), Size: attr.Size, UID: attr.Uid, contents: contentsOf(r.file)}
 	if item.Recovered = r.to != nil && r.err == nil; r.err != nil {
 		item.Error = r.err.Error()
 	}

@@ -114,6 +114,23 @@ type Item struct {
 	Recovered bool   `json:"recovered"`
 	Error     string `json:"error,omitempty"`
 	History   string `json:"history"`
+
+	contents contentsID
+}
+
+// A contentsID tells apart what two histories have at one path. Each may have given out the same inode
+// number and generation, but they did not make their changes in the same nanosecond.
+type contentsID struct {
+	ino, generation uint64
+	changed         int64
+	target          string
+}
+
+func contentsOf(f *wire.DivergedFile) contentsID {
+	if f.Attr.GetMode()&syscall.S_IFMT != syscall.S_IFREG || !recoverable(f) {
+		return contentsID{target: string(f.Target)}
+	}
+	return contentsID{ino: f.Attr.Ino, generation: f.Attr.Generation, changed: f.Attr.Ctime}
 }
 
 // recoverable reports whether there is anything to copy that the grid lacks.

@@ -21,6 +21,7 @@ func findCommand(a *app) *cobra.Command {
 		Short: "List the files below a path that pass some tests",
 		Long: `List the files below a path that pass some tests, which are written as for find(1).
 Symbolic links are not followed. In a number, +N is more than N, and -N less.
+Paths are printed, and tested by -path, from the grid's root and without twinfs:.
 
     -name GLOB, -iname GLOB, -path GLOB   -type f|d|l|p|s|b|c
     -size N[c|k|M|G|T]                    -mtime DAYS, -mmin MINUTES

@@ -132,9 +132,8 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 		return globTest(operand(), path.Base)
 	case "iname":
 		return globTest(strings.ToLower(operand()), func(name string) string { return strings.ToLower(path.Base(name)) })
-	case "path": // in which * matches a slash too
-		hide := strings.NewReplacer("/", "\x00").Replace
-		return globTest(hide(operand()), hide)
+	case "path":
+		return pathTest(operand())
 	case "type":
 		letter := operand()
 		if len(letter) != 1 || !strings.Contains("fdlpsbc", letter) {
@@ -144,9 +143,9 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 	case "size":
 		return sizeTest(operand())
 	case "mtime":
-		return ageTest(operand(), 24*time.Hour)
+		return daysTest(operand())
 	case "mmin":
-		return ageTest(operand(), time.Minute)
+		return minutesTest(operand())
 	case "links":
 		return numberTest(operand(), func(info *client.Info) int64 { return int64(info.Links()) })
 	case "inum":
@@ -196,6 +195,15 @@ func globTest(pattern string, subject func(path string) string) (fileTest, error
 	}, err
 }
 
+// pathTest lets * match a slash too. It refuses a pattern that is spelt as no printed path is, since after "!" that would protect nothing.
+func pathTest(pattern string) (fileTest, error) {
+	if strings.IndexAny(pattern, "/*?[") != 0 || strings.Contains(pattern, "//") || strings.Contains(pattern, "/./") {
+		return nil, errors.New("paths are tested as they are printed, so start with / or *, and leave out twinfs:, // and /./")
+	}
+	hide := strings.NewReplacer("/", "\x00").Replace
+	return globTest(hide(pattern), hide)
+}
+
 // numberTest compares a file's measure with N, +N or -N.
 func numberTest(text string, measure func(*client.Info) int64) (fileTest, error) {
 	want := 0
@@ -220,9 +228,19 @@ func sizeTest(text string) (fileTest, error) {
 	return numberTest(text, func(info *client.Info) int64 { return info.Size()/unit + min(info.Size()%unit, 1) })
 }
 
-func ageTest(text string, unit time.Duration) (fileTest, error) {
+// daysTest rounds an age down, as find does.
+func daysTest(text string) (fileTest, error) {
 	now := time.Now()
-	return numberTest(text, func(info *client.Info) int64 { return int64(now.Sub(info.ModTime()) / unit) })
+	return numberTest(text, func(info *client.Info) int64 { return int64(math.Floor(now.Sub(info.ModTime()).Hours() / 24)) })
+}
+
+// minutesTest rounds an age up, as GNU find does, except that -N is any age under N minutes.
+func minutesTest(text string) (fileTest, error) {
+	now, round := time.Now(), math.Ceil
+	if strings.HasPrefix(text, "-") {
+		round = math.Floor
+	}
+	return numberTest(text, func(info *client.Info) int64 { return int64(round(now.Sub(info.ModTime()).Minutes())) })
 }
 
 // ownerTest takes a name or a number.

@@ -21,6 +21,6 @@ links can be listed and withdrawn; another file that takes the name is not share
 
 **What we found.** A certificate holds its scopes as JSON, which turns a byte that is not UTF-8 into U+FFFD, and so one path into another. Such a scope is now refused, in a token too.
 And restoring a replaced file brought back its marks, and so links that had since been withdrawn. A file now loses them as it leaves the trash.
-At first any writer could set a mark, and its name can be read from the link. So one who had a link, even a withdrawn one, could mark a directory of their own at its path, move the maker's private files into that, and read them. Only gateways and root now see or set marks.
+At first any writer could set a mark, and its name can be read from the link. So one who had a link, even a withdrawn one, could mark a directory of their own at its path, move the maker's private files into that, and read them. Only gateways now see or set marks; root may remove one (X1345).
 
 **Limits.** A link shows its maker's name and the whole path. A rename drops the file's marks, but a link works again if a directory above it is renamed back. Whoever may write a shared folder can move its maker's other files into it, if they may move them at all. A user who is only disabled at the issuer keeps their links; revoke them. A site that is cut off has not heard of a withdrawal, as it has not of a `chmod`.

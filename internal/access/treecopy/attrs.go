@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
@@ -26,13 +27,14 @@ const (
 var foreignACLs = []string{"system.nfs4_acl", "system.nfs4_dacl", "system.richacl"}
 
 // travels reports whether an attribute belongs to the file, rather than to the machine's
-// security policy, to the file system's own placing of it, or to an unfinished copy.
+// security policy, to the file system's own placing of it, to an unfinished copy, or to a link that
+// shares it and may be withdrawn.
 func travels(xattr string) bool {
 	switch xattr {
 	case markXattr, "security.selinux", "security.evm", "trusted.lov", "trusted.lma", "trusted.lmv", "trusted.link", "trusted.som":
 		return false
 	}
-	return !strings.HasPrefix(xattr, "lustre.")
+	return !strings.HasPrefix(xattr, "lustre.") && !strings.HasPrefix(xattr, wire.LinkXattrs)
 }
 
 // attrs are what a file is to be given.

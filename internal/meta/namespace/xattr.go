@@ -101,7 +101,8 @@ func (a xattr) marksLink() bool { return bytes.HasPrefix(a.name, []byte(wire.Lin
 
 // handlesLinks reports whether the caller may see and set the marks of share links. A link is its maker's
 // right to read whatever has its mark, so a user who could set one could choose what that is.
-func (c *call) handlesLinks() bool { return c.env.Peer.ViaGateway || c.who.Root() }
+// Root's backups would copy them, and restore those that have been withdrawn.
+func (c *call) handlesLinks() bool { return c.env.Peer.ViaGateway }
 
 // dropLinks ends the links that share a file which is renamed, loses a name or comes out of the trash. They
 // would otherwise work again, unasked, once it had its old name.
@@ -221,7 +222,8 @@ func (c *call) setXattr(op *wire.SetXattr) error {
 }
 
 func (c *call) setPlainXattr(n *inode, op *wire.SetXattr) error {
-	if err := c.mayUseXattr(n, string(op.Name), mayWrite); err != nil {
+	endsLink := op.Remove && c.who.Root() && xattr{name: op.Name}.marksLink()
+	if err := c.mayUseXattr(n, string(op.Name), mayWrite); err != nil && !endsLink {
 		return err
 	}
 	x, err := c.loadXattrs(n)

@@ -33,10 +33,14 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	if v == nil {
 		return a
 	}
+	unchecked := v.hasUncheckedBase()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.base.attr == nil || a.Unsaved && a.Generation > v.base.generation() {
 		return a
+	}
+	if unchecked && v.base.unsure && !a.Unsaved { // the next read replaces the base
+		return v.show(a)
 	}
 	if !a.Unsaved {
 		v.adoptAttr(a)

@@ -16,9 +16,21 @@ func (e *Engine) leaptSince(epoch uint64) bool { return e.router.Epoch() >= epoc
 // MayBeGivenUp reports whether the handle must be refreshed before what it shows can be believed.
 func (h *Handle) MayBeGivenUp() bool {
 	v := h.vnode
+	if v.hasUncheckedBase() {
+		return true
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return !v.private && v.engine.leaptSince(v.epoch)
+}
+
+// hasUncheckedBase reports whether a shared vnode's base came from a stale server, and a current one could now
+// say whether it was committed. Until then its generation cannot be compared with that server's.
+func (v *vnode) hasUncheckedBase() bool {
+	v.mu.Lock()
+	unsure := v.base.unsure && !v.private
+	v.mu.Unlock()
+	return unsure && v.engine.router.Current()
 }
 
 // noteSaved is for work that has been committed, perhaps unasked or at a child's close. The caller holds the vnode's lock.

@@ -526,7 +526,7 @@ func (v *vnode) takeOwnSave(before uint64, saver *Handle) bool {
 	if confirmed := saver.vnode.confirmed; confirmed.at.After(v.confirmed.at) {
 		v.confirmed, v.copiesInDoubt = confirmed, false
 	}
-	if v.saving != nil || v.base.generation() != before || attr.Generation != before+1 {
+	if v.saving != nil || v.base.unsure || v.base.generation() != before || attr.Generation != before+1 {
 		return false
 	}
 	v.adopt(openReply{attr: attr})

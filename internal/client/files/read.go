@@ -173,8 +173,11 @@ func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) erro
 }
 
 // isBehind reports whether a newer generation has been heard of. That may be
-// the vnode's own save, as yet unanswered, but only the answer can tell.
+// the vnode's own save, as yet unanswered, but only the answer can tell. So too if the base may have been given up.
 func (v *vnode) isBehind() bool {
+	if v.hasUncheckedBase() {
+		return true
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return !v.private && (v.newest > v.base.generation() || v.engine.leaptSince(v.epoch))

@@ -209,7 +209,7 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 			v.engine.losses.supersede(v.ino)
 		}
 		// Only a save of bytes is sure to make a generation. After any other, the next one may be another's.
-		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.buffers) == 0 {
+		if reply.Attr.GetGeneration() != v.base.generation()+1 || v.base.unsure || reply.Made != nil || len(s.buffers) == 0 {
 			v.moves++
 		}
 		if v.creation != nil {

@@ -28,7 +28,8 @@ func (d *Dir) RemoveAll(ctx context.Context, name string) error {
 
 // RemoveTree is RemoveAll for the very file or directory that top describes. If the name
 // has another, it removes nothing and fails with ErrChanged. It also stops with that if the
-// directory is renamed meanwhile, and so removes nothing under its new name.
+// directory is renamed meanwhile, and so removes nothing under its new name. If name
+// is absolute, that goes for the directories above it too.
 func (d *Dir) RemoveTree(ctx context.Context, name string, top *Info) error {
 	if !top.IsDir() {
 		return d.RemoveVersion(ctx, name, top.Version())
@@ -57,6 +58,11 @@ func (d *Dir) removeAll(ctx context.Context, name string, only *Info) error {
 	r := removal{workers: parallel.New(), fail: fail}
 	if only != nil {
 		r.while = only.Version().expectedAt(dir, last)
+		if path.IsAbs(name) {
+			for _, above := range dir.names {
+				r.while.Way = append(r.while.Way, []byte(above))
+			}
+		}
 	}
 	r.tree(work, dir, &Info{name: string(last), attr: top.attr}, 0)
 	if err = context.Cause(work); errors.Is(err, ErrChanged) && top.isRemoved(ctx) { // by another's removal

@@ -273,3 +273,39 @@ func TestX110DeletesOfOneTreeAtOnceAreNotRefused(t *testing.T) {
 	}
 	deletes.Wait()
 }
+
+func TestX1360ADeleteDoesNotFollowATreeWhoseParentIsMoved(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	ctx, files := t.Context(), w.ClientOf("ada", gridtest.North)
+	near, far := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	near.want(201, "MKCOL /scratch", "")
+	saved := "/kept/run/" + slowTree(t, files, "/scratch/run")
+	deleted := make(chan error, 1)
+	go func() {
+		_, err := far.try("DELETE /scratch/run", nil)
+		deleted <- err
+	}()
+	for begun := false; !begun && len(deleted) == 0; {
+		_, err := files.Stat(ctx, "/scratch/run/f0000")
+		begun = err != nil
+	}
+	succeed(t, files.Rename(ctx, "/scratch", "/kept"))
+	succeed(t, files.MkdirAll(ctx, "/kept/run", 0o755)) // in case the DELETE was quicker
+	succeed(t, files.WriteFile(ctx, saved, []byte("new"), 0o644))
+	succeed(t, <-deleted)
+	if got, err := files.ReadFile(ctx, saved); string(got) != "new" {
+		t.Errorf("a file that was saved after the move is %q, %v", got, err)
+	}
+}
+
+func TestX1366ACopyBetweenTwoNamesOfOneFileIsRefused(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	ada := w.visit(t, gridtest.North, "ada")
+	ada.want(201, "PUT /one", "data")
+	succeed(t, w.ClientOf("ada", gridtest.North).Link(t.Context(), "/one", "/other"))
+	ada.want(403, "COPY /one", "", "Destination: /other")
+}

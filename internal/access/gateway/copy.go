@@ -29,7 +29,10 @@ type destination struct {
 	old       *client.Info // nil if the name is free
 }
 
-var errOverlap = refuse(http.StatusForbidden, "the source and the destination overlap")
+var (
+	errOverlap  = refuse(http.StatusForbidden, "the source and the destination overlap")
+	errSameFile = refuse(http.StatusForbidden, "the source and the destination are the same file")
+)
 
 // destination refuses one that holds the source, which making way would delete, or
 // that lies in it, which would be copied without end.
@@ -145,7 +148,7 @@ func (x *exchange) move() error {
 		return err
 	}
 	if to.old != nil && to.old.Inode() == info.Inode() { // a rename would succeed, and leave both names
-		return refuse(http.StatusForbidden, "the source and the destination are the same file")
+		return errSameFile
 	}
 	o := client.RenameOptions{NoReplace: !to.overwrite, IfVersion: version}
 	err = x.grid.RenameWith(x.ctx, from, to.path, o)
@@ -184,9 +187,13 @@ func (x *exchange) takePlace(from string, version client.Version, to destination
 // client. If it fails, the request's outcome is the same, and the rest stays under that name.
 func (x *exchange) discard(spare string, top *client.Info) {
 	ctx := context.WithoutCancel(x.ctx)
-	now, err := x.grid.Lstat(ctx, spare)
+	var now *client.Info
+	dir, err := x.grid.OpenDir(ctx, path.Dir(spare)) // so that it goes on if that is moved
+	if err == nil {
+		now, err = dir.Lstat(ctx, path.Base(spare))
+	}
 	if err == nil && now.Inode() == top.Inode() {
-		err = x.grid.RemoveTree(ctx, spare, now)
+		err = dir.RemoveTree(ctx, path.Base(spare), now)
 	}
 	if err != nil && !missing(err) {
 		x.log.Warn("a tree that was replaced or half copied could not be deleted", "user", x.account.name, "path", spare, "error", err)
@@ -221,6 +228,9 @@ func (x *exchange) copyHere() error {
 	to, err := x.destination(from)
 	if err != nil {
 		return err
+	}
+	if to.old != nil && to.old.Inode() == info.Inode() {
+		return errSameFile
 	}
 	withContents := depth != "0"
 	job := treecopy.New(x.grid, treecopy.Options{Recursive: info.IsDir(), Whole: withContents, Width: copiesAtOnce, Admit: admitter(version, withContents)})

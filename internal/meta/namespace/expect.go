@@ -14,6 +14,9 @@ func (c *call) checkExpected(e *wire.Expect) error {
 	if e.Multipart {
 		return c.checkUnfinished(e.Ino)
 	}
+	if err := c.checkWay(e.Way, e.Dir.GetIno()); err != nil {
+		return err
+	}
 	p, err := c.find(e.Dir, e.Name)
 	switch {
 	case err != nil:
@@ -22,6 +25,31 @@ func (c *call) checkExpected(e *wire.Expect) error {
 		return wire.Changed
 	case len(e.Xattr) > 0:
 		return c.checkXattr(p.file, e.Xattr, e.XattrValue)
+	}
+	return nil
+}
+
+// checkWay fails with Changed unless the names, if there are any, lead from the root to a directory.
+func (c *call) checkWay(names [][]byte, dir uint64) error {
+	if len(names) == 0 {
+		return nil
+	}
+	n, err := c.load(&wire.Ref{Ino: wire.RootIno})
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if n, err = c.search(n, name); err != nil {
+			return err
+		} else if n == nil || !n.isDir() {
+			return wire.Changed
+		}
+		if err := c.checkNotDelegated(n); err != nil {
+			return err
+		}
+	}
+	if n.ino != dir {
+		return wire.Changed
 	}
 	return nil
 }

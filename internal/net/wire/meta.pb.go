@@ -1553,8 +1553,11 @@ type Expect struct {
 	Multipart  bool                   `protobuf:"varint,260,opt,name=multipart,proto3" json:"multipart,omitempty"` // instead, ino must be one of the caller's unfinished uploads
 	// If set, the file must also have this extended attribute, with this value. A server
 	// of protocol 4 does not check it.
-	Xattr         []byte `protobuf:"bytes,70,opt,name=xattr,proto3" json:"xattr,omitempty"`
-	XattrValue    []byte `protobuf:"bytes,71,opt,name=xattr_value,json=xattrValue,proto3" json:"xattr_value,omitempty"`
+	Xattr      []byte `protobuf:"bytes,70,opt,name=xattr,proto3" json:"xattr,omitempty"`
+	XattrValue []byte `protobuf:"bytes,71,opt,name=xattr_value,json=xattrValue,proto3" json:"xattr_value,omitempty"`
+	// If set, these names must also lead from the root to dir, through no symbolic link. A server
+	// of protocol 4 does not check it.
+	Way           [][]byte `protobuf:"bytes,290,rep,name=way,proto3" json:"way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1637,13 @@ func (x *Expect) GetXattr() []byte {
 func (x *Expect) GetXattrValue() []byte {
 	if x != nil {
 		return x.XattrValue
+	}
+	return nil
+}
+
+func (x *Expect) GetWay() [][]byte {
+	if x != nil {
+		return x.Way
 	}
 	return nil
 }
@@ -5107,7 +5117,7 @@ const file_meta_proto_rawDesc = "" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromote\x12>\n" +
 	"\ranswer_holder\x18W \x01(\v2\x17.twinfs.v1.AnswerHolderH\x00R\fanswerHolderB\x04\n" +
-	"\x02op\"\xc6\x01\n" +
+	"\x02op\"\xd9\x01\n" +
 	"\x06Expect\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -5118,7 +5128,8 @@ const file_meta_proto_rawDesc = "" +
 	"\tmultipart\x18\x84\x02 \x01(\bR\tmultipart\x12\x14\n" +
 	"\x05xattr\x18F \x01(\fR\x05xattr\x12\x1f\n" +
 	"\vxattr_value\x18G \x01(\fR\n" +
-	"xattrValue\"\xa1\f\n" +
+	"xattrValue\x12\x11\n" +
+	"\x03way\x18\xa2\x02 \x03(\fR\x03way\"\xa1\f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +

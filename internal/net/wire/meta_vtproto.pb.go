@@ -638,6 +638,15 @@ func (m *Expect) CloneVT() *Expect {
 		copy(tmpBytes, rhs)
 		r.XattrValue = tmpBytes
 	}
+	if rhs := m.Way; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Way = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3317,6 +3326,15 @@ func (this *Expect) EqualVT(that *Expect) bool {
 	}
 	if this.Multipart != that.Multipart {
 		return false
+	}
+	if len(this.Way) != len(that.Way) {
+		return false
+	}
+	for i, vx := range this.Way {
+		vy := that.Way[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6779,6 +6797,17 @@ func (m *Expect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Way) > 0 {
+		for iNdEx := len(m.Way) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Way[iNdEx])
+			copy(dAtA[i:], m.Way[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Way[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.Multipart {
 		i--
@@ -11042,6 +11071,12 @@ func (m *Expect) SizeVT() (n int) {
 	}
 	if m.Multipart {
 		n += 3
+	}
+	if len(m.Way) > 0 {
+		for _, b := range m.Way {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15901,6 +15936,38 @@ func (m *Expect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Multipart = bool(v != 0)
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Way", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Way = append(m.Way, make([]byte, postIndex-iNdEx))
+			copy(m.Way[len(m.Way)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,7 @@ import (
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/gateway"
 	"github.com/twinfs/twinfs/internal/access/stalereads"
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -53,7 +54,8 @@ type exchange struct {
 	user string
 	body *rawBody
 
-	presigned bool // so its sender may be anyone
+	privileged bool // its user is the superuser
+	presigned  bool // so its sender may be anyone
 
 	cleanUps []func() // run last first
 
@@ -132,6 +134,7 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 		return nil, err
 	}
 	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.client, root: v.terms.Root, user: v.account.name, body: body, staleBefore: v.client.StaleAnswers()}
+	x.privileged = v.cred.Identity().Role != auth.RoleUser
 	x.presigned, x.refusesStale, x.staleReads = signature.kind == presigned, refusesStale(c, v.terms), &s.staleReads
 	x.atEnd(func() {
 		cancel()

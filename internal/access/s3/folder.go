@@ -135,8 +135,13 @@ func (x *exchange) isAsMade(bucket *client.Dir, name string, entry *client.Entry
 		wantAccess = inherited
 	}
 	info := entry.Info()
+	if parent.Info().Mode()&fs.ModeSetgid != 0 {
+		if wantMode |= fs.ModeSetgid; info.GID() != parent.Info().GID() {
+			return false, nil
+		}
+	}
 	isProject := project != nil && project.ID == info.Inode()
-	return !isProject && info.Mode().Perm() == wantMode && slices.Equal(access, wantAccess) && slices.Equal(defaults, inherited), nil
+	return !isProject && info.Mode()&^fs.ModeDir == wantMode && slices.Equal(access, wantAccess) && slices.Equal(defaults, inherited), nil
 }
 
 // aclOf returns nil if there is none.

@@ -38,6 +38,8 @@ type record struct {
 	ETag     string   `json:"etag,omitempty"`
 	Checksum checksum `json:"checksum,omitzero"`
 	Upload   uint64   `json:"upload,omitempty"` // the multipart upload that it came from
+	// Generation is the one that it describes, if it was set after the file was made.
+	Generation uint64 `json:"generation,omitempty"`
 	headers
 }
 
@@ -193,7 +195,8 @@ func (x *exchange) find(bucket *client.Dir, key string) (*object, error) {
 	return x.objectOf(entry, entry.Info())
 }
 
-// objectOf reads the record. It must come after info was got: a record that is still there then is info's.
+// objectOf reads the record. It must come after info was got: a record that is there then is
+// info's, unless it says that it is of a later generation.
 func (x *exchange) objectOf(entry *client.Entry, info *client.Info) (*object, error) {
 	o := &object{entry: entry, info: info}
 	x.note(info)
@@ -209,7 +212,7 @@ func (x *exchange) objectOf(entry *client.Entry, info *client.Info) (*object, er
 	if !slices.Contains(o.Checksum.Algorithm.Values(), o.Checksum.Algorithm) {
 		o.Checksum = checksum{}
 	}
-	if o.ETag == "" {
+	if o.ETag == "" || o.Generation > info.Generation() {
 		o.record = record{ETag: plainETag(info)}
 		o.ContentType = mime.TypeByExtension(path.Ext(info.Name()))
 	}

@@ -255,7 +255,11 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 	if isFolderKey(t.key) {
 		return &s3response.CopyObjectResult{ETag: new(emptyETag), LastModified: new(source.info.ModTime())}, x.putEmptyFolder(t, contents)
 	}
+	save := x.put
 	if ontoItself { // it only changes the metadata, so it must not bring back contents that have been replaced
+		save = func(t target, contents *body, h headers, tags map[string]string) (*client.Info, record, error) {
+			return x.setMetadata(t, source.object, contents, h, tags)
+		}
 		if t.ifVersion != (client.Version{}) && t.ifVersion != source.info.Version() {
 			return nil, errSourceChanged
 		}
@@ -263,7 +267,7 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 	} else if source.isPrivate() { // a client that moves an object does not ask again
 		t.private = true
 	}
-	info, r, err := x.put(t, contents, h, tags)
+	info, r, err := save(t, contents, h, tags)
 	if ontoItself && errors.Is(err, client.ErrChanged) {
 		return nil, errSourceChanged
 	} else if err != nil {

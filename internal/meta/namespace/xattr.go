@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -223,7 +224,12 @@ func (c *call) setXattr(op *wire.SetXattr) error {
 
 func (c *call) setPlainXattr(n *inode, op *wire.SetXattr) error {
 	endsLink := op.Remove && c.who.Root() && xattr{name: op.Name}.marksLink()
-	if err := c.mayUseXattr(n, string(op.Name), mayWrite); err != nil && !endsLink {
+	err := c.mayUseXattr(n, string(op.Name), mayWrite)
+	if errors.Is(err, wire.NotPermitted) && c.describesAnew(n, op) {
+		// To a client of S3 that is a new object, with a new time.
+		err, n.mtime = c.require(n, mayWrite), c.now
+	}
+	if err != nil && !endsLink {
 		return err
 	}
 	x, err := c.loadXattrs(n)
@@ -237,6 +243,12 @@ func (c *call) setPlainXattr(n *inode, op *wire.SetXattr) error {
 		return wire.Exists
 	}
 	return c.storeXattrs(n, x.with(op))
+}
+
+// describesAnew reports whether an attribute of a file's contents is being set by one who says which generation
+// they have read. That is trusted no more than what a file's maker sets.
+func (c *call) describesAnew(n *inode, op *wire.SetXattr) bool {
+	return xattr{name: op.Name}.describesContents() && n.kind() == typeFile && c.conditional
 }
 
 // with sets or removes one attribute, in place.

@@ -27,8 +27,8 @@ const (
 	// StateXattrs starts the names of the extended attributes that show a file's state.
 	// A mount answers them itself, and the namespace refuses to store them.
 	StateXattrs = "user.twinfs."
-	// ContentsXattrs starts the names of those that describe a file's contents. They are set only
-	// as the file is made, go when it is written to, and are not listed, so no copy inherits them.
+	// ContentsXattrs starts the names of those that describe a file's contents. They are set as the file
+	// is made, or on condition of its generation. They go when it is written to, and are not listed, so no copy inherits them.
 	ContentsXattrs = StateXattrs + "contents."
 	// LinkXattrs starts the names of those without which a link to share a file does not work.
 	LinkXattrs = "user.twinfs-link."

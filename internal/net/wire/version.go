@@ -45,6 +45,8 @@ import "time"
 //     The status says if those keep a server from voting.
 //   - A removal of a store is asked for in a way that an older server refuses (ChangeStore.REMOVE_SAFELY).
 //   - A change of attributes can ask to be refused if its file has no name left (SetAttr.by_name).
+//   - A change can depend on the path to a directory (Expect.way).
+//   - A conditional change can set an attribute of a file's contents. An older server refuses it.
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

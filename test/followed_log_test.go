@@ -159,3 +159,17 @@ func TestX1164SendfileReachesItsMountsAppendBehindAnothersUnsavedOne(t *testing.
 		t.Errorf("it sent %q", sent)
 	}
 }
+
+func TestX1363TheSizeOfAnOpenLogEndsWithAWholeLine(t *testing.T) {
+	g, _, tail := unsavedLog(t)
+	_, err := openUntilTheEnd(t, g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND).WriteString("a longer line\n")
+	succeed(t, err)
+	info, err := tail.Stat()
+	succeed(t, err)
+	got := make([]byte, info.Size())
+	_, err = io.ReadFull(tail, got)
+	succeed(t, err)
+	if !strings.HasSuffix(string(got), "mine\n") {
+		t.Errorf("as much as fstat says is %q", got)
+	}
+}

@@ -71,7 +71,8 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fuse.OK
 	}
 	// A read through the page cache asks this first. Its pages would be too late, as the kernel has the size by then.
-	if f := fs.files.get(in.Fh()); f != nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+	// So does a program that will read as much as fstat says, and the kernel does not tell which descriptor it has.
+	for _, f := range n.open.list() {
 		if err := f.PlaceAppends(c); err != nil {
 			return fs.status(err)
 		}

@@ -105,14 +105,15 @@ func (a *app) fileCommand(cmd *cobra.Command, run func(ctx context.Context, c *c
 			return advise(ctx, err)
 		}
 		defer c.Close()
-		if err := run(ctx, c, args); err != nil {
+		err = run(ctx, c, args)
+		if c.StaleAnswers() > 0 && !errors.Is(err, client.ErrStale) { // one that fails may have printed answers too
+			warnOfStale(cmd)
+		}
+		if err != nil {
 			if failed, ok := err.(*fs.PathError); ok && failed.Op == cmd.Name() { // no need to say it twice
 				err = fmt.Errorf("%s: %w", failed.Path, failed.Err)
 			}
 			return advise(ctx, err)
-		}
-		if c.StaleAnswers() > 0 {
-			warnOfStale(cmd)
 		}
 		return nil
 	}

@@ -98,6 +98,7 @@ type Job struct {
 
 	copied, bytes, unchanged, deleted, failed atomic.Int64
 	skippedBytes                              atomic.Int64
+	finishedTrees                             atomic.Int64 // of the sources that the user named
 
 	mu           sync.Mutex // guards the rest, and calls of Changed
 	firstFailure error
@@ -226,6 +227,10 @@ func (j *Job) run(ctx context.Context, find func(*locator) ([]pair, error)) (err
 		j.start(ctx, &group, p.from, p.to)
 	}
 	group.Wait()
+	// An interruption came too late. To run it again would put a second copy inside the first.
+	if j.finishedTrees.Load() == int64(len(pairs)) && j.failed.Load() == 0 {
+		return nil
+	}
 	return j.outcome(ctx)
 }
 

@@ -146,12 +146,11 @@ func (j *Job) removeUnlessExcluded(ctx context.Context, e entry) (kept bool, err
 }
 
 func (j *Job) removeBelow(ctx context.Context, e entry) (keptAny bool, err error) {
-	f, d, err := enter(ctx, e)
+	d, leave, err := j.enterToEmpty(ctx, e)
 	if err != nil {
 		return false, err
 	}
-	f.close()
-	defer d.close()
+	defer leave()
 	for i, err := range d.list(ctx) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return false, err
@@ -170,13 +169,54 @@ func (j *Job) removeBelow(ctx context.Context, e entry) (keptAny bool, err error
 func (j *Job) remove(ctx context.Context, e entry) error {
 	remove := e.dir.remove
 	if e.isDir() && len(j.excluded) == 0 { // otherwise it may hold files that are excluded
-		remove = e.dir.removeAll
+		remove = func(ctx context.Context, _ string) error { return j.removeTree(ctx, e) }
 	}
 	err := j.change("delete", e, func() error { return remove(ctx, e.name) })
 	if err == nil {
 		j.deleted.Add(1)
 	}
 	return err
+}
+
+// removeTree removes a directory with all that is in it, even if the user has made parts of it read-only.
+func (j *Job) removeTree(ctx context.Context, e entry) error {
+	refusal := e.dir.removeAll(ctx, e.name)
+	if !errors.Is(refusal, fs.ErrPermission) {
+		return refusal
+	}
+	d, leave, err := j.enterToEmpty(ctx, e)
+	if err != nil {
+		return refusal
+	}
+	defer leave()
+	for i, err := range d.list(ctx) {
+		if err == nil && i.mode.IsDir() {
+			err = j.removeTree(ctx, e.child(d, i.name, i))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return e.dir.removeAll(ctx, e.name)
+}
+
+// enterToEmpty opens a directory, and lets its owner write to it until leave is called.
+func (j *Job) enterToEmpty(ctx context.Context, e entry) (d dir, leave func(), err error) {
+	f, d, err := enter(ctx, e)
+	if err != nil {
+		return nil, nil, err
+	}
+	mode := f.info().mode &^ fs.ModeType
+	// If it is another's, the removals will say whether they are allowed.
+	if mode&ownerOnly == ownerOnly || j.DryRun || f.set(ctx, client.Attrs{Mode: new(mode | ownerOnly)}) != nil {
+		f.close()
+		return d, d.close, nil
+	}
+	return d, func() {
+		_ = f.set(ctx, client.Attrs{Mode: &mode}) // it has usually gone
+		d.close()
+		f.close()
+	}, nil
 }
 
 // startRemoval removes what the source lacks, apart from the files that are excluded.
@@ -191,12 +231,11 @@ func (j *Job) startRemoval(ctx context.Context, group *sync.WaitGroup, e entry) 
 }
 
 func (j *Job) prune(ctx context.Context, e entry) error {
-	f, d, err := enter(ctx, e)
+	d, leave, err := j.enterToEmpty(ctx, e)
 	if err != nil {
 		return err
 	}
-	f.close()
-	defer d.close()
+	defer leave()
 	var children sync.WaitGroup
 	defer children.Wait()
 	for i, err := range d.list(ctx) {
@@ -268,7 +307,10 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
-	return j.finish(ctx, dest)
+	if err = j.finish(ctx, dest); err == nil && from.depth == 0 {
+		j.finishedTrees.Add(1)
+	}
+	return err
 }
 
 // checkWhole fails unless a source directory still has a name, and the entries that it had before.

@@ -18,6 +18,9 @@ var ErrChanged error = wire.Changed
 // never committed, and whose generation has since been given to another.
 type Version struct {
 	Inode, Generation uint64
+	// Era is zero unless the generation is from before a forced promotion or a restore. A history that
+	// was given up then may have had the same numbers for other contents, so no earlier Version matches.
+	Era uint64
 
 	stale        bool
 	xattr, value string
@@ -25,7 +28,7 @@ type Version struct {
 
 // Version returns the version that i describes.
 func (i *Info) Version() Version {
-	return Version{Inode: i.Inode(), Generation: i.Generation(), stale: i.stale}
+	return Version{Inode: i.Inode(), Generation: i.Generation(), Era: i.attr.GetEra(), stale: i.stale}
 }
 
 // WithXattr returns a Version that matches only while the file also has an extended attribute with this value.
@@ -41,7 +44,10 @@ func (v Version) expectedAt(dir *Dir, name []byte) *wire.Expect {
 	if v.stale {
 		v.Inode = 0 // no file has that
 	}
-	return &wire.Expect{Dir: dir.ref, Name: name, Ino: v.Inode, Generation: v.Generation, Xattr: []byte(v.xattr), XattrValue: []byte(v.value)}
+	return &wire.Expect{
+		Dir: dir.ref, Name: name, Ino: v.Inode, Generation: v.Generation,
+		ChecksEra: v.Generation > 0, Era: v.Era, Xattr: []byte(v.xattr), XattrValue: []byte(v.value),
+	}
 }
 
 // RemoveVersion removes a file, or fails with ErrChanged if the name does not have

@@ -170,10 +170,15 @@ func (w *response) fail(r *http.Request, err error) {
 // etag has the inode too: a file that is deleted and made again starts counting anew.
 // It sets a possibly stale answer apart: its save may be cut, and its generation used again.
 func etag(info *client.Info) string {
-	if info.Stale() {
-		return fmt.Sprintf(`"%x-%d-stale"`, info.Inode(), info.Generation())
+	v := info.Version()
+	tag := fmt.Sprintf("%x-%d", v.Inode, v.Generation)
+	if v.Era != 0 {
+		tag += fmt.Sprintf("-%x", v.Era)
 	}
-	return fmt.Sprintf(`"%x-%d"`, info.Inode(), info.Generation())
+	if info.Stale() {
+		tag += "-stale"
+	}
+	return `"` + tag + `"`
 }
 
 // flag says whether an answer may be stale, or fails if the client refuses those.

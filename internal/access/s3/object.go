@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/bits"
 	"mime"
 	"path"
 	"reflect"
@@ -224,7 +225,9 @@ func (x *exchange) objectOf(entry *client.Entry, info *client.Info) (*object, er
 // be cut, and its generation used again.
 func plainETag(info *client.Info) string {
 	parts := map[bool]int{false: 1, true: 2}[info.Stale()]
-	return fmt.Sprintf(`"%016x%016x-%d"`, info.Inode(), info.Generation(), parts)
+	v := info.Version()
+	// There is no room for a third number. Reversed, the era fills the bits that a generation is the last to reach.
+	return fmt.Sprintf(`"%016x%016x-%d"`, v.Inode, v.Generation^bits.Reverse64(v.Era), parts)
 }
 
 // readXattr decodes an attribute's JSON. It leaves into alone if there is none that the caller can read.

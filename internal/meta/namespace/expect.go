@@ -23,6 +23,12 @@ func (c *call) checkExpected(e *wire.Expect) error {
 		return err
 	case p.file == nil || p.file.ino != e.Ino || p.file.contents.Generation != e.Generation:
 		return wire.Changed
+	}
+	switch era, err := c.era(p.file); {
+	case err != nil:
+		return err
+	case e.ChecksEra && era != e.Era:
+		return wire.Changed
 	case len(e.Xattr) > 0:
 		return c.checkXattr(p.file, e.Xattr, e.XattrValue)
 	}

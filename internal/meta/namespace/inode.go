@@ -306,6 +306,11 @@ func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, erro
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil, Digests: c.visibleDigests(n),
 	}
 	switch n.kind() {
+	case typeFile:
+		var err error
+		if attr.Era, err = c.era(n); err != nil {
+			return nil, err
+		}
 	case typeSymlink:
 		attr.Size = uint64(len(n.target))
 	case typeDir:

@@ -122,6 +122,7 @@ type call struct {
 	renewed     *wire.Grant // the grant to read that an open came with
 	guessed     bool        // some decision turned on groups that the caller left out
 	conditional bool        // it is held to what a name has now
+	skipped     *uint64     // where SkipNumbers last jumped to, once era has read it
 	unlocking   bool        // the session is in the state SessionUnlocking
 
 	now         int64          // the time that it gives to inodes

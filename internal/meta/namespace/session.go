@@ -222,6 +222,29 @@ func (c *call) leastGeneration(n *inode) (uint64, error) {
 	return skipped * generationsPerSession, err
 }
 
+// era sets a generation that was saved before the last jump apart from one of the same number in
+// a history that was given up. It is zero for later ones, whose numbers are this history's alone.
+func (c *call) era(n *inode) (uint64, error) {
+	if n.contents.Generation == 0 {
+		return 0, nil
+	}
+	if c.skipped == nil {
+		var skipped uint64
+		if value, ok := c.r.Peek([]byte{skipTable}); ok {
+			fields := codec.NewReader(value)
+			skipped = fields.Uint()
+			if err := fields.Close("counter"); err != nil {
+				return 0, err
+			}
+		}
+		c.skipped = &skipped
+	}
+	if wire.RangeOf(n.ino) > *c.skipped || n.contents.Generation >= *c.skipped*generationsPerSession {
+		return 0, nil
+	}
+	return *c.skipped, nil
+}
+
 // RecoverFromForce prepares a history to go on after forced promotions that it knows nothing of.
 // Those that were given up have numbered sessions, and so inodes, and have stored copies that may yet
 // be salvaged. Some may be at the promoted site, even if no voter remembers that it was in sync then.

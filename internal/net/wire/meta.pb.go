@@ -1557,7 +1557,10 @@ type Expect struct {
 	XattrValue []byte `protobuf:"bytes,71,opt,name=xattr_value,json=xattrValue,proto3" json:"xattr_value,omitempty"`
 	// If set, these names must also lead from the root to dir, through no symbolic link. A server
 	// of protocol 4 does not check it.
-	Way           [][]byte `protobuf:"bytes,290,rep,name=way,proto3" json:"way,omitempty"`
+	Way [][]byte `protobuf:"bytes,290,rep,name=way,proto3" json:"way,omitempty"`
+	// If checks_era, the file must also have this Attr.era. A server of protocol 4 does not check it.
+	ChecksEra     bool   `protobuf:"varint,72,opt,name=checks_era,json=checksEra,proto3" json:"checks_era,omitempty"`
+	Era           uint64 `protobuf:"varint,73,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1649,20 @@ func (x *Expect) GetWay() [][]byte {
 		return x.Way
 	}
 	return nil
+}
+
+func (x *Expect) GetChecksEra() bool {
+	if x != nil {
+		return x.ChecksEra
+	}
+	return false
+}
+
+func (x *Expect) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Reply has the fields that its request's comment names.
@@ -5117,7 +5134,7 @@ const file_meta_proto_rawDesc = "" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromote\x12>\n" +
 	"\ranswer_holder\x18W \x01(\v2\x17.twinfs.v1.AnswerHolderH\x00R\fanswerHolderB\x04\n" +
-	"\x02op\"\xd9\x01\n" +
+	"\x02op\"\x8a\x02\n" +
 	"\x06Expect\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -5129,7 +5146,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x05xattr\x18F \x01(\fR\x05xattr\x12\x1f\n" +
 	"\vxattr_value\x18G \x01(\fR\n" +
 	"xattrValue\x12\x11\n" +
-	"\x03way\x18\xa2\x02 \x03(\fR\x03way\"\xa1\f\n" +
+	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
+	"\n" +
+	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\xa1\f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +

@@ -623,6 +623,8 @@ func (m *Expect) CloneVT() *Expect {
 	r.Ino = m.Ino
 	r.Generation = m.Generation
 	r.Multipart = m.Multipart
+	r.ChecksEra = m.ChecksEra
+	r.Era = m.Era
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3322,6 +3324,12 @@ func (this *Expect) EqualVT(that *Expect) bool {
 		return false
 	}
 	if string(this.XattrValue) != string(that.XattrValue) {
+		return false
+	}
+	if this.ChecksEra != that.ChecksEra {
+		return false
+	}
+	if this.Era != that.Era {
 		return false
 	}
 	if this.Multipart != that.Multipart {
@@ -6820,6 +6828,25 @@ func (m *Expect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ChecksEra {
+		i--
+		if m.ChecksEra {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.XattrValue) > 0 {
 		i -= len(m.XattrValue)
@@ -11068,6 +11095,12 @@ func (m *Expect) SizeVT() (n int) {
 	l = len(m.XattrValue)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChecksEra {
+		n += 3
+	}
+	if m.Era != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
 	if m.Multipart {
 		n += 3
@@ -15916,6 +15949,45 @@ func (m *Expect) UnmarshalVT(dAtA []byte) error {
 				m.XattrValue = []byte{}
 			}
 			iNdEx = postIndex
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksEra", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksEra = bool(v != 0)
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Multipart", wireType)

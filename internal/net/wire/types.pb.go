@@ -380,23 +380,26 @@ func (x *Caller) GetGroupsLeftOut() bool {
 
 // Attr is what stat shows. Times are nanoseconds since 1970.
 type Attr struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Signature     uint64                 `protobuf:"fixed64,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	Mode          uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"` // type and permission bits, as in st_mode
-	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
-	Nlink         uint32                 `protobuf:"varint,6,opt,name=nlink,proto3" json:"nlink,omitempty"`
-	Rdev          uint32                 `protobuf:"varint,7,opt,name=rdev,proto3" json:"rdev,omitempty"`
-	Size          uint64                 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
-	Stored        uint64                 `protobuf:"varint,9,opt,name=stored,proto3" json:"stored,omitempty"` // size less holes
-	Atime         int64                  `protobuf:"varint,10,opt,name=atime,proto3" json:"atime,omitempty"`
-	Mtime         int64                  `protobuf:"varint,11,opt,name=mtime,proto3" json:"mtime,omitempty"`
-	Ctime         int64                  `protobuf:"varint,12,opt,name=ctime,proto3" json:"ctime,omitempty"`
-	Generation    uint64                 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`                // rises with every save that changes the contents
-	HasXattrs     bool                   `protobuf:"varint,14,opt,name=has_xattrs,json=hasXattrs,proto3" json:"has_xattrs,omitempty"` // ACLs included
-	Unsaved       bool                   `protobuf:"varint,15,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // never from a server: a client has added work that it has not saved
-	Digests       []*Digest              `protobuf:"bytes,160,rep,name=digests,proto3" json:"digests,omitempty"`                      // those known of this generation, if the caller may read it
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Ino        uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Signature  uint64                 `protobuf:"fixed64,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Mode       uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"` // type and permission bits, as in st_mode
+	Uid        uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid        uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
+	Nlink      uint32                 `protobuf:"varint,6,opt,name=nlink,proto3" json:"nlink,omitempty"`
+	Rdev       uint32                 `protobuf:"varint,7,opt,name=rdev,proto3" json:"rdev,omitempty"`
+	Size       uint64                 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
+	Stored     uint64                 `protobuf:"varint,9,opt,name=stored,proto3" json:"stored,omitempty"` // size less holes
+	Atime      int64                  `protobuf:"varint,10,opt,name=atime,proto3" json:"atime,omitempty"`
+	Mtime      int64                  `protobuf:"varint,11,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	Ctime      int64                  `protobuf:"varint,12,opt,name=ctime,proto3" json:"ctime,omitempty"`
+	Generation uint64                 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`                // rises with every save that changes the contents
+	HasXattrs  bool                   `protobuf:"varint,14,opt,name=has_xattrs,json=hasXattrs,proto3" json:"has_xattrs,omitempty"` // ACLs included
+	Unsaved    bool                   `protobuf:"varint,15,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // never from a server: a client has added work that it has not saved
+	Digests    []*Digest              `protobuf:"bytes,160,rep,name=digests,proto3" json:"digests,omitempty"`                      // those known of this generation, if the caller may read it
+	// Zero, unless the generation is from before the last forced promotion or restore, which this
+	// then names. A history that was given up may have had the same generation, with other contents.
+	Era           uint64 `protobuf:"varint,17,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +544,13 @@ func (x *Attr) GetDigests() []*Digest {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *Attr) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Digest is a checksum of the whole of one generation.
@@ -1539,7 +1549,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
-	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\x93\x03\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xa5\x03\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +
@@ -1560,7 +1570,8 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"has_xattrs\x18\x0e \x01(\bR\thasXattrs\x12\x18\n" +
 	"\aunsaved\x18\x0f \x01(\bR\aunsaved\x12,\n" +
-	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigestsJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
+	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x10\n" +
+	"\x03era\x18\x11 \x01(\x04R\x03eraJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
 	"\x06Digest\x129\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1b.twinfs.v1.Digest.AlgorithmR\talgorithm\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\fR\x03sum\"l\n" +

@@ -100,6 +100,7 @@ func (m *Attr) CloneVT() *Attr {
 	r.Generation = m.Generation
 	r.HasXattrs = m.HasXattrs
 	r.Unsaved = m.Unsaved
+	r.Era = m.Era
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*Digest, len(rhs))
 		for k, v := range rhs {
@@ -568,6 +569,9 @@ func (this *Attr) EqualVT(that *Attr) bool {
 		return false
 	}
 	if this.Unsaved != that.Unsaved {
+		return false
+	}
+	if this.Era != that.Era {
 		return false
 	}
 	if len(this.Digests) != len(that.Digests) {
@@ -1235,6 +1239,13 @@ func (m *Attr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.Era != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Unsaved {
 		i--
@@ -2277,6 +2288,9 @@ func (m *Attr) SizeVT() (n int) {
 	if m.Unsaved {
 		n += 2
 	}
+	if m.Era != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
 	if len(m.Digests) > 0 {
 		for _, e := range m.Digests {
 			l = e.SizeVT()
@@ -3299,6 +3313,25 @@ func (m *Attr) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unsaved = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)

@@ -47,6 +47,7 @@ import "time"
 //   - A change of attributes can ask to be refused if its file has no name left (SetAttr.by_name).
 //   - A change can depend on the path to a directory (Expect.way).
 //   - A conditional change can set an attribute of a file's contents. An older server refuses it.
+//   - A generation from before a forced promotion or a restore says so (Attr.era), and a change can depend on that.
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

@@ -35,6 +35,15 @@ type seenStore struct {
 	listing, reading faults
 }
 
+func (s *seenStore) faultOf(c catalog.Copy) string {
+	return cmp.Or(s.listing.of(c.Serial), s.reading.of(c.Serial))
+}
+
+// hasSoundCopy reports whether the store was examined, and has a copy of a blob that counts and is without fault.
+func (s *seenStore) hasSoundCopy(b *catalog.Blob) bool {
+	return !s.silent && slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool { return c.Store == s.ID && !c.Damaged && s.faultOf(c) == "" })
+}
+
 func (c *checker) run(ctx context.Context) (*wire.Examination, error) {
 	c.totals = &wire.Examination{Counts: map[string]uint64{}}
 	c.seen = map[uint32]*seenStore{}
@@ -123,8 +132,10 @@ func (c *checker) judgeBlob(b *catalog.Blob) (Kind, string) {
 	states, spoilt := make([]string, len(b.Copies)), false
 	for i, held := range b.Copies {
 		store := c.store(held.Store)
-		fault := cmp.Or(store.listing.of(held.Serial), store.reading.of(held.Serial))
+		fault := store.faultOf(held)
 		switch site := wire.SiteSet(held.Site); {
+		case fault == "" && held.Damaged && !held.Unproven && store.hasSoundCopy(b):
+			states[i] = "spare" // the catalog flags a second copy on one store, so as not to count it twice
 		case fault != "" || held.Damaged && !held.Unproven:
 			states[i], spoilt = cmp.Or(fault, "damaged"), true
 		case store.silent:

@@ -105,7 +105,7 @@ func SplitLabel(label string) (name string, until time.Time, ok bool) {
 }
 
 // Earlier lists what the directory's names once had, by label. It leaves out empty versions,
-// and names that were only ever renamed away, as those of temporary files are.
+// and the last contents of names that were only ever renamed away, as those of temporary files are.
 func (d *Directory) Earlier() []Earlier {
 	lasting := map[string]bool{}
 	for _, e := range d.Entries {
@@ -122,22 +122,34 @@ func (d *Directory) Earlier() []Earlier {
 		}
 	}
 	return slices.DeleteFunc(d.labelled(), func(e Earlier) bool {
+		// What was overwritten under a name may be listed under no other.
+		if overwritten := e.Version == e.Until && e.Until > e.Entry.From; !lasting[e.Name()] && !overwritten {
+			return true
+		}
 		same := contents{e.Name(), e.Attr.Ino, e.Attr.Generation}
 		twice := listed[same]
 		listed[same] = true
-		return twice || !lasting[e.Name()] || e.Version != 0 && e.Attr.Size == 0
+		return twice || e.Version != 0 && e.Attr.Size == 0
 	})
 }
 
 // labelled returns all that has a label. Of those that ended in the same millisecond, that is the one which lasted.
 func (d *Directory) labelled() (all []Earlier) {
+	formers := map[string][]*wire.HistoryEntry{}
+	for _, e := range d.Entries {
+		if e.Until != 0 {
+			formers[string(e.Name)] = append(formers[string(e.Name)], e)
+		}
+	}
 	for _, e := range d.Entries {
 		if e.Attr == nil || isDir(e.Attr) && e.Attr.Nlink > 0 {
 			continue
 		}
+		// A file brings its past to a new name, but not into the time when the name was another's.
+		taken := takenUntil(formers[string(e.Name)], e)
 		for _, v := range e.Versions {
 			switch earlier := (Earlier{File{e, v.Attr, v.Until}, v.From, v.Until, v.By}); {
-			case v.Attr == nil:
+			case v.Attr == nil, v.Until <= taken:
 			case e.Until == 0 || v.Until <= e.Until:
 				all = append(all, earlier)
 			case v.From <= e.Until: // it lost the name first
@@ -155,6 +167,21 @@ func (d *Directory) labelled() (all []Earlier) {
 	}
 	slices.SortFunc(all, func(a, b Earlier) int { return cmp.Or(byLabel(a, b), cmp.Compare(a.From, b.From)) })
 	return slices.CompactFunc(all, func(a, b Earlier) bool { return byLabel(a, b) == 0 })
+}
+
+// takenUntil returns when another file last had an entry's name before it, or zero.
+// It is given the name's former entries, in the order of their ends.
+func takenUntil(formers []*wire.HistoryEntry, e *wire.HistoryEntry) int64 {
+	if len(e.Versions) == 0 {
+		return 0
+	}
+	before, _ := slices.BinarySearchFunc(formers, e.From, func(other *wire.HistoryEntry, from int64) int { return cmp.Compare(other.From, from) })
+	for _, other := range slices.Backward(formers[:before]) {
+		if other.Attr.GetIno() != e.Attr.Ino {
+			return min(other.Until, e.From)
+		}
+	}
+	return 0
 }
 
 var errNoLabel = wire.Errorf(wire.NotFound, "there is no such earlier version")

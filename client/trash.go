@@ -33,9 +33,10 @@ type Trashed struct {
 	UID, DeletedBy   int
 	Deleted, Expires time.Time
 
-	parent    uint64
-	gid       int
-	hasXattrs bool
+	parent     uint64
+	gid        int
+	hasXattrs  bool
+	superseded bool // a hard link had its name later, and was removed
 }
 
 // Trash lists what was deleted at or below a path, and is the caller's to restore.
@@ -155,7 +156,7 @@ func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 			t := Trashed{
 				Path: string(f.Path), Inode: f.Attr.GetIno(), Mode: fileMode(f.Attr.GetMode()), Size: int64(f.Attr.GetSize()),
 				UID: int(f.Attr.GetUid()), DeletedBy: int(f.DeletedBy), Deleted: time.Unix(0, f.Deleted), Expires: time.Unix(0, f.Expires),
-				parent: f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(),
+				parent: f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(), superseded: f.Superseded,
 			}
 			if !visit(t) {
 				return nil
@@ -220,7 +221,8 @@ type Restored struct {
 // file that was deleted last. It replaces nothing. Where a directory still exists,
 // what was deleted from it is put back, so after a failure it can be called again. So it is where
 // one has been made again, if that has the old one's owner and lets in nobody new. If not, the
-// rest is restored, and it fails.
+// rest is restored, and it fails. So it does if what was deleted last under a name was one of
+// a file's several links, which the trash does not keep: no older file is put in its place.
 func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done Restored, err error) {
 	defer d.describe(ctx, &err, "restore", name)
 	d = d.toChange()
@@ -245,6 +247,7 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 			r.note(t)
 		case t.Inode == o.Inode || o.Inode == 0 && t.Deleted.After(top.Deleted):
 			top = t
+			top.superseded = t.superseded && o.Inode == 0
 		}
 		return true
 	})
@@ -426,6 +429,9 @@ func (r *restoration) countBelow(dir uint64) (files int64) {
 }
 
 func (r *restoration) tree(ctx context.Context, dir *Dir, name string, t Trashed) error {
+	if t.superseded {
+		return r.leaveSuperseded(ctx, dir, name, t)
+	}
 	reply, err := r.client.changeTrash(ctx, &wire.TrashChange{Ino: t.Inode, Dir: dir.ref, Name: []byte(name)})
 	if err != nil {
 		return err
@@ -434,6 +440,17 @@ func (r *restoration) tree(ctx context.Context, dir *Dir, name string, t Trashed
 	if t.Mode.IsDir() {
 		r.contents(ctx, &dir.Entry(&Info{name: name, attr: reply.Attr}).at.Dir, t.Inode)
 	}
+	return nil
+}
+
+// leaveSuperseded is tree for a file that was not the last to have its name.
+func (r *restoration) leaveSuperseded(ctx context.Context, dir *Dir, name string, t Trashed) error {
+	if _, err := dir.toChange().walk(ctx, name, false); !absent(err) {
+		return cmp.Or(err, error(wire.Exists))
+	}
+	r.left.Add(1)
+	r.incomplete.Store(new(wire.Errorf(wire.NotFound, "%s was last a hard link, whose file is to be found under its other name; "+
+		"an older one stays in the trash, and can be restored by its inode, %d", t.Path, t.Inode)))
 	return nil
 }
 

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -171,6 +172,8 @@ type ending int
 const (
 	moved ending = iota
 	removed
+	// superseding is removed, from a file that keeps another name. Something in the trash may have had this one before.
+	superseding
 )
 
 // keepEntry records that a name is about to end, if its project wants that. The caller stores the file.
@@ -185,8 +188,16 @@ func (c *call) keepEntry(p place, why ending) error {
 	n, from := p.file, namedAt(c.r, p)
 	until := n.endOfContents(max(c.now, from))
 	n.stamps.born = max(n.stamps.born, 1) // so that it goes on being stamped if it leaves the project
+	if why == removed && n.links > 1 && c.hasFormerEntries(p) {
+		why = superseding
+	}
 	switch {
 	case why == removed && n.links == 1: // it goes to the trash, and this is how it is found
+	case why == superseding && project.VersionsSince == 0:
+		// No removal is refused for this, so links that come and go must not fill the quota.
+		if (quota.Charge{UID: n.uid, GID: n.gid, Project: p.dir.project}).HasSpareRecords(c.r.Get) != nil {
+			return nil
+		}
 	case project.VersionsSince == 0:
 		return nil
 	case until-from < spacing(project):
@@ -207,6 +218,36 @@ func (c *call) keepEntry(p place, why ending) error {
 		e.add(c.tx, key, e.encode())
 	}
 	return nil
+}
+
+// hasFormerEntries reports whether a name has a past. A Shadow knows none, but the server decides again.
+func (c *call) hasFormerEntries(p place) (has bool) {
+	if prefix := formerPrefix(p.dir.ino, p.name); c.shadow == nil {
+		c.r.Scan(prefix, kv.PrefixEnd(prefix), func(_, _ []byte) bool {
+			has = true
+			return false
+		})
+	}
+	return has
+}
+
+// superseded reports whether the next file to be removed under a trashed one's name was a hard link. That
+// is not in the trash under the name, so the older would pass for the last. It says how many entries it read.
+func (c *call) superseded(n *inode) (is bool, read int) {
+	if n.isDir() {
+		return false, 0
+	}
+	prefix, named := formerPrefix(n.parent, n.name), cmp.Or(n.stamps.named, n.ctime)
+	c.r.Scan(appendTime(bytes.Clone(prefix), named), kv.PrefixEnd(prefix), func(key, value []byte) bool {
+		read++
+		e, err := decodeFormer(key, value)
+		if err != nil || e.ino == n.ino || e.from < named || e.why == moved {
+			return true
+		}
+		is = e.why == superseding
+		return false
+	})
+	return is, read
 }
 
 // admitQuickName bounds the former entries of a file that loses names faster than its bucket allows. They cannot

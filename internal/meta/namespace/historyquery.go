@@ -103,7 +103,7 @@ func (l *historyListing) addFormer(key, value []byte) error {
 	if !l.concerns(e.record) || !l.pastInScope(e.ino) {
 		return nil
 	}
-	entry.Name, entry.By, entry.Removed = e.name, e.by, e.why == removed
+	entry.Name, entry.By, entry.Removed = e.name, e.by, e.why != moved
 	n, err := loadInode(l.r, e.ino)
 	if err == wire.Gone || err == nil && !l.reaches(n) {
 		return nil

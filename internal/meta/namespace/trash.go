@@ -338,12 +338,14 @@ func (c *call) listTrash(places *pathCache, project uint64, from []byte) error {
 			return false
 		}
 		if at := places.find(n.parent); at.inside && c.mayTakeOut(n, at) {
+			superseded, read := c.superseded(n)
+			places.work += max(read-2, 0) // its own entry and the next are part of any file's cost
 			page.Files = append(page.Files, &wire.Trashed{
 				Attr: &wire.Attr{
 					Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Size: n.contents.Size, Stored: n.contents.Stored, Mtime: n.mtime,
 					HasXattrs: n.hasXattrs || n.access != nil,
 				},
-				Parent: n.parent, Path: []byte(at.join(n.name)),
+				Parent: n.parent, Path: []byte(at.join(n.name)), Superseded: superseded,
 				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + account.Retention,
 			})
 		}

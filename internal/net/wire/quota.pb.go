@@ -713,6 +713,7 @@ type Trashed struct {
 	Deleted       int64                  `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	DeletedBy     uint32                 `protobuf:"varint,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`
 	Expires       int64                  `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	Superseded    bool                   `protobuf:"varint,7,opt,name=superseded,proto3" json:"superseded,omitempty"` // its name has since been removed from a file that had another, and so is not in the trash under this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +788,13 @@ func (x *Trashed) GetExpires() int64 {
 		return x.Expires
 	}
 	return 0
+}
+
+func (x *Trashed) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 // TrashChange gives an inode in the trash a free name, or with discard deletes it
@@ -1015,7 +1023,7 @@ const file_quota_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\fR\x04from\"I\n" +
 	"\tTrashPage\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.twinfs.v1.TrashedR\x05files\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\xad\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xcd\x01\n" +
 	"\aTrashed\x12#\n" +
 	"\x04attr\x18\x01 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
@@ -1023,7 +1031,10 @@ const file_quota_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\x03R\adeleted\x12\x1d\n" +
 	"\n" +
 	"deleted_by\x18\x05 \x01(\rR\tdeletedBy\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xfc\x01\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\a \x01(\bR\n" +
+	"superseded\"\xfc\x01\n" +
 	"\vTrashChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +

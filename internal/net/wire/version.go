@@ -48,6 +48,7 @@ import "time"
 //   - A change can depend on the path to a directory (Expect.way).
 //   - A conditional change can set an attribute of a file's contents. An older server refuses it.
 //   - A generation from before a forced promotion or a restore says so (Attr.era), and a change can depend on that.
+//   - A former entry, and the trash's listing, say that a hard link was the last to lose a name (Trashed.superseded).
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

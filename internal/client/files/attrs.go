@@ -14,9 +14,10 @@ func (e *Engine) AwaitSave(ctx context.Context, a *wire.Attr) error {
 	if v == nil {
 		return nil
 	}
+	unchecked := v.hasUncheckedBase()
 	v.mu.Lock()
 	d := v.saving
-	unsure := d != nil && d.state == dirtySent && !d.truncates() && a.Generation > v.base.generation()
+	unsure := d != nil && d.state == dirtySent && !d.truncates() && (unchecked || a.Generation > v.base.generation())
 	v.mu.Unlock()
 	if !unsure {
 		return nil

@@ -39,6 +39,16 @@ func keyOf(b *wire.Blob) blobKey { return blobKey{b.Id.GetSession(), b.Id.GetNum
 func (b *base) size() int64        { return int64(b.attr.GetSize()) }
 func (b *base) generation() uint64 { return b.attr.GetGeneration() }
 
+// isRival reports whether attributes have the base's generation, and yet may be of other bytes. If a stale server
+// showed either, the number may have been given twice, and they count as one only if nothing else has changed.
+func (b *base) isRival(a *wire.Attr, stale bool) bool {
+	if b.attr == nil || a.GetGeneration() != b.generation() {
+		return false
+	}
+	touched := a.GetMtime() != b.attr.Mtime || a.GetCtime() != b.attr.Ctime
+	return a.GetSize() != b.attr.Size || touched && (stale || b.unsure)
+}
+
 // add records the layout from an offset on, in place of what was known there. One
 // that is withheld is of no use to a reader, and is not kept.
 func (b *base) add(from int64, layout *wire.Layout) {

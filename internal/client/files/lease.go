@@ -213,7 +213,7 @@ func (h *Handle) MayBeSetID() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	mode := v.base.attr.GetMode()
-	if l := v.lease; l != nil && l.found.GetGeneration() >= v.base.generation() {
+	if l := v.lease; l != nil && (v.base.unsure || l.found.GetGeneration() >= v.base.generation()) {
 		mode |= l.found.GetMode()
 	}
 	return mode&(syscall.S_ISUID|syscall.S_ISGID) != 0

@@ -254,7 +254,7 @@ func (h *Handle) takeMapLease(ctx context.Context, l *mapLease, first bool) (ter
 	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: l.name()}
 	take.Lease.First, term = first, router.BeginTerm()
 	reply, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
-	if err == nil && first && reply.Attr.GetGeneration() > h.Attr().Generation {
+	if err == nil && first && (h.MayBeGivenUp() || reply.Attr.GetGeneration() > h.Attr().Generation) {
 		err = h.Refresh(ctx)
 	}
 	return term, reply.GetLeased() != nil, err

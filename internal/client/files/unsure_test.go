@@ -47,3 +47,63 @@ func TestX1324AnOpenFileForgetsASaveThatWasCut(t *testing.T) {
 		}
 	})
 }
+
+// lostAndSaved returns a reader that has been shown "first-lost", flagged, and a writer who has since given
+// that generation's number to "first-saved elsewhere".
+func (g *grid) lostAndSaved(t *testing.T, f Flags) (reader, writer *Handle) {
+	ctx := t.Context()
+	writer = g.create(t, g.engine(t), []byte("first-lost"))
+	check(t, writer.Flush(ctx))
+	reader = reopen(t, g.engine(t), writer, f)
+	showLostSave(t, reader)
+	reader.vnode.base.attr.Size = uint64(len("first-lost"))
+	check(t, writer.WriteAt(ctx, []byte("saved elsewhere"), 6))
+	check(t, writer.Flush(ctx))
+	return reader, writer
+}
+
+func TestX1380TwoSavesOfOneNumberAreNotMixed(t *testing.T) {
+	g := startGrid(t)
+	t.Run("a private reader keeps its own", func(t *testing.T) {
+		reader, _ := g.lostAndSaved(t, Flags{Read: true, Private: true})
+		check(t, reader.relocate(t.Context(), 0)) // as when its grant has run out
+		wantContents(t, reader, []byte("first-lost"))
+	})
+	t.Run("a private reader moves when asked", func(t *testing.T) {
+		reader, _ := g.lostAndSaved(t, Flags{Read: true, Private: true})
+		before := reader.View()
+		check(t, reader.Refresh(t.Context()))
+		wantContents(t, reader, []byte("first-saved elsewhere"))
+		if reader.View() == before {
+			t.Error("a cache of the lost bytes would be kept")
+		}
+	})
+	t.Run("attributes in a second cut", func(t *testing.T) {
+		reader, writer := g.lostAndSaved(t, Flags{Read: true})
+		reader.vnode.adoptAttr(writer.Attr())
+		if size := reader.Attr().Size; size != uint64(len("first-lost")) {
+			t.Errorf("the lost bytes are filled out to %d", size)
+		}
+	})
+	t.Run("an open in a second cut", func(t *testing.T) {
+		reader, _ := g.lostAndSaved(t, Flags{Read: true})
+		before := reader.View()
+		s, err := reader.access.reopen(t.Context(), 0)
+		check(t, err)
+		s.stale = true
+		check(t, reader.vnode.catchUp(t.Context(), s))
+		if reader.View() == before {
+			t.Error("a cache of the lost bytes would be kept")
+		}
+	})
+	t.Run("the lost save is heard of last", func(t *testing.T) {
+		reader, writer := g.lostAndSaved(t, Flags{Read: true})
+		lost := reader.Attr()
+		check(t, reader.Refresh(t.Context()))
+		reader.vnode.engine.Overlay(lost)
+		wantContents(t, reader, []byte("first-saved elsewhere"))
+		if got, want := reader.Attr().Size, writer.Attr().Size; got != want {
+			t.Errorf("the size is %d, want %d", got, want)
+		}
+	})
+}

@@ -81,7 +81,8 @@ func (s openReply) askedAt(t time.Time) openReply {
 // catchUp brings the vnode up to a reply that has just arrived.
 func (v *vnode) catchUp(ctx context.Context, s openReply) error {
 	v.mu.Lock()
-	if d := v.saving; d != nil && d.state == dirtySent && s.attr.GetGeneration() > v.base.generation() {
+	mayBeNewer := s.attr.GetGeneration() > v.base.generation() || v.base.unsure && !s.stale
+	if d := v.saving; d != nil && d.state == dirtySent && mayBeNewer {
 		// The reply may include the dirty set, and only the dirty set's own reply can tell.
 		v.mu.Unlock()
 		if err := await(ctx, d.done); err != nil {
@@ -109,17 +110,18 @@ func (v *vnode) adopt(s openReply) {
 	// promoted a stale site, or the base was never committed. Then it is from a history
 	// that was given up.
 	doubted := generation < b.generation() || generation == b.generation() && b.unsure && !v.private
-	rewound := !s.stale && s.asked.After(b.adopted) && doubted
+	rival := b.isRival(s.attr, s.stale) // it replaces the base or is ignored: the two must not be mixed
+	rewound := s.asked.After(b.adopted) && (rival || doubted && !s.stale)
 	if rewound {
 		v.moves++
 	}
-	if b.attr == nil || rewound || !s.stale && generation >= b.generation() {
+	if b.attr == nil || !s.stale && (rewound || generation >= b.generation() && !rival) {
 		v.epoch = v.engine.router.Epoch()
 	}
 	switch {
 	case b.attr == nil || generation > b.generation() || rewound:
 		*b = base{attr: s.attr, held: b.held, seen: b.seen, adopted: time.Now(), unsure: s.stale}
-	case generation < b.generation():
+	case generation < b.generation() || rival:
 		return
 	default:
 		v.adoptAttr(s.attr)
@@ -140,7 +142,7 @@ func (v *vnode) adoptAttr(a *wire.Attr) {
 	switch {
 	case a.Generation > v.base.generation():
 		v.newest = max(v.newest, a.Generation)
-	case a.Generation == v.base.generation(): // ctime is no guide: clocks may step
+	case a.Generation == v.base.generation() && !v.base.isRival(a, false): // ctime is no guide: clocks may step
 		v.base.attr = a
 	}
 }
@@ -199,12 +201,12 @@ func (h *Handle) moveTo(ctx context.Context, s openReply) error {
 		if !found {
 			return nil
 		}
-		last := s
+		last, had := s, base{attr: s.attr, unsure: s.stale}
 		var err error
 		if s, err = h.access.fetchLayout(ctx, gap, chases > 0); err != nil {
 			return err
 		}
-		if s.attr.GetGeneration() != last.attr.GetGeneration() || gap == last.from {
+		if s.attr.GetGeneration() != had.generation() || had.isRival(s.attr, s.stale) || gap == last.from {
 			chases++
 		}
 	}
@@ -224,7 +226,7 @@ func (h *Handle) relocate(ctx context.Context, from int64) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if s.attr.GetGeneration() == v.base.generation() {
+	if s.attr.GetGeneration() == v.base.generation() && !v.base.isRival(s.attr, s.stale) {
 		v.adopt(s)
 		return nil
 	}

@@ -255,7 +255,7 @@ func (p *past) open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) 
 func (c *call) openPast(n *pastNode, flags files.Flags) (*files.Handle, error) {
 	flags.Private, flags.Version, flags.Stale = true, n.Version, n.stale.Load()
 	handle, err := c.fs.engine.Open(c, c.caller(), n.Attr.Ref(), flags)
-	if err == nil && n.Attr.Size > 0 && handle.Attr().Generation != n.Attr.Generation {
+	if err == nil && n.Attr.Size > 0 && (handle.Attr().Generation != n.Attr.Generation || handle.Attr().Size != n.Attr.Size) {
 		handle.Discard()
 		return nil, errPathChanged
 	}

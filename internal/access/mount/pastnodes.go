@@ -5,6 +5,7 @@ import (
 	"hash/fnv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/twinfs/twinfs/internal/client/history"
 )
@@ -46,12 +47,17 @@ func (n *pastNode) live() *node {
 // pastKey is all that tells one pastNode from another.
 type pastKey struct {
 	parent, ino, generation uint64
+	size                    uint64 // of a regular file: a flagged generation's number may be given again
 	version                 int64
 	name                    string
 }
 
 func keyOfPast(parent uint64, name string, f history.File) pastKey {
-	return pastKey{parent, f.Attr.Ino, f.Attr.Generation, f.Version, name}
+	key := pastKey{parent: parent, ino: f.Attr.Ino, generation: f.Attr.Generation, version: f.Version, name: name}
+	if f.Attr.Mode&syscall.S_IFMT == syscall.S_IFREG {
+		key.size = f.Attr.Size
+	}
+	return key
 }
 
 // id is also the st_ino, so it is the same every time, and cp does not take a version for its file.

@@ -8,5 +8,5 @@
   (`files/publish.go`), and reports a failure. It begins no such save if the lock has been lost, or while the mount knows that it cannot write.
 - **Tests:** `TestX1280...` in `test/posix`. The second guards the last of those.
 - **Cost:** such an unlock waits for those saves, the holder's log included, and for all that user's written files where the mount cannot see its callers.
-  In the first seconds of a cut the saves fail, as the locked file's own does. Those bytes are then dropped with `EIO`, where they could have waited for the heal.
+  A save that fails drops bytes that could have waited for a cut to heal: see [X1400](X1400-an-unlock-dropped-others-bytes.md).
 - **Left:** [X1284](X1284-a-lock-on-a-range-and-other-files.md).

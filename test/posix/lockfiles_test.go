@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -270,6 +272,56 @@ func TestX1280AnUnlockDuringACutDropsNothingFromOtherFiles(t *testing.T) {
 	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(dir.here+"/healed", 0o755) })
 	must(t, log.Close())
 	wantContents(t, dir.there+"/log", "a line")
+}
+
+func TestX1400AnUnlockAtTheStartOfACutDropsNothingFromOtherFiles(t *testing.T) {
+	gridtest.Long(t) // not parallel, as above
+	for site, other := range map[string]string{gridtest.South: gridtest.North, gridtest.North: gridtest.South} {
+		t.Run(site, func(t *testing.T) { // one of them has the primary, which still answers for a while
+			g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+			dir := twins{g.Mount(site), g.Mount(other)}
+			ours, theirs := openBoth(t, dir.join("lock"))
+			log := open(t, dir.here+"/log", os.O_RDWR|os.O_CREATE)
+			must(t, log.Sync())
+			must(t, flock(ours, unix.LOCK_EX))
+			write(t, log, "a line")
+			g.Cut(site, gridtest.Witness)
+			g.Cut(site, other)
+			if flock(ours, unix.LOCK_UN) == nil {
+				t.Error("the unlock succeeded")
+			}
+			g.Heal()
+			g.WaitHealthy()
+			gridtest.Eventually(t, "the lock to be free", func() error { return flock(theirs, unix.LOCK_EX|unix.LOCK_NB) })
+			gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(dir.here+"/healed", 0o755) })
+			must(t, log.Close())
+			wantContents(t, dir.there+"/log", "a line")
+		})
+	}
+}
+
+func TestX1401AnUnlockDropsNothingFromOtherFilesIfACutBeginsDuringTheirSave(t *testing.T) {
+	knownbug.Open(t, "X1401")
+	gridtest.Long(t) // not parallel, as above
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	dir := g.Mount(gridtest.South)
+	lock, log := open(t, dir+"/lock", os.O_RDWR|os.O_CREATE), open(t, dir+"/log", os.O_RDWR|os.O_CREATE)
+	must(t, log.Sync())
+	must(t, flock(lock, unix.LOCK_EX))
+	stores := []string{gridtest.South + "-store1", gridtest.South + "-store2", gridtest.North + "-store1", gridtest.North + "-store2"}
+	g.Pause(stores...) // so that the save lasts
+	write(t, log, strings.Repeat("a line\n", 100_000))
+	unlocked := make(chan error, 1)
+	go func() { unlocked <- flock(lock, unix.LOCK_UN) }()
+	time.Sleep(500 * time.Millisecond)
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	g.Resume(stores...)
+	<-unlocked
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(dir+"/healed", 0o755) })
+	must(t, log.Close())
 }
 
 func TestX1284UnlockingARangeSavesWhatWasWrittenUnderItToOtherFiles(t *testing.T) {

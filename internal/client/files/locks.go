@@ -389,23 +389,30 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 	result := make(chan error, 1)
 	e.workers.spawn(func() {
 		defer e.vnodes.release(v)
-		var saveErr error
+		var saveErr, guardedErr error
 		if saveFirst {
-			saveErr = h.publish(e.workers.ctx, held)
+			guardedErr = h.saveGuarded(e.workers.ctx, held)
+			saveErr = cmp.Or(h.saveOwnAndLeftBehind(e.workers.ctx), guardedErr)
 		} else {
 			v.awaitSaving(e.workers.ctx)
 		}
 		e.router.AwaitAbandoned(e.workers.ctx, h.access.caller)
-		err := h.sendUnlock(held, l, false)
+		send := func(late bool) error {
+			if retryable(guardedErr) { // the lock stays until those saves can be begun
+				return guardedErr
+			}
+			return h.sendUnlock(held, l, late)
+		}
+		err := send(false)
 		result <- cmp.Or(saveErr, err)
 		for retryable(err) || err != nil && coversEverything(l) && !held.epoch.Ended() {
 			if !wait.Sleep(e.workers.ctx, time.Second) {
 				return
 			}
 			if saveFirst {
-				_ = h.saveGuarded(e.workers.ctx, held) // their writers hear of a failure
+				guardedErr = h.saveGuarded(e.workers.ctx, held) // their writers hear of a failure
 			}
-			err = h.sendUnlock(held, l, true)
+			err = send(true)
 		}
 	})
 	return result
@@ -413,6 +420,10 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 
 func retryable(err error) bool {
 	return errors.Is(err, wire.ReadOnly) || errors.Is(err, wire.Unknown) || errors.Is(err, wire.Unreachable)
+}
+
+func isLockGone(err error) bool {
+	return errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired) || errors.Is(err, wire.Gone)
 }
 
 // awaitSaving waits for the saves that have already been asked for.
@@ -460,7 +471,7 @@ func (h *Handle) sendUnlockAs(caller *wire.Caller, held *heldLock, l *wire.Lock,
 	_, err := call.Wait(v.engine.workers.ctx)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired) || errors.Is(err, wire.Gone) {
+	if isLockGone(err) {
 		err = nil
 	}
 	if err == nil && coversEverything(l) && v.locks.byOwner[owner] == now {

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 )
 
@@ -14,26 +15,54 @@ func (h *Handle) publish(ctx context.Context, held *heldLock) error {
 }
 
 // saveGuarded saves what the user has written to other files under a lock. A save that fails drops its bytes,
-// so none is begun that is sure to, or for a lock that others may have had since.
+// which may be another program's. So none is begun unless the grid has just taken a change, and the lock is still held.
 func (h *Handle) saveGuarded(ctx context.Context, held *heldLock) (err error) {
-	h.vnode.mu.Lock()
-	guards := held.guards
-	h.vnode.mu.Unlock()
-	if len(guards) == 0 || held.epoch.Ended() || h.vnode.engine.router.Writable() != nil {
+	writers := h.guardedWriters(held)
+	if len(writers) == 0 || held.epoch.Ended() {
 		return nil
 	}
+	if err := h.tryChange(ctx, held); isLockGone(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	var saves []*dirtySet
-	for _, g := range guards {
-		for writer := range g.writers.Range {
-			if writer := writer.(*Handle); writer.vnode != h.vnode && writer.user() == h.user() {
-				saves = append(saves, writer.startSave())
-			}
-		}
+	for _, writer := range writers {
+		saves = append(saves, writer.startSave())
 	}
 	for _, d := range saves {
 		err = cmp.Or(err, d.outcome(ctx))
 	}
 	return err
+}
+
+// guardedWriters returns the user's handles on other files that were written to under a lock, and have unsaved work.
+func (h *Handle) guardedWriters(held *heldLock) (writers []*Handle) {
+	h.vnode.mu.Lock()
+	guards := held.guards
+	h.vnode.mu.Unlock()
+	for _, g := range guards {
+		for writer := range g.writers.Range {
+			if writer := writer.(*Handle); writer.vnode != h.vnode && writer.user() == h.user() && writer.hasUnsaved() {
+				writers = append(writers, writer)
+			}
+		}
+	}
+	return writers
+}
+
+// tryChange commits a change that does nothing: an unlock by an owner who has no locks. A cut is not
+// known for some seconds, in which a primary on this side of it still answers all that needs no commit.
+func (h *Handle) tryChange(ctx context.Context, held *heldLock) error {
+	nobody := lockOwner{id: math.MaxUint64, flock: true}
+	_, err := h.vnode.engine.router.Do(ctx, h.lockRequest(held.epoch, nobody.everything()))
+	return err
+}
+
+func (h *Handle) hasUnsaved() bool {
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
+	return h.last != nil && h.last.state != dirtyFinished
 }
 
 // startSave returns the dirty set that has the last of the handle's unsaved work, or nil.

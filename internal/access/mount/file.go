@@ -243,7 +243,8 @@ func (f *openFile) clearSetID(c *call) error {
 	if cleared == mode {
 		return nil
 	}
-	_, err := c.fs.engine.SetAttr(c, c.caller(), f.node.ref(), files.AttrUpdate{Handle: f.Handle, Change: &wire.AttrChange{Mode: &cleared}})
+	update := files.AttrUpdate{Handle: f.Handle, Change: &wire.AttrChange{Mode: &cleared}, ClearSetID: true}
+	_, err := c.fs.engine.SetAttr(c, c.caller(), f.node.ref(), update)
 	return err
 }
 

@@ -12,6 +12,8 @@ type AttrUpdate struct {
 	Size   *uint64
 	Handle *Handle // through which the call was made, if that is known
 	ByName bool    // as in wire.SetAttr
+
+	ClearSetID bool // as in wire.SetAttr
 }
 
 // SetAttr changes an inode's attributes, whether it is open or not, and returns once that
@@ -30,7 +32,7 @@ func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Re
 	}
 	var reply *wire.Reply
 	err := e.ChangeAttrs(ctx, caller, file, change, func() (err error) {
-		set := &wire.SetAttr{File: file, Change: change, ByName: u.ByName}
+		set := &wire.SetAttr{File: file, Change: change, ByName: u.ByName, ClearSetId: u.ClearSetID}
 		reply, err = e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
 		return err
 	})

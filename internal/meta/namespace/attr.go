@@ -66,6 +66,13 @@ func (c *call) setAttr(op *wire.SetAttr) (result, error) {
 		return result{file: n, show: showAttr}, c.keepDigests(n, op.Keep)
 	}
 	change := op.Change
+	if op.ClearSetId {
+		mode := c.unprivileged(n)
+		if mode == n.mode {
+			return result{file: n, show: showAttr}, nil
+		}
+		change = &wire.AttrChange{Mode: new(mode & permMask)}
+	}
 	if change == nil {
 		change = new(wire.AttrChange) // as chown(-1, -1), which sets only the ctime
 	}

@@ -45,6 +45,22 @@ func TestWritingAndChownClearPrivileges(t *testing.T) {
 	equal(t, "the mode after a chown", root.ok(&wire.SetAttr{File: file, Change: &wire.AttrChange{Uid: new(uint32(2))}}).Attr.Mode, typeFile|0o755)
 }
 
+func TestX1402ClearingSetIDBitsKeepsAChmodThatCameFirst(t *testing.T) {
+	root := newGrid(t).root
+	ada, bob := root.as(1, 1), root.as(2, 2)
+	file := root.create("f", 0o777).Attr.Ref()
+	root.ok(&wire.SetAttr{File: file, Change: &wire.AttrChange{Uid: new(uint32(1))}})
+	late := &wire.SetAttr{File: file, Change: &wire.AttrChange{Mode: new(uint32(0o777))}, ClearSetId: true}
+	for mode, want := range map[uint32]uint32{0o700: 0o700, 0o6750: 0o750} {
+		root.ok(root.chmodOf("f", mode))
+		equal(t, "the mode", ada.ok(late).Attr.Mode, typeFile|want)
+	}
+	root.ok(root.chmodOf("f", 0o4755))
+	bob.refused(wire.NotPermitted, late)
+	root.ok(root.chmodOf("f", 0o4766))
+	equal(t, "the mode that another writer leaves", bob.ok(late).Attr.Mode, typeFile|0o766)
+}
+
 func TestOthersMaySetTimesOnlyToNow(t *testing.T) {
 	root := newGrid(t).root
 	bob := root.as(2, 2)

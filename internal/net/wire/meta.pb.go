@@ -3786,7 +3786,10 @@ type SetAttr struct {
 	Keep   *KeepDigests           `protobuf:"bytes,160,opt,name=keep,proto3" json:"keep,omitempty"` // in place of a change
 	// The caller came by a path, and will follow it again if told Gone. That is the answer if the file has
 	// no name left: one that has overwritten it would lack the change. A server of protocol 4 does not check it.
-	ByName        bool `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
+	ByName bool `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
+	// In place of the change, clear the set-ID bits that a write clears, in whatever the mode is by then.
+	// A server of protocol 4 makes the change, which is to the mode that the client expects of that.
+	ClearSetId    bool `protobuf:"varint,301,opt,name=clear_set_id,json=clearSetId,proto3" json:"clear_set_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3845,6 +3848,13 @@ func (x *SetAttr) GetKeep() *KeepDigests {
 func (x *SetAttr) GetByName() bool {
 	if x != nil {
 		return x.ByName
+	}
+	return false
+}
+
+func (x *SetAttr) GetClearSetId() bool {
+	if x != nil {
+		return x.ClearSetId
 	}
 	return false
 }
@@ -5348,12 +5358,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_atimeB\b\n" +
-	"\x06_mtime\"\xa3\x01\n" +
+	"\x06_mtime\"\xc6\x01\n" +
 	"\aSetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
 	"\x04keep\x18\xa0\x01 \x01(\v2\x16.twinfs.v1.KeepDigestsR\x04keep\x12\x18\n" +
-	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\"p\n" +
+	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x12!\n" +
+	"\fclear_set_id\x18\xad\x02 \x01(\bR\n" +
+	"clearSetId\"p\n" +
 	"\vKeepDigests\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

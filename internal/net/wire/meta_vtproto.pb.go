@@ -1429,6 +1429,7 @@ func (m *SetAttr) CloneVT() *SetAttr {
 	r.Change = m.Change.CloneVT()
 	r.Keep = m.Keep.CloneVT()
 	r.ByName = m.ByName
+	r.ClearSetId = m.ClearSetId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4423,6 +4424,9 @@ func (this *SetAttr) EqualVT(that *SetAttr) bool {
 		return false
 	}
 	if this.ByName != that.ByName {
+		return false
+	}
+	if this.ClearSetId != that.ClearSetId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9160,6 +9164,18 @@ func (m *SetAttr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClearSetId {
+		i--
+		if m.ClearSetId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.ByName {
 		i--
 		if m.ByName {
@@ -11943,6 +11959,9 @@ func (m *SetAttr) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ByName {
+		n += 3
+	}
+	if m.ClearSetId {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -21547,6 +21566,26 @@ func (m *SetAttr) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByName = bool(v != 0)
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearSetId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClearSetId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

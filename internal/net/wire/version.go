@@ -49,6 +49,7 @@ import "time"
 //   - A conditional change can set an attribute of a file's contents. An older server refuses it.
 //   - A generation from before a forced promotion or a restore says so (Attr.era), and a change can depend on that.
 //   - A former entry, and the trash's listing, say that a hard link was the last to lose a name (Trashed.superseded).
+//   - A change of attributes can clear the set-ID bits of whatever the mode is by then (SetAttr.clear_set_id).
 const (
 	OldestProtocol = 4
 	NewestProtocol = 5

@@ -73,7 +73,10 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 			}
 		}
 		if needs > echo {
-			j.holdsUntil = now + holdOffFor
+			j.holdsUntil = now
+			if !o.isSilent(now, j.from) {
+				j.holdsUntil += holdOffFor
+			}
 			o.enqueue(now, &turn{job: j, targets: targets, needs: needs, until: j.holdsUntil})
 			j.from.askForEcho(o.echoed)
 			return false
@@ -88,6 +91,13 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 		}
 	}
 	return true
+}
+
+// isSilent reports whether a client has had its time to send an echo, and has not.
+func (o *overtaken) isSilent(now time.Duration, c *Client) bool {
+	return slices.ContainsFunc(o.waiting, func(w *turn) bool {
+		return w.job.from == c && w.needs > c.lastEcho() && now >= w.until
+	})
 }
 
 // holdsOff keeps a job, and reports true, if another that is waiting for an echo has one of its targets.

@@ -113,3 +113,16 @@ func TestX979AnyPathMeetsOnlyAPathThatIsUntold(t *testing.T) {
 		t.Error("it holds off another move")
 	}
 }
+
+func TestX1403ASilentClientsNextChangeHoldsNobodyOffAgain(t *testing.T) {
+	o, now, far, near := overtake(t)
+	second := &job{from: far.from}
+	now += holdOffFor
+	if o.admit(now, second, oneFile) || o.next(now) != near || !o.admit(now, near, oneFile) {
+		t.Fatal("just the live client's change should go on")
+	}
+	far.from.NoteAwaited(int64(now-time.Millisecond), nil)
+	if o.next(now) != far || o.admit(now, far, oneFile) || o.admit(now, near, oneFile) {
+		t.Error("once it has answered, it holds nobody off, and could starve")
+	}
+}

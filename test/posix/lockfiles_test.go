@@ -336,3 +336,17 @@ func TestX1284UnlockingARangeSavesWhatWasWrittenUnderItToOtherFiles(t *testing.T
 	must(t, errors.Join(lockRange(ours, unix.F_UNLCK, 0, 1), lockRange(theirs, unix.F_WRLCK, 0, 1)))
 	wantContents(t, result.there, "new")
 }
+
+func TestX1284AnUnlockSavesWhatWasStoredUnderItToAnotherFilesMapping(t *testing.T) {
+	knownbug.Open(t, "X1284") // not parallel, as above
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	ours, theirs := openBoth(t, dir.join("lock"))
+	result := dir.join("result")
+	save(t, result.here, "old")
+	mapped := mapFile(t, open(t, result.here, os.O_RDWR), 3, unix.PROT_READ|unix.PROT_WRITE)
+	must(t, flock(ours, unix.LOCK_EX))
+	copy(mapped, "new")
+	must(t, errors.Join(flock(ours, unix.LOCK_UN), flock(theirs, unix.LOCK_EX)))
+	wantContents(t, result.there, "new")
+}

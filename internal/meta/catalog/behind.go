@@ -15,9 +15,10 @@ func Behind(r kv.Reader, site int) (bool, error) {
 func (k *txnContext) behind(site int) bool { return k.totals().behind.Has(site) }
 
 // canSpare reports whether a store has room to keep a replaced copy of some size. One that is short of
-// space, or could not take the like again, keeps none, or its site might never catch up.
-func (s *Store) canSpare(size uint64) bool {
-	return !s.Full && s.Free >= max(min(s.Capacity/10, 4*wire.MaxBlob), min(s.Capacity, size))
+// space, or could not take the like again, or the largest blob that may be owed, keeps none, or its site might never catch up.
+func (k *txnContext) canSpare(s *Store, size uint64) bool {
+	largestOwed := min(k.totals().bytes, wire.MaxBlob)
+	return !s.Full && s.Free >= max(min(s.Capacity/10, 4*wire.MaxBlob), min(s.Capacity, max(size, largestOwed)))
 }
 
 // Missed reports whether a file was last saved without a site, which does not have all its

@@ -134,7 +134,7 @@ func (k *txnContext) judge(sites wire.Sites, s *Store, c *Candidate) Verdict {
 	case c.Orphan && !c.Witnessed && !alive && sites != wire.BothSites:
 		// The site that is away may know whose it is.
 		return Keep
-	case s.canSpare(c.Size) && (k.behind(s.Site) || !alive && f.short.lacking[s.Site] > 0):
+	case k.canSpare(s, c.Size) && (k.behind(s.Site) || !alive && f.short.lacking[s.Site] > 0):
 		// Cut off, the site would have to serve the old generation. While it is behind, which file
 		// replaces which cannot be told from inodes: a new one may have taken the old one's name.
 		return Keep

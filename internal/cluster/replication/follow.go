@@ -228,7 +228,7 @@ func (r *Replica) givenUp(seq uint64) bool {
 func (r *Replica) Restored(now time.Duration) {
 	f := &r.following
 	f.restoring = false
-	// An import drops the uncommitted tail, and brings only commits.
+	// An import that worked has dropped the uncommitted tail, and brought only commits.
 	f.matched = min(f.matched, r.journal.Committed())
 	if f.heard != 0 { // a copy of the neighbour's state may have no primary to tell
 		r.ack(now, true)

@@ -47,7 +47,7 @@ func (r *Replica) reviewNeighbour(now time.Duration) {
 	case common < r.journal.Committed() || r.givenUp(common+1) || r.Ambiguous(r.last().Epoch):
 		return // their histories may differ, and only a primary may settle that
 	}
-	// The import drops what is not marked as committed, and may then fail.
+	// The import asks for what has changed since the last commit.
 	if common > r.journal.Committed() {
 		r.journal.Commit(common)
 	}

@@ -133,6 +133,7 @@ func (e *exporter) addChanged(state, changed *pebble.Iterator, head *wire.StateH
 		// After a crash, the index may be ahead of what is known to be committed.
 		if !known || seq > head.Seq {
 			e.keysRead++
+			value = nil // unless the state has the key
 			if state.SeekPrefixGE(key) {
 				value = notNil(state.Value())
 			}

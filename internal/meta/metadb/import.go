@@ -19,9 +19,9 @@ import (
 // importWriters is how many tables an import makes at once.
 const importWriters = 6
 
-// Import drops the uncommitted records, then takes on the state that another
-// database exports, and restarts the journal there. A failure or a crash leaves
-// either the old committed state or the new one, and views work throughout.
+// Import takes on the state that another database exports, and restarts the journal there.
+// A failure or a crash leaves either the old history or the new state, and views work throughout.
+// The uncommitted records go only with the rest, since they may have been committed elsewhere.
 //
 // A whole state replaces any history, even a longer one. A list of changes is
 // refused unless it continues this one. Import keeps the chunks for a while.
@@ -30,9 +30,6 @@ func (d *DB) Import(ctx context.Context, recv func() (*wire.StateChunk, error)) 
 		return err
 	}
 	defer d.lifetime.Leave()
-	if err := d.Cut(d.Committed()); err != nil {
-		return err
-	}
 	if err := d.waitApplied(ctx); err != nil {
 		return err
 	}

@@ -223,3 +223,33 @@ func TestH3ACopyInPartsOntoItselfUndoesNoPut(t *testing.T) {
 		}
 	}
 }
+
+func TestX1423OfDeletersWithOneETagOnlyOneSucceeds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ctx, s3 := t.Context(), w.adaAt(t, gridtest.North)
+	for round := range 10 {
+		succeed(t, putObject(ctx, s3, "ticket", "mine"))
+		head, err := s3.HeadObject(ctx, &awss3.HeadObjectInput{Bucket: usualBucket, Key: new("ticket")})
+		succeed(t, err)
+		outcomes := make(chan error, 4)
+		for range cap(outcomes) {
+			go func() {
+				_, err := s3.DeleteObject(ctx, &awss3.DeleteObjectInput{Bucket: usualBucket, Key: new("ticket"), IfMatch: head.ETag})
+				outcomes <- err
+			}()
+		}
+		winners := 0
+		for range cap(outcomes) {
+			if err := <-outcomes; err == nil {
+				winners++
+			} else if code := codeOf(err); code != "NoSuchKey" && code != "PreconditionFailed" {
+				t.Errorf("a loser got %v", err)
+			}
+		}
+		if winners != 1 {
+			t.Fatalf("in round %d, %d deleters succeeded", round, winners)
+		}
+	}
+	succeed(t, deleteObject(ctx, s3, "ticket")) // with no condition, it is no error
+}

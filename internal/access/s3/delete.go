@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -36,17 +37,21 @@ func (backend) DeleteObject(ctx context.Context, in *awss3.DeleteObjectInput) (*
 	})
 }
 
-// delete deletes an object. As in S3, it is no error if there is none.
+// delete deletes an object. As in S3, it is no error if there is none, unless it had to have an ETag.
 func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions vgw.ObjectDeletePreconditions) error {
+	var ifAbsent error
+	if conditions.IfMatch != nil {
+		ifAbsent = s3err.GetAPIError(s3err.ErrNoSuchKey)
+	}
 	if !isPath(key) {
-		return nil
+		return ifAbsent
 	}
 	var o *object
 	var err error
 	where, conditional := x.pathOf(bucketName, key), conditions != (vgw.ObjectDeletePreconditions{})
 	if isFolderKey(key) || conditional {
 		if o, err = x.find(bucket, key); o == nil {
-			return x.unlessStale(err)
+			return cmp.Or(x.unlessStale(err), ifAbsent)
 		}
 		if aws.ToString(conditions.IfMatch) == "*" {
 			conditions.IfMatch = nil
@@ -67,7 +72,7 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 		err = bucket.RemoveVersion(x.ctx, key, client.Version{})
 	}
 	if x.isAbsent(err) || errors.Is(err, wire.IsDirectory) {
-		return x.unlessStale(nil)
+		return cmp.Or(x.unlessStale(nil), ifAbsent)
 	}
 	if err == nil {
 		x.staleReads.Forget(x.user, where)

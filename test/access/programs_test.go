@@ -119,3 +119,29 @@ func TestX1085RclonesCleaningUpThroughAnotherGatewayLeavesTheOldFile(t *testing.
 	north.want(412, "PUT /f", "new", "User-Agent: rclone/v1", "If-None-Match: *")
 	south.want(412, "DELETE /f", "", "User-Agent: rclone/v1")
 }
+
+// A listing shows a link as what it leads to, so rclone finds the file to be there already, and only deletes the source.
+func TestX1425AMoveByRcloneOntoLinksToItsSourceLosesNoFile(t *testing.T) {
+	knownbug.Open(t, "X1425")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "rclone")
+	w := newWorld(t, time.Hour)
+	ada, grid := w.visit(t, gridtest.North, "ada"), w.ClientOf("ada", gridtest.North)
+	for _, dir := range []string{"/run6", "/run7", "/farm"} {
+		ada.want(201, "MKCOL "+dir, "")
+	}
+	succeed(t, grid.Symlink(t.Context(), "../run6/f", "/farm/f"))
+	succeed(t, grid.Symlink(t.Context(), "run7", "/latest"))
+	authority, _ := w.Config().WebCertificate("northgate-gateway")
+	for from, to := range map[string]string{"/run6": "/farm", "/run7": "/latest"} {
+		ada.want(201, "PUT "+from+"/f", "precious")
+		out, _ := exec.CommandContext(t.Context(), "rclone", "--config=/dev/null", "--retries=1", "--low-level-retries=1", "--ca-cert", authority,
+			"--webdav-url", ada.url, "--webdav-bearer-token", w.issuer.Token(nil), "move", ":webdav:"+from, ":webdav:"+to).CombinedOutput() // it may refuse
+		if _, err := grid.Stat(t.Context(), to+"/f"); err != nil {
+			if _, err := grid.Stat(t.Context(), from+"/f"); err != nil {
+				t.Errorf("after a move from %s to %s, the file is at neither: %s", from, to, out)
+			}
+		}
+	}
+}

@@ -8,7 +8,7 @@ The cut heals, the writer's retry reaches the new primary, and it gets 412, whic
 **Fix.** The outcome is reported as unknown if an attempt went unanswered, the epoch has changed since, and meanwhile the client's own reads had stopped waiting for a current server (`metaclient/doubt.go`).
 A refusal that only calls for another try, as for want of a copy, is still tried again, and the doubt is carried to the last answer.
 
-**Cost.** After an outage of over 4 s, a change that was in flight and is truly refused gives `EIO` or 504, and not `EEXIST`, `ENOENT` or 412. Not so if [the site is known to be dead](X1166-a-slow-failover-hides-a-true-refusal.md).
+**Cost.** After an outage of over 4 s, a change that was in flight and is truly refused gives `EIO` or 504, and not `EEXIST`, `ENOENT` or 412.
 
 **Left.** A writer that sees only a quick failover: [X860](X860-refused-here-and-seen-there.md).
 

@@ -2,7 +2,6 @@
 
 **Shows.** What is left of [X535](X535-a-refused-change-was-seen.md). A change reaches the lease holder's site just before that is cut off, and its record does not leave. The writer fails over within 4 s, and the retry is refused,
 as another has taken the name. Flagged reads at the cut-off site show the first attempt until the cut heals. Likewise for readers that can reach only an old primary.
-A slower failover can end so too, if the site [refused the writer's connections](X1166-a-slow-failover-hides-a-true-refusal.md): it died and later returns alone, or a firewall reset them.
 
 **Cause.** The writer cannot tell a site that is cut off from one that is dead, nor an attempt that was journalled from one that was refused or never arrived.
 

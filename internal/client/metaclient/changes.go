@@ -200,7 +200,7 @@ func (d *dispatcher) changeAnswered(c *Call, reply *wire.Reply, now time.Time) {
 		// A server refuses a credential before it looks for the outcome of an earlier attempt.
 		d.finish(c, reply, wire.Errorf(wire.Unknown, "a change in flight could not be sent again: %v", err))
 	default:
-		d.finish(c, reply, d.markIfShown(c, l, err, now))
+		d.finish(c, reply, d.markIfShown(c, l.availability.GetEpoch(), err, now))
 	}
 }
 

@@ -43,7 +43,6 @@ type conn struct {
 	err          error              // why it is down
 	out          *outbox            // of the present stream; nil between streams
 	availability *wire.Availability // nil until the present stream has brought one
-	brokeOff     bool               // its stream failed with no silence first, and it has not spoken since
 
 	heard         time.Time // when it last spoke
 	trusted       time.Time // when it was last taken to be live, which an idle client does on an old word
@@ -51,7 +50,6 @@ type conn struct {
 	declared      time.Time // when this stream last said that the client is at work
 	echoed        time.Time // when a ping last put off the deadline of the changes in flight
 	probationEnds time.Time // from when a word from it ends its probation; zero if it is on none
-	lacked        time.Time // when a flagged read may last have shown a record that this server lacks
 
 	stretch time.Duration // of its keep-alives, when it last spoke
 
@@ -102,12 +100,6 @@ func (l *conn) live() bool { return l.state == live }
 // silent is not the opposite of live: a server that is being dialled is neither.
 func (l *conn) silent() bool { return l.state == suspect || l.state == down }
 
-// stopped reports whether the server's process has ended, by its own machine's word. Refusals alone would
-// not do: a firewall that rejects packets gives those too, but the stream first falls silent.
-func (l *conn) stopped(now time.Time) bool {
-	return l.brokeOff && now.Sub(l.pulse.Refused()) < redialledAfter
-}
-
 // suspectDue returns when a server that has been asked will have been silent for too long. Its answer
 // may be behind a long message, so the time runs from the last part of that.
 func (l *conn) suspectDue() time.Time { return later(l.asked, l.pulse.Flowed()).Add(suspectAfter) }
@@ -131,7 +123,7 @@ func (l *conn) reach() (*conn, error) {
 
 // hear notes that the server has spoken, and what it said of its availability, if anything.
 func (l *conn) hear(availability *wire.Availability, now time.Time) {
-	l.state, l.err, l.heard, l.asked, l.brokeOff = connecting, nil, now, time.Time{}, false
+	l.state, l.err, l.heard, l.asked = connecting, nil, now, time.Time{}
 	l.availability = cmp.Or(availability, l.availability)
 	if l.availability != nil {
 		l.state = live
@@ -146,7 +138,6 @@ func (l *conn) dropStream(cause error) {
 	clear(l.late)
 	switch {
 	case cause != nil:
-		l.brokeOff = l.brokeOff || l.live()
 		l.state, l.asked = down, time.Time{}
 	case l.state != suspect:
 		l.state = connecting

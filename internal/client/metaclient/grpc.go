@@ -24,7 +24,6 @@ type pulse interface {
 	Flowed() time.Time
 	Crowded(least transport.Standing) time.Time
 	Accepted() bool
-	Refused() time.Time
 }
 
 type stream interface {

@@ -4,12 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -51,16 +49,7 @@ type scriptedServer struct {
 	declared     time.Time // when the client last said that it is at work
 	echo         time.Time // the stamp that it last sent back
 	stream       *scriptedStream
-	pulse        dialPulse
 }
-
-// A dialPulse tells only of the dials that a scripted server has refused.
-type dialPulse struct {
-	transport.Pulse
-	refused atomic.Int64
-}
-
-func (p *dialPulse) Refused() time.Time { return time.Unix(0, p.refused.Load()) }
 
 type scriptedStream struct {
 	server  *scriptedServer
@@ -104,7 +93,6 @@ func scripted(t *testing.T, o Options, test func(*testing.T, *grid, *Router)) {
 		for i, name := range []string{"north1", "north2", "south1", "south2"} {
 			g.servers[i] = &scriptedServer{grid: g, name: name, availability: &wire.Availability{Role: wire.Availability_FOLLOWER}}
 			conns = append(conns, newConn(name, i >= south1, g.servers[i]))
-			conns[i].pulse = &g.servers[i].pulse
 		}
 		g.servers[north1].availability = primary(1)
 		r := start(o, conns)
@@ -182,7 +170,6 @@ func (s *scriptedServer) open(ctx context.Context) (stream, error) {
 	s.grid.mu.Lock()
 	defer s.grid.mu.Unlock()
 	if s.dials++; s.down {
-		s.pulse.refused.Store(time.Now().UnixNano())
 		return nil, s.grid.downError
 	}
 	st := &scriptedStream{server: s, replies: make(chan *wire.Replies, 1024)}

@@ -49,7 +49,7 @@ func newServerSet(conns []*conn, now time.Time) serverSet {
 // noteOutages begins and ends outages, as the servers stand now.
 func (s *serverSet) noteOutages(now time.Time) {
 	if !s.current.since.IsZero() && s.settlesForStale(now) || !s.writable.since.IsZero() && now.Sub(later(s.writable.noticed, s.started)) > staleAfter {
-		s.noteFlagged(now)
+		s.flagged = now
 	}
 	if now.Sub(s.noted) > frozenAfter {
 		s.thawed = now
@@ -206,6 +206,15 @@ func checkpointsOf(a *wire.Availability) []uint64 {
 		return []uint64{a.Checkpoint} // all that release 0.1.0 tells
 	}
 	return a.Checkpoints
+}
+
+// frozenAfter is a gap that a client with a call in flight leaves only if it is not running.
+const frozenAfter = time.Second
+
+// mayHaveFlagged reports whether anyone may have settled for flagged reads while a call
+// was in flight. A client that was frozen for some of that time cannot tell.
+func (s *serverSet) mayHaveFlagged(started, now time.Time) bool {
+	return !s.flagged.Before(started) || s.thawed.Sub(started) > frozenAfter && now.Sub(started) > staleAfter
 }
 
 // settlesForStale reports, while no server is current, whether reads have done with waiting for one.

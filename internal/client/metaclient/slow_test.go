@@ -13,7 +13,6 @@ type scriptedPulse struct {
 	flowsUntil, turnsAwayUntil time.Time
 	standing                   transport.Standing // as it says when it does
 	accepted                   bool
-	refusesUntil               time.Time
 }
 
 func lastBeat(end time.Time) time.Time {
@@ -23,9 +22,8 @@ func lastBeat(end time.Time) time.Time {
 	return end
 }
 
-func (p scriptedPulse) Flowed() time.Time  { return lastBeat(p.flowsUntil) }
-func (p scriptedPulse) Accepted() bool     { return p.accepted }
-func (p scriptedPulse) Refused() time.Time { return lastBeat(p.refusesUntil) }
+func (p scriptedPulse) Flowed() time.Time { return lastBeat(p.flowsUntil) }
+func (p scriptedPulse) Accepted() bool    { return p.accepted }
 
 func (p scriptedPulse) Crowded(least transport.Standing) time.Time {
 	if p.standing < least {

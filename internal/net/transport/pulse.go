@@ -20,9 +20,9 @@ const flowBytes = 1 << 10
 //
 // The zero Pulse is ready for use, and a nil one records nothing.
 type Pulse struct {
-	flowed, keptWaiting, refused atomic.Pointer[time.Time]
-	crowded                      [Writable + 1]atomic.Pointer[time.Time]
-	accepted, jammed             atomic.Bool
+	flowed, keptWaiting atomic.Pointer[time.Time]
+	crowded             [Writable + 1]atomic.Pointer[time.Time]
+	accepted, jammed    atomic.Bool
 }
 
 // Feeling returns a dialer whose connections, which must all be to one peer, report to p.
@@ -41,10 +41,6 @@ func (p *Pulse) Crowded(least Standing) time.Time { return timeOf(&p.crowded[lea
 
 // KeptWaiting returns when a handshake last ran out of time.
 func (p *Pulse) KeptWaiting() time.Time { return timeOf(&p.keptWaiting) }
-
-// Refused returns when a connection last found nothing listening at the peer's address. Silence is not
-// a refusal, nor is a router's word that there is no route. But a firewall can feign one.
-func (p *Pulse) Refused() time.Time { return timeOf(&p.refused) }
 
 // Accepted reports whether the peer's kernel took the latest connection, if any was tried, and its handshake met nothing
 // worse than a long wait. That is no proof of life: a process that hangs looks the same.
@@ -87,12 +83,8 @@ func (p *Pulse) noteAccepted(accepted bool) {
 
 func (p *Pulse) noteDial(err error) {
 	p.noteAccepted(err == nil)
-	if p == nil || err == nil {
-		return
-	}
-	p.jammed.Store(timedOut(err))
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		p.refused.Store(new(time.Now()))
+	if p != nil && err != nil {
+		p.jammed.Store(timedOut(err))
 	}
 }
 
@@ -117,13 +109,10 @@ func (p *Pulse) noteHandshake(err error) {
 		p.noteCrowded(Running)
 	default:
 		p.accepted.Store(false)
-		if hungUp(err) {
-			p.refused.Store(new(time.Now()))
-		}
 	}
 }
 
-// hungUp reports whether a handshake was cut short without a word. That is how a proxy passes on a refusal.
+// hungUp reports whether a handshake was cut short without a word.
 func hungUp(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) }
 
 func timedOut(err error) bool {

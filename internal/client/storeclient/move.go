@@ -16,16 +16,22 @@ const recentListingWait = time.Second
 // lostCopyWait bounds the wait for a store to say whether it has a copy.
 const lostCopyWait = 5 * time.Second
 
-// IsDisplaced reports whether an upload lacks a copy that a save would need now, or has
-// one on a store that is being drained, or has been given up.
+// IsDisplaced reports whether an upload has fewer than two copies, none at a site in sync, or one on a store
+// that is being drained, or has been given up. A copy at a site that has left counts, as a saved file's
+// does: replacing it would double the room that the upload takes at the other, for what may be seconds.
 func (c *Client) IsDisplaced(ctx context.Context, have *wire.Upload) bool {
 	l := c.recentListing(ctx)
 	if l == nil {
 		return false
 	}
-	up := uploader{client: c, receipts: have.Receipts}
-	return len(up.missing(l, c.opts.Sites())) > 0 ||
-		slices.ContainsFunc(have.Receipts, func(r *wire.Receipt) bool { return isLeaving(l.stateOf(r)) })
+	var held wire.Sites
+	for _, r := range have.Receipts {
+		if isLeaving(l.stateOf(r)) {
+			return true
+		}
+		held |= wire.SiteSet(int(l.byID[r.Copy.Store].Site))
+	}
+	return len(have.Receipts) < 2 || c.opts.Sites()&wire.BothSites&^held != 0
 }
 
 // WithoutLost returns an upload without the copies that their stores say they no longer have, as on a new

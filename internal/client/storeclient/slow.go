@@ -100,7 +100,11 @@ func (p *peer) jammedLocked(heardOf bool, now time.Time) bool {
 	if !p.jammedFrom.After(p.answered) {
 		p.jammedFrom = now
 	}
-	return now.Sub(p.jammedFrom) < jamLasts
+	if now.Sub(p.jammedFrom) >= jamLasts {
+		return false
+	}
+	p.idle = 0 // no upload uses a failing peer, and one that took its place would start the wait again
+	return true
 }
 
 // crowded reports whether the store has lately said that too many are connecting to it.

@@ -1,0 +1,53 @@
+package storeclient
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A peer that was forgotten as idle would have a successor, whose wait would start again.
+func TestX1451AJammedPeerIsKeptUntilItsWaitIsOver(t *testing.T) {
+	relay, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer relay.Close()
+	go func() {
+		for conn, err := relay.Accept(); err == nil; conn, err = relay.Accept() {
+			conn.Close()
+		}
+	}()
+	c := New(Options{
+		Dialer: testgrid.New(t).Dialer(config.Admin),
+		Stores: func(context.Context) ([]*wire.StoreInfo, error) { return nil, nil },
+	})
+	defer c.Close()
+	p, err := c.newPeer(&wire.StoreInfo{Name: "store", Address: relay.Addr().String()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.close()
+	waited := func(now time.Time) bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.jammedLocked(true, now)
+	}
+	began := time.Now()
+	for p.idle = idleTicks - 1; !waited(began); time.Sleep(10 * time.Millisecond) {
+		if p.conns[0].Connect(); time.Since(began) > time.Minute {
+			t.Fatal("the jam was not noticed")
+		}
+	}
+	if p.idle != 0 {
+		t.Error("a peer that is waited for is about to be forgotten")
+	}
+	if waited(began.Add(jamLasts)) {
+		t.Error("the wait has no end")
+	}
+}

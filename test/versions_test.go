@@ -361,3 +361,26 @@ func TestX1125ADeletedFilesVersionIsRestoredWhileASiteIsDown(t *testing.T) {
 		t.Errorf("the file has %.20q", got)
 	}
 }
+
+func TestX1440WhatARestoreReplacesBecomesAnEarlierVersion(t *testing.T) {
+	t.Parallel()
+	g, c, edit, read := startHistoryGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("versions", "on", "/p")
+	for _, text := range []string{"one", "two"} {
+		edit("/p/f", text)
+		time.Sleep(2 * time.Millisecond) // a label tells milliseconds apart
+	}
+	g.Run("rm", "/p/f")
+	versions, err := c.EarlierVersions(t.Context(), "/p/f")
+	succeed(t, err)
+	edit("/p/f", "new work")
+	time.Sleep(2 * time.Millisecond)
+	succeed(t, c.RestoreEarlier(t.Context(), "/p/"+versions[len(versions)-1].Label))
+	versions, err = c.EarlierVersions(t.Context(), "/p/f")
+	succeed(t, err)
+	succeed(t, c.RestoreEarlier(t.Context(), "/p/"+versions[0].Label))
+	if got := read("/p/f"); got != "new work" {
+		t.Errorf("the latest of the earlier versions had %q", got)
+	}
+}

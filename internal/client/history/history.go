@@ -165,7 +165,11 @@ func (d *Directory) labelled() (all []Earlier) {
 	byLabel := func(a, b Earlier) int {
 		return cmp.Or(cmp.Compare(a.Name(), b.Name()), cmp.Compare(a.Until/milli, b.Until/milli))
 	}
-	slices.SortFunc(all, func(a, b Earlier) int { return cmp.Or(byLabel(a, b), cmp.Compare(a.From, b.From)) })
+	// A restore ends a version at the moment that it gives the file a name, so the name's time counts too.
+	hadName := func(e Earlier) int64 { return max(e.From, e.Entry.From) }
+	slices.SortFunc(all, func(a, b Earlier) int {
+		return cmp.Or(byLabel(a, b), cmp.Compare(hadName(a), hadName(b)), cmp.Compare(a.From, b.From))
+	})
 	return slices.CompactFunc(all, func(a, b Earlier) bool { return byLabel(a, b) == 0 })
 }
 

@@ -37,6 +37,7 @@ type PutOptions struct {
 // aborts it and changes nothing, unless the error is ErrUnknownOutcome.
 //
 // The path is followed again once r has ended, and the file goes where it leads then.
+// If a symbolic link has been made or changed so that it leads to another path, Put fails with ErrChanged.
 // The file is a new one, which takes the name as it would by a rename. So the caller
 // must be allowed to remove what has the name at that moment, and its other names and its
 // readers keep the old contents. The caller must also be allowed to write to the old
@@ -66,6 +67,8 @@ func (d *Dir) WriteFile(ctx context.Context, name string, data []byte, perm fs.F
 	return err
 }
 
+var errRedirected = wire.Errorf(wire.Changed, "a symbolic link on the way was made or changed during the upload, so nothing was saved")
+
 type copyBuffer [128 << 10]byte
 
 var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
@@ -87,6 +90,9 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	dir, last, err := d.fileEntry(ctx, name, !o.Exclusive)
 	if err != nil {
 		return nil, err
+	}
+	if dir.Path() != u.dir.Path() || string(last) != u.name {
+		return nil, errRedirected
 	}
 	u.aimAt(dir, last, create.CloneVT(), o.IfVersion)
 	return u.commit()

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"strconv"
@@ -84,6 +86,17 @@ func (x *exchange) refuseAlias(p string) error {
 	return err
 }
 
+// An aliasCheck is an empty reader that comes after an upload's contents. What was judged before them may be hours old.
+type aliasCheck struct{ x *exchange }
+
+func (a aliasCheck) Read([]byte) (int, error) {
+	old, err := a.x.look(a.x.grid.Stat, a.x.path)
+	if err == nil && old != nil {
+		err = a.x.refuseAlias(a.x.path)
+	}
+	return 0, cmp.Or(err, io.EOF)
+}
+
 func errAlias(actual string) error {
 	return refuse(http.StatusForbidden, fmt.Sprintf("nothing is removed or replaced through a symbolic link to a directory; if you mean %q, name that", actual))
 }
@@ -144,8 +157,10 @@ func (x *exchange) put() error {
 		o.ModTime = time.Unix(seconds, 0)
 		x.w.Header().Set("X-OC-Mtime", "accepted")
 	}
-	saved, err := x.grid.PutStat(x.ctx, x.path, verified(x.Body, claims), o)
-	if err != nil {
+	saved, err := x.grid.PutStat(x.ctx, x.path, io.MultiReader(verified(x.Body, claims), aliasCheck{x}), o)
+	if errors.Is(err, client.ErrChanged) && pin.version == (client.Version{}) { // no condition failed
+		return errOvertaken
+	} else if err != nil {
 		return creating(err, pin.absent)
 	}
 	x.staleReads.Forget(x.account.name, x.path)

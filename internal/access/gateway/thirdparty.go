@@ -98,7 +98,7 @@ func (x *exchange) pull() error {
 		}
 		claims = append(claims, theirs...)
 		o.Digests = toKeep(nil, claims)
-		return x.grid.Put(ctx, x.path, verified(t.counted(response.Body), claims), o)
+		return x.grid.Put(ctx, x.path, io.MultiReader(verified(t.counted(response.Body), claims), aliasCheck{x}), o)
 	})
 }
 

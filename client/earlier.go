@@ -169,7 +169,7 @@ func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name
 		}
 	}
 	restore := &wire.TrashChange_Restore{Ino: file.Ino, Version: version, Replaces: replaced.GetIno()}
-	_, err := d.client.changeTrash(ctx, &wire.TrashChange{Dir: d.ref, Name: []byte(name), Restore: restore})
+	_, err := d.client.changeTrash(ctx, wire.RestoreAs(d.ref, name, restore))
 	if errors.Is(err, wire.NotFound) { // which is all that an older server says
 		return fmt.Errorf("%w; if the grid or the mount is still of release 0.1.0, take the file out of the trash first", err)
 	}

@@ -20,7 +20,7 @@ func replacedFile(t *testing.T) (*client, *wire.TrashChange) {
 	c.ok(c.removeOf("p/f", false))
 	c.write("p/f", "another")
 	restore.Replaces = c.stat("p/f").Ino
-	return c, &wire.TrashChange{Dir: c.ref("p"), Name: []byte("f"), Restore: restore}
+	return c, wire.RestoreAs(c.ref("p"), "f", restore)
 }
 
 func TestX1125ARestoreHappensWhollyOrNotAtAll(t *testing.T) {
@@ -57,6 +57,8 @@ func TestX1125ATokenThatMayOnlyCreateReplacesNothingByARestore(t *testing.T) {
 func TestX1165AServerThatDoesNotKnowARestoreChangesNothing(t *testing.T) {
 	c, change := replacedFile(t)
 	c.ok(c.removeOf("p/f", false))
+	trash := c.trash("p")
 	change.Restore = nil // as release 0.1.0 reads it
 	c.refused(wire.NotFound, change)
+	equal(t, "the trash", c.trash("p"), trash)
 }

@@ -14,3 +14,8 @@ func (r *Request) PutsBack() (ino uint64, version int64, ok bool) {
 	version = change.GetRestore().GetVersion()
 	return change.Inode(), version, version != 0
 }
+
+// RestoreAs returns the change that carries out a restore. It leaves Ino zero, or an older server would do only a part of it.
+func RestoreAs(dir *Ref, name string, restore *TrashChange_Restore) *TrashChange {
+	return &TrashChange{Dir: dir, Name: []byte(name), Restore: restore}
+}

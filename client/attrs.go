@@ -106,9 +106,14 @@ const maxOvertaken = 32
 func (d *Dir) changeByName(ctx context.Context, op, name string, about func(*wire.Ref) *wire.Request) (err error) {
 	for range maxOvertaken {
 		if _, err = d.toChange().ask(ctx, op, name, about); !errors.Is(err, wire.Gone) || errors.Is(err, ErrUnknownOutcome) {
-			break
+			return err
 		}
 	}
+	if _, err := d.Stat(ctx, name); err != nil {
+		return err
+	}
+	err = wire.Errorf(wire.Changed, "nothing was changed, as the file keeps being replaced; try again") // it is not missing
+	d.describe(ctx, &err, op, name)
 	return err
 }
 

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -83,4 +85,15 @@ func TestX1304AChmodIsNotLostBesideAnOverwrite(t *testing.T) {
 	race(func() {})
 	succeed(t, held.Chmod(0o400))
 	succeed(t, os.Chmod(fmt.Sprint("/proc/self/fd/", held.Fd()), 0o440))
+}
+
+func TestX1443ARemovedFileCanBeChangedThroughAPathDescriptor(t *testing.T) {
+	knownbug.Open(t, "X1443")
+	path := gridtest.Start(t, "--stores=2", "--rtt=1ms").Mount(gridtest.North) + "/f"
+	succeed(t, os.WriteFile(path, nil, 0o644))
+	held, err := os.OpenFile(path, unix.O_PATH, 0)
+	succeed(t, err)
+	defer held.Close()
+	succeed(t, os.Remove(path))
+	succeed(t, os.Chmod(fmt.Sprint("/proc/self/fd/", held.Fd()), 0o600))
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -171,5 +172,44 @@ func TestX1363TheSizeOfAnOpenLogEndsWithAWholeLine(t *testing.T) {
 	succeed(t, err)
 	if !strings.HasSuffix(string(got), "mine\n") {
 		t.Errorf("as much as fstat says is %q", got)
+	}
+}
+
+func TestX1432TheSizeOfALogThatTwoMachinesKeepAppendingToEndsWithAWholeLine(t *testing.T) {
+	knownbug.Open(t, "X1432")
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--stores=2")
+	succeed(t, os.WriteFile(g.Mount(gridtest.North)+"/log", []byte("start\n"), 0o644))
+	end := time.Now().Add(20 * time.Second)
+	goesOn := func() bool {
+		time.Sleep(10 * time.Millisecond)
+		return !t.Failed() && time.Now().Before(end)
+	}
+	var all sync.WaitGroup
+	defer all.Wait()
+	for i, mount := range []string{g.Mount(gridtest.North), g.Mount(gridtest.South)} {
+		job, tail := openUntilTheEnd(t, mount+"/log", os.O_WRONLY|os.O_APPEND), openUntilTheEnd(t, mount+"/log", os.O_RDONLY)
+		all.Go(func() {
+			for n := 1; goesOn(); n++ {
+				_, err := fmt.Fprintln(job, n, strings.Repeat("y", n*(7+10*i)%90))
+				if n%40 == 0 {
+					err = errors.Join(err, job.Sync())
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+		all.Go(func() {
+			for last := []byte{0}; goesOn(); {
+				info, err := tail.Stat()
+				if err == nil {
+					_, err = tail.ReadAt(last, info.Size()-1)
+				}
+				if err != nil || last[0] != '\n' {
+					t.Errorf("as much as fstat says ends with %q, %v", last, err)
+				}
+			}
+		})
 	}
 }

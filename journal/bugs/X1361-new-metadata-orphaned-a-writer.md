@@ -5,4 +5,4 @@
 - **Cause.** The copy made a new inode, as a PUT does.
 - **Fix.** The record and the tags are set on the same file, on condition of its generation (`s3/metadata.go`). The record names that generation, so that a reader of an earlier one does not take it for its own.
 - **Test.** `TestX1361...` in `test/s3`.
-- **Cost.** The record, the tags and a private mode are separate steps, so a request that fails may have set some. A primary of release 0.1.0 refuses it (403). A multipart upload, even of the object's own parts, and a private copy of another user's file still ask for a new file, and get one as a PUT does ([X1430](X1430-a-self-copy-in-parts-orphans-a-writer.md), [X1431](X1431-a-private-self-copy-orphans-a-writer.md)).
+- **Cost.** A primary of release 0.1.0 refuses it (403). It brought [X1460](X1460-a-self-copy-changed-the-etag.md) and [X1461](X1461-a-refused-self-copy-was-partly-made.md), and left [X1430](X1430-a-self-copy-in-parts-orphans-a-writer.md) and [X1431](X1431-a-private-self-copy-orphans-a-writer.md).

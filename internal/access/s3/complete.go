@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (x *exchange) completed(in *awss3.CompleteMultipartUploadInput, otherwise e
 	if _, ended := otherwise.(s3err.NoSuchUploadError); err != nil && ended {
 		return record{}, err // it cannot be told how the upload ended
 	}
-	if etag, _ := vgw.ComputeMultipartETagFromPartETags(in.MultipartUpload.Parts); o == nil || uploadID(o.Upload) != *in.UploadId || o.ETag != etag {
+	if etag, _ := vgw.ComputeMultipartETagFromPartETags(in.MultipartUpload.Parts); o == nil || uploadID(o.Upload) != *in.UploadId || cmp.Or(o.PartsETag, o.ETag) != etag {
 		return record{}, otherwise
 	}
 	if x.isStale() && errors.Is(otherwise, client.ErrUnknownOutcome) {
@@ -89,6 +90,15 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 	if r.Checksum, err = joinChecksums(u.Checksum, parts, in); err != nil {
 		return record{}, err
 	}
+	if o, err := x.wholeSource(t, parts); err != nil {
+		return record{}, err
+	} else if o != nil {
+		r.PartsETag = r.ETag
+		if _, r, err = x.setMetadata(t, o, r, u.Tags); err != nil {
+			return record{}, err
+		}
+		return r, u.Abort(x.ctx) // if that fails, completed finds the record
+	}
 	join := client.JoinOptions{Of: version, IfVersion: t.ifVersion}
 	for _, p := range parts {
 		join.Ranges = append(join.Ranges, client.Range{Offset: p.offset, Length: p.Size})
@@ -98,6 +108,31 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 		return u.Join(x.ctx, dir, name, join)
 	})
 	return r, err
+}
+
+// wholeSource returns the object at the target if the parts are copies of all of it, in order, so
+// that only its metadata is to change. Otherwise it returns nil. versionToReplace must have passed them.
+func (x *exchange) wholeSource(t target, parts []part) (*object, error) {
+	var size int64
+	for _, p := range parts {
+		if p.Of == [2]uint64{} || p.From != size {
+			return nil, nil
+		}
+		size += p.Size
+	}
+	if len(parts) == 0 {
+		return nil, nil
+	}
+	switch o, err := x.find(t.bucket, t.key); {
+	case err != nil:
+		return nil, err
+	case o == nil || o.info.Version() != t.ifVersion:
+		return nil, client.ErrChanged
+	case o.size() != size:
+		return nil, nil
+	default:
+		return o, nil
+	}
 }
 
 // checkReplaceable refuses to replace what a PUT would not: a symbolic link, or a file that the user may not write.

@@ -56,6 +56,7 @@ type exchange struct {
 
 	privileged bool // its user is the superuser
 	presigned  bool // so its sender may be anyone
+	partlyMade bool // a step of its change has been made, so it can no longer be refused
 
 	cleanUps []func() // run last first
 
@@ -340,6 +341,8 @@ func answer[T any](ctx context.Context, do func(*exchange) (T, error)) (result T
 		err = wire.Errorf(wire.StaleRefused, "the answer may be older than the last change")
 	case err == nil:
 		return done, nil
+	case x.partlyMade:
+		err = wire.Errorf(wire.Unknown, "some of the change has been made, but perhaps not all: %v", err)
 	case stale && !x.reads() && !errors.Is(err, client.ErrUnknownOutcome):
 		err = errCutOff
 	}

@@ -131,6 +131,9 @@ func (backend) UploadPartCopy(ctx context.Context, in *awss3.UploadPartCopyInput
 			if err != nil {
 				return err
 			}
+			if p.Of != [2]uint64{} {
+				p.From = offset
+			}
 			contents, err := newBody(source.section(offset, length), length, checksum{Algorithm: u.Checksum.Algorithm})
 			if err != nil {
 				return err

@@ -39,6 +39,8 @@ type record struct {
 	ETag     string   `json:"etag,omitempty"`
 	Checksum checksum `json:"checksum,omitzero"`
 	Upload   uint64   `json:"upload,omitempty"` // the multipart upload that it came from
+	// PartsETag is the ETag that the upload's parts make, if the object has kept the one that it had.
+	PartsETag string `json:"parts,omitempty"`
 	// Generation is the one that it describes, if it was set after the file was made.
 	Generation uint64 `json:"generation,omitempty"`
 	headers

@@ -26,6 +26,8 @@ type part struct {
 	Checksum checksum `json:"checksum,omitzero"`
 	// Of has the inode and generation of the object that the upload is to replace, if this is a copy from that.
 	Of [2]uint64 `json:"of,omitzero"`
+	// From is where in that object it begins.
+	From int64 `json:"at,omitempty"`
 	// Private is set if this is a copy from another object, which is private.
 	Private bool `json:"private,omitempty"`
 

@@ -258,7 +258,10 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 	save := x.put
 	if ontoItself { // it only changes the metadata, so it must not bring back contents that have been replaced
 		save = func(t target, contents *body, h headers, tags map[string]string) (*client.Info, record, error) {
-			return x.setMetadata(t, source.object, contents, h, tags)
+			if _, err := io.Copy(io.Discard, contents); err != nil {
+				return nil, record{}, err
+			}
+			return x.setMetadata(t, source.object, record{Checksum: contents.checksum(), headers: h}, tags)
 		}
 		if t.ifVersion != (client.Version{}) && t.ifVersion != source.info.Version() {
 			return nil, errSourceChanged

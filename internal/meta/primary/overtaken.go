@@ -47,6 +47,7 @@ type turn struct {
 	targets []namespace.Target
 	// The echo that it needs, or zero if it is itself held off; and until when it holds others off.
 	needs, until time.Duration
+	hadTime      bool // it was given holdOffFor, so its end shows that the client is silent
 }
 
 // keyOf is the same whether a target is changed or passed.
@@ -74,10 +75,11 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 		}
 		if needs > echo {
 			j.holdsUntil = now
-			if !o.isSilent(now, j.from) {
+			holds := !o.isSilent(now, j.from)
+			if holds {
 				j.holdsUntil += holdOffFor
 			}
-			o.enqueue(now, &turn{job: j, targets: targets, needs: needs, until: j.holdsUntil})
+			o.enqueue(now, &turn{job: j, targets: targets, needs: needs, until: j.holdsUntil, hadTime: holds})
 			j.from.askForEcho(o.echoed)
 			return false
 		}
@@ -96,7 +98,7 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 // isSilent reports whether a client has had its time to send an echo, and has not.
 func (o *overtaken) isSilent(now time.Duration, c *Client) bool {
 	return slices.ContainsFunc(o.waiting, func(w *turn) bool {
-		return w.job.from == c && w.needs > c.lastEcho() && now >= w.until
+		return w.job.from == c && w.hadTime && w.needs > c.lastEcho() && now >= w.until
 	})
 }
 

@@ -126,3 +126,16 @@ func TestX1403ASilentClientsNextChangeHoldsNobodyOffAgain(t *testing.T) {
 		t.Error("once it has answered, it holds nobody off, and could starve")
 	}
 }
+
+func TestX1453ChangesThatHeldNobodyOffDoNotKeepTheirClientSilent(t *testing.T) {
+	o, now, far, near := overtake(t)
+	now += holdOffFor
+	stamp := now - time.Millisecond
+	if o.next(now) != near || !o.admit(now, near, oneFile) || o.admit(now, &job{from: far.from}, oneFile) {
+		t.Fatal("just the live client's change should go on")
+	}
+	far.from.NoteAwaited(int64(stamp), nil) // enough for its first change alone
+	if o.next(now) != far || o.admit(now, far, oneFile) || o.admit(now, near, oneFile) {
+		t.Error("once it has answered, it holds nobody off, and could starve")
+	}
+}

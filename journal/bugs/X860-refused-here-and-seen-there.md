@@ -3,6 +3,8 @@
 **Shows.** What is left of [X535](X535-a-refused-change-was-seen.md). A change reaches the lease holder's site just before that is cut off, and its record does not leave. The writer fails over within 4 s, and the retry is refused,
 as another has taken the name. Flagged reads at the cut-off site show the first attempt until the cut heals. Likewise for readers that can reach only an old primary.
 
+The 4 s are the writer's own time without a primary, which can begin over a second after the cut. The audit has met it with cuts of about 5 s.
+
 **Cause.** The writer cannot tell a site that is cut off from one that is dead, nor an attempt that was journalled from one that was refused or never arrived.
 
 **Tried.** Reporting an unknown outcome for every refused retry whose epoch has changed, if a site has been dropped. The test then passed. But true refusals became `EIO` whenever a site died, for which a pause and no error is promised:

@@ -6,5 +6,5 @@
 - **Cause:** answers of equal generations were merged, whoever gave them. X1324 covered only a shared vnode with a flagged base and a current server.
 - **Fix:** `base.isRival`. If either answer is flagged, they are merged only if size, mtime and ctime agree; with different sizes, never. Otherwise the later replaces the base whole, or a private reader keeps its own.
   Four more comparisons with a flagged base's number are gone: in `catchUp` and `AwaitSave` (might this include my unanswered save?), `takeMapLease` and `MayBeSetID`. Those were found by reading, and have no test.
-- **Cost:** in a cut, a `chmod` or `touch` that only one of two answers knows of costs the file's cached pages at the next open, and `stat` may not show it until then.
+- **Cost:** in a cut, a `chmod` or `touch` that only one of two answers knows of costs the file's cached pages (see [X1452](X1452-a-second-cut-hid-a-chmod.md)).
 - **Test:** `TestX1380...` in `files`.

@@ -269,6 +269,7 @@ func (c *call) catchUpToShow(n *node, shown *wire.Attr, kernelAsks bool) error {
 	if f == nil {
 		return nil
 	}
+	c.fs.engine.Overlay(shown) // which may show that the vnode is outdated
 	if f.MayBeGivenUp() {
 		if err := f.Refresh(c); err != nil {
 			return err

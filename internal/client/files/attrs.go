@@ -40,6 +40,9 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	if v.base.attr == nil || a.Unsaved && a.Generation > v.base.generation() {
 		return a
 	}
+	if b := &v.base; b.unsure && !a.Unsaved && b.isRival(a, false) && a.Ctime > b.attr.Ctime {
+		b.outdated, unchecked = true, true
+	}
 	if unchecked && v.base.unsure && !a.Unsaved { // the next read replaces the base
 		return v.show(a)
 	}

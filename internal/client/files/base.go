@@ -23,6 +23,8 @@ type base struct {
 	pages   []page                 // in order of from
 	moved   map[blobKey]*wire.Blob // newer copies of blobs, learned from later generations
 
+	outdated bool // it is unsure, and attributes of a later change have been seen under its number
+
 	counted, few bool // see countExtents
 }
 

@@ -26,11 +26,12 @@ func (h *Handle) MayBeGivenUp() bool {
 
 // hasUncheckedBase reports whether a shared vnode's base came from a stale server, and a current one could now
 // say whether it was committed. Until then its generation cannot be compared with that server's.
+// So too if a stale one has shown that it is outdated.
 func (v *vnode) hasUncheckedBase() bool {
 	v.mu.Lock()
-	unsure := v.base.unsure && !v.private
+	unsure, outdated := v.base.unsure && !v.private, v.base.outdated
 	v.mu.Unlock()
-	return unsure && v.engine.router.Current()
+	return unsure && (outdated || v.engine.router.Current())
 }
 
 // noteSaved is for work that has been committed, perhaps unasked or at a child's close. The caller holds the vnode's lock.

@@ -162,6 +162,7 @@ func (h *Handle) Refresh(ctx context.Context) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.base.outdated = false
 	if v.newest == newest {
 		v.newest = 0 // even if a stale server could not show it: do not ask at every read
 	}

@@ -110,7 +110,7 @@ func (v *vnode) adopt(s openReply) {
 	// promoted a stale site, or the base was never committed. Then it is from a history
 	// that was given up.
 	doubted := generation < b.generation() || generation == b.generation() && b.unsure && !v.private
-	rival := b.isRival(s.attr, s.stale) // it replaces the base or is ignored: the two must not be mixed
+	rival := v.isRival(s.attr, s.stale) // it replaces the base or is ignored: the two must not be mixed
 	rewound := s.asked.After(b.adopted) && (rival || doubted && !s.stale)
 	if rewound {
 		v.moves++
@@ -137,12 +137,20 @@ func (v *vnode) adopt(s openReply) {
 	}
 }
 
+// isRival is base.isRival, and also holds if an operator has chosen a history since the base was known to be
+// current: the one that was given up may have had the same numbers. The epoch tells, since not all attributes have
+// an era. A file that has never been saved is empty in both.
+func (v *vnode) isRival(a *wire.Attr, stale bool) bool {
+	same := a.GetGeneration() == v.base.generation() && a.GetGeneration() > 0
+	return v.base.isRival(a, stale) || same && !stale && v.engine.leaptSince(v.epoch)
+}
+
 // adoptAttr takes attributes that came without a layout.
 func (v *vnode) adoptAttr(a *wire.Attr) {
 	switch {
 	case a.Generation > v.base.generation():
 		v.newest = max(v.newest, a.Generation)
-	case a.Generation == v.base.generation() && !v.base.isRival(a, false): // ctime is no guide: clocks may step
+	case a.Generation == v.base.generation() && !v.isRival(a, false): // ctime is no guide: clocks may step
 		v.base.attr = a
 	}
 }
@@ -227,7 +235,7 @@ func (h *Handle) relocate(ctx context.Context, from int64) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if s.attr.GetGeneration() == v.base.generation() && !v.base.isRival(s.attr, s.stale) {
+	if s.attr.GetGeneration() == v.base.generation() && !v.isRival(s.attr, s.stale) {
 		v.adopt(s)
 		return nil
 	}

@@ -448,7 +448,7 @@ func (r *restoration) leaveSuperseded(ctx context.Context, dir *Dir, name string
 	if _, err := dir.toChange().walk(ctx, name, false); !absent(err) {
 		return cmp.Or(err, error(wire.Exists))
 	}
-	r.left.Add(1)
+	r.left.Add(1 + r.countBelow(t.Inode))
 	r.incomplete.Store(new(wire.Errorf(wire.NotFound, "%s was last a hard link, whose file is to be found under its other name; "+
 		"an older one stays in the trash, and can be restored by its inode, %d", t.Path, t.Inode)))
 	return nil

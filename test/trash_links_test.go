@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -47,5 +48,54 @@ func TestX1411RestoreGivesAHardLinksNameNoOlderFile(t *testing.T) {
 		must(c.Remove(ctx, dir+"/config")) // now it is the last
 		_, err = c.Restore(ctx, dir, client.RestoreOptions{})
 		must(err)
+	}
+}
+
+// removeAsLink gives a name to a file that has another, and removes it.
+func removeAsLink(t *testing.T, c *client.Client, name string) {
+	t.Helper()
+	succeed(t, c.Put(t.Context(), name, strings.NewReader("new"), client.PutOptions{}))
+	succeed(t, c.Link(t.Context(), name, name+".link"))
+	succeed(t, c.Remove(t.Context(), name))
+}
+
+func TestX1481RestoreGivesAHardLinksNameNoOlderDirectory(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=0", "--rtt=2ms")
+	c, ctx := g.Client(gridtest.North), t.Context()
+	for _, keep := range []string{"trash", "versions"} {
+		name := "/" + keep + "/config"
+		succeed(t, c.MkdirAll(ctx, name, 0o755))
+		g.Run(keep, "on", "/"+keep)
+		succeed(t, c.Put(ctx, name+"/a", strings.NewReader("old"), client.PutOptions{}))
+		old, err := c.Stat(ctx, name)
+		succeed(t, err)
+		g.Run("rm", "-r", name)
+		removeAsLink(t, c, name)
+		for _, from := range []string{name, "/" + keep} {
+			if done, err := c.Restore(ctx, from, client.RestoreOptions{}); err == nil || done != (client.Restored{Left: 2}) {
+				t.Fatalf("restoring %s: %+v, %v", from, done, err)
+			}
+		}
+		_, err = c.Restore(ctx, name, client.RestoreOptions{Inode: old.Inode()})
+		succeed(t, err)
+		_, err = c.Stat(ctx, name+"/a")
+		succeed(t, err)
+	}
+}
+
+func TestX1482RestoreGivesAHardLinksNameNoFileOfAnEarlierDirectory(t *testing.T) {
+	knownbug.Open(t, "X1482")
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=0", "--rtt=2ms")
+	c, ctx := g.Client(gridtest.North), t.Context()
+	g.Run("mkdir", "-p", "/p/run")
+	g.Run("trash", "on", "/p")
+	succeed(t, c.Put(ctx, "/p/run/config", strings.NewReader("old"), client.PutOptions{}))
+	g.Run("rm", "-r", "/p/run")
+	g.Run("mkdir", "/p/run")
+	removeAsLink(t, c, "/p/run/config")
+	if done, err := c.Restore(ctx, "/p/run/config", client.RestoreOptions{}); err == nil {
+		t.Errorf("the older file was restored in silence: %+v", done)
 	}
 }

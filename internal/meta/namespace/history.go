@@ -234,9 +234,6 @@ func (c *call) hasFormerEntries(p place) (has bool) {
 // superseded reports whether the next file to be removed under a trashed one's name was a hard link. That
 // is not in the trash under the name, so the older would pass for the last. It says how many entries it read.
 func (c *call) superseded(n *inode) (is bool, read int) {
-	if n.isDir() {
-		return false, 0
-	}
 	prefix, named := formerPrefix(n.parent, n.name), cmp.Or(n.stamps.named, n.ctime)
 	c.r.Scan(appendTime(bytes.Clone(prefix), named), kv.PrefixEnd(prefix), func(key, value []byte) bool {
 		read++

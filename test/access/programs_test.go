@@ -122,7 +122,6 @@ func TestX1085RclonesCleaningUpThroughAnotherGatewayLeavesTheOldFile(t *testing.
 
 // A listing shows a link as what it leads to, so rclone finds the file to be there already, and only deletes the source.
 func TestX1425AMoveByRcloneOntoLinksToItsSourceLosesNoFile(t *testing.T) {
-	knownbug.Open(t, "X1425")
 	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "rclone")

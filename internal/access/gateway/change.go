@@ -204,7 +204,7 @@ func (x *exchange) source(stat statFunc) (*client.Info, client.Version, error) {
 func (x *exchange) remove() error {
 	info, version, err := x.source(x.grid.Lstat)
 	if err == nil {
-		err = x.refuseAlias(x.path)
+		err = x.refuseFalseSpare(info)
 	}
 	switch {
 	case err != nil:

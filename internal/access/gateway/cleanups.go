@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 )
@@ -32,7 +31,7 @@ var cleanUpSeed = maphash.MakeSeed()
 
 // guard runs a request, unless it is such a DELETE.
 func (c *cleanUps) guard(x *exchange, run func() error) error {
-	if x.Method != http.MethodPut && x.Method != http.MethodDelete || !strings.HasPrefix(x.UserAgent(), "rclone/") {
+	if x.Method != http.MethodPut && x.Method != http.MethodDelete || !x.fromRclone() {
 		return run()
 	}
 	machine, _, _ := net.SplitHostPort(x.RemoteAddr)

@@ -119,6 +119,7 @@ type server struct {
 
 	staleReads stalereads.Log
 	cleanUps   cleanUps
+	aliases    aliases
 }
 
 func (s *server) serve(ctx context.Context, web *http.Server, listener net.Listener) error {

@@ -186,6 +186,7 @@ func (x *exchange) list(withEntries bool, use func(*listing) error) error {
 		return err
 	}
 	x.noteShown(self)
+	x.noteAlias(self, x.path, false)
 	return use(l)
 }
 
@@ -211,6 +212,9 @@ func (x *exchange) gather(l *listing) error {
 			return err
 		} else if shown != nil {
 			l.entries = append(l.entries, entry{info.Name(), shown})
+			if info.Type() == fs.ModeSymlink && !shown.IsDir() { // a directory is noted when it is listed
+				x.noteAlias(shown, path.Join(x.path, info.Name()), true)
+			}
 		}
 	}
 	return nil

@@ -195,7 +195,8 @@ func (c *call) keepEntry(p place, why ending) error {
 	case why == removed && n.links == 1: // it goes to the trash, and this is how it is found
 	case why == superseding && project.VersionsSince == 0:
 		// No removal is refused for this, so links that come and go must not fill the quota.
-		if (quota.Charge{UID: n.uid, GID: n.gid, Project: p.dir.project}).HasSpareRecords(c.r.Get) != nil {
+		// Only the first after a file that went to the trash is needed.
+		if (quota.Charge{UID: n.uid, GID: n.gid, Project: p.dir.project}).HasSpareRecords(c.r.Get) != nil && c.lastEnding(p) != removed {
 			return nil
 		}
 	case project.VersionsSince == 0:
@@ -229,6 +230,18 @@ func (c *call) hasFormerEntries(p place) (has bool) {
 		})
 	}
 	return has
+}
+
+// lastEnding returns how a name was last removed, or moved if it never was.
+func (c *call) lastEnding(p place) (why ending) {
+	prefix := formerPrefix(p.dir.ino, p.name)
+	c.r.Scan(prefix, kv.PrefixEnd(prefix), func(key, value []byte) bool {
+		if e, err := decodeFormer(key, value); err == nil && e.why != moved {
+			why = e.why
+		}
+		return true
+	})
+	return why
 }
 
 // superseded reports whether the next file to be removed under a trashed one's name was a hard link. That

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -306,4 +307,31 @@ func TestX918TheTrashOfAVeryDeepDirectoryCanBeListed(t *testing.T) {
 	c.ok(create)
 	c.ok(&wire.Remove{Dir: dir, Name: create.Name})
 	equal(t, "the files on the first page", len(c.ok(&wire.TrashQuery{Dir: dir}).Trash.Files), 1)
+}
+
+func TestX1471ALinksRemovalIsRecordedThoughTheHistoryIsHalfFull(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 10)
+	g.keepTrash("p", time.Hour)
+	project := quota.Charge{Project: c.stat("p").Ino, Usage: quota.Usage{Records: 40_000}}
+	move := func(from, to quota.Charge) {
+		g.update(func(tx kv.Txn) error {
+			return quota.Transact(tx, func(tx *quota.Txn) error { tx.Move(from, to); return nil })
+		})
+	}
+	move(quota.Charge{}, project)
+	c.write("p/config", "old")
+	c.write("p/new", "new")
+	c.ok(c.removeOf("p/config", false))
+	for range 5 {
+		g.env.Now += int64(time.Second)
+		c.ok(c.linkOf("p/new", "p/config"))
+		c.ok(c.removeOf("p/config", false))
+	}
+	move(project, quota.Charge{})
+	equal(t, "the old file's being superseded", c.ok(&wire.TrashQuery{Dir: c.ref("p")}).Trash.Files[0].Superseded, true)
+	account, err := quota.Load(g.keys.Get, quota.Project(project.Project))
+	g.must(err)
+	equal(t, "the records", account.Records, 2)
 }

@@ -61,7 +61,28 @@ func (d *Dir) listTrash(ctx context.Context, name string, visit func(Trashed) bo
 	if err != nil {
 		return err
 	}
-	return above.eachTrashedAt(ctx, whole, visit)
+	found := false
+	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool { found = true; return visit(t) })
+	if err != nil || found {
+		return err
+	}
+	return above.refuseBrokenLink(ctx, whole)
+}
+
+// refuseBrokenLink fails if a path, of which d is the last directory, goes on past a symbolic link.
+// The trash knows what was there by the target's path, so to have found nothing proves nothing.
+func (d *Dir) refuseBrokenLink(ctx context.Context, whole string) error {
+	next, _, goesOn := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(whole, d.Path()), "/"), "/")
+	if !goesOn {
+		return nil
+	}
+	switch at, err := d.walk(ctx, next, false); {
+	case err != nil && !absent(err):
+		return err
+	case err == nil && at.kind == syscall.S_IFLNK:
+		return wire.Errorf(wire.NotFound, "%s is a symbolic link that leads to no directory; name its target instead", at.Path())
+	}
+	return nil
 }
 
 // beyondLink returns the path of the directory that "LINK/" names, and any other path as it is.

@@ -92,3 +92,21 @@ func TestX1341ALinkOnAMountLeadsWhereItDoesForTheKernel(t *testing.T) {
 		t.Errorf("after its rollback, the link leads to %q (%v)", target, err)
 	}
 }
+
+func TestX1472TheTrashPastABrokenLinkIsNotSaidToBeEmpty(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c, edit, _ := startHistoryGrid(t)
+	g.Run("mkdir", "-p", "/p/runs/7")
+	g.Run("trash", "on", "/p")
+	succeed(t, c.Symlink(t.Context(), "runs/7", "/p/latest"))
+	edit("/p/runs/7/f", "precious")
+	g.Run("rm", "-r", "/p/runs/7")
+	wantRefusal(t, g, "symbolic link", "trash", "list", "/p/latest/f")
+	wantRefusal(t, g, "symbolic link", "trash", "empty", "/p/latest/f")
+	g.Run("trash", "list", "/p/latest")
+	g.Run("trash", "list", "/p/never/was")
+	if listed := g.Run("trash", "list", "/p/runs/7/f"); !strings.Contains(listed, "/p/runs/7/f") {
+		t.Errorf("the trash has:\n%s", listed)
+	}
+}

@@ -5,5 +5,5 @@
 - **Cause:** the path was tidied first, which dropped the slash that makes a link be followed.
 - **Fix:** `beyondLink` in the client; `versions list` looks the path up as it was written.
 - **Cost:** a look-up more for a path that ends in a slash. `trash empty LINK/` now empties the directory's trash, as `trash list LINK/` shows it.
-  A path of the grid's that goes on past a link whose target is gone is still taken by its spelling.
+  A path of the grid's that goes on past a link whose target is gone is still taken by its spelling; see [X1472](X1472-the-trash-past-a-broken-link.md).
 - **Test:** `TestX1340...` in `test`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files"
@@ -43,8 +44,8 @@ func nanoseconds(t time.Time) *int64 {
 }
 
 func (d *Dir) setAttr(ctx context.Context, op, name string, change *wire.AttrChange) error {
-	return d.changeByName(ctx, op, name, func(file *wire.Ref) *wire.Request {
-		return &wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: file, Change: change, ByName: true}}}
+	return d.changeByName(ctx, op, name, func(file *wire.Ref, last *wire.LastName) *wire.Request {
+		return &wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: file, Change: change, ByName: true, LastName: last}}}
 	})
 }
 
@@ -93,8 +94,8 @@ func (d *Dir) RemoveXattr(ctx context.Context, name, attribute string) error {
 }
 
 func (d *Dir) setXattr(ctx context.Context, op, name string, set *wire.SetXattr) error {
-	return d.changeByName(ctx, op, name, func(file *wire.Ref) *wire.Request {
-		set := &wire.SetXattr{File: file, Name: set.Name, Value: set.Value, Remove: set.Remove, ByName: true}
+	return d.changeByName(ctx, op, name, func(file *wire.Ref, last *wire.LastName) *wire.Request {
+		set := &wire.SetXattr{File: file, Name: set.Name, Value: set.Value, Remove: set.Remove, ByName: true, LastName: last}
 		return &wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}}
 	})
 }
@@ -103,9 +104,9 @@ func (d *Dir) setXattr(ctx context.Context, op, name string, set *wire.SetXattr)
 const maxOvertaken = 32
 
 // changeByName is ask for a change. It begins again if the file has lost its name before the change is made.
-func (d *Dir) changeByName(ctx context.Context, op, name string, about func(*wire.Ref) *wire.Request) (err error) {
+func (d *Dir) changeByName(ctx context.Context, op, name string, about func(*wire.Ref, *wire.LastName) *wire.Request) (err error) {
 	for range maxOvertaken {
-		if _, err = d.toChange().ask(ctx, op, name, about); !errors.Is(err, wire.Gone) || errors.Is(err, ErrUnknownOutcome) {
+		if err = d.toChange().changeOnce(ctx, op, name, about); !errors.Is(err, wire.Gone) || errors.Is(err, ErrUnknownOutcome) {
 			return err
 		}
 	}
@@ -114,6 +115,30 @@ func (d *Dir) changeByName(ctx context.Context, op, name string, about func(*wir
 	}
 	err = wire.Errorf(wire.Changed, "nothing was changed, as the file keeps being replaced; try again") // it is not missing
 	d.describe(ctx, &err, op, name)
+	return err
+}
+
+func (d *Dir) changeOnce(ctx context.Context, op, name string, about func(*wire.Ref, *wire.LastName) *wire.Request) (err error) {
+	defer d.describe(ctx, &err, op, name)
+	at, err := d.walk(ctx, name, true)
+	if err != nil {
+		return err
+	}
+	var last *wire.LastName
+	if at.kind == syscall.S_IFREG { // it may outlive this name under another
+		dir, entry, err := d.fileEntry(ctx, name, true)
+		if err != nil {
+			return err
+		}
+		// The file is found again, so that it is as recent as the name.
+		if at, err = dir.walk(ctx, string(entry), false); err != nil {
+			return err
+		} else if at.kind == syscall.S_IFLNK {
+			return wire.Gone
+		}
+		last = &wire.LastName{Dir: dir.ref.Ino, Name: entry}
+	}
+	_, err = at.do(ctx, about(at.ref, last))
 	return err
 }
 

@@ -22,7 +22,7 @@ func TestX1442AChangeThatIsAlwaysOvertakenDoesNotCallTheFileMissing(t *testing.T
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = client.ChangeByName(root, ctx, "setxattr", "f", func(file *wire.Ref) *wire.Request {
+	err = client.ChangeByName(root, ctx, "setxattr", "f", func(file *wire.Ref, _ *wire.LastName) *wire.Request {
 		overwrite()
 		return &wire.Request{Op: &wire.Request_SetXattr{SetXattr: &wire.SetXattr{File: file, Name: []byte("user.a"), ByName: true}}}
 	})

@@ -58,7 +58,7 @@ func (c *call) readLink(op *wire.ReadLink) error {
 }
 
 func (c *call) setAttr(op *wire.SetAttr) (result, error) {
-	n, err := c.loadToChange(op.GetFile(), op.GetByName())
+	n, err := c.loadToChange(op.GetFile(), op.GetByName(), op.GetLastName())
 	if err != nil {
 		return result{}, err
 	}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -52,12 +53,20 @@ var errNameless = wire.Errorf(wire.Gone, "the file has just been replaced or rem
 
 // loadToChange loads a file whose attributes are to be changed. A change that came by a name is too late
 // once that has gone, as a file that has overwritten this one has already taken its attributes.
-func (c *call) loadToChange(ref *wire.Ref, byName bool) (*inode, error) {
+func (c *call) loadToChange(ref *wire.Ref, byName bool, last *wire.LastName) (*inode, error) {
 	n, err := c.load(ref)
-	if err == nil && byName && n.kind() == typeFile && n.links == 0 {
+	if err == nil && byName && n.kind() == typeFile && (n.links == 0 || last != nil && !c.hasName(n, last)) {
 		return nil, errNameless
 	}
 	return n, err
+}
+
+func (c *call) hasName(n *inode, e *wire.LastName) bool {
+	if n.parent == e.Dir && bytes.Equal(n.name, e.Name) {
+		return true
+	}
+	_, isAlias := c.r.Get(aliasKey(n.ino, e.Dir, e.Name))
+	return isAlias
 }
 
 // inheritAccess gives n what old would be left with if the caller wrote to it.

@@ -202,7 +202,7 @@ func (c *call) listXattr(op *wire.ListXattr) error {
 }
 
 func (c *call) setXattr(op *wire.SetXattr) error {
-	n, err := c.loadToChange(op.GetFile(), op.GetByName())
+	n, err := c.loadToChange(op.GetFile(), op.GetByName(), op.GetLastName())
 	switch {
 	case err != nil:
 	case len(op.Value) > MaxXattrValue:

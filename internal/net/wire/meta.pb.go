@@ -179,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39, 0}
+	return file_meta_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Lock_Kind int32
@@ -228,7 +228,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40, 0}
+	return file_meta_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with an Availability.
@@ -3778,6 +3778,59 @@ func (x *AttrChange) GetMtimeNow() bool {
 	return false
 }
 
+// LastName is the entry in which a path ended.
+type LastName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastName) Reset() {
+	*x = LastName{}
+	mi := &file_meta_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastName) ProtoMessage() {}
+
+func (x *LastName) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastName.ProtoReflect.Descriptor instead.
+func (*LastName) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *LastName) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *LastName) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 // SetAttr's reply: attr.
 type SetAttr struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3786,7 +3839,8 @@ type SetAttr struct {
 	Keep   *KeepDigests           `protobuf:"bytes,160,opt,name=keep,proto3" json:"keep,omitempty"` // in place of a change
 	// The caller came by a path, and will follow it again if told Gone. That is the answer if the file has
 	// no name left: one that has overwritten it would lack the change. A server of protocol 4 does not check it.
-	ByName bool `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
+	ByName   bool      `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
+	LastName *LastName `protobuf:"bytes,370,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"` // with by_name, it is this name that the file must still have
 	// In place of the change, clear the set-ID bits that a write clears, in whatever the mode is by then.
 	// A server of protocol 4 makes the change, which is to the mode that the client expects of that.
 	ClearSetId    bool `protobuf:"varint,301,opt,name=clear_set_id,json=clearSetId,proto3" json:"clear_set_id,omitempty"`
@@ -3796,7 +3850,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3862,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3875,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -3852,6 +3906,13 @@ func (x *SetAttr) GetByName() bool {
 	return false
 }
 
+func (x *SetAttr) GetLastName() *LastName {
+	if x != nil {
+		return x.LastName
+	}
+	return nil
+}
+
 func (x *SetAttr) GetClearSetId() bool {
 	if x != nil {
 		return x.ClearSetId
@@ -3872,7 +3933,7 @@ type KeepDigests struct {
 
 func (x *KeepDigests) Reset() {
 	*x = KeepDigests{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3945,7 @@ func (x *KeepDigests) String() string {
 func (*KeepDigests) ProtoMessage() {}
 
 func (x *KeepDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3958,7 @@ func (x *KeepDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepDigests.ProtoReflect.Descriptor instead.
 func (*KeepDigests) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeepDigests) GetGeneration() uint64 {
@@ -3930,13 +3991,14 @@ type SetXattr struct {
 	MustReplace   bool                   `protobuf:"varint,5,opt,name=must_replace,json=mustReplace,proto3" json:"must_replace,omitempty"`
 	Remove        bool                   `protobuf:"varint,6,opt,name=remove,proto3" json:"remove,omitempty"`
 	ByName        bool                   `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"` // as in SetAttr
+	LastName      *LastName              `protobuf:"bytes,370,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4010,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4023,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -4013,6 +4075,13 @@ func (x *SetXattr) GetByName() bool {
 	return false
 }
 
+func (x *SetXattr) GetLastName() *LastName {
+	if x != nil {
+		return x.LastName
+	}
+	return nil
+}
+
 // Save makes the next generation: the newest one, with edits applied in order.
 // A writer's save with no edits and no change succeeds once the newest one is safe.
 // Reply: attr, layout.
@@ -4038,7 +4107,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4119,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4132,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -4146,7 +4215,7 @@ type TakeRanges struct {
 
 func (x *TakeRanges) Reset() {
 	*x = TakeRanges{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4227,7 @@ func (x *TakeRanges) String() string {
 func (*TakeRanges) ProtoMessage() {}
 
 func (x *TakeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4240,7 @@ func (x *TakeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRanges.ProtoReflect.Descriptor instead.
 func (*TakeRanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TakeRanges) GetFile() *Ref {
@@ -4227,7 +4296,7 @@ type EndRangeLeases struct {
 
 func (x *EndRangeLeases) Reset() {
 	*x = EndRangeLeases{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4308,7 @@ func (x *EndRangeLeases) String() string {
 func (*EndRangeLeases) ProtoMessage() {}
 
 func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4321,7 @@ func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRangeLeases.ProtoReflect.Descriptor instead.
 func (*EndRangeLeases) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
@@ -4280,7 +4349,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4361,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4374,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -4366,7 +4435,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +4447,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4391,7 +4460,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -4453,7 +4522,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4534,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4547,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -4541,7 +4610,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +4622,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +4635,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -4596,7 +4665,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4677,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4690,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -4656,7 +4725,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4737,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4750,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -4702,7 +4771,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4714,7 +4783,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4796,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -4747,7 +4816,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4828,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +4841,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -4793,7 +4862,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +4874,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4818,7 +4887,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -4837,7 +4906,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4918,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +4931,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{47}
+	return file_meta_proto_rawDescGZIP(), []int{48}
 }
 
 // Promote makes the server that is asked primary although the membership cannot
@@ -4876,7 +4945,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4888,7 +4957,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4901,7 +4970,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{48}
+	return file_meta_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -4921,7 +4990,7 @@ type Join_Range struct {
 
 func (x *Join_Range) Reset() {
 	*x = Join_Range{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +5002,7 @@ func (x *Join_Range) String() string {
 func (*Join_Range) ProtoMessage() {}
 
 func (x *Join_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5042,7 @@ type Rename_Aside struct {
 
 func (x *Rename_Aside) Reset() {
 	*x = Rename_Aside{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5054,7 @@ func (x *Rename_Aside) String() string {
 func (*Rename_Aside) ProtoMessage() {}
 
 func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,12 +5427,16 @@ const file_meta_proto_rawDesc = "" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_atimeB\b\n" +
-	"\x06_mtime\"\xc6\x01\n" +
+	"\x06_mtime\"0\n" +
+	"\bLastName\x12\x10\n" +
+	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xf9\x01\n" +
 	"\aSetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
 	"\x04keep\x18\xa0\x01 \x01(\v2\x16.twinfs.v1.KeepDigestsR\x04keep\x12\x18\n" +
-	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x12!\n" +
+	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x121\n" +
+	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\x12!\n" +
 	"\fclear_set_id\x18\xad\x02 \x01(\bR\n" +
 	"clearSetId\"p\n" +
 	"\vKeepDigests\x12\x1e\n" +
@@ -5371,7 +5444,7 @@ const file_meta_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05ctime\x18\x02 \x01(\x03R\x05ctime\x12+\n" +
-	"\adigests\x18\x03 \x03(\v2\x11.twinfs.v1.DigestR\adigests\"\xce\x01\n" +
+	"\adigests\x18\x03 \x03(\v2\x11.twinfs.v1.DigestR\adigests\"\x81\x02\n" +
 	"\bSetXattr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -5380,7 +5453,8 @@ const file_meta_proto_rawDesc = "" +
 	"mustCreate\x12!\n" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
 	"\x06remove\x18\x06 \x01(\bR\x06remove\x12\x18\n" +
-	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\"\xe6\x02\n" +
+	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x121\n" +
+	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\"\xe6\x02\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
@@ -5478,7 +5552,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),  // 0: twinfs.v1.Availability.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
@@ -5516,86 +5590,87 @@ var file_meta_proto_goTypes = []any{
 	(*Remove)(nil),          // 33: twinfs.v1.Remove
 	(*Rename)(nil),          // 34: twinfs.v1.Rename
 	(*AttrChange)(nil),      // 35: twinfs.v1.AttrChange
-	(*SetAttr)(nil),         // 36: twinfs.v1.SetAttr
-	(*KeepDigests)(nil),     // 37: twinfs.v1.KeepDigests
-	(*SetXattr)(nil),        // 38: twinfs.v1.SetXattr
-	(*Save)(nil),            // 39: twinfs.v1.Save
-	(*TakeRanges)(nil),      // 40: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),  // 41: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),          // 42: twinfs.v1.Upload
-	(*Edit)(nil),            // 43: twinfs.v1.Edit
-	(*Lock)(nil),            // 44: twinfs.v1.Lock
-	(*TestLock)(nil),        // 45: twinfs.v1.TestLock
-	(*SetLock)(nil),         // 46: twinfs.v1.SetLock
-	(*AskHolder)(nil),       // 47: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),    // 48: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),      // 49: twinfs.v1.Switchover
-	(*ForceSingleSite)(nil), // 50: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),       // 51: twinfs.v1.GetStatus
-	(*Promote)(nil),         // 52: twinfs.v1.Promote
-	(*Join_Range)(nil),      // 53: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),    // 54: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),    // 55: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 56: twinfs.v1.Position
-	(*Receipt)(nil),         // 57: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 58: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 59: twinfs.v1.Caller
-	(*Delegated)(nil),       // 60: twinfs.v1.Delegated
-	(*AccountQuery)(nil),    // 61: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 62: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 63: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),        // 64: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),  // 65: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),    // 66: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),     // 67: twinfs.v1.OpenVersion
-	(*AccountChange)(nil),   // 68: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 69: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 70: twinfs.v1.TrashChange
-	(*VersionChange)(nil),   // 71: twinfs.v1.VersionChange
-	(*Delegate)(nil),        // 72: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 73: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),       // 74: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),  // 75: twinfs.v1.AbortMultipart
-	(*Upkeep)(nil),          // 76: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 77: twinfs.v1.Ref
-	(*Failure)(nil),         // 78: twinfs.v1.Failure
-	(*Attr)(nil),            // 79: twinfs.v1.Attr
-	(*Layout)(nil),          // 80: twinfs.v1.Layout
-	(*Grant)(nil),           // 81: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 82: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 83: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 84: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 85: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 86: twinfs.v1.TrashPage
-	(*AccessKey)(nil),       // 87: twinfs.v1.AccessKey
-	(*Multipart)(nil),       // 88: twinfs.v1.Multipart
-	(*HistoryPage)(nil),     // 89: twinfs.v1.HistoryPage
-	(*Status)(nil),          // 90: twinfs.v1.Status
-	(*Dependencies)(nil),    // 91: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 92: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 93: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 94: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 95: twinfs.v1.LostChange
-	(*Digest)(nil),          // 96: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 97: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 98: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 99: twinfs.v1.BlobID
+	(*LastName)(nil),        // 36: twinfs.v1.LastName
+	(*SetAttr)(nil),         // 37: twinfs.v1.SetAttr
+	(*KeepDigests)(nil),     // 38: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),        // 39: twinfs.v1.SetXattr
+	(*Save)(nil),            // 40: twinfs.v1.Save
+	(*TakeRanges)(nil),      // 41: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),  // 42: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),          // 43: twinfs.v1.Upload
+	(*Edit)(nil),            // 44: twinfs.v1.Edit
+	(*Lock)(nil),            // 45: twinfs.v1.Lock
+	(*TestLock)(nil),        // 46: twinfs.v1.TestLock
+	(*SetLock)(nil),         // 47: twinfs.v1.SetLock
+	(*AskHolder)(nil),       // 48: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),    // 49: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),      // 50: twinfs.v1.Switchover
+	(*ForceSingleSite)(nil), // 51: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),       // 52: twinfs.v1.GetStatus
+	(*Promote)(nil),         // 53: twinfs.v1.Promote
+	(*Join_Range)(nil),      // 54: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),    // 55: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),    // 56: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 57: twinfs.v1.Position
+	(*Receipt)(nil),         // 58: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 59: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 60: twinfs.v1.Caller
+	(*Delegated)(nil),       // 61: twinfs.v1.Delegated
+	(*AccountQuery)(nil),    // 62: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 63: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 64: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),        // 65: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),  // 66: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),    // 67: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),     // 68: twinfs.v1.OpenVersion
+	(*AccountChange)(nil),   // 69: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 70: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 71: twinfs.v1.TrashChange
+	(*VersionChange)(nil),   // 72: twinfs.v1.VersionChange
+	(*Delegate)(nil),        // 73: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 74: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),       // 75: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),  // 76: twinfs.v1.AbortMultipart
+	(*Upkeep)(nil),          // 77: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 78: twinfs.v1.Ref
+	(*Failure)(nil),         // 79: twinfs.v1.Failure
+	(*Attr)(nil),            // 80: twinfs.v1.Attr
+	(*Layout)(nil),          // 81: twinfs.v1.Layout
+	(*Grant)(nil),           // 82: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 83: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 84: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 85: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 86: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 87: twinfs.v1.TrashPage
+	(*AccessKey)(nil),       // 88: twinfs.v1.AccessKey
+	(*Multipart)(nil),       // 89: twinfs.v1.Multipart
+	(*HistoryPage)(nil),     // 90: twinfs.v1.HistoryPage
+	(*Status)(nil),          // 91: twinfs.v1.Status
+	(*Dependencies)(nil),    // 92: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 93: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 94: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 95: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 96: twinfs.v1.LostChange
+	(*Digest)(nil),          // 97: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 98: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 99: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 100: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	55,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	56,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	57,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	56,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	57,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	58,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
 	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	56,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	58,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	57,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	59,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	56,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
-	59,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	57,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	60,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	60,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	61,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
 	11,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	12,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
 	13,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
@@ -5604,15 +5679,15 @@ var file_meta_proto_depIdxs = []int32{
 	17,  // 19: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
 	18,  // 20: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
 	19,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	45,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	46,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	20,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	61,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	62,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	63,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	64,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	65,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	66,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	67,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	62,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	63,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	64,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	65,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	66,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	67,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	68,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
 	21,  // 31: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	23,  // 32: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	22,  // 33: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
@@ -5620,120 +5695,122 @@ var file_meta_proto_depIdxs = []int32{
 	31,  // 35: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
 	33,  // 36: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
 	34,  // 37: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	36,  // 38: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	38,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	39,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	46,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	68,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	69,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	70,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	71,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	37,  // 38: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	39,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	40,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	47,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	69,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	70,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	71,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	72,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
 	30,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
 	29,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	72,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	73,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	40,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	41,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	74,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	75,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	73,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	74,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	41,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	42,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	75,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	76,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
 	24,  // 54: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	76,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	49,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	50,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	47,  // 58: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	51,  // 59: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	52,  // 60: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	48,  // 61: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	77,  // 62: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	78,  // 63: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	79,  // 64: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	80,  // 65: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	81,  // 66: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	77,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	50,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	51,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	48,  // 58: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	52,  // 59: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	53,  // 60: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	49,  // 61: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	78,  // 62: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	79,  // 63: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	80,  // 64: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	81,  // 65: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	82,  // 66: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
 	15,  // 67: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	44,  // 68: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	82,  // 69: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	83,  // 70: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	84,  // 71: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	85,  // 72: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	86,  // 73: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	87,  // 74: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	88,  // 75: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	89,  // 76: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	90,  // 77: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	91,  // 78: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	56,  // 79: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	45,  // 68: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	83,  // 69: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	84,  // 70: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	85,  // 71: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	86,  // 72: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	87,  // 73: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	88,  // 74: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	89,  // 75: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	90,  // 76: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	91,  // 77: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	92,  // 78: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	57,  // 79: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
 	10,  // 80: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	92,  // 81: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	73,  // 82: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	93,  // 83: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	94,  // 84: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	77,  // 85: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	77,  // 86: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	77,  // 87: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	93,  // 81: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	74,  // 82: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	94,  // 83: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	95,  // 84: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	78,  // 85: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	78,  // 86: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	78,  // 87: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
 	35,  // 88: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	77,  // 89: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	81,  // 90: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	79,  // 91: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	80,  // 92: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	81,  // 93: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	77,  // 94: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	77,  // 95: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	81,  // 96: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	77,  // 97: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	77,  // 98: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	78,  // 89: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	82,  // 90: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	80,  // 91: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	81,  // 92: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	82,  // 93: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	78,  // 94: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	78,  // 95: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	82,  // 96: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	78,  // 97: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	78,  // 98: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
 	27,  // 99: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	95,  // 100: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	96,  // 100: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
 	27,  // 101: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	77,  // 102: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	39,  // 103: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	78,  // 102: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	40,  // 103: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
 	1,   // 104: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
 	35,  // 105: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	38,  // 106: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	96,  // 107: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	77,  // 108: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	77,  // 109: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	77,  // 110: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	77,  // 111: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	39,  // 106: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	97,  // 107: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	78,  // 108: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	78,  // 109: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	78,  // 110: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	78,  // 111: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
 	32,  // 112: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	53,  // 113: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	54,  // 113: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
 	28,  // 114: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	77,  // 115: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	77,  // 116: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	77,  // 117: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	54,  // 118: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	77,  // 119: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	78,  // 115: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	78,  // 116: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	78,  // 117: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	55,  // 118: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	78,  // 119: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
 	35,  // 120: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	37,  // 121: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	96,  // 122: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	77,  // 123: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	77,  // 124: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	81,  // 125: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	42,  // 126: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	43,  // 127: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	35,  // 128: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	97,  // 129: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	77,  // 130: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	81,  // 131: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	97,  // 132: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	98,  // 133: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	99,  // 134: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	57,  // 135: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 136: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 137: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	77,  // 138: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	44,  // 139: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	77,  // 140: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	44,  // 141: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	81,  // 142: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 143: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	25,  // 144: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	5,   // 145: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	26,  // 146: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	145, // [145:147] is the sub-list for method output_type
-	143, // [143:145] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	38,  // 121: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	36,  // 122: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	97,  // 123: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	78,  // 124: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	36,  // 125: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	78,  // 126: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	82,  // 127: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	43,  // 128: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	44,  // 129: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	35,  // 130: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	98,  // 131: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	78,  // 132: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	82,  // 133: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	98,  // 134: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	99,  // 135: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	100, // 136: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	58,  // 137: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 138: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 139: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	78,  // 140: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	45,  // 141: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	78,  // 142: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	45,  // 143: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	82,  // 144: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 145: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	25,  // 146: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	5,   // 147: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	26,  // 148: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	147, // [147:149] is the sub-list for method output_type
+	145, // [145:147] is the sub-list for method input_type
+	145, // [145:145] is the sub-list for extension type_name
+	145, // [145:145] is the sub-list for extension extendee
+	0,   // [0:145] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5801,15 +5878,15 @@ func file_meta_proto_init() {
 		(*Request_AnswerHolder)(nil),
 	}
 	file_meta_proto_msgTypes[31].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[35].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[39].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[36].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -70,3 +70,11 @@ func TestX1470RclonesDeletionByAnotherConnectionLosesNoFile(t *testing.T) {
 	_ = rclone("move", ":webdav:p/run7", ":webdav:p/latest", "--disable-http2", "--disable-http-keep-alives") // it may refuse
 	equal(t, "the file's being there", exists("/p/run7/f"), true)
 }
+
+func TestX1454RcloneDeletesAFileBesideALinkToIt(t *testing.T) {
+	knownbug.Open(t, "X1454")
+	rclone, exists := linkedTree(t)
+	if err := rclone("delete", ":webdav:p", "--include=/run7/f", "--include=/farm/other"); err != nil || exists("/p/run7/f") {
+		t.Error("a deletion that was meant is refused")
+	}
+}

@@ -44,6 +44,9 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 		b.outdated, unchecked = true, true
 	}
 	if unchecked && v.base.unsure && !a.Unsaved { // the next read replaces the base
+		if a.Generation > v.base.generation() {
+			v.newest = max(v.newest, a.Generation)
+		}
 		return v.show(a)
 	}
 	if !a.Unsaved {

@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -32,6 +33,21 @@ func (v *vnode) hasUncheckedBase() bool {
 	unsure, outdated := v.base.unsure && !v.private, v.base.outdated
 	v.mu.Unlock()
 	return unsure && (outdated || v.engine.router.Current())
+}
+
+// outlastsFile reports whether a flagged reader may go on with its unchecked base, after a refresh has failed.
+// It may if the file was removed where nobody knew of this open. Nothing else has then been shown that the
+// base could be mixed with, and nothing can be saved on top of it.
+func (h *Handle) outlastsFile(refresh error) bool {
+	removed := errors.Is(refresh, wire.Gone) || errors.Is(refresh, metaclient.ErrUnknownWhileStale)
+	if !removed || !h.Stale() {
+		return false
+	}
+	v := h.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	overtaken := v.base.outdated || v.newest > v.base.generation() || v.engine.leaptSince(v.epoch)
+	return v.base.unsure && !overtaken && len(v.writers) == 0 && len(v.unsaved()) == 0
 }
 
 // noteSaved is for work that has been committed, perhaps unasked or at a child's close. The caller holds the vnode's lock.

@@ -104,7 +104,7 @@ func (v *vnode) locateIn(b *base, off, length int64) (pieces []piece, end, gap i
 func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
 	v := h.vnode
 	if v.isBehind() {
-		if err := h.Refresh(ctx); err != nil {
+		if err := h.Refresh(ctx); err != nil && !h.outlastsFile(err) {
 			return nil, 0, err
 		}
 	}

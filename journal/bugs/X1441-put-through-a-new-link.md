@@ -7,3 +7,4 @@
   to a directory when the contents have ended (403), for a `PUT` and for a third-party `COPY`, whose source may be slow to answer.
 - **Test:** `TestX1441...` in `test/access`.
 - **Cost:** such an upload must be sent again. Up to two more look-ups for each upload at the gateway. A link to a file that is there when the contents begin is followed, as ever.
+- **A further cost,** which a tester measured: an upload whose last byte comes while the gateway's answers are flagged gets 503 at once. In cuts of 6 s, 68 of 120 were refused, and none before. In cuts of 4 s none were.

@@ -87,13 +87,24 @@ func TestX1304AChmodIsNotLostBesideAnOverwrite(t *testing.T) {
 	succeed(t, os.Chmod(fmt.Sprint("/proc/self/fd/", held.Fd()), 0o440))
 }
 
-func TestX1443ARemovedFileCanBeChangedThroughAPathDescriptor(t *testing.T) {
-	knownbug.Open(t, "X1443")
+func TestX1455ARemovedFileCanBeChangedThroughAPathDescriptor(t *testing.T) {
 	path := gridtest.Start(t, "--stores=2", "--rtt=1ms").Mount(gridtest.North) + "/f"
 	succeed(t, os.WriteFile(path, nil, 0o644))
 	held, err := os.OpenFile(path, unix.O_PATH, 0)
 	succeed(t, err)
 	defer held.Close()
 	succeed(t, os.Remove(path))
+	succeed(t, os.Chmod(fmt.Sprint("/proc/self/fd/", held.Fd()), 0o600))
+}
+
+func TestX1443AnOverwrittenFileCanBeChangedThroughAPathDescriptor(t *testing.T) {
+	knownbug.Open(t, "X1443")
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	path := g.Mount(gridtest.North) + "/f"
+	succeed(t, os.WriteFile(path, nil, 0o644))
+	held, err := os.OpenFile(path, unix.O_PATH, 0)
+	succeed(t, err)
+	defer held.Close()
+	succeed(t, g.Client(gridtest.North).WriteFile(t.Context(), "/f", []byte("x"), 0o644))
 	succeed(t, os.Chmod(fmt.Sprint("/proc/self/fd/", held.Fd()), 0o600))
 }

@@ -21,6 +21,7 @@ const (
 	adoptionTable  = 'w' // project, directory: the last of its entries to have been adopted
 	crossingTable  = '>' // ino: when it last brought a past from one project to another; see heir.go
 	notedTable     = '@' // ino: its name or attributes changed in sync with a site that was catching up; see stale.go
+	copiedTable    = '<' // ino: an overwrite took its last name, and copied its attributes; see replace.go
 
 	counterTable    = 'c' // the last number of a session, or of a range of inodes
 	skipTable       = 'g' // the session number to which SkipNumbers last jumped; see also endedKey

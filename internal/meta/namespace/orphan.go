@@ -110,6 +110,9 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	if isNoted(tx, ino) {
 		tx.Delete(key(notedTable, ino, nil))
 	}
+	if wasCopied(tx, ino) {
+		tx.Delete(copiedKey(ino))
+	}
 	tx.Delete(inodeKey(ino))
 	tx.Delete(key(orphanTable, ino, nil))
 	return true, retire(tx, ino)

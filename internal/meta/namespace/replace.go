@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -45,20 +46,39 @@ func (c *call) replace(p place, n *inode, how wire.Create_Replace) error {
 		if err := c.inheritAccess(n, old); err != nil {
 			return err
 		}
+		if old.links == 1 {
+			c.tx.Put(copiedKey(old.ino), nil)
+		}
 	}
 	return c.unlink(p)
 }
 
 var errNameless = wire.Errorf(wire.Gone, "the file has just been replaced or removed")
 
+func copiedKey(ino uint64) []byte { return key(copiedTable, ino, nil) }
+
+func wasCopied(r kv.Reader, ino uint64) bool {
+	_, found := r.Get(copiedKey(ino))
+	return found
+}
+
 // loadToChange loads a file whose attributes are to be changed. A change that came by a name is too late
 // once that has gone, as a file that has overwritten this one has already taken its attributes.
 func (c *call) loadToChange(ref *wire.Ref, byName bool, last *wire.LastName) (*inode, error) {
 	n, err := c.load(ref)
-	if err == nil && byName && n.kind() == typeFile && (n.links == 0 || last != nil && !c.hasName(n, last)) {
+	if err == nil && byName && n.kind() == typeFile && c.isTooLate(n, last) {
 		return nil, errNameless
 	}
 	return n, err
+}
+
+// isTooLate spares a caller that does not know the name, unless the file was overwritten. That is a mount, whose
+// kernel tries only twice. A change to a file that was just removed or renamed over counts as made before that.
+func (c *call) isTooLate(n *inode, last *wire.LastName) bool {
+	if last == nil {
+		return n.links == 0 && wasCopied(c.r, n.ino)
+	}
+	return n.links == 0 || !c.hasName(n, last)
 }
 
 func (c *call) hasName(n *inode, e *wire.LastName) bool {

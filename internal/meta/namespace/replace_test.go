@@ -54,6 +54,24 @@ func TestX1305AChangeByNameIsNotLostToAnOverwrittenFilesOtherName(t *testing.T) 
 	c.refused(wire.Gone, chmod)
 }
 
+func TestX1455OnlyAnOverwriteRefusesAMountsChangeByName(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	lateChmod := func() *wire.SetAttr {
+		c.ok(c.putOf("f", "first", wire.Create_UNLINK))
+		chmod := c.chmodOf("f", 0o400)
+		chmod.ByName = true
+		return chmod
+	}
+	replaced := lateChmod()
+	overwritten := lateChmod()
+	c.ok(c.putOf("f", "second", wire.Create_OVERWRITE))
+	c.ok(replaced)
+	c.refused(wire.Gone, overwritten)
+	c.reclaimAll()
+	equal(t, "the marks that are left", g.count(copiedTable), 0)
+}
+
 func TestARetriedPutDoesNotReplaceALaterOne(t *testing.T) {
 	c := newGrid(t).root
 	first := c.request(c.putOf("f", "first", wire.Create_OVERWRITE))

@@ -3837,8 +3837,8 @@ type SetAttr struct {
 	File   *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Change *AttrChange            `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
 	Keep   *KeepDigests           `protobuf:"bytes,160,opt,name=keep,proto3" json:"keep,omitempty"` // in place of a change
-	// The caller came by a path, and will follow it again if told Gone. That is the answer if the file has
-	// no name left: one that has overwritten it would lack the change. A server of protocol 4 does not check it.
+	// The caller came by a path, and will follow it again if told Gone. That is the answer if an overwrite
+	// has taken the file's last name: the new file would lack the change. A server of protocol 4 does not check it.
 	ByName   bool      `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
 	LastName *LastName `protobuf:"bytes,370,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"` // with by_name, it is this name that the file must still have
 	// In place of the change, clear the set-ID bits that a write clears, in whatever the mode is by then.

@@ -44,7 +44,7 @@ import "time"
 //   - A voter says that it does not hide an empty disk, as those of 4 do (Gossip.keeps_blank).
 //     The status says if those keep a server from voting.
 //   - A removal of a store is asked for in a way that an older server refuses (ChangeStore.REMOVE_SAFELY).
-//   - A change of attributes can ask to be refused if its file has no name left (SetAttr.by_name), or has lost a given one (SetAttr.last_name).
+//   - A change of attributes can ask to be refused if its file has been overwritten (SetAttr.by_name), or has lost a given one (SetAttr.last_name).
 //   - A change can depend on the path to a directory (Expect.way).
 //   - A conditional change can set an attribute of a file's contents. An older server refuses it.
 //   - A generation from before a forced promotion or a restore says so (Attr.era), and a change can depend on that.

@@ -7,3 +7,4 @@
 - **Tried:** sending the directory and the name. That fixed the Go client, the commands and the gateways ([X1473](X1473-a-change-by-path-went-to-another-link.md)).
 - **Left to try:** having a mount guess the name from its last look-up. A wrong guess would refuse a good call. It has not been built.
 - **Test:** `TestX1305...` in `internal/meta/namespace`, marked as a known bug.
+- **Measured:** with a second link, constant PUTs and a round trip of 60 ms, a tester lost 37% of `chmod`s.

@@ -67,6 +67,9 @@ type Identity struct {
 	Key         string    // for a short-lived certificate from an S3 access key: which
 	Term        Term      // for a short-lived certificate
 	ViaGateway  bool      // for a short-lived certificate: a gateway has its key, and the user does not
+
+	// OldProtocol says, of a connection's peer, that the connection speaks wire.OldestProtocol.
+	OldProtocol bool
 }
 
 // MayRecordDigests reports whether the servers take its word for what a file's digest is.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -26,6 +27,7 @@ type Credential struct {
 	screen func(Identity) error // nil if all of the grid's certificates are accepted
 
 	successors successorTable
+	gate       gate.Latch
 
 	clocks  atomic.Pointer[Clocks] // nil unless it is a server's
 	renewal *renewal               // nil unless it is a short-lived certificate
@@ -125,6 +127,10 @@ func (c *Credential) Roots() *x509.CertPool { return c.roots.Clone() }
 
 // Seal returns the servers' seal, or nil unless the role is meta or store.
 func (c *Credential) Seal() *Seal { return c.seal }
+
+// Gate returns what this process knows of the old protocol's retirement. It is kept with the
+// credential because every dialer and server of a process shares that.
+func (c *Credential) Gate() *gate.Latch { return &c.gate }
 
 // Certificate returns what to present on a new connection.
 func (c *Credential) Certificate() tls.Certificate {

@@ -46,6 +46,7 @@ type frontend struct {
 	tasks      *tasks
 	names      *auditNames
 	successors func() *auth.Successors
+	retirement *retirement
 
 	keepAlives  keepAlivePacer
 	subscribers *subscribers
@@ -214,6 +215,7 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 		}
 		batch := &weighed.Requests
 		c.heard.Store(int64(f.now()))
+		f.retirement.hear(c.Peer, batch.OldestProtocol)
 		c.NoteAwaited(batch.Echo, batch.Withdrawn)
 		if len(c.parked) > 0 && !c.EchoIsOld(f.now()) {
 			f.unpark(c)
@@ -398,6 +400,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 			told, batch.Availability = now, f.driver.describe(now, f.database)
 			toldLimit = batch.Availability.InlineLimit
 		}
+		batch.OldestProtocol = f.retirement.oldestForClients()
 		if now := f.successors(); now != toldSuccessors {
 			toldSuccessors, batch.Successors = now, now.Certificates
 		}

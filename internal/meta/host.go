@@ -73,6 +73,7 @@ func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 		h.driver.promoter = ""
 	}
 	err := namespace.RecoverFromForce(tx, promotions, r.ForcedEpoch)
+	err = errors.Join(err, reconcile(h.holder.Dialer.Cred.Gate(), tx))
 	return tx.Changes(), errors.Join(err, view.Close())
 }
 

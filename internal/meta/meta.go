@@ -62,6 +62,7 @@ type server struct {
 	checkpointer *checkpointer
 	link         *link
 	stores       storeReports
+	retirement   *retirement
 
 	damagedDatabases atomic.Pointer[[]string]
 }
@@ -134,8 +135,11 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 	s.link, stopLink = startLink(holder, s.tasks)
 	defer stopLink()
 
+	s.retirement = &retirement{latch: holder.Dialer.Cred.Gate(), database: s.database, driver: s.driver}
 	perClient, names := newClientLimits(), &auditNames{database: s.database}
-	if err := s.startReplica(saved, perClient.Limits); err != nil {
+	if err := s.retirement.load(); err != nil {
+		fail(err)
+	} else if err := s.startReplica(saved, perClient.Limits); err != nil {
 		fail(err)
 	} else {
 		s.startFrontend(perClient, names)
@@ -192,8 +196,8 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	f := &frontend{
 		driver: s.driver, database: s.database, rules: s.rules, stores: &s.stores, administer: s.administer,
 		limits: limits, now: holder.Now, tasks: s.tasks, names: names, subscribers: newSubscribers(s.driver.news),
-		successors: holder.Dialer.Cred.Successors,
-		readers:    &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, now: holder.Now, tasks: s.tasks},
+		successors: holder.Dialer.Cred.Successors, retirement: s.retirement,
+		readers: &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, now: holder.Now, tasks: s.tasks},
 	}
 	f.reports = &reports{holder: holder, driver: s.driver, channels: map[membership.ID]*grpc.ClientConn{}}
 	s.tasks.start(f.reports.closeAfter)
@@ -210,6 +214,7 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 // startUpkeep starts what looks after the server's clock and disk.
 func (s *server) startUpkeep() {
 	s.tasks.start(s.rules.Clocks.Grid.Run)
+	s.tasks.start(s.retirement.run)
 	s.checkpointer = &checkpointer{
 		database: s.database, site: s.holder.ID.Site(), log: s.holder.Log, wake: wait.NewNotifier(),
 		leased: func() bool { return s.driver.Availability().Current(s.holder.Now()) },

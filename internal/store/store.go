@@ -101,7 +101,9 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	return Serve(ctx, l, Options{
 		Dialer: dialer, Meta: router, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
 		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, SitesChanged: sitesChanged, Sites: router.Sites, Log: log,
-		Claim: func() (io.Closer, error) { return config.ClaimDataDir(fs, node.Data, grid.ID, name) },
+		Claim: func() (io.Closer, error) {
+			return config.ClaimForNode(dialer.Cred.Gate(), fs, node.Data, grid.ID, name)
+		},
 	})
 }
 

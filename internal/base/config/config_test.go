@@ -118,7 +118,7 @@ func TestDataFolderServesOneNodeOfOneGrid(t *testing.T) {
 	wantError(t, claim("g2", "n1"), "another grid")
 	wantError(t, claim("g1", "n2"), "belongs to n1")
 
-	path, good := filepath.Join(dir, StampFile), stamp{"g1", "n1"}.encode()
+	path, good := filepath.Join(dir, StampFile), stamp{grid: "g1", node: "n1"}.encode()
 	// Either stamp mends the other.
 	for _, name := range []string{StampFile, stampCopy} {
 		for _, text := range []string{"", strings.Replace(good, "disk 1", "disk 0", 1)} {
@@ -157,7 +157,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func FuzzDecodeStamp(f *testing.F) {
-	f.Add(stamp{"g1", "n1"}.encode())
+	f.Add(stamp{grid: "g1", node: "n1"}.encode())
 	f.Fuzz(func(t *testing.T, text string) {
 		if s, err := decodeStamp(text); err == nil && s.encode() != text {
 			t.Errorf("%q was read as %+v", text, s)

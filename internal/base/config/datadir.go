@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -23,7 +24,9 @@ const (
 	// ProbeFile is what a node writes and reads back, to see that its disk works.
 	ProbeFile = "probe"
 
-	diskVersion = 3
+	// The two formats differ only in that release 0.2.0 refuses the second. See package gate.
+	diskVersion        = 3
+	retiredDiskVersion = 4
 
 	// A process that was just killed holds its locks until the kernel has torn
 	// it down, and its replacement should not fail for that.
@@ -51,7 +54,20 @@ func ClaimDataDir(disk vfs.FS, dir, gridID, nodeName string) (io.Closer, error) 
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
-	if err := checkStamp(disk, dir, stamp{gridID, nodeName}, func() error { return checkEmpty(disk, dir, nodeName) }); err != nil {
+	if _, err := checkStamp(disk, dir, stamp{grid: gridID, node: nodeName}, func() error { return checkEmpty(disk, dir, nodeName) }); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	return lock, nil
+}
+
+// ClaimForNode is ClaimDataDir for a node that is to run. It also ties the node's latch to the folder.
+func ClaimForNode(latch *gate.Latch, disk vfs.FS, dir, gridID, nodeName string) (io.Closer, error) {
+	lock, err := ClaimDataDir(disk, dir, gridID, nodeName)
+	if err != nil {
+		return nil, err
+	}
+	if err := attachGate(latch, disk, dir, gridID, nodeName); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
@@ -106,49 +122,70 @@ var errUnstamped = fmt.Errorf("its data folder is empty or gone; put the disk ba
 // either stamp from the other. It keeps a node whose disk has been unmounted from starting
 // afresh on the file system below.
 func CheckDataDir(disk vfs.FS, dir, gridID, nodeName string) error {
-	return checkStamp(disk, dir, stamp{gridID, nodeName}, func() error { return errUnstamped })
+	_, err := checkStamp(disk, dir, stamp{grid: gridID, node: nodeName}, func() error { return errUnstamped })
+	return err
+}
+
+// attachGate makes a folder that has been claimed remember that the old protocol is retired, once it is.
+func attachGate(latch *gate.Latch, disk vfs.FS, dir, gridID, nodeName string) error {
+	check := func(retired bool) (bool, error) {
+		return checkStamp(disk, dir, stamp{gridID, nodeName, retired}, func() error { return errUnstamped })
+	}
+	marked, err := check(false)
+	if err != nil {
+		return err
+	}
+	return latch.Attach(marked, func() error {
+		_, err := check(true)
+		return err
+	})
 }
 
 // checkStamp makes sure that the folder is the node's, and then that both its stamps say so.
-// If it has neither, mayStamp decides.
-func checkStamp(disk vfs.FS, dir string, want stamp, mayStamp func() error) error {
-	var lacking []string
+// If it has neither, mayStamp decides. If want or either stamp says that the old protocol is retired,
+// both do afterwards, and checkStamp reports true.
+func checkStamp(disk vfs.FS, dir string, want stamp, mayStamp func() error) (retired bool, _ error) {
+	names, found := []string{StampFile, stampCopy}, map[string]stamp{}
 	var damage, unreadable error
-	for _, name := range []string{StampFile, stampCopy} {
+	for _, name := range names {
 		text, err := durable.ReadFile(disk, disk.PathJoin(dir, name))
 		if errors.Is(err, fs.ErrNotExist) {
-			lacking = append(lacking, name)
 			continue
 		} else if errors.Is(err, syscall.EIO) { // a bad sector, if the other stamp can be read
-			lacking, unreadable = append(lacking, name), err
+			unreadable = err
 			continue
 		} else if err != nil {
-			return err
+			return false, err
 		}
-		switch err := want.check(string(text)); {
+		switch got, err := want.check(string(text)); {
 		case errors.Is(err, errStampDamaged):
-			lacking, damage = append(lacking, name), err
+			damage = err
 		case err != nil:
-			return fmt.Errorf("%w: %w", ErrForeignDisk, err)
+			return false, fmt.Errorf("%w: %w", ErrForeignDisk, err)
+		default:
+			found[name], want.retired = got, want.retired || got.retired
 		}
 	}
-	if len(lacking) == 2 {
+	if len(found) == 0 {
 		if unreadable != nil {
-			return unreadable
+			return false, unreadable
 		}
 		if damage != nil {
-			return fmt.Errorf("%w: %w", ErrForeignDisk, damage)
+			return false, fmt.Errorf("%w: %w", ErrForeignDisk, damage)
 		}
 		if err := mayStamp(); err != nil {
-			return err
+			return false, err
 		}
 	}
-	for _, name := range lacking {
+	for _, name := range names {
+		if found[name] == want {
+			continue
+		}
 		if err := durable.Replace(disk, disk.PathJoin(dir, name), []byte(want.encode())); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return want.retired, nil
 }
 
 func checkEmpty(disk vfs.FS, dir, node string) error {
@@ -161,26 +198,32 @@ func checkEmpty(disk vfs.FS, dir, node string) error {
 	return err
 }
 
-// check says why a stamp's text is not this stamp, if it is not.
-func (s stamp) check(text string) error {
+// check decodes a stamp's text, and says why that is not this node's, if it is not.
+func (s stamp) check(text string) (stamp, error) {
 	got, err := decodeStamp(text)
 	switch {
 	case err != nil:
-		return err
 	case got.grid != s.grid:
-		return fmt.Errorf("it belongs to another grid (%s, not %s); give %s its own folder or an empty one", got.grid, s.grid, s.node)
+		err = fmt.Errorf("it belongs to another grid (%s, not %s); give %s its own folder or an empty one", got.grid, s.grid, s.node)
 	case got.node != s.node:
-		return fmt.Errorf("it belongs to %s; give %s its own folder or an empty one", got.node, s.node)
+		err = fmt.Errorf("it belongs to %s; give %s its own folder or an empty one", got.node, s.node)
 	}
-	return nil
+	return got, err
 }
 
-type stamp struct{ grid, node string }
+type stamp struct {
+	grid, node string
+	retired    bool // the old protocol is
+}
 
 const stampFormat = "twinfs disk %d\ngrid %s\nnode %s\n"
 
 func (s stamp) encode() string {
-	return withChecksum(fmt.Sprintf(stampFormat, diskVersion, s.grid, s.node))
+	version := diskVersion
+	if s.retired {
+		version = retiredDiskVersion
+	}
+	return withChecksum(fmt.Sprintf(stampFormat, version, s.grid, s.node))
 }
 
 func withChecksum(body string) string {
@@ -195,9 +238,10 @@ func decodeStamp(text string) (stamp, error) {
 	}
 	var version int
 	n, err := fmt.Sscanf(text, stampFormat, &version, &s.grid, &s.node)
-	if n > 0 && version != diskVersion {
-		return s, fmt.Errorf("it has disk format %d, and this twinfs reads format %d; run the version that wrote it",
-			version, diskVersion)
+	s.retired = version == retiredDiskVersion
+	if n > 0 && version != diskVersion && !s.retired {
+		return s, fmt.Errorf("it has disk format %d, and this twinfs reads formats %d and %d; run the version that wrote it",
+			version, diskVersion, retiredDiskVersion)
 	}
 	if err != nil || s.encode() != text {
 		return s, errStampDamaged

@@ -94,7 +94,7 @@ func (w *writeBehind) askThen(u *user, session *Session, caller *wire.Caller, di
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if first && err == nil && reply.Dependencies != nil {
-			d.state, d.shadow = max(d.state, active), namespace.NewShadow(reply.Delegation.OwnSignature)
+			d.state, d.shadow = max(d.state, active), namespace.NewShadow(reply.Delegation)
 			d.setClock(sent, time.Unix(0, reply.Delegation.Now), time.Now())
 			w.stats.Delegations++
 		}

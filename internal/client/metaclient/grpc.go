@@ -64,11 +64,17 @@ type grpcStream struct {
 	cred *auth.Credential
 }
 
+func (s grpcStream) Send(batch *wire.Requests) error {
+	batch.OldestProtocol = s.cred.Gate().Oldest()
+	return s.Meta_CallsClient.Send(batch)
+}
+
 func (s grpcStream) Recv() (*wire.Replies, error) {
 	batch, err := s.Meta_CallsClient.Recv()
 	switch err {
 	case nil:
 		s.cred.LearnSuccessors(batch.Successors)
+		_ = s.cred.Gate().Learn(batch.OldestProtocol) // a store whose disk fails tries again at the next batch
 		return batch, nil
 	case io.EOF:
 		return nil, wire.Errorf(wire.Unreachable, "the server ended the stream")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -47,6 +48,7 @@ func newWorld(t tester) *world {
 		t: t, keys: new(kv.Memory), env: Env{Sites: wire.BothSites, Seal: auth.NewSeal(make([]byte, 32))},
 		files: map[uint64]*Contents{}, disks: map[uint32]map[uint64]kept{}, serial: map[uint32]uint64{},
 	}
+	_ = w.keys.Update(func(tx kv.Txn) error { gate.Record(tx); return nil })
 	for id := uint32(north1); id <= south3; id++ {
 		w.disks[id] = map[uint64]kept{}
 		w.restart(id, 0)

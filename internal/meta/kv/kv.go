@@ -7,7 +7,7 @@
 //
 // A key's first byte says who owns it: lower-case letters belong to the
 // namespace, upper-case letters to the catalog, and bytes below '0' to the
-// database's own bookkeeping.
+// database's own bookkeeping. A new table gets a Prefix from the registry in prefixes.go.
 //
 // Why it is built this way:
 //   - journal/006-physical-records.md

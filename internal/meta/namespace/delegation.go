@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -173,7 +174,7 @@ func (c *call) delegate(op *wire.Delegate) error {
 	begins := !c.lasts(op.Id)
 	given := &wire.Delegation{
 		Principal:    &wire.Principal{Uid: c.who.UID, Gid: c.who.GID, Groups: c.who.Groups, GroupsLeftOut: c.who.GroupsLeftOut},
-		OwnSignature: c.ownSignature(c.session), Now: c.env.Now,
+		OwnSignature: c.ownSignature(c.session), Now: c.env.Now, Retired: gate.Retired(c.r),
 	}
 	c.reply.Delegation, c.delegation = given, op.Id
 	if c.rests == nil || c.env.Callbacks == nil || c.who.Anonymous || begins && count >= maxDelegations {

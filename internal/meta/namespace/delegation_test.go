@@ -124,7 +124,7 @@ func TestAShadowCountsItsAttributes(t *testing.T) {
 	h := &testHolder{client: ada, dir: ada.ref("/")}
 	file := ada.create("/f", typeFile|0o644).Attr.Ref()
 	given := h.ask(&wire.Delegate{Id: ada.session<<32 | ada.next(), First: true, Dirs: []*wire.Ref{h.dir}}).Delegation
-	s := NewShadow(given.OwnSignature)
+	s := NewShadow(given)
 	s.Add(h.dir, given.Dirs[0])
 	set := &wire.SetXattr{File: file, Name: []byte("user.large"), Value: make([]byte, MaxXattrValue)}
 	s.Try(given.Principal, 1, ada.request(set)).Commit(1)

@@ -22,6 +22,7 @@ package namespace
 
 import (
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
@@ -56,11 +57,12 @@ const (
 	OpenRoot   = sticky | 0o777 // as /tmp, so that a grid for trying things needs no setting up
 )
 
-// Format makes the root directory if there is none.
+// Format makes the root directory if there is none. Such a new grid never speaks the old protocol.
 func Format(tx kv.Txn, now int64, mode uint32) {
 	if _, ok := tx.Get(inodeKey(wire.RootIno)); ok {
 		return
 	}
+	gate.Record(tx)
 	root := inode{
 		ino: wire.RootIno, parent: wire.RootIno, mode: typeDir | mode, links: 1,
 		atime: now, mtime: now, ctime: now,

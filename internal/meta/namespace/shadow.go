@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
@@ -46,9 +48,14 @@ type shadowInode struct {
 	lastChange uint64 // the number of the last that wrote it
 }
 
-// NewShadow returns an empty one. The signature is good for all the inodes that its session numbers.
-func NewShadow(ownSignature uint64) *Shadow {
-	return &Shadow{ownSignature: ownSignature, inodes: map[uint64]*shadowInode{}, owners: map[owner]bool{}}
+// NewShadow returns an empty one, for a delegation that has just begun.
+func NewShadow(given *wire.Delegation) *Shadow {
+	s := &Shadow{ownSignature: given.OwnSignature, inodes: map[uint64]*shadowInode{}, owners: map[owner]bool{}}
+	if given.Retired {
+		key, value := gate.Entry()
+		s.set(string(key), value)
+	}
+	return s
 }
 
 // Size estimates its memory, in bytes.
@@ -414,6 +421,9 @@ func inShadow(key []byte) bool {
 
 // Get implements kv.Reader.
 func (t *Trial) Get(key []byte) ([]byte, bool) {
+	if kv.ProtocolTable.Owns(key) {
+		return t.shadow.keys.Get(string(key))
+	}
 	if !inShadow(key) {
 		return nil, false
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -101,6 +102,7 @@ func withRig(t *testing.T, test func(*rig)) {
 		for id := uint32(north1); id <= south3; id++ {
 			g.disks[id] = &disk{copies: map[uint64]*held{}}
 		}
+		g.must(g.keys.Update(func(tx kv.Txn) error { gate.Record(tx); return nil }))
 		g.promote()
 		defer func() { g.stop() }()
 		test(g)

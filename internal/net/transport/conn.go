@@ -81,13 +81,14 @@ func (c *conn) Close() error {
 	return err
 }
 
-// screen closes the socket if the peer is a node, or was vouched for by one, and comes to be refused.
+// screen closes the socket if the peer is a node, or was vouched for by one, and comes to be refused;
+// or if the connection speaks a protocol that comes to be retired.
 func (c *conn) screen(cred *auth.Credential, peer auth.Identity) {
-	if !peer.Role.Server() && peer.Signer == nil {
+	if !peer.Role.Server() && peer.Signer == nil && !peer.OldProtocol {
 		return
 	}
 	c.host.screening.add(c, func() {
-		if cred.Screen(peer) != nil {
+		if cred.Screen(peer) != nil || peer.OldProtocol && cred.Gate().Retired() {
 			c.socket.Close()
 		}
 	})

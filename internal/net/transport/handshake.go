@@ -53,6 +53,14 @@ type peerInfo struct {
 
 func (peerInfo) AuthType() string { return "tls" }
 
+// current returns the versions that are spoken now, which leaves out a retired one.
+func (h *handshaker) current() versions {
+	if h.cred.Gate().Retired() {
+		return versions{max(h.speaks.oldest, wire.NewestProtocol), h.speaks.newest}
+	}
+	return h.speaks
+}
+
 func (h *handshaker) Info() credentials.ProtocolInfo {
 	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
 }
@@ -67,7 +75,7 @@ func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept 
 	info.SecurityLevel = credentials.PrivacyAndIntegrity
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  h.speaks.offers(),
+		NextProtos:                  h.current().offers(),
 		Certificates:                []tls.Certificate{h.cred.Certificate()},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -101,7 +109,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	info.socket = socket
 	defer socket.endTurn()
 	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		info.choice = h.speaks.choose(hello.SupportedProtos)
+		info.choice = h.current().choose(hello.SupportedProtos)
 		settings.NextProtos = []string{info.choice}
 		return nil, h.awaitTurn(socket, hello.ServerName, versionIn(info.choice))
 	}
@@ -114,6 +122,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 		}
 		return nil, nil, err
 	}
+	info.identity.OldProtocol = versionIn(info.choice) < wire.NewestProtocol
 	h.peers.noteHandshake(info)
 	who := limits.Of(info.identity.Holder())
 	if !h.acceptor.prove(raw, !info.identity.Role.Server()) {
@@ -196,10 +205,11 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)
 	}
-	if err := h.speaks.checkChoice(h.to.Name, secure.ConnectionState().NegotiatedProtocol); err != nil {
+	if err := h.current().checkChoice(h.to.Name, secure.ConnectionState().NegotiatedProtocol); err != nil {
 		socket.Close()
 		return nil, nil, err
 	}
+	info.identity.OldProtocol = versionIn(secure.ConnectionState().NegotiatedProtocol) < wire.NewestProtocol
 	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	socket.pulse = h.pulse
 	c := newConn(secure, socket, time.Until(info.identity.Expires))

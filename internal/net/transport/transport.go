@@ -179,6 +179,9 @@ func (d *Dialer) Resting(idle func() bool) *Dialer {
 	return &resting
 }
 
+// Retired reports whether this process has learned that the grid has retired the old protocol. See package gate.
+func (d *Dialer) Retired() bool { return d.Cred.Gate().Retired() }
+
 // NewDialer loads a credential and checks that it is the grid's. An empty site
 // means the credential's own or, failing that, the grid's first.
 func NewDialer(grid *config.Grid, credentialPath, site string) (*Dialer, error) {

@@ -89,6 +89,7 @@ type Delegation struct {
 	OwnSignature  uint64                 `protobuf:"fixed64,2,opt,name=own_signature,json=ownSignature,proto3" json:"own_signature,omitempty"` // as in a Ref, for every inode that the session numbers
 	Now           int64                  `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`                                        // the primary's clock
 	Dirs          []*DelegatedDir        `protobuf:"bytes,4,rep,name=dirs,proto3" json:"dirs,omitempty"`                                       // one for each that was asked for
+	Retired       bool                   `protobuf:"varint,130,opt,name=retired,proto3" json:"retired,omitempty"`                              // the old protocol is; see package gate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *Delegation) GetDirs() []*DelegatedDir {
 		return x.Dirs
 	}
 	return nil
+}
+
+func (x *Delegation) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
 }
 
 type Principal struct {
@@ -605,13 +613,14 @@ const file_delegation_proto_rawDesc = "" +
 	"\bDelegate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\"\n" +
-	"\x04dirs\x18\x03 \x03(\v2\x0e.twinfs.v1.RefR\x04dirs\"\xa4\x01\n" +
+	"\x04dirs\x18\x03 \x03(\v2\x0e.twinfs.v1.RefR\x04dirs\"\xbf\x01\n" +
 	"\n" +
 	"Delegation\x122\n" +
 	"\tprincipal\x18\x01 \x01(\v2\x14.twinfs.v1.PrincipalR\tprincipal\x12#\n" +
 	"\rown_signature\x18\x02 \x01(\x06R\fownSignature\x12\x10\n" +
 	"\x03now\x18\x03 \x01(\x03R\x03now\x12+\n" +
-	"\x04dirs\x18\x04 \x03(\v2\x17.twinfs.v1.DelegatedDirR\x04dirs\"o\n" +
+	"\x04dirs\x18\x04 \x03(\v2\x17.twinfs.v1.DelegatedDirR\x04dirs\x12\x19\n" +
+	"\aretired\x18\x82\x01 \x01(\bR\aretired\"o\n" +
 	"\tPrincipal\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +

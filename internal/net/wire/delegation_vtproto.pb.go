@@ -53,6 +53,7 @@ func (m *Delegation) CloneVT() *Delegation {
 	r.Principal = m.Principal.CloneVT()
 	r.OwnSignature = m.OwnSignature
 	r.Now = m.Now
+	r.Retired = m.Retired
 	if rhs := m.Dirs; rhs != nil {
 		tmpContainer := make([]*DelegatedDir, len(rhs))
 		for k, v := range rhs {
@@ -303,6 +304,9 @@ func (this *Delegation) EqualVT(that *Delegation) bool {
 				return false
 			}
 		}
+	}
+	if this.Retired != that.Retired {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -603,6 +607,18 @@ func (m *Delegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Retired {
+		i--
+		if m.Retired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Dirs) > 0 {
 		for iNdEx := len(m.Dirs) - 1; iNdEx >= 0; iNdEx-- {
@@ -1093,6 +1109,9 @@ func (m *Delegation) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Retired {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1511,6 +1530,26 @@ func (m *Delegation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -248,9 +248,10 @@ type Requests struct {
 	Receipts []*Receipt `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// In rising order, the ids of this stream's unanswered changes whose callers have left. Those that
 	// have not begun never will. Every batch has the whole list, so no echo arrives without it.
-	Withdrawn     []uint64 `protobuf:"varint,80,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Withdrawn      []uint64 `protobuf:"varint,80,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	OldestProtocol uint32   `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that the sender still speaks. Only a store is believed; see package gate
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Requests) Reset() {
@@ -332,6 +333,13 @@ func (x *Requests) GetWithdrawn() []uint64 {
 	return nil
 }
 
+func (x *Requests) GetOldestProtocol() uint32 {
+	if x != nil {
+		return x.OldestProtocol
+	}
+	return 0
+}
+
 type Replies struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Replies      []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -347,7 +355,8 @@ type Replies struct {
 	// The nanoseconds by which the server has lengthened the gap between its words to a waiting client,
 	// as it does while a crowd is waiting. Pings would only add to its work.
 	KeepAliveStretch int64    `protobuf:"varint,21,opt,name=keep_alive_stretch,json=keepAliveStretch,proto3" json:"keep_alive_stretch,omitempty"`
-	Successors       [][]byte `protobuf:"bytes,36,rep,name=successors,proto3" json:"successors,omitempty"` // the certificates of machines that have replaced others: first, and on a change
+	Successors       [][]byte `protobuf:"bytes,36,rep,name=successors,proto3" json:"successors,omitempty"`                                 // the certificates of machines that have replaced others: first, and on a change
+	OldestProtocol   uint32   `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that the server still speaks; see package gate
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -457,6 +466,13 @@ func (x *Replies) GetSuccessors() [][]byte {
 		return x.Successors
 	}
 	return nil
+}
+
+func (x *Replies) GetOldestProtocol() uint32 {
+	if x != nil {
+		return x.OldestProtocol
+	}
+	return 0
 }
 
 // Availability is what a server can do for a client just now.
@@ -5089,7 +5105,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\"\x99\x02\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\"\xc3\x02\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -5098,7 +5114,8 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
 	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x1c\n" +
-	"\twithdrawn\x18P \x03(\x04R\twithdrawnJ\x04\b\x02\x10\x03\"\xd3\x03\n" +
+	"\twithdrawn\x18P \x03(\x04R\twithdrawn\x12(\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x02\x10\x03\"\xfd\x03\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
@@ -5113,7 +5130,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretch\x12\x1e\n" +
 	"\n" +
 	"successors\x18$ \x03(\fR\n" +
-	"successorsJ\x04\b\x03\x10\x04\"\xe5\x03\n" +
+	"successors\x12(\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x03\x10\x04\"\xe5\x03\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

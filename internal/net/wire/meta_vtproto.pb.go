@@ -28,6 +28,7 @@ func (m *Requests) CloneVT() *Requests {
 	r.Lease = m.Lease.CloneVT()
 	r.AtWork = m.AtWork
 	r.Echo = m.Echo
+	r.OldestProtocol = m.OldestProtocol
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -78,6 +79,7 @@ func (m *Replies) CloneVT() *Replies {
 	r.LastSync = m.LastSync
 	r.LockQuestion = m.LockQuestion
 	r.KeepAliveStretch = m.KeepAliveStretch
+	r.OldestProtocol = m.OldestProtocol
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -1899,6 +1901,9 @@ func (this *Requests) EqualVT(that *Requests) bool {
 			return false
 		}
 	}
+	if this.OldestProtocol != that.OldestProtocol {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1980,6 +1985,9 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		}
 	}
 	if this.EchoWanted != that.EchoWanted {
+		return false
+	}
+	if this.OldestProtocol != that.OldestProtocol {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5012,6 +5020,13 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestProtocol != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestProtocol))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Withdrawn) > 0 {
 		var pksize2 int
 		for _, num := range m.Withdrawn {
@@ -5127,6 +5142,13 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestProtocol != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestProtocol))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.EchoWanted {
 		i--
@@ -10357,6 +10379,9 @@ func (m *Requests) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.OldestProtocol != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestProtocol))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10411,6 +10436,9 @@ func (m *Replies) SizeVT() (n int) {
 	}
 	if m.EchoWanted {
 		n += 3
+	}
+	if m.OldestProtocol != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestProtocol))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12754,6 +12782,25 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Withdrawn", wireType)
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestProtocol", wireType)
+			}
+			m.OldestProtocol = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestProtocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13109,6 +13156,25 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EchoWanted = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestProtocol", wireType)
+			}
+			m.OldestProtocol = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestProtocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

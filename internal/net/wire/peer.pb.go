@@ -59,18 +59,19 @@ func (*PeerClosed) Descriptor() ([]byte, []int) {
 
 // PeerMessage carries one of the three. Its sender is the connection's peer.
 type PeerMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`                    // a voter's ID
-	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`                   // random, new each time that the sender starts
-	ToBoot        uint64                 `protobuf:"fixed64,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the receiver's, as the sender last heard it
-	Gossip        *Gossip                `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
-	Append        *Append                `protobuf:"bytes,5,opt,name=append,proto3" json:"append,omitempty"`
-	Ack           *Ack                   `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"` // to the primary, and at the other site also to the sender's neighbour
-	Relay         *Relay                 `protobuf:"bytes,7,opt,name=relay,proto3" json:"relay,omitempty"`
-	Tail          *Tail                  `protobuf:"bytes,8,opt,name=tail,proto3" json:"tail,omitempty"`
-	Successors    [][]byte               `protobuf:"bytes,9,rep,name=successors,proto3" json:"successors,omitempty"` // as in Replies
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	From           uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`                    // a voter's ID
+	Boot           uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`                   // random, new each time that the sender starts
+	ToBoot         uint64                 `protobuf:"fixed64,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the receiver's, as the sender last heard it
+	Gossip         *Gossip                `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
+	Append         *Append                `protobuf:"bytes,5,opt,name=append,proto3" json:"append,omitempty"`
+	Ack            *Ack                   `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"` // to the primary, and at the other site also to the sender's neighbour
+	Relay          *Relay                 `protobuf:"bytes,7,opt,name=relay,proto3" json:"relay,omitempty"`
+	Tail           *Tail                  `protobuf:"bytes,8,opt,name=tail,proto3" json:"tail,omitempty"`
+	Successors     [][]byte               `protobuf:"bytes,9,rep,name=successors,proto3" json:"successors,omitempty"`                                  // as in Replies
+	OldestProtocol uint32                 `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that the sender still speaks; see package gate
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -164,6 +165,13 @@ func (x *PeerMessage) GetSuccessors() [][]byte {
 		return x.Successors
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetOldestProtocol() uint32 {
+	if x != nil {
+		return x.OldestProtocol
+	}
+	return 0
 }
 
 // Tail gives a neighbour that lacks them some records which the sender does not know
@@ -1528,7 +1536,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fstatus.proto\x1a\vstate.proto\"\f\n" +
 	"\n" +
-	"PeerClosed\"\xb3\x02\n" +
+	"PeerClosed\"\xdd\x02\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x17\n" +
@@ -1540,7 +1548,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x04tail\x18\b \x01(\v2\x0f.twinfs.v1.TailR\x04tail\x12\x1e\n" +
 	"\n" +
 	"successors\x18\t \x03(\fR\n" +
-	"successors\"\\\n" +
+	"successors\x12(\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\"\\\n" +
 	"\x04Tail\x12'\n" +
 	"\x04prev\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04prev\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.twinfs.v1.RecordR\arecords\"\x85\x01\n" +

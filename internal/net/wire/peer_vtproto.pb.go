@@ -49,6 +49,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.Ack = m.Ack.CloneVT()
 	r.Relay = m.Relay.CloneVT()
 	r.Tail = m.Tail.CloneVT()
+	r.OldestProtocol = m.OldestProtocol
 	if rhs := m.Successors; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -511,6 +512,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.OldestProtocol != that.OldestProtocol {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1244,6 +1248,13 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestProtocol != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestProtocol))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Successors) > 0 {
 		for iNdEx := len(m.Successors) - 1; iNdEx >= 0; iNdEx-- {
@@ -2658,6 +2669,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OldestProtocol != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestProtocol))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3488,6 +3502,25 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			m.Successors = append(m.Successors, make([]byte, postIndex-iNdEx))
 			copy(m.Successors[len(m.Successors)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestProtocol", wireType)
+			}
+			m.OldestProtocol = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestProtocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -125,6 +125,7 @@ func (h *Process) pour(ctx context.Context, peer wire.PeerClient, queue lane) er
 			if now := h.Dialer.Cred.Successors(); now != told && m.Gossip != nil {
 				told, m.Successors = now, now.Certificates
 			}
+			m.OldestProtocol = h.Dialer.Cred.Gate().Oldest()
 			if stream.Send(m) != nil {
 				_, err := stream.CloseAndRecv()
 				return err
@@ -160,6 +161,9 @@ func (in *inbox) Send(stream wire.Peer_SendServer) error {
 			return transport.Error(wire.Errorf(wire.Unauthorized, "the witness may only vote"))
 		}
 		in.holder.Dialer.Cred.LearnSuccessors(m.Successors)
+		if err := in.holder.Dialer.Cred.Gate().Learn(m.OldestProtocol); err != nil {
+			return transport.Error(err)
+		}
 		m.From = uint32(from)
 		in.deliver(m)
 		if m.Gossip != nil && in.holder.Now()-time.Duration(in.ticked.Load()) > 2*membership.Tick {

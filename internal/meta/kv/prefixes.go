@@ -1,0 +1,36 @@
+package kv
+
+import "encoding/binary"
+
+// A Prefix begins every key of one table. It is the byte '~' and the Prefix's own byte.
+//
+// The older tables have prefixes of one byte, and no more of those are given out: the lower-case
+// letters and "<=>@^" are the namespace's (namespace/keys.go), and the upper-case letters are the
+// catalog's (catalog/catalog.go).
+type Prefix byte
+
+const prefixMark = '~'
+
+// The registry of two-byte prefixes. A prefix is never used for a second table, even after its first has gone.
+// Release 0.2.0 neither reads nor updates these tables, so write one only behind package gate,
+// unless the table may be out of date.
+const (
+	ProtocolTable Prefix = 'p' // the oldest protocol that the grid still speaks; see package gate
+)
+
+// Key returns the prefix, and then each number in eight bytes, big-endian. The caller may append to the result.
+func (p Prefix) Key(numbers ...uint64) []byte {
+	key := append(make([]byte, 0, PrefixLen+8*len(numbers)), prefixMark, byte(p))
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+// PrefixLen is the length of a Prefix in a key.
+const PrefixLen = 2
+
+// Owns reports whether a key is in the table.
+func (p Prefix) Owns(key []byte) bool {
+	return len(key) >= PrefixLen && key[0] == prefixMark && key[1] == byte(p)
+}

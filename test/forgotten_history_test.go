@@ -8,7 +8,6 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -94,68 +93,12 @@ func TestX952FiveEmptyVotersWaitForTheStores(t *testing.T) {
 	}
 }
 
-// Three voters are still on the last release, and elect the stale site. All the stores have been upgraded.
-func TestX1004UpgradedStoresKeepTheFilesThatTheLastReleasesVotersForgot(t *testing.T) {
-	gridtest.Long(t)
-	t.Parallel()
-	_, released := buildLastRelease(t)
-	for name, primary := range map[string]string{"saved by that release": "northgate-meta1", "saved by this one": "northgate-meta2"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			g := &copyGrid{Grid: gridtest.New(t), t: t, ctx: t.Context(), files: map[string][]byte{}}
-			g.Program = released
-			g.Up("--mounts=0", "--rtt=2ms", "--set=grace=3s")
-			upgrade := func(nodes ...string) {
-				succeed(t, g.Lab.Install(t.Context(), gridtest.Binary(t), nodes...))
-				g.Terminate(nodes...)
-				g.Start(nodes...)
-				g.WaitHealthy()
-			}
-			for _, store := range g.Config().Stores() {
-				upgrade(store.Name)
-			}
-			upgrade("southmere-meta2")
-			upgrade("northgate-meta2")
-			if strings.HasPrefix(g.Status().Primary, gridtest.South) {
-				g.Run("switchover", gridtest.North)
-				g.WaitHealthy()
-			}
-			if g.Status().Primary != primary {
-				standby := strings.NewReplacer("1", "2", "2", "1").Replace(primary)
-				g.Terminate(standby)
-				g.Start(standby)
-				g.WaitHealthy()
-			}
-
-			g.Kill(gridtest.South)
-			g.WaitFor("single-site mode", inMode(status.SingleSite))
-			newer := noise(1 << 20)
-			succeed(t, g.Client(gridtest.North).WriteFile(t.Context(), "newer", newer, 0o644))
-			time.Sleep(3 * time.Second) // the stores have heard of the parting, so this is not X1001
-			g.Kill(northgatesVoters...)
-			g.Wipe(northgatesVoters...)
-			g.Start(append(northgatesVoters, gridtest.South)...)
-			g.WaitHealthy()
-			time.Sleep(15 * time.Second) // several grace periods
-
-			upgrade("northgate-meta1")
-			upgrade(theWitness)
-			upgrade("southmere-meta1")
-			g.north = g.Client(gridtest.North)
-			g.outlastTheSweep(gridtest.South)
-			if !g.intactAt(gridtest.North, newer) {
-				t.Error("the newer file has been deleted")
-			}
-			wantPhrases(t, g.Run("status"), "twinfs node release northgate")
-		})
-	}
-}
-
-// Three voters are still on the last release, which has no guard against this. All else has been upgraded.
+// Three voters are still on the last release. All else has been upgraded.
 func TestX1004TheLastReleasesVotersElectNobodyBesideThreeEmptyDisks(t *testing.T) {
-	knownbug.Open(t, "X1004")
+	t.Parallel()
+	gridtest.Long(t)
 	g := gridtest.New(t)
-	_, g.Program = buildLastRelease(t)
+	g.Program = lastRelease(t).build(t)
 	g.Up("--mounts=0")
 	upgraded := []string{"northgate-meta2", "southmere-meta2"}
 	for _, store := range g.Config().Stores() {

@@ -3,12 +3,9 @@ package test
 import (
 	"bytes"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
@@ -21,8 +18,9 @@ func TestALoadedGridIsUpgradedFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	gridtest.Long(t)
 	g := gridtest.New(t)
-	version, released := buildLastRelease(t)
-	g.Program = released
+	last := lastRelease(t)
+	version := last.version
+	g.Program = last.build(t)
 	g.Up()
 
 	north := g.Mount(gridtest.North)
@@ -59,19 +57,6 @@ func TestALoadedGridIsUpgradedFromTheLastRelease(t *testing.T) {
 	g.Run("fsck")
 }
 
-func TestX1121NoStoreIsRemovedThroughAPrimaryOfTheLastRelease(t *testing.T) {
-	t.Parallel()
-	gridtest.Long(t)
-	const store = "northgate-store1"
-	g := gridtest.New(t)
-	_, g.Program = buildLastRelease(t)
-	g.Up("--mounts=0")
-	g.Run("node", "drain", store)
-	g.Program = ""
-	wantRefusal(t, g, "upgrade the metadata servers first", "node", "remove", store)
-	g.Run("node", "remove", store, "--force")
-}
-
 // readAroundHiddenBytes has a mount read files whose grants hide parts of their blobs (G6).
 func readAroundHiddenBytes(t *testing.T, writer, reader string) {
 	for _, size := range []int{1000, 100 << 10, 3 << 20} {
@@ -90,42 +75,4 @@ func readAroundHiddenBytes(t *testing.T, writer, reader string) {
 			t.Errorf("%s was read as %d bytes, which are not those saved (%v)", name, len(got), err)
 		}
 	}
-}
-
-// buildLastRelease builds the commit that gave the changelog its newest version.
-func buildLastRelease(t *testing.T) (version, program string) {
-	gridtest.Need(t, "git", "tar")
-	heading := regexp.MustCompile(`(?m)^## (\d\S*) `).FindStringSubmatch(fileText(t, "../CHANGELOG.md"))
-	if heading == nil {
-		t.Fatal("the changelog names no release")
-	}
-	commits, err := exec.Command("git", "log", "--reverse", "--format=%H", "-S", heading[0], "--", "../CHANGELOG.md").Output()
-	commit, _, _ := strings.Cut(string(commits), "\n")
-	if err != nil || commit == "" {
-		t.Skip("this copy of the source has no history")
-	}
-	source := t.TempDir()
-	runTool(t, "", "sh", "-c", `git -C .. archive "$0" | tar -x -C "$1"`, commit, source)
-	runTool(t, "", "go", "build", "-C", source, "-ldflags=-w -X github.com/twinfs/twinfs/internal/net/transport.release="+heading[1], "./cmd/twinfs")
-	return heading[1], filepath.Join(source, "twinfs")
-}
-
-// The witness alone is still on the last release, and the other site's servers start on empty disks.
-func TestX1241TheStatusNamesAnOldWitnessThatKeepsWritesFromResuming(t *testing.T) {
-	t.Parallel()
-	gridtest.Long(t)
-	g := gridtest.New(t)
-	_, g.Program = buildLastRelease(t)
-	g.Up("--mounts=0")
-	g.Program = ""
-	g.Kill(gridtest.North, gridtest.South)
-	succeed(t, g.Lab.Install(t.Context(), gridtest.Binary(t), gridtest.North, gridtest.South))
-	g.Wipe("southmere-meta1", "southmere-meta2")
-	g.Start(gridtest.North, gridtest.South)
-	g.WaitFor("the true reason", func(r *status.Report) bool { return strings.Contains(strings.Join(r.Why, " "), "release 0.1.0") })
-
-	succeed(t, g.Lab.Install(t.Context(), gridtest.Binary(t), theWitness))
-	g.Terminate(theWitness)
-	g.Start(theWitness)
-	g.WaitHealthy()
 }

@@ -3,16 +3,18 @@
 #
 #     deploy/package/build.sh [VERSION]
 #
-# The version is by default the changelog's newest, followed by the commit if there have been changes since.
+# The version is by default the newest in deploy/releases, followed by the commit if there have been changes since.
 set -eu
 cd "$(dirname "$0")/../.."
 
-VERSION=${1:-$(sed -n 's/^## \([0-9][^ ]*\) .*/\1/p' CHANGELOG.md | head -n 1)}
-if [ $# = 0 ] && git rev-parse -q --verify HEAD >/dev/null 2>&1; then
-	released=$(git log --reverse --format=%H -S "## $VERSION " -- CHANGELOG.md | head -n 1)
-	git diff --quiet "${released:-HEAD}" || VERSION=$VERSION+$(git log -1 --format=%cd.%h --date=format:%Y%m%d%H%M)
+read -r VERSION released <<END
+$(tail -n 1 deploy/releases)
+END
+if [ $# != 0 ]; then
+	VERSION=$1
+elif git rev-parse -q --verify HEAD >/dev/null 2>&1 && ! git diff --quiet "$released" -- . ':!deploy/releases' 2>/dev/null; then
+	VERSION=$VERSION+$(git log -1 --format=%cd.%h --date=format:%Y%m%d%H%M)
 fi
-case $VERSION in [0-9]*) ;; *) VERSION=0.0.0$VERSION ;; esac # before the first release
 ARCH=$(go env GOARCH)
 export VERSION ARCH
 unset GOARCH # the tools below run on this machine

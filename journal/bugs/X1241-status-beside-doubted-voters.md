@@ -5,3 +5,4 @@
 - **Cause:** such voters are shown as recovering, and the status, which does not know the voters' releases, worked out that they would catch up.
 - **Fix:** a server says that it doubts them (`Status.doubts_old_voters`). The status then says to upgrade them, put the disks back, or promote.
 - **Tests:** `TestX1241...` in `status`, and in `test` with that release's witness.
+- **Since:** protocol 4 is no longer spoken, so this guard and its tests have been deleted.

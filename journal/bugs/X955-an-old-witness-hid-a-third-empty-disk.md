@@ -6,3 +6,4 @@
 - **Fix:** while there is no primary, a voter that is recovering counts such a witness as empty (`Voter.mayHideBlank`). [X956](X956-old-voters-hide-empty-disks.md) was what was left.
 - **Cost:** with that witness, two empty disks and no primary, voters that have restarted wait for `twinfs promote`, or for the witness to be upgraded.
 - **Test:** `TestX955...` in `internal/cluster/membership`.
+- **Since:** protocol 4 is no longer spoken, so this guard and its tests have been deleted.

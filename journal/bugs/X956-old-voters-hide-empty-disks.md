@@ -9,3 +9,4 @@
 - **Left:** [X1004](X1004-three-voters-of-the-last-release.md). A stale server that runs 0.1.0 itself can still be elected by two more voters that do. No voter of this release has a part in that.
 - **Cost:** while such voters are there, a site that has every change also waits for `twinfs promote` if it loses its primary before the other's two empty servers are filled. Stopping those again does not end the wait, but upgrading the witness does. `twinfs status` [says so](X1241-status-beside-doubted-voters.md). Gossip has a new field.
 - **Tests:** `TestX956...` in `internal/cluster/membership`. They give one voter the gossip of that release; it was not run against its binary.
+- **Since:** protocol 4 is no longer spoken, so this guard and its tests have been deleted.

@@ -6,3 +6,4 @@
 - **Fix:** with two empty disks and no primary, the advice names the exception and both ways out.
 - **Cost:** that advice is also given, for a moment, beside a new witness.
 - **Test:** `TestX963...` in `internal/admin/status`.
+- **Since:** protocol 4 is no longer spoken, so this guard and its tests have been deleted.

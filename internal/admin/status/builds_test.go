@@ -64,22 +64,3 @@ func TestACommandOfAnotherBuildSaysSo(t *testing.T) {
 	s := &calledState{err: fmt.Errorf("%w: it runs a newer twinfs", transport.ErrIncompatible)}
 	s.says(t, "This build of twinfs cannot work with the grid's", "it runs a newer twinfs", "northgate-meta1 incompatible")
 }
-
-// twoEmpty is a state in which Southmere's servers have started on empty disks.
-type twoEmpty struct{ scenario }
-
-func (s *twoEmpty) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
-	reply, err := s.scenario.Ask(ctx, server, req)
-	for _, v := range reply.GetStatus().GetVoters() {
-		v.Blank = strings.HasPrefix(v.Name, "southmere")
-	}
-	return reply, err
-}
-
-func TestX963TheWaitBesideAnOldWitnessIsExplained(t *testing.T) {
-	s := &twoEmpty{scenario{recovering: list{"northgate", "southmere"}}}
-	r := Collect(t.Context(), s.grid(), s)
-	if advice := strings.Join(r.ToDo, " "); !strings.Contains(advice, "0.1.0") || !strings.Contains(advice, "twinfs promote") {
-		t.Errorf("the advice is %q", advice)
-	}
-}

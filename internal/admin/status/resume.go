@@ -45,13 +45,13 @@ func (s *survey) explainReadOnly(r *Report) {
 		r.Summary = "Writes are refused, and so are reads: no metadata server that answers has a whole namespace."
 	}
 
-	o, doubted := s.outlook(), !s.best.Serving && slices.ContainsFunc(s.answers, (*wire.Status).GetDoubtsOldVoters)
+	o := s.outlook()
 	if lost := slices.IndexFunc(s.grid.Sites[:], r.down); lost >= 0 && s.metasShareAMachine(1-lost) {
 		r.why("%s is down or out of reach, and %s's metadata servers share a machine. A change must be put on two.", s.grid.Sites[lost], s.grid.Sites[1-lost])
 		r.todo("Bring %s back, or move one of those servers to another machine.", s.grid.Sites[lost])
 		return
 	} else if lost >= 0 {
-		s.explainLostSite(r, lost, o.Writes() && !doubted)
+		s.explainLostSite(r, lost, o.Writes())
 	} else if !s.best.Serving {
 		r.why("No server holds the write lease.")
 	}
@@ -59,18 +59,11 @@ func (s *survey) explainReadOnly(r *Report) {
 	case !s.best.Serving && slices.ContainsFunc(s.answers, (*wire.Status).GetContradicted):
 		r.why("A store has served a later history than any voter remembers. Some voters' disks are empty, and others are old.")
 		r.todo("Put the voters' own disks back. If those are lost, `twinfs promote` says what going on would lose.")
-	case doubted:
-		r.why("Three voters' disks may have been empty, counting voters of release 0.1.0, which do not say. Writes will not resume unaided.")
-		r.todo("Upgrade the voters that run 0.1.0, the witness first, or put the voters' own disks back. Failing that, `twinfs promote` says what going on would lose.")
 	case !o.Writes():
 		s.explainRemedies(r, o)
 	case deaf != "":
 		r.why("Enough voters are running, but %s does not hear %s.", deaf, human.List(unheard))
 		r.todo("Ask again shortly. If it lasts, check the paths between the sites and the witness.")
-	case !s.best.Serving && o.Running.Has(membership.Witness) && o.Blank.With(membership.Witness).IsMajority():
-		// The outlook does not know the witness's release, and the voters count 0.1.0's as a third empty disk.
-		r.todo("Ask again shortly: writes resume by themselves, unless the witness runs release 0.1.0, which cannot vouch beside two empty disks. " +
-			"If it does, upgrade it, or see what `twinfs promote` says.")
 	default:
 		r.todo("Ask again shortly: enough voters are running, and writes resume by themselves.")
 	}

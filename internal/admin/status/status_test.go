@@ -31,7 +31,6 @@ type scenario struct {
 	journals   map[string]uint64
 	committed  uint64
 	conflict   bool
-	doubts     bool // as Status.doubts_old_voters
 	empty      bool // no server has seen an epoch
 	unnoticed  bool // the primary has yet to give up the stores that it does not hear
 }
@@ -73,7 +72,7 @@ func (s *scenario) Ask(ctx context.Context, server string, _ *wire.Request) (*wi
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
 		Sites: uint32(sites), Backlog: s.backlog, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
 	}
-	status.Conflict, status.DoubtsOldVoters = s.conflict, s.doubts
+	status.Conflict = s.conflict
 	if s.empty {
 		status.Epoch = 0
 	}

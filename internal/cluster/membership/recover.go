@@ -85,29 +85,7 @@ func (v *Voter) withOwn(blank Set) Set {
 func (v *Voter) forgotten(blank Set) bool {
 	m := v.log.base.Membership
 	restored := m.Choice.GetEpoch() == m.Epoch && m.ForcedEpoch != m.Epoch && InSync(m).Count() == 1
-	return m.Epoch != 0 && !restored && v.withOwn(blank|v.mayHideBlank()).IsMajority()
-}
-
-// mayHideBlank returns the voters of release 0.1.0 whose disks may have been empty. They stop saying so once they have
-// heard the others, whatever those know. A server's journal shows it still, and the witness has nothing that could.
-// Beside a primary there is nothing left to guard.
-func (v *Voter) mayHideBlank() (hiding Set) {
-	if v.ownLease.epoch != 0 {
-		return 0
-	}
-	for member := range Servers.All() {
-		g := v.peers[member].gossip
-		if g.GetAsks() != 0 {
-			return 0
-		}
-		if g.GetJournal() != nil && !g.Journal.Whole && !g.KeepsBlank {
-			hiding = hiding.With(member)
-		}
-	}
-	if g := v.peers[Witness].gossip; g != nil && g.Witnessed == nil {
-		hiding = hiding.With(Witness)
-	}
-	return hiding
+	return m.Epoch != 0 && !restored && v.withOwn(blank).IsMajority()
 }
 
 // saidBlank returns the others that last said that their disks were empty.
@@ -119,15 +97,6 @@ func (v *Voter) saidBlank() (blank Set) {
 	}
 	return blank
 }
-
-// needsOrder reports whether a voter that has caught up takes part only in a forced promotion. One that ran on may
-// have been cut off, and release 0.1.0's voters would make up its majority though they have forgotten why.
-func (v *Voter) needsOrder() bool {
-	return v.excuse != nil || v.DoubtsOldVoters()
-}
-
-// DoubtsOldVoters reports whether it counts voters of release 0.1.0 among three empty disks, and so elects nobody unordered.
-func (v *Voter) DoubtsOldVoters() bool { return v.mayHideBlank() != 0 && v.forgotten(v.saidBlank()) }
 
 // gridIsNew reports whether voters that know of no epoch may begin the first. One that has no word
 // from the stores goes by a server that has caught up, so that all start together.
@@ -249,19 +218,19 @@ func (v *Voter) reviewExcuse(now time.Duration) {
 
 // mayElect reports whether this voter knows enough to help elect member, or has been excused for it.
 func (v *Voter) mayElect(member ID) bool {
-	return !v.Recovering() && (!v.needsOrder() || v.isForcing(member))
+	return !v.Recovering() && (v.excuse == nil || v.isForcing(member))
 }
 
 func (v *Voter) isForcing(member ID) bool {
 	return member == v.ID && v.forcing || v.peers[member].gossip.GetForcing()
 }
 
-// Abstains reports whether the voter would help to elect nobody: it is recovering, or needs an order, and none stands.
+// Abstains reports whether the voter would help to elect nobody: it is recovering, or is excused for an order that has lapsed.
 func (v *Voter) Abstains(now time.Duration) bool {
 	for member := range Servers.All() {
 		if v.Heard(now, member) && v.mayElect(member) {
 			return false
 		}
 	}
-	return v.Recovering() || v.needsOrder()
+	return v.Recovering() || v.excuse != nil
 }

@@ -110,65 +110,6 @@ func TestX954APromotionOutranksARestoreThatTheVotersHaveForgotten(t *testing.T) 
 	}
 }
 
-// besideAnOldWitness returns Southmere's first server, which hears two empty ones at Northgate, and release 0.1.0's witness.
-func besideAnOldWitness() *Voter {
-	v := &Voter{Config: Config{ID: 2}}
-	v.log.base = &wire.MembershipEntry{Membership: &wire.Membership{Epoch: 1, InSync: uint32(Servers)}}
-	for member := range AtSite(0).All() {
-		v.peers[member].gossip = &wire.Gossip{Recovering: true, Blank: true}
-	}
-	v.peers[3].gossip, v.peers[Witness].gossip = &wire.Gossip{}, &wire.Gossip{}
-	return v
-}
-
-func TestX955AnOldWitnessDoesNotHideAThirdEmptyDisk(t *testing.T) {
-	v := besideAnOldWitness()
-	enough := func() bool { return v.enough(everyone.Without(v.ID), Servers.Without(v.ID), AtSite(0)) }
-	if enough() {
-		t.Error("it catches up")
-	}
-	if v.peers[3].gossip.Asks = 1; !enough() {
-		t.Error("it does not catch up beside a primary")
-	}
-	if v.peers[3].gossip.Asks, v.peers[Witness].gossip.Witnessed = 0, new(wire.Position); !enough() {
-		t.Error("it does not catch up beside a witness of this release")
-	}
-}
-
-func TestX956ASiteThatRanOnElectsNobodyWithAnOldWitnessBesideTwoEmptyDisks(t *testing.T) {
-	v := besideAnOldWitness()
-	if v.trust = caughtUp; v.mayElect(3) {
-		t.Error("it would help to elect its neighbour")
-	}
-}
-
-func TestX956AnOldServerDoesNotHideItsEmptyDisk(t *testing.T) {
-	for name, c := range map[string]struct {
-		change func(*Voter)
-		goesOn bool
-	}{
-		"it is being hidden":         {func(*Voter) {}, false},
-		"its journal is whole":       {func(v *Voter) { v.peers[0].gossip.Journal.Whole = true }, true},
-		"it is of this release":      {func(v *Voter) { v.peers[0].gossip.KeepsBlank = true }, true},
-		"the neighbour is primary":   {func(v *Voter) { v.peers[3].gossip.Asks = 1 }, true},
-		"this server is the primary": {func(v *Voter) { v.ownLease.epoch = 1 }, true},
-	} {
-		v := besideAnOldWitness()
-		v.peers[0].gossip = &wire.Gossip{Journal: &wire.JournalState{}}
-		v.peers[Witness].gossip = &wire.Gossip{Recovering: true, Blank: true, Witnessed: new(wire.Position)}
-		c.change(v)
-		if got := v.enough(everyone.Without(v.ID), v.saidBlank(), v.saidBlank()); got != c.goesOn {
-			t.Errorf("%s: enough is %v", name, got)
-		}
-		if v.trust, v.disk.saved = caughtUp, v.log; v.mayElect(3) != c.goesOn {
-			t.Errorf("%s: mayElect is %v", name, !c.goesOn)
-		}
-		if v.peers[3].gossip.Forcing = true; !v.mayElect(3) {
-			t.Errorf("%s: it does not obey an operator", name)
-		}
-	}
-}
-
 type nowhere struct{}
 
 func (nowhere) Send(ID, *wire.PeerMessage)         {}

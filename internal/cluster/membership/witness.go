@@ -47,11 +47,7 @@ func (v *Voter) HasWitness(now time.Duration) bool {
 
 // Witnessed asks the witness to save the HighWater, and returns the one that it is known to have saved.
 func (v *Voter) Witnessed(now time.Duration) *wire.Position {
-	g := v.peers[Witness].gossip
-	if g != nil && g.Witnessed == nil {
-		return v.highWater // release 0.1.0's keeps none
-	}
-	saved := g.GetWitnessed()
+	saved := v.peers[Witness].gossip.GetWitnessed()
 	// One request at a time, so that commits share the witness's writes. The beat makes up for a lost one.
 	if saved.Compare(v.highWater) < 0 && saved.Compare(v.toWitness) >= 0 {
 		v.toWitness = v.highWater

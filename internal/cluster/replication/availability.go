@@ -105,7 +105,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 		Sites: uint32(membership.InSync(committed).Sites()), Events: committed.Events,
 		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, availability),
 		ReadLease: availability.Role == wire.Availability_FOLLOWER, OnlySite: committed.OnlySite, Full: availability.Full,
-		Conflict: r.InConflict(), Contradicted: r.voter.Contradicted(now), DoubtsOldVoters: r.voter.DoubtsOldVoters(),
+		Conflict: r.InConflict(), Contradicted: r.voter.Contradicted(now),
 	}
 	for member := range membership.ID(membership.Voters) {
 		g := r.voter.Gossip(member)

@@ -136,7 +136,7 @@ func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	// taking changes, which the operator has not given up. There are two exceptions.
 	switch {
 	case conflict != nil:
-		next.Choice = &wire.Choice{Epoch: epoch, AmbiguousFrom: conflict.FromEpoch, LostSite: uint32(1 - site)}
+		next.Choice = &wire.Choice{Epoch: epoch, AmbiguousFrom: conflict.FromEpoch}
 		next.Parted = 1 // the membership that this one amends may be the other history's
 	case r.candidacy.forcedBlind:
 		next.Choice = &wire.Choice{Epoch: epoch}
@@ -225,7 +225,7 @@ func (r *Replica) awaited(now time.Duration) membership.Set {
 // With both listed, a lone vouched server needs its neighbour too, since the other site's disks may be from a
 // backup. If no server is vouched for, any of them may have rejoined since the others' disks were backed up.
 //
-// Voters that have caught up have ruled all that out, unless they are release 0.1.0's.
+// Voters that have caught up have ruled all that out, so this is a second line of defence.
 func mustTell(inSync, vouched membership.Set) (voters membership.Set) {
 	if !vouched.IsMajority() {
 		voters = voters.With(membership.Witness)
@@ -304,7 +304,7 @@ func (r *Replica) takeOverForce(now time.Duration) {
 }
 
 // neighbourIsForced reports whether an operator is promoting the neighbour. This server must not then win an
-// ordinary election, as release 0.1.0's witness would let it: that would skip all of a promotion's guards.
+// ordinary election, as voters that have caught up would let it: that would skip all of a promotion's guards.
 func (r *Replica) neighbourIsForced(now time.Duration) bool {
 	return r.voter.Heard(now, r.ID.Neighbour()) && r.voter.Gossip(r.ID.Neighbour()).GetForcing()
 }

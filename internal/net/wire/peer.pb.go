@@ -299,18 +299,21 @@ func (x *Relay) GetNeighbourBoot() uint64 {
 
 // Membership says who is primary and which metadata servers have every commit.
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // rises by one with each change
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`     // rises with each promotion
-	Primary       uint32                 `protobuf:"varint,3,opt,name=primary,proto3" json:"primary,omitempty"`
-	InSync        uint32                 `protobuf:"varint,4,opt,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`                // a set of voter IDs
-	ForcedEpoch   uint64                 `protobuf:"varint,5,opt,name=forced_epoch,json=forcedEpoch,proto3" json:"forced_epoch,omitempty"` // the last epoch that an operator forced
-	ForcedSite    uint32                 `protobuf:"varint,6,opt,name=forced_site,json=forcedSite,proto3" json:"forced_site,omitempty"`    // and the site that was promoted then
-	Events        []*Event               `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
-	Parted        uint64                 `protobuf:"varint,8,opt,name=parted,proto3" json:"parted,omitempty"`                     // while it is single-site, the first record that the other site may lack
-	OnlySite      uint32                 `protobuf:"varint,9,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"` // as Sites: an operator wants the other left out, if this one can do alone
-	Lineage       []*EpochStart          `protobuf:"bytes,50,rep,name=lineage,proto3" json:"lineage,omitempty"`                   // the last epochs that led to this membership, oldest first
-	Choice        *Choice                `protobuf:"bytes,51,opt,name=choice,proto3" json:"choice,omitempty"`                     // the last that an operator made
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // rises by one with each change
+	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`     // rises with each promotion
+	Primary     uint32                 `protobuf:"varint,3,opt,name=primary,proto3" json:"primary,omitempty"`
+	InSync      uint32                 `protobuf:"varint,4,opt,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`                // a set of voter IDs
+	ForcedEpoch uint64                 `protobuf:"varint,5,opt,name=forced_epoch,json=forcedEpoch,proto3" json:"forced_epoch,omitempty"` // the last epoch that an operator forced
+	ForcedSite  uint32                 `protobuf:"varint,6,opt,name=forced_site,json=forcedSite,proto3" json:"forced_site,omitempty"`    // and the site that was promoted then
+	Events      []*Event               `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	Parted      uint64                 `protobuf:"varint,8,opt,name=parted,proto3" json:"parted,omitempty"`                     // while it is single-site, the first record that the other site may lack
+	OnlySite    uint32                 `protobuf:"varint,9,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"` // as Sites: an operator wants the other left out, if this one can do alone
+	Lineage     []*EpochStart          `protobuf:"bytes,50,rep,name=lineage,proto3" json:"lineage,omitempty"`                   // the last epochs that led to this membership, oldest first
+	Choice      *Choice                `protobuf:"bytes,51,opt,name=choice,proto3" json:"choice,omitempty"`                     // the last that an operator made
+	// The stores that remember memberships for the voters. None is named until protocol 5 is retired.
+	Keepers       []*Keeper `protobuf:"bytes,60,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	FormerKeepers []*Keeper `protobuf:"bytes,61,rep,name=former_keepers,json=formerKeepers,proto3" json:"former_keepers,omitempty"` // those before the last change of keepers, until enough of them have its milestone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +425,73 @@ func (x *Membership) GetChoice() *Choice {
 	return nil
 }
 
+func (x *Membership) GetKeepers() []*Keeper {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+func (x *Membership) GetFormerKeepers() []*Keeper {
+	if x != nil {
+		return x.FormerKeepers
+	}
+	return nil
+}
+
+// Keeper names a store that remembers memberships.
+type Keeper struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keeper) Reset() {
+	*x = Keeper{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keeper) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keeper) ProtoMessage() {}
+
+func (x *Keeper) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
+func (*Keeper) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Keeper) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Keeper) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
 // EpochStart names an epoch. Its number does not: two histories may both use that.
 type EpochStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -434,7 +504,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +516,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +529,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -489,14 +559,13 @@ type Choice struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // that the choice began; it overrules histories that end earlier
 	// Set only if the choice ended a Conflict:
 	AmbiguousFrom uint64 `protobuf:"varint,2,opt,name=ambiguous_from,json=ambiguousFrom,proto3" json:"ambiguous_from,omitempty"` // its from_epoch
-	LostSite      uint32 `protobuf:"varint,3,opt,name=lost_site,json=lostSite,proto3" json:"lost_site,omitempty"`                // only release 0.1.0 reads it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +577,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +590,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Choice) GetEpoch() uint64 {
@@ -534,13 +603,6 @@ func (x *Choice) GetEpoch() uint64 {
 func (x *Choice) GetAmbiguousFrom() uint64 {
 	if x != nil {
 		return x.AmbiguousFrom
-	}
-	return 0
-}
-
-func (x *Choice) GetLostSite() uint32 {
-	if x != nil {
-		return x.LostSite
 	}
 	return 0
 }
@@ -559,7 +621,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +633,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +646,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *History) GetCommitted() uint64 {
@@ -633,7 +695,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +707,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +720,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Conflict) GetFromEpoch() uint64 {
@@ -687,7 +749,7 @@ type MembershipEntry struct {
 
 func (x *MembershipEntry) Reset() {
 	*x = MembershipEntry{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +761,7 @@ func (x *MembershipEntry) String() string {
 func (*MembershipEntry) ProtoMessage() {}
 
 func (x *MembershipEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +774,7 @@ func (x *MembershipEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEntry.ProtoReflect.Descriptor instead.
 func (*MembershipEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MembershipEntry) GetTerm() uint64 {
@@ -752,7 +814,7 @@ type MembershipLog struct {
 
 func (x *MembershipLog) Reset() {
 	*x = MembershipLog{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +826,7 @@ func (x *MembershipLog) String() string {
 func (*MembershipLog) ProtoMessage() {}
 
 func (x *MembershipLog) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +839,7 @@ func (x *MembershipLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipLog.ProtoReflect.Descriptor instead.
 func (*MembershipLog) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MembershipLog) GetTerm() uint64 {
@@ -853,8 +915,8 @@ type Gossip struct {
 	Journal       *JournalState          `protobuf:"bytes,18,opt,name=journal,proto3" json:"journal,omitempty"`
 	HighWater     *Position              `protobuf:"bytes,19,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`     // the newest commit that the sender has heard of
 	Saving        bool                   `protobuf:"varint,20,opt,name=saving,proto3" json:"saving,omitempty"`                           // its log has changes that are not on disk yet, and its Raft messages wait for those
-	Witnessed     *Position              `protobuf:"bytes,21,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                      // from the witness: the high_water that is on its disk. Release 0.1.0's sends none
-	KeepsBlank    bool                   `protobuf:"varint,22,opt,name=keeps_blank,json=keepsBlank,proto3" json:"keeps_blank,omitempty"` // it says blank for as long as three disks are. Release 0.1.0's voters stop once they have heard the others
+	Witnessed     *Position              `protobuf:"bytes,21,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                      // from the witness: the high_water that is on its disk
+	KeepsBlank    bool                   `protobuf:"varint,22,opt,name=keeps_blank,json=keepsBlank,proto3" json:"keeps_blank,omitempty"` // always set: without it, a voter of protocol 5 takes a server with no whole journal for one with an empty disk
 	History       *History               `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
 	Conflict      *Conflict              `protobuf:"bytes,51,opt,name=conflict,proto3" json:"conflict,omitempty"` // if one awaits an operator
 	unknownFields protoimpl.UnknownFields
@@ -863,7 +925,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +937,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +950,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gossip) GetSent() int64 {
@@ -1076,7 +1138,7 @@ type JournalState struct {
 
 func (x *JournalState) Reset() {
 	*x = JournalState{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1150,7 @@ func (x *JournalState) String() string {
 func (*JournalState) ProtoMessage() {}
 
 func (x *JournalState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1163,7 @@ func (x *JournalState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalState.ProtoReflect.Descriptor instead.
 func (*JournalState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JournalState) GetLast() *Position {
@@ -1181,7 +1243,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1255,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1268,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Append) GetEpoch() uint64 {
@@ -1350,7 +1412,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1424,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1437,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ack) GetEpoch() uint64 {
@@ -1480,7 +1542,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1554,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1567,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotRequest) GetSince() uint64 {
@@ -1557,7 +1619,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\x04R\x06synced\x12'\n" +
 	"\x0fawait_neighbour\x18\x03 \x01(\bR\x0eawaitNeighbour\x12%\n" +
-	"\x0eneighbour_boot\x18\x04 \x01(\x06R\rneighbourBoot\"\xf4\x02\n" +
+	"\x0eneighbour_boot\x18\x04 \x01(\x06R\rneighbourBoot\"\xdb\x03\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
@@ -1571,17 +1633,21 @@ const file_peer_proto_rawDesc = "" +
 	"\x06parted\x18\b \x01(\x04R\x06parted\x12\x1b\n" +
 	"\tonly_site\x18\t \x01(\rR\bonlySite\x12/\n" +
 	"\alineage\x182 \x03(\v2\x15.twinfs.v1.EpochStartR\alineage\x12)\n" +
-	"\x06choice\x183 \x01(\v2\x11.twinfs.v1.ChoiceR\x06choiceJ\x04\b\n" +
-	"\x10\v\"P\n" +
+	"\x06choice\x183 \x01(\v2\x11.twinfs.v1.ChoiceR\x06choice\x12+\n" +
+	"\akeepers\x18< \x03(\v2\x11.twinfs.v1.KeeperR\akeepers\x128\n" +
+	"\x0eformer_keepers\x18= \x03(\v2\x11.twinfs.v1.KeeperR\rformerKeepersJ\x04\b\n" +
+	"\x10\v\"0\n" +
+	"\x06Keeper\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\"P\n" +
 	"\n" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"b\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"K\n" +
 	"\x06Choice\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
-	"\x0eambiguous_from\x18\x02 \x01(\x04R\rambiguousFrom\x12\x1b\n" +
-	"\tlost_site\x18\x03 \x01(\rR\blostSite\"\xa4\x01\n" +
+	"\x0eambiguous_from\x18\x02 \x01(\x04R\rambiguousFromJ\x04\b\x03\x10\x04\"\xa4\x01\n" +
 	"\aHistory\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x04R\x06latest\x12\x14\n" +
@@ -1713,73 +1779,76 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_peer_proto_goTypes = []any{
 	(*PeerClosed)(nil),      // 0: twinfs.v1.PeerClosed
 	(*PeerMessage)(nil),     // 1: twinfs.v1.PeerMessage
 	(*Tail)(nil),            // 2: twinfs.v1.Tail
 	(*Relay)(nil),           // 3: twinfs.v1.Relay
 	(*Membership)(nil),      // 4: twinfs.v1.Membership
-	(*EpochStart)(nil),      // 5: twinfs.v1.EpochStart
-	(*Choice)(nil),          // 6: twinfs.v1.Choice
-	(*History)(nil),         // 7: twinfs.v1.History
-	(*Conflict)(nil),        // 8: twinfs.v1.Conflict
-	(*MembershipEntry)(nil), // 9: twinfs.v1.MembershipEntry
-	(*MembershipLog)(nil),   // 10: twinfs.v1.MembershipLog
-	(*Gossip)(nil),          // 11: twinfs.v1.Gossip
-	(*JournalState)(nil),    // 12: twinfs.v1.JournalState
-	(*Append)(nil),          // 13: twinfs.v1.Append
-	(*Ack)(nil),             // 14: twinfs.v1.Ack
-	(*SnapshotRequest)(nil), // 15: twinfs.v1.SnapshotRequest
-	(*Position)(nil),        // 16: twinfs.v1.Position
-	(*Record)(nil),          // 17: twinfs.v1.Record
-	(*Event)(nil),           // 18: twinfs.v1.Event
-	(*DiskFault)(nil),       // 19: twinfs.v1.DiskFault
-	(*StateChunk)(nil),      // 20: twinfs.v1.StateChunk
+	(*Keeper)(nil),          // 5: twinfs.v1.Keeper
+	(*EpochStart)(nil),      // 6: twinfs.v1.EpochStart
+	(*Choice)(nil),          // 7: twinfs.v1.Choice
+	(*History)(nil),         // 8: twinfs.v1.History
+	(*Conflict)(nil),        // 9: twinfs.v1.Conflict
+	(*MembershipEntry)(nil), // 10: twinfs.v1.MembershipEntry
+	(*MembershipLog)(nil),   // 11: twinfs.v1.MembershipLog
+	(*Gossip)(nil),          // 12: twinfs.v1.Gossip
+	(*JournalState)(nil),    // 13: twinfs.v1.JournalState
+	(*Append)(nil),          // 14: twinfs.v1.Append
+	(*Ack)(nil),             // 15: twinfs.v1.Ack
+	(*SnapshotRequest)(nil), // 16: twinfs.v1.SnapshotRequest
+	(*Position)(nil),        // 17: twinfs.v1.Position
+	(*Record)(nil),          // 18: twinfs.v1.Record
+	(*Event)(nil),           // 19: twinfs.v1.Event
+	(*DiskFault)(nil),       // 20: twinfs.v1.DiskFault
+	(*StateChunk)(nil),      // 21: twinfs.v1.StateChunk
 }
 var file_peer_proto_depIdxs = []int32{
-	11, // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
-	13, // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
-	14, // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
+	12, // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
+	14, // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
+	15, // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
 	3,  // 3: twinfs.v1.PeerMessage.relay:type_name -> twinfs.v1.Relay
 	2,  // 4: twinfs.v1.PeerMessage.tail:type_name -> twinfs.v1.Tail
-	16, // 5: twinfs.v1.Tail.prev:type_name -> twinfs.v1.Position
-	17, // 6: twinfs.v1.Tail.records:type_name -> twinfs.v1.Record
-	18, // 7: twinfs.v1.Membership.events:type_name -> twinfs.v1.Event
-	5,  // 8: twinfs.v1.Membership.lineage:type_name -> twinfs.v1.EpochStart
-	6,  // 9: twinfs.v1.Membership.choice:type_name -> twinfs.v1.Choice
-	5,  // 10: twinfs.v1.History.lineage:type_name -> twinfs.v1.EpochStart
-	4,  // 11: twinfs.v1.MembershipEntry.membership:type_name -> twinfs.v1.Membership
-	9,  // 12: twinfs.v1.MembershipLog.base:type_name -> twinfs.v1.MembershipEntry
-	9,  // 13: twinfs.v1.MembershipLog.tail:type_name -> twinfs.v1.MembershipEntry
-	16, // 14: twinfs.v1.MembershipLog.high_water:type_name -> twinfs.v1.Position
-	8,  // 15: twinfs.v1.MembershipLog.conflict:type_name -> twinfs.v1.Conflict
-	16, // 16: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
-	10, // 17: twinfs.v1.Gossip.log:type_name -> twinfs.v1.MembershipLog
-	12, // 18: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
-	16, // 19: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
-	16, // 20: twinfs.v1.Gossip.witnessed:type_name -> twinfs.v1.Position
-	7,  // 21: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
-	8,  // 22: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
-	16, // 23: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	16, // 24: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
-	16, // 25: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	17, // 26: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	16, // 27: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	16, // 28: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 29: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	19, // 30: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	15, // 31: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
-	15, // 32: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
-	0,  // 33: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	0,  // 34: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
-	20, // 35: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	20, // 36: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
-	33, // [33:37] is the sub-list for method output_type
-	29, // [29:33] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	17, // 5: twinfs.v1.Tail.prev:type_name -> twinfs.v1.Position
+	18, // 6: twinfs.v1.Tail.records:type_name -> twinfs.v1.Record
+	19, // 7: twinfs.v1.Membership.events:type_name -> twinfs.v1.Event
+	6,  // 8: twinfs.v1.Membership.lineage:type_name -> twinfs.v1.EpochStart
+	7,  // 9: twinfs.v1.Membership.choice:type_name -> twinfs.v1.Choice
+	5,  // 10: twinfs.v1.Membership.keepers:type_name -> twinfs.v1.Keeper
+	5,  // 11: twinfs.v1.Membership.former_keepers:type_name -> twinfs.v1.Keeper
+	6,  // 12: twinfs.v1.History.lineage:type_name -> twinfs.v1.EpochStart
+	4,  // 13: twinfs.v1.MembershipEntry.membership:type_name -> twinfs.v1.Membership
+	10, // 14: twinfs.v1.MembershipLog.base:type_name -> twinfs.v1.MembershipEntry
+	10, // 15: twinfs.v1.MembershipLog.tail:type_name -> twinfs.v1.MembershipEntry
+	17, // 16: twinfs.v1.MembershipLog.high_water:type_name -> twinfs.v1.Position
+	9,  // 17: twinfs.v1.MembershipLog.conflict:type_name -> twinfs.v1.Conflict
+	17, // 18: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
+	11, // 19: twinfs.v1.Gossip.log:type_name -> twinfs.v1.MembershipLog
+	13, // 20: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
+	17, // 21: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
+	17, // 22: twinfs.v1.Gossip.witnessed:type_name -> twinfs.v1.Position
+	8,  // 23: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
+	9,  // 24: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
+	17, // 25: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
+	17, // 26: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
+	17, // 27: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	18, // 28: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	17, // 29: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	17, // 30: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 31: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	20, // 32: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	16, // 33: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
+	16, // 34: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
+	0,  // 35: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 36: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	21, // 37: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	21, // 38: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
+	35, // [35:39] is the sub-list for method output_type
+	31, // [31:35] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1796,7 +1865,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

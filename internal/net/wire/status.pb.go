@@ -82,14 +82,15 @@ type Status struct {
 	Voters           []*VoterStatus         `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
 	Stores           []*StoreInfo           `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
 	Backlog          *Backlog               `protobuf:"bytes,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Events           []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                                             // the last membership changes, oldest first
-	Committed        *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                                       // the newest commit that any voter has heard of
-	WaitingFor       string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                   // why this server cannot take changes, in plain words
-	ReadLease        bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`                     // this server follows a primary, under its lease
-	Conflict         bool                   `protobuf:"varint,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                                        // two histories have met, and an operator must choose one
-	Contradicted     bool                   `protobuf:"varint,96,opt,name=contradicted,proto3" json:"contradicted,omitempty"`                                // it does not vote, since a store knows of a history that the voters have forgotten
-	DoubtsOldVoters  bool                   `protobuf:"varint,97,opt,name=doubts_old_voters,json=doubtsOldVoters,proto3" json:"doubts_old_voters,omitempty"` // it does not vote, since three disks may have been empty, counting those of release 0.1.0
-	OnlySite         uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`                        // as in the membership
+	Events           []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                                          // the last membership changes, oldest first
+	Committed        *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                                    // the newest commit that any voter has heard of
+	WaitingFor       string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                // why this server cannot take changes, in plain words
+	ReadLease        bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`                  // this server follows a primary, under its lease
+	Conflict         bool                   `protobuf:"varint,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                                     // two histories have met, and an operator must choose one
+	Contradicted     bool                   `protobuf:"varint,96,opt,name=contradicted,proto3" json:"contradicted,omitempty"`                             // it does not vote, since a store knows of a history that the voters have forgotten
+	AwaitedStores    []string               `protobuf:"bytes,98,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`       // it does not vote, or takes no changes, until enough of these stores answer
+	ObjectingStores  []string               `protobuf:"bytes,99,rep,name=objecting_stores,json=objectingStores,proto3" json:"objecting_stores,omitempty"` // with contradicted: the stores that know more
+	OnlySite         uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`                     // as in the membership
 	Traffic          *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	SilentStores     uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
 	HungUpStores     []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"`                                                                   // their streams have ended since they were last heard
@@ -241,11 +242,18 @@ func (x *Status) GetContradicted() bool {
 	return false
 }
 
-func (x *Status) GetDoubtsOldVoters() bool {
+func (x *Status) GetAwaitedStores() []string {
 	if x != nil {
-		return x.DoubtsOldVoters
+		return x.AwaitedStores
 	}
-	return false
+	return nil
+}
+
+func (x *Status) GetObjectingStores() []string {
+	if x != nil {
+		return x.ObjectingStores
+	}
+	return nil
 }
 
 func (x *Status) GetOnlySite() uint32 {
@@ -711,7 +719,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x95\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xc1\n" +
 	"\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
@@ -731,8 +739,9 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"read_lease\x18( \x01(\bR\treadLease\x12\x1a\n" +
 	"\bconflict\x182 \x01(\bR\bconflict\x12\"\n" +
-	"\fcontradicted\x18` \x01(\bR\fcontradicted\x12*\n" +
-	"\x11doubts_old_voters\x18a \x01(\bR\x0fdoubtsOldVoters\x12\x1b\n" +
+	"\fcontradicted\x18` \x01(\bR\fcontradicted\x12%\n" +
+	"\x0eawaited_stores\x18b \x03(\tR\rawaitedStores\x12)\n" +
+	"\x10objecting_stores\x18c \x03(\tR\x0fobjectingStores\x12\x1b\n" +
 	"\tonly_site\x18\r \x01(\rR\bonlySite\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
 	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +
@@ -753,7 +762,7 @@ const file_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinfs.v1.DiskFaultR\x05value:\x028\x01\x1aP\n" +
 	"\rDiskCareEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01J\x04\ba\x10b\"\xc7\x01\n" +
 	"\tPeerBuild\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

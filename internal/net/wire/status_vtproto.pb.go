@@ -38,7 +38,6 @@ func (m *Status) CloneVT() *Status {
 	r.ReadLease = m.ReadLease
 	r.Conflict = m.Conflict
 	r.Contradicted = m.Contradicted
-	r.DoubtsOldVoters = m.DoubtsOldVoters
 	r.OnlySite = m.OnlySite
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
@@ -65,6 +64,16 @@ func (m *Status) CloneVT() *Status {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Events = tmpContainer
+	}
+	if rhs := m.AwaitedStores; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AwaitedStores = tmpContainer
+	}
+	if rhs := m.ObjectingStores; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ObjectingStores = tmpContainer
 	}
 	if rhs := m.HungUpStores; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -438,8 +447,23 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.Contradicted != that.Contradicted {
 		return false
 	}
-	if this.DoubtsOldVoters != that.DoubtsOldVoters {
+	if len(this.AwaitedStores) != len(that.AwaitedStores) {
 		return false
+	}
+	for i, vx := range this.AwaitedStores {
+		vy := that.AwaitedStores[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ObjectingStores) != len(that.ObjectingStores) {
+		return false
+	}
+	for i, vx := range this.ObjectingStores {
+		vy := that.ObjectingStores[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if len(this.LostChanges) != len(that.LostChanges) {
 		return false
@@ -681,17 +705,27 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
-	if m.DoubtsOldVoters {
-		i--
-		if m.DoubtsOldVoters {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if len(m.ObjectingStores) > 0 {
+		for iNdEx := len(m.ObjectingStores) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ObjectingStores[iNdEx])
+			copy(dAtA[i:], m.ObjectingStores[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ObjectingStores[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0x9a
 		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0x88
+	}
+	if len(m.AwaitedStores) > 0 {
+		for iNdEx := len(m.AwaitedStores) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AwaitedStores[iNdEx])
+			copy(dAtA[i:], m.AwaitedStores[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedStores[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.Contradicted {
 		i--
@@ -1483,8 +1517,17 @@ func (m *Status) SizeVT() (n int) {
 	if m.Contradicted {
 		n += 3
 	}
-	if m.DoubtsOldVoters {
-		n += 3
+	if len(m.AwaitedStores) > 0 {
+		for _, s := range m.AwaitedStores {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ObjectingStores) > 0 {
+		for _, s := range m.ObjectingStores {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.LostChanges) > 0 {
 		for _, e := range m.LostChanges {
@@ -2617,11 +2660,11 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Contradicted = bool(v != 0)
-		case 97:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoubtsOldVoters", wireType)
+		case 98:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedStores", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2631,12 +2674,56 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.DoubtsOldVoters = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedStores = append(m.AwaitedStores, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 99:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectingStores", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObjectingStores = append(m.ObjectingStores, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostChanges", wireType)

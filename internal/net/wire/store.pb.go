@@ -932,7 +932,8 @@ type StoreCommand struct {
 	Urgent bool        `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"`  // a save waits for this
 	Digest bool        `protobuf:"varint,60,opt,name=digest,proto3" json:"digest,omitempty"` // with verify: give each copy's SHA-256
 	// If not zero, listing and deleting fail with Changed in any other incarnation.
-	Incarnation   uint64 `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation   uint64    `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Remember      *Remember `protobuf:"bytes,42,opt,name=remember,proto3" json:"remember,omitempty"` // it comes with no epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1038,67 @@ func (x *StoreCommand) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *StoreCommand) GetRemember() *Remember {
+	if x != nil {
+		return x.Remember
+	}
+	return nil
+}
+
+// Remember has a store sync a milestone to its disk before it answers. A store whose
+// own milestone is not in the ancestry keeps that one. The reply shows which it has.
+type Remember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Milestone     *Milestone             `protobuf:"bytes,1,opt,name=milestone,proto3" json:"milestone,omitempty"`
+	Ancestry      *Ancestry              `protobuf:"bytes,2,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remember) Reset() {
+	*x = Remember{}
+	mi := &file_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remember) ProtoMessage() {}
+
+func (x *Remember) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remember.ProtoReflect.Descriptor instead.
+func (*Remember) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Remember) GetMilestone() *Milestone {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
+}
+
+func (x *Remember) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type InodeBlob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -1047,7 +1109,7 @@ type InodeBlob struct {
 
 func (x *InodeBlob) Reset() {
 	*x = InodeBlob{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1121,7 @@ func (x *InodeBlob) String() string {
 func (*InodeBlob) ProtoMessage() {}
 
 func (x *InodeBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1134,7 @@ func (x *InodeBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeBlob.ProtoReflect.Descriptor instead.
 func (*InodeBlob) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InodeBlob) GetIno() uint64 {
@@ -1103,7 +1165,7 @@ type ComposeBlob struct {
 
 func (x *ComposeBlob) Reset() {
 	*x = ComposeBlob{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1177,7 @@ func (x *ComposeBlob) String() string {
 func (*ComposeBlob) ProtoMessage() {}
 
 func (x *ComposeBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1190,7 @@ func (x *ComposeBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComposeBlob.ProtoReflect.Descriptor instead.
 func (*ComposeBlob) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ComposeBlob) GetIno() uint64 {
@@ -1171,7 +1233,7 @@ type ListCopies struct {
 
 func (x *ListCopies) Reset() {
 	*x = ListCopies{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1245,7 @@ func (x *ListCopies) String() string {
 func (*ListCopies) ProtoMessage() {}
 
 func (x *ListCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1258,7 @@ func (x *ListCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopies.ProtoReflect.Descriptor instead.
 func (*ListCopies) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListCopies) GetAfter() uint64 {
@@ -1232,7 +1294,7 @@ type ListedCopy struct {
 
 func (x *ListedCopy) Reset() {
 	*x = ListedCopy{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1306,7 @@ func (x *ListedCopy) String() string {
 func (*ListedCopy) ProtoMessage() {}
 
 func (x *ListedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1319,7 @@ func (x *ListedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedCopy.ProtoReflect.Descriptor instead.
 func (*ListedCopy) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListedCopy) GetName() *CopyName {
@@ -1304,7 +1366,7 @@ type StoreCommandReply struct {
 
 func (x *StoreCommandReply) Reset() {
 	*x = StoreCommandReply{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1378,7 @@ func (x *StoreCommandReply) String() string {
 func (*StoreCommandReply) ProtoMessage() {}
 
 func (x *StoreCommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1391,7 @@ func (x *StoreCommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommandReply.ProtoReflect.Descriptor instead.
 func (*StoreCommandReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreCommandReply) GetResults() []*Placed {
@@ -1451,7 +1513,7 @@ const file_store_proto_rawDesc = "" +
 	"\bchecksum\x18\x14 \x01(\aR\bchecksum\"^\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
-	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\x8f\x03\n" +
+	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xc0\x03\n" +
 	"\fStoreCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\treplicate\x18\x02 \x03(\v2\x14.twinfs.v1.InodeBlobR\treplicate\x12&\n" +
@@ -1462,7 +1524,11 @@ const file_store_proto_rawDesc = "" +
 	"\x04list\x18\b \x01(\v2\x15.twinfs.v1.ListCopiesR\x04list\x12\x16\n" +
 	"\x06urgent\x18\t \x01(\bR\x06urgent\x12\x16\n" +
 	"\x06digest\x18< \x01(\bR\x06digest\x12 \n" +
-	"\vincarnation\x18) \x01(\x04R\vincarnationJ\x04\b\x04\x10\x05\"B\n" +
+	"\vincarnation\x18) \x01(\x04R\vincarnation\x12/\n" +
+	"\bremember\x18* \x01(\v2\x13.twinfs.v1.RememberR\brememberJ\x04\b\x04\x10\x05\"o\n" +
+	"\bRemember\x122\n" +
+	"\tmilestone\x18\x01 \x01(\v2\x14.twinfs.v1.MilestoneR\tmilestone\x12/\n" +
+	"\bancestry\x18\x02 \x01(\v2\x13.twinfs.v1.AncestryR\bancestry\"B\n" +
 	"\tInodeBlob\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12#\n" +
 	"\x04blob\x18\x02 \x01(\v2\x0f.twinfs.v1.BlobR\x04blob\"\x98\x01\n" +
@@ -1511,7 +1577,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_store_proto_goTypes = []any{
 	(*StorePing)(nil),         // 0: twinfs.v1.StorePing
 	(*CopyName)(nil),          // 1: twinfs.v1.CopyName
@@ -1528,75 +1594,80 @@ var file_store_proto_goTypes = []any{
 	(*ReadCopy)(nil),          // 12: twinfs.v1.ReadCopy
 	(*TopUpRequest)(nil),      // 13: twinfs.v1.TopUpRequest
 	(*StoreCommand)(nil),      // 14: twinfs.v1.StoreCommand
-	(*InodeBlob)(nil),         // 15: twinfs.v1.InodeBlob
-	(*ComposeBlob)(nil),       // 16: twinfs.v1.ComposeBlob
-	(*ListCopies)(nil),        // 17: twinfs.v1.ListCopies
-	(*ListedCopy)(nil),        // 18: twinfs.v1.ListedCopy
-	(*StoreCommandReply)(nil), // 19: twinfs.v1.StoreCommandReply
-	(*BlobID)(nil),            // 20: twinfs.v1.BlobID
-	(*Receipt)(nil),           // 21: twinfs.v1.Receipt
-	(*Failure)(nil),           // 22: twinfs.v1.Failure
-	(*Grant)(nil),             // 23: twinfs.v1.Grant
-	(*Blob)(nil),              // 24: twinfs.v1.Blob
-	(*Extent)(nil),            // 25: twinfs.v1.Extent
-	(*Milestone)(nil),         // 26: twinfs.v1.Milestone
-	(*DiskFault)(nil),         // 27: twinfs.v1.DiskFault
+	(*Remember)(nil),          // 15: twinfs.v1.Remember
+	(*InodeBlob)(nil),         // 16: twinfs.v1.InodeBlob
+	(*ComposeBlob)(nil),       // 17: twinfs.v1.ComposeBlob
+	(*ListCopies)(nil),        // 18: twinfs.v1.ListCopies
+	(*ListedCopy)(nil),        // 19: twinfs.v1.ListedCopy
+	(*StoreCommandReply)(nil), // 20: twinfs.v1.StoreCommandReply
+	(*BlobID)(nil),            // 21: twinfs.v1.BlobID
+	(*Receipt)(nil),           // 22: twinfs.v1.Receipt
+	(*Failure)(nil),           // 23: twinfs.v1.Failure
+	(*Grant)(nil),             // 24: twinfs.v1.Grant
+	(*Milestone)(nil),         // 25: twinfs.v1.Milestone
+	(*Ancestry)(nil),          // 26: twinfs.v1.Ancestry
+	(*Blob)(nil),              // 27: twinfs.v1.Blob
+	(*Extent)(nil),            // 28: twinfs.v1.Extent
+	(*DiskFault)(nil),         // 29: twinfs.v1.DiskFault
 }
 var file_store_proto_depIdxs = []int32{
-	20, // 0: twinfs.v1.CopyName.blob:type_name -> twinfs.v1.BlobID
-	21, // 1: twinfs.v1.Placed.receipt:type_name -> twinfs.v1.Receipt
-	22, // 2: twinfs.v1.Placed.failure:type_name -> twinfs.v1.Failure
+	21, // 0: twinfs.v1.CopyName.blob:type_name -> twinfs.v1.BlobID
+	22, // 1: twinfs.v1.Placed.receipt:type_name -> twinfs.v1.Receipt
+	23, // 2: twinfs.v1.Placed.failure:type_name -> twinfs.v1.Failure
 	5,  // 3: twinfs.v1.StoreRequests.requests:type_name -> twinfs.v1.StoreRequest
 	9,  // 4: twinfs.v1.StoreRequest.put:type_name -> twinfs.v1.PutBlob
 	12, // 5: twinfs.v1.StoreRequest.read:type_name -> twinfs.v1.ReadCopy
 	7,  // 6: twinfs.v1.StoreReplies.replies:type_name -> twinfs.v1.StoreReply
-	22, // 7: twinfs.v1.StoreReply.failure:type_name -> twinfs.v1.Failure
-	21, // 8: twinfs.v1.StoreReply.receipt:type_name -> twinfs.v1.Receipt
+	23, // 7: twinfs.v1.StoreReply.failure:type_name -> twinfs.v1.Failure
+	22, // 8: twinfs.v1.StoreReply.receipt:type_name -> twinfs.v1.Receipt
 	2,  // 9: twinfs.v1.StoreReply.forwarded:type_name -> twinfs.v1.Placed
 	3,  // 10: twinfs.v1.StoreReply.chunk:type_name -> twinfs.v1.Chunk
-	23, // 11: twinfs.v1.UploadHeader.grant:type_name -> twinfs.v1.Grant
-	20, // 12: twinfs.v1.UploadHeader.blob:type_name -> twinfs.v1.BlobID
+	24, // 11: twinfs.v1.UploadHeader.grant:type_name -> twinfs.v1.Grant
+	21, // 12: twinfs.v1.UploadHeader.blob:type_name -> twinfs.v1.BlobID
 	8,  // 13: twinfs.v1.PutBlob.header:type_name -> twinfs.v1.UploadHeader
 	3,  // 14: twinfs.v1.PutBlob.chunk:type_name -> twinfs.v1.Chunk
 	8,  // 15: twinfs.v1.UploadPart.header:type_name -> twinfs.v1.UploadHeader
-	21, // 16: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
+	22, // 16: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
 	2,  // 17: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
-	23, // 18: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
+	24, // 18: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
 	1,  // 19: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
-	23, // 20: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
-	21, // 21: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
-	15, // 22: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
-	15, // 23: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
-	16, // 24: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
+	24, // 20: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
+	22, // 21: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
+	16, // 22: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
+	16, // 23: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
+	17, // 24: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
 	1,  // 25: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
 	1,  // 26: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
-	17, // 27: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
-	24, // 28: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
-	20, // 29: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
-	24, // 30: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
-	25, // 31: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
-	1,  // 32: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
-	2,  // 33: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
-	18, // 34: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
-	26, // 35: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
-	27, // 36: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
-	0,  // 37: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
-	4,  // 38: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
-	10, // 39: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
-	12, // 40: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
-	13, // 41: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
-	14, // 42: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
-	0,  // 43: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
-	6,  // 44: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 45: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
-	3,  // 46: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
-	2,  // 47: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
-	19, // 48: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
-	43, // [43:49] is the sub-list for method output_type
-	37, // [37:43] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	18, // 27: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
+	15, // 28: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
+	25, // 29: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
+	26, // 30: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
+	27, // 31: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
+	21, // 32: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
+	27, // 33: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
+	28, // 34: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
+	1,  // 35: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
+	2,  // 36: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
+	19, // 37: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
+	25, // 38: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
+	29, // 39: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
+	0,  // 40: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
+	4,  // 41: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
+	10, // 42: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
+	12, // 43: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
+	13, // 44: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
+	14, // 45: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
+	0,  // 46: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
+	6,  // 47: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
+	11, // 48: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
+	3,  // 49: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
+	2,  // 50: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
+	20, // 51: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
+	46, // [46:52] is the sub-list for method output_type
+	40, // [40:46] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1612,7 +1683,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

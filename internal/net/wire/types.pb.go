@@ -195,7 +195,7 @@ func (x DiskFault_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskFault_Kind.Descriptor instead.
 func (DiskFault_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16, 0}
+	return file_types_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Failure is an Error as it crosses the network.
@@ -1364,7 +1364,9 @@ type Milestone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"` // of the epoch's primary
+	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`          // of the epoch's primary
+	Rejoining     bool                   `protobuf:"varint,4,opt,name=rejoining,proto3" json:"rejoining,omitempty"` // the membership lists one site, and its primary may have proposed the other's return
+	Committed     uint64                 `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"` // the sequence of a record that was committed in this epoch, or zero
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,6 +1422,81 @@ func (x *Milestone) GetBoot() uint64 {
 	return 0
 }
 
+func (x *Milestone) GetRejoining() bool {
+	if x != nil {
+		return x.Rejoining
+	}
+	return false
+}
+
+func (x *Milestone) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+// Ancestry is what a membership follows from. It shows whether a milestone is of the same history.
+type Ancestry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epochs        []*Milestone           `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`        // the first membership of each of the last epochs, oldest first
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`     // of the membership itself
+	Overrules     uint64                 `protobuf:"varint,3,opt,name=overrules,proto3" json:"overrules,omitempty"` // an operator has given up any other history that ends before this epoch
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestry) Reset() {
+	*x = Ancestry{}
+	mi := &file_types_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestry) ProtoMessage() {}
+
+func (x *Ancestry) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestry.ProtoReflect.Descriptor instead.
+func (*Ancestry) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Ancestry) GetEpochs() []*Milestone {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Ancestry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Ancestry) GetOverrules() uint64 {
+	if x != nil {
+		return x.Overrules
+	}
+	return 0
+}
+
 // Record is one journal record: a transaction's effect on the namespace's keys.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1432,7 +1509,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1521,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1534,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{15}
+	return file_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetEpoch() uint64 {
@@ -1492,7 +1569,7 @@ type DiskFault struct {
 
 func (x *DiskFault) Reset() {
 	*x = DiskFault{}
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1581,7 @@ func (x *DiskFault) String() string {
 func (*DiskFault) ProtoMessage() {}
 
 func (x *DiskFault) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1594,7 @@ func (x *DiskFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskFault.ProtoReflect.Descriptor instead.
 func (*DiskFault) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16}
+	return file_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiskFault) GetKind() DiskFault_Kind {
@@ -1656,11 +1733,17 @@ const file_types_proto_rawDesc = "" +
 	"\x04GONE\x10\x03\"2\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"O\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x8b\x01\n" +
 	"\tMilestone\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"J\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x1c\n" +
+	"\trejoining\x18\x04 \x01(\bR\trejoining\x12\x1c\n" +
+	"\tcommitted\x18\x05 \x01(\x04R\tcommitted\"p\n" +
+	"\bAncestry\x12,\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x14.twinfs.v1.MilestoneR\x06epochs\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
+	"\toverrules\x18\x03 \x01(\x04R\toverrules\"J\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1691,7 +1774,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_types_proto_goTypes = []any{
 	(Digest_Algorithm)(0), // 0: twinfs.v1.Digest.Algorithm
 	(StoreInfo_State)(0),  // 1: twinfs.v1.StoreInfo.State
@@ -1711,8 +1794,9 @@ var file_types_proto_goTypes = []any{
 	(*StoreInfo)(nil),     // 15: twinfs.v1.StoreInfo
 	(*Position)(nil),      // 16: twinfs.v1.Position
 	(*Milestone)(nil),     // 17: twinfs.v1.Milestone
-	(*Record)(nil),        // 18: twinfs.v1.Record
-	(*DiskFault)(nil),     // 19: twinfs.v1.DiskFault
+	(*Ancestry)(nil),      // 18: twinfs.v1.Ancestry
+	(*Record)(nil),        // 19: twinfs.v1.Record
+	(*DiskFault)(nil),     // 20: twinfs.v1.DiskFault
 }
 var file_types_proto_depIdxs = []int32{
 	7,  // 0: twinfs.v1.Attr.digests:type_name -> twinfs.v1.Digest
@@ -1724,12 +1808,13 @@ var file_types_proto_depIdxs = []int32{
 	8,  // 6: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
 	9,  // 7: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
 	1,  // 8: twinfs.v1.StoreInfo.state:type_name -> twinfs.v1.StoreInfo.State
-	2,  // 9: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 9: twinfs.v1.Ancestry.epochs:type_name -> twinfs.v1.Milestone
+	2,  // 10: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -1743,7 +1828,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -366,7 +366,7 @@ func TestX801AnOrderToPromoteElectsNobodyUnforced(t *testing.T) {
 	}
 }
 
-// The witness here has no excuse to hold it back, like release 0.1.0's once it has heard of the order.
+// The witness here has caught up, so no excuse holds it back.
 func TestX961ThePromotedServersNeighbourDoesNotStandUnforced(t *testing.T) {
 	for member := range Southmere.All() {
 		t.Run(names[member], func(t *testing.T) {

@@ -21,14 +21,16 @@ type Call struct {
 	size       int        // of a change
 	followed   linkReport // of a change
 	started    time.Time
+	outlast    Outlast // of a change; nil for most
 	done       chan struct{}
 
 	// Guarded by dispatcher.mu, and constant once done is closed.
 	id           uint64
-	at           *conn  // where an attempt is in flight
-	inDoubt      bool   // an earlier attempt may have taken effect
-	epoch        uint64 // of the primary that was sent the first such attempt
-	withdrawn    bool   // its caller has left, so it is not to begin
+	at           *conn     // where an attempt is in flight
+	inDoubt      bool      // an earlier attempt may have taken effect
+	epoch        uint64    // of the primary that was sent the first such attempt
+	withdrawn    bool      // its caller has left, so it is not to begin
+	spared       time.Time // when outlast last kept it; zero if it never has
 	finished     bool
 	reply        *wire.Reply
 	err          error
@@ -129,7 +131,7 @@ func (d *dispatcher) finish(c *Call, reply *wire.Reply, err error) {
 		}
 		if c == d.sessions.opening {
 			d.sessions.opened(reply, err)
-		} else {
+		} else if c.spared.IsZero() {
 			d.release(c, reply != nil && c.took < promptChange)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ func (q *changes) retire(c *Call) {
 }
 
 func (d *dispatcher) startChange(ctx context.Context, c *Call) {
+	c.outlast, _ = ctx.Value(outlastKey{}).(Outlast)
 	if err := d.prepare(ctx, c); err != nil {
 		c.complete(nil, err)
 		return
@@ -129,7 +131,7 @@ func (d *dispatcher) advanceChanges(now time.Time) {
 	primary := d.servers.writablePrimary()
 	if primary == nil {
 		if err := d.whyReadOnly(now); err != nil {
-			d.failChanges(q.last, err)
+			d.failChanges(err)
 		}
 		return
 	}
@@ -215,27 +217,48 @@ func (d *dispatcher) retireRefusing(now time.Time) {
 	}
 }
 
-// failChanges gives up every pending change with an id up to through.
-func (d *dispatcher) failChanges(through uint64, cause error) {
-	q := &d.changes
-	for q.lowWater <= through {
-		c, err := q.pending[q.lowWater], cause
-		if c.mayHaveHappened() {
-			err = wire.Errorf(wire.Unknown, "no answer came for a change in flight: %v", cause)
-		}
-		if c.at != nil {
-			// What has not left this machine should not be delivered when the path heals.
-			d.closeStream(c.at, nil)
-		}
-		d.finish(c, nil, err)
+// inOrder returns the pending changes, the oldest first.
+func (q *changes) inOrder() []*Call {
+	return slices.SortedFunc(maps.Values(q.pending), func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
+}
+
+// failChanges gives up every pending change.
+func (d *dispatcher) failChanges(cause error) {
+	for _, c := range d.changes.inOrder() {
+		d.giveUp(c, cause)
 	}
 }
 
+// expireChanges gives up the changes that a primary has left unanswered for too long.
 func (d *dispatcher) expireChanges(now time.Time) {
-	q := &d.changes
-	for len(q.pending) > 0 && now.Sub(later(q.pending[q.lowWater].started, q.copying)) >= d.changeLimit {
-		d.failChanges(q.lowWater, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", d.changeLimit))
+	for _, c := range d.changes.inOrder() {
+		if now.Sub(later(later(c.started, c.spared), d.changes.copying)) >= d.changeLimit {
+			d.giveUp(c, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", d.changeLimit))
+		}
 	}
+}
+
+// giveUp fails a pending change, unless the change is in doubt and its Outlast keeps it.
+func (d *dispatcher) giveUp(c *Call, err error) {
+	if c.finished {
+		return
+	}
+	inDoubt := c.mayHaveHappened()
+	if inDoubt {
+		err = wire.Errorf(wire.Unknown, "no answer came for a change in flight: %v", err)
+	}
+	if c.at != nil {
+		// What has not left this machine should not be delivered when the path heals.
+		d.closeStream(c.at, nil)
+	}
+	if !inDoubt || c.outlast == nil || c.withdrawn || d.closed || !c.outlast(err) {
+		d.finish(c, nil, err)
+		return
+	}
+	if c.spared.IsZero() {
+		d.release(c, false) // or later changes would wait for its place, when they should be refused
+	}
+	c.spared = time.Now()
 }
 
 // A provisional reply is one whose record is not yet committed. A client at the site that lacks the

@@ -135,7 +135,7 @@ func (d *dispatcher) close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.closed = true
-	d.failChanges(d.changes.last, errClosed)
+	d.failChanges(errClosed)
 	for _, l := range d.servers.conns {
 		d.closeStream(l, errClosed)
 	}

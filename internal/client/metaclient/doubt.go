@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -45,4 +46,16 @@ func (d *Doubt) handOver(req *wire.Request, err error) error {
 		}
 	}
 	return d.Outcome(err)
+}
+
+// An Outlast is asked each time that a change whose outcome is unknown would be given up, and is given the error
+// that the change would get. If it returns true the change stays pending. The change is then sent to the next
+// primary under the same number, and so takes effect once at most. An Outlast must not block, or take a lock.
+type Outlast func(unknown error) (keep bool)
+
+type outlastKey struct{}
+
+// WithOutlast returns a context whose changes have an Outlast.
+func WithOutlast(ctx context.Context, o Outlast) context.Context {
+	return context.WithValue(ctx, outlastKey{}, o)
 }

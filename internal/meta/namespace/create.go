@@ -131,6 +131,9 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 // blankInode has what a file gets by being made in dir.
 func (c *call) blankInode(dir *inode, kind uint32, op *wire.Create) (*inode, error) {
 	now := c.now
+	if c.isRecent(op.ShownTime) {
+		now = op.ShownTime
+	}
 	n := &inode{
 		ino: op.Ino, mode: kind | op.Mode&permMask, uid: c.who.UID, gid: c.who.GID,
 		atime: now, mtime: now, ctime: now, project: dir.project,

@@ -153,11 +153,14 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 		return wire.Errorf(wire.Invalid, "only a regular file has contents")
 	case writes && !writable:
 		return wire.AccessDenied
+	case op.Background && !wire.OnlyExtends(op.Edits, n.contents.Size):
+		return wire.Errorf(wire.Changed, "a save in the background may only extend a file")
 	}
 	// Checked first, so that a save which is bound to fail never asks for copies.
 	if err := c.mayChangeAttr(n, op.Change, writable); err != nil {
 		return err
 	}
+	mtime, ctime := c.timesOfSave(n, op)
 	if writes {
 		if err := c.mayContinue(n); err != nil {
 			return err
@@ -173,9 +176,9 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 		if n.isOrphan() && !n.inUse && n.contents.Stored > stored {
 			n.setOrphan(c.tx, true)
 		}
-		n.ctime = c.env.Now
+		n.ctime = ctime
 		if !op.KeepMtime || !c.owns(n) {
-			n.mtime = c.env.Now
+			n.mtime = mtime
 		}
 		if !privileged {
 			n.mode = c.unprivileged(n)
@@ -188,9 +191,33 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 		if err := c.changeAttr(n, op.Change); err != nil {
 			return err
 		}
+		if op.ShownCtime != 0 && c.owns(n) {
+			n.ctime = ctime
+		}
 	}
 	n.store(c.tx)
 	return nil
+}
+
+// timesOfSave returns the times that a save gives a file: those that a stat has shown, if they can be kept.
+// Tools such as git record them before they close the file, and take any difference for a later edit.
+//
+// A time that is long past cannot be kept, or make and incremental backups would miss a late save for good.
+// Nor can one that a change has overtaken: the ctime must rise, since IfCtime detects changes by it.
+func (c *call) timesOfSave(n *inode, op *wire.Save) (mtime, ctime int64) {
+	mtime, ctime = c.env.Now, c.env.Now
+	if c.isRecent(op.ShownMtime) && op.ShownMtime > min(n.mtime, n.ctime) {
+		mtime = op.ShownMtime
+	}
+	if c.isRecent(op.ShownCtime) && op.ShownCtime > n.ctime {
+		ctime = op.ShownCtime
+	}
+	return mtime, ctime
+}
+
+// isRecent reports whether a time that a client has shown is close enough to the primary's clock to be kept.
+func (c *call) isRecent(shown int64) bool {
+	return shown != 0 && shown >= c.env.Now-int64(wire.MaxShownSkew) && shown <= c.env.Now+int64(wire.MaxShownSkew)
 }
 
 func (c *call) testLock(op *wire.TestLock) error {

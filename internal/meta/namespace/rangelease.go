@@ -205,6 +205,6 @@ func (c *call) showLease(ino, id uint64) {
 	f := writers.Load(c.r, ino)
 	if l := f.Find(id); l != nil && !l.Lapsed && l.Session == c.session {
 		scope := f.Scope(l)
-		c.reply.Leased = &wire.LeasedRanges{Bounds: scope.Ranges.Bounds(), Appends: scope.Appends}
+		c.reply.Leased = &wire.LeasedRanges{Bounds: scope.Ranges.Bounds(), Appends: scope.Appends, Now: c.now}
 	}
 }

@@ -174,6 +174,7 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 		}
 	}
 	kept, project, sampled := n.kept, uint64(0), false
+	unfinished := op.Continues && wire.OnlyExtends(op.Edits, n.contents.Size) // so the next contents hold all of these
 	if !n.isOrphan() && n.contents.Generation > 0 {
 		k, err := c.keeperOf(n)
 		if err != nil {
@@ -182,7 +183,7 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 		if err := c.checkKeepersRoom(n, k, written); err != nil {
 			return err
 		}
-		if c.wantsVersion(n, &kept, k, op.Edits) {
+		if !unfinished && c.wantsVersion(n, &kept, k, op.Edits) {
 			project = k.project
 		} else {
 			sampled = k.project != 0
@@ -197,6 +198,9 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 	err := c.nextGeneration(n, kept, project, written, func(env catalog.Env) error {
 		return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, op.Uploads, op.Edits)
 	})
+	if unfinished && n.stamps.filled == since && n.kept.count == 0 && c.owns(n) {
+		n.stamps.filled = n.stamps.saved // a new file has no history until its writer is done
+	}
 	if err == nil && sampled {
 		err = n.noteSampled(c.tx, since)
 	}

@@ -154,7 +154,7 @@ func (p *Primary) submit(c Call, repairs int) {
 			switch now := p.lease.sites(); {
 			case err != nil:
 				c.refuse(err)
-			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && repairs > 0:
+			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && repairs > 0 && !c.GetSave().GetBackground():
 				p.spawn(func() { p.repairFirst(c, reply.Attr.GetIno(), repairs-1) })
 			case namespace.Overtaken(c.Request, reply, now), namespace.Stranded(c.Request, reply, sites, now):
 				p.spawn(func() { p.copyFirst(c, reply, sites) })

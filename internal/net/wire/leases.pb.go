@@ -530,6 +530,7 @@ type LeasedRanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bounds        []uint64               `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // the start and end of each range
 	Appends       bool                   `protobuf:"varint,2,opt,name=appends,proto3" json:"appends,omitempty"`
+	Now           int64                  `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"` // the primary's clock, by which the holder dates what it buffers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +579,13 @@ func (x *LeasedRanges) GetAppends() bool {
 	return false
 }
 
+func (x *LeasedRanges) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 var File_leases_proto protoreflect.FileDescriptor
 
 const file_leases_proto_rawDesc = "" +
@@ -621,10 +629,11 @@ const file_leases_proto_rawDesc = "" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05stall\x18\x03 \x01(\bR\x05stall\x12\x14\n" +
-	"\x05lapse\x18\x04 \x01(\bR\x05lapse\"@\n" +
+	"\x05lapse\x18\x04 \x01(\bR\x05lapse\"R\n" +
 	"\fLeasedRanges\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x18\n" +
-	"\aappends\x18\x02 \x01(\bR\aappendsB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\aappends\x18\x02 \x01(\bR\aappends\x12\x10\n" +
+	"\x03now\x18\x03 \x01(\x03R\x03nowB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_leases_proto_rawDescOnce sync.Once

@@ -206,6 +206,7 @@ func (m *LeasedRanges) CloneVT() *LeasedRanges {
 	}
 	r := new(LeasedRanges)
 	r.Appends = m.Appends
+	r.Now = m.Now
 	if rhs := m.Bounds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -512,6 +513,9 @@ func (this *LeasedRanges) EqualVT(that *LeasedRanges) bool {
 		}
 	}
 	if this.Appends != that.Appends {
+		return false
+	}
+	if this.Now != that.Now {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1040,6 +1044,11 @@ func (m *LeasedRanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Now != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Now))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Appends {
 		i--
 		if m.Appends {
@@ -1263,6 +1272,9 @@ func (m *LeasedRanges) SizeVT() (n int) {
 	}
 	if m.Appends {
 		n += 2
+	}
+	if m.Now != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Now))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2569,6 +2581,25 @@ func (m *LeasedRanges) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Appends = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Now", wireType)
+			}
+			m.Now = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Now |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

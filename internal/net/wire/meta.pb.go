@@ -3135,7 +3135,9 @@ type Create struct {
 	RangeLease uint64 `protobuf:"fixed64,120,opt,name=range_lease,json=rangeLease,proto3" json:"range_lease,omitempty"`
 	// If not empty, it begins a Multipart with this label, and takes no name. The name is the
 	// path from dir that the file is meant for, and all that follows ino is ignored.
-	Multipart     []byte `protobuf:"bytes,260,opt,name=multipart,proto3" json:"multipart,omitempty"`
+	Multipart []byte `protobuf:"bytes,260,opt,name=multipart,proto3" json:"multipart,omitempty"`
+	// The time that a stat may have shown for the new inode, or zero. As Save.shown_ctime.
+	ShownTime     int64 `protobuf:"varint,170,opt,name=shown_time,json=shownTime,proto3" json:"shown_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3294,6 +3296,13 @@ func (x *Create) GetMultipart() []byte {
 		return x.Multipart
 	}
 	return nil
+}
+
+func (x *Create) GetShownTime() int64 {
+	if x != nil {
+		return x.ShownTime
+	}
+	return 0
 }
 
 // EndHold ends the hold on a directory. While a session has one, it may answer plain creates
@@ -4115,8 +4124,17 @@ type Save struct {
 	Lease *RangeLease `protobuf:"bytes,120,opt,name=lease,proto3" json:"lease,omitempty"`
 	// If set, the save fails with Overwritten unless this is still the file's ctime. It is for a
 	// change that was put off under a hold, which may have lapsed.
-	IfCtime       *int64 `protobuf:"varint,130,opt,name=if_ctime,json=ifCtime,proto3,oneof" json:"if_ctime,omitempty"`
-	KeepMtime     bool   `protobuf:"varint,160,opt,name=keep_mtime,json=keepMtime,proto3" json:"keep_mtime,omitempty"` // the file's owner has set that since the edits were buffered
+	IfCtime   *int64 `protobuf:"varint,130,opt,name=if_ctime,json=ifCtime,proto3,oneof" json:"if_ctime,omitempty"`
+	KeepMtime bool   `protobuf:"varint,160,opt,name=keep_mtime,json=keepMtime,proto3" json:"keep_mtime,omitempty"` // the file's owner has set that since the edits were buffered
+	// Nobody waits for the save. It fails with Changed unless it only extends the file, and
+	// with NeedsRepair, at once, if the file lacks a copy.
+	Background bool `protobuf:"varint,170,opt,name=background,proto3" json:"background,omitempty"`
+	// The contents are a writer's unfinished work. If the save only extends them, they are not kept as a version.
+	Continues bool `protobuf:"varint,171,opt,name=continues,proto3" json:"continues,omitempty"`
+	// The times that a stat has shown for the edits, or zero. The file gets each in place of the
+	// primary's clock, if it is within MaxShownSkew of that clock and the file has not changed since.
+	ShownMtime    int64 `protobuf:"varint,172,opt,name=shown_mtime,json=shownMtime,proto3" json:"shown_mtime,omitempty"`
+	ShownCtime    int64 `protobuf:"varint,173,opt,name=shown_ctime,json=shownCtime,proto3" json:"shown_ctime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4212,6 +4230,34 @@ func (x *Save) GetKeepMtime() bool {
 		return x.KeepMtime
 	}
 	return false
+}
+
+func (x *Save) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
+func (x *Save) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
+}
+
+func (x *Save) GetShownMtime() int64 {
+	if x != nil {
+		return x.ShownMtime
+	}
+	return 0
+}
+
+func (x *Save) GetShownCtime() int64 {
+	if x != nil {
+		return x.ShownCtime
+	}
+	return 0
 }
 
 // TakeRanges adds a range, or the right to append, to a range lease. It waits for other
@@ -5368,7 +5414,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"only_reads\x18< \x01(\bR\tonlyReads\x12\x16\n" +
 	"\x06pinned\x18= \x01(\bR\x06pinned\x12#\n" +
-	"\rupload_stores\x18> \x03(\rR\fuploadStores\"\xe3\x04\n" +
+	"\rupload_stores\x18> \x03(\rR\fuploadStores\"\x83\x05\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -5389,7 +5435,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x04hold\x18d \x01(\bR\x04hold\x12\x1f\n" +
 	"\vrange_lease\x18x \x01(\x06R\n" +
 	"rangeLease\x12\x1d\n" +
-	"\tmultipart\x18\x84\x02 \x01(\fR\tmultipart\"/\n" +
+	"\tmultipart\x18\x84\x02 \x01(\fR\tmultipart\x12\x1e\n" +
+	"\n" +
+	"shown_time\x18\xaa\x01 \x01(\x03R\tshownTime\"/\n" +
 	"\aReplace\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\r\n" +
 	"\tOVERWRITE\x10\x01\x12\n" +
@@ -5472,7 +5520,7 @@ const file_meta_proto_rawDesc = "" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
 	"\x06remove\x18\x06 \x01(\bR\x06remove\x12\x18\n" +
 	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x121\n" +
-	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\"\xe6\x02\n" +
+	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\"\xea\x03\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
@@ -5483,7 +5531,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x05lease\x18x \x01(\v2\x15.twinfs.v1.RangeLeaseR\x05lease\x12\x1f\n" +
 	"\bif_ctime\x18\x82\x01 \x01(\x03H\x00R\aifCtime\x88\x01\x01\x12\x1e\n" +
 	"\n" +
-	"keep_mtime\x18\xa0\x01 \x01(\bR\tkeepMtimeB\v\n" +
+	"keep_mtime\x18\xa0\x01 \x01(\bR\tkeepMtime\x12\x1f\n" +
+	"\n" +
+	"background\x18\xaa\x01 \x01(\bR\n" +
+	"background\x12\x1d\n" +
+	"\tcontinues\x18\xab\x01 \x01(\bR\tcontinues\x12 \n" +
+	"\vshown_mtime\x18\xac\x01 \x01(\x03R\n" +
+	"shownMtime\x12 \n" +
+	"\vshown_ctime\x18\xad\x01 \x01(\x03R\n" +
+	"shownCtimeB\v\n" +
 	"\t_if_ctime\"\xcd\x01\n" +
 	"\n" +
 	"TakeRanges\x12\"\n" +

@@ -1160,6 +1160,7 @@ func (m *Create) CloneVT() *Create {
 	r.Change = m.Change.CloneVT()
 	r.Hold = m.Hold
 	r.RangeLease = m.RangeLease
+	r.ShownTime = m.ShownTime
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1534,6 +1535,10 @@ func (m *Save) CloneVT() *Save {
 	r.Brief = m.Brief
 	r.Lease = m.Lease.CloneVT()
 	r.KeepMtime = m.KeepMtime
+	r.Background = m.Background
+	r.Continues = m.Continues
+	r.ShownMtime = m.ShownMtime
+	r.ShownCtime = m.ShownCtime
 	if rhs := m.Uploads; rhs != nil {
 		tmpContainer := make([]*Upload, len(rhs))
 		for k, v := range rhs {
@@ -4170,6 +4175,9 @@ func (this *Create) EqualVT(that *Create) bool {
 			}
 		}
 	}
+	if this.ShownTime != that.ShownTime {
+		return false
+	}
 	if string(this.Multipart) != string(that.Multipart) {
 		return false
 	}
@@ -4634,6 +4642,18 @@ func (this *Save) EqualVT(that *Save) bool {
 		return false
 	}
 	if this.KeepMtime != that.KeepMtime {
+		return false
+	}
+	if this.Background != that.Background {
+		return false
+	}
+	if this.Continues != that.Continues {
+		return false
+	}
+	if this.ShownMtime != that.ShownMtime {
+		return false
+	}
+	if this.ShownCtime != that.ShownCtime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8484,6 +8504,13 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.ShownTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownTime))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Digests) > 0 {
 		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Digests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9549,6 +9576,44 @@ func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShownCtime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownCtime))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ShownMtime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownMtime))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Continues {
+		i--
+		if m.Continues {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Background {
+		i--
+		if m.Background {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.KeepMtime {
 		i--
@@ -11873,6 +11938,9 @@ func (m *Create) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ShownTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownTime))
+	}
 	l = len(m.Multipart)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -12240,6 +12308,18 @@ func (m *Save) SizeVT() (n int) {
 	}
 	if m.KeepMtime {
 		n += 3
+	}
+	if m.Background {
+		n += 3
+	}
+	if m.Continues {
+		n += 3
+	}
+	if m.ShownMtime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownMtime))
+	}
+	if m.ShownCtime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownCtime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20192,6 +20272,25 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownTime", wireType)
+			}
+			m.ShownTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 260:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Multipart", wireType)
@@ -22655,6 +22754,84 @@ func (m *Save) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepMtime = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Background", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Background = bool(v != 0)
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Continues = bool(v != 0)
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownMtime", wireType)
+			}
+			m.ShownMtime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownMtime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownCtime", wireType)
+			}
+			m.ShownCtime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownCtime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,10 +71,15 @@ func (g *Grid) chooseFirstPrimary() {
 	g.WaitHealthy()
 }
 
-// New returns a grid that has yet to be brought Up.
+// New returns a grid that has yet to be brought Up, once the machine has room for it.
 func New(t testing.TB) *Grid {
 	t.Helper()
 	Binary(t)
+	weight := 1
+	if RaceDetector() {
+		weight = 2
+	}
+	machineSlots().reserve(t, weight)
 	dir, err := filepath.EvalSymlinks(t.TempDir())
 	g := &Grid{Dir: dir, Lab: lab.Control(dir), t: t}
 	g.check(err)

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -170,9 +169,6 @@ func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name
 	}
 	restore := &wire.TrashChange_Restore{Ino: file.Ino, Version: version, Replaces: replaced.GetIno()}
 	_, err := d.client.changeTrash(ctx, wire.RestoreAs(d.ref, name, restore))
-	if errors.Is(err, wire.NotFound) { // which is all that an older server says
-		return fmt.Errorf("%w; if the grid or the mount is still of release 0.1.0, take the file out of the trash first", err)
-	}
 	return err
 }
 

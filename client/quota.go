@@ -169,7 +169,7 @@ const defaultKeep = 7 * 24 * time.Hour
 // TurnTrashOn is SetTrash, or with versions KeepVersions, but leaves the keeping time as the
 // project has it, last had it, or inherits it. Failing those, it is seven days.
 func (d *Dir) TurnTrashOn(ctx context.Context, name string, versions bool) error {
-	// Release 0.1.0 ignores KeepTime, so it is sent the time that is in force.
+	// The server uses this time only if the project has never had one of its own.
 	keep := defaultKeep
 	if project, err := d.ProjectOf(ctx, name); err != nil {
 		return err

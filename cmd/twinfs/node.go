@@ -236,10 +236,7 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 		if err := leaveOut(&grid); err != nil {
 			return fmt.Errorf("without %s: %w", name, err)
 		}
-		remove := &wire.ChangeStore{Name: name, Action: wire.ChangeStore_REMOVE_SAFELY}
-		if *force {
-			remove.Action, remove.Force = wire.ChangeStore_REMOVE, true
-		}
+		remove := &wire.ChangeStore{Name: name, Action: wire.ChangeStore_REMOVE, Force: *force}
 		_, err := r.changeStore(remove)
 		if errors.Is(err, wire.NotEmpty) {
 			cmd.PrintErrf("waiting: %v; --force would not wait\n", err)
@@ -248,8 +245,6 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 			_, err = r.changeStore(remove)
 		}
 		switch neverJoined := errors.Is(err, wire.NotFound) && len(grid.Nodes) < len(r.grid.Nodes); {
-		case errors.Is(err, wire.Invalid) && strings.Contains(err.Error(), "unknown action"):
-			return errors.New("the primary runs release 0.1.0, which cannot tell whether programs still need the store; upgrade the metadata servers first")
 		case errors.Is(err, wire.NotPermitted):
 			return fmt.Errorf("%w; run `twinfs node drain %s` first, or add --force if it is dead", err, name)
 		case err != nil && !neverJoined:

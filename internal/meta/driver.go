@@ -206,7 +206,7 @@ func (d *driver) describe(st *availability, l *metadb.DB) *wire.Availability {
 		Role: st.Role, Epoch: st.Epoch, Primary: d.holder.Names()[st.Primary], Sites: uint32(st.Sites),
 		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
 		InlineLimit: d.inlineLimit(), Full: st.Full,
-		Lagging: st.Lagging, Checkpoint: l.Checkpoints.Oldest(), Checkpoints: l.Checkpoints.Ends(),
+		Lagging: st.Lagging, Checkpoints: l.Checkpoints.Ends(),
 		DiskHungSeconds: uint32(d.holder.Disk.Waited() / time.Second),
 	}
 	if st.Role > wire.Availability_STALE && !st.Current(d.holder.Now()) {

@@ -74,8 +74,6 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 		})
 	case len(cmd.Verify) > 0:
 		reply.Results = s.verifyAll(ctx, memory, cmd)
-	case len(cmd.Delete) > 0 && s.mayBeForgotten(ctx):
-		reply.Results = putOff(cmd.Delete)
 	case len(cmd.Delete) > 0:
 		err = s.within(cmd.Incarnation, func() (err error) {
 			reply.Results, err = s.delete(cmd)

@@ -30,7 +30,7 @@ func (m *milestones) last() *wire.Milestone {
 	return m.latest
 }
 
-// learn takes a primary's answer to a request that showed it the last milestone. Release 0.1.0's has none.
+// learn takes a primary's answer to a request that showed it the last milestone.
 func (m *milestones) learn(next *wire.Milestone) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -66,8 +66,6 @@ type Options struct {
 	// SitesChanged, if set, brings the next heartbeat forward. A site that goes on alone may be lost at any
 	// moment, and its stores should have that milestone as soon as its clients can save.
 	SitesChanged <-chan struct{}
-	// Sites, if set, returns those that were last said to be in sync.
-	Sites func() wire.Sites
 	// FS is the real file system if nil.
 	FS  vfs.FS
 	Dir string
@@ -100,7 +98,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	defer stopPacing()
 	return Serve(ctx, l, Options{
 		Dialer: dialer, Meta: router, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
-		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, SitesChanged: sitesChanged, Sites: router.Sites, Log: log,
+		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, SitesChanged: sitesChanged, Log: log,
 		Claim: func() (io.Closer, error) {
 			return config.ClaimForNode(dialer.Cred.Gate(), fs, node.Data, grid.ID, name)
 		},
@@ -122,7 +120,6 @@ type server struct {
 	stamped  atomic.Bool // the stamp may be on the disk
 
 	milestones milestones
-	marked     bool // see mustMarkParting; for the heartbeat alone
 
 	acknowledged atomic.Bool                     // the primary answered the last heartbeat
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone

@@ -102,9 +102,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 	}
 	s.milestones.learn(reply.GetMilestone())
 	s.revocations.heard(credentials, reply.GetRevoked())
-	// No primary tells a failing store of a milestone.
-	sound := fault == nil || fault.Kind == wire.DiskFault_FULL
-	return reply.GetRegister() || sound && s.mustMarkParting(reply.GetMilestone())
+	return reply.GetRegister()
 }
 
 // noteDamage drops what does not fit: the primary finds it in the inventory.

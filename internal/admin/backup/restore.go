@@ -95,7 +95,7 @@ func StoresEpoch(ctx context.Context, dialer *transport.Dialer) (newest uint64) 
 	return newest
 }
 
-// ShowsUse reports whether a store has been part of a grid. It goes by the serials too, since a store of release 0.1.0 does not tell its epoch.
+// ShowsUse reports whether a store has been part of a grid. It goes by the serials too, since a store may have registered and not yet saved an epoch.
 func ShowsUse(reply *wire.StoreCommandReply) bool {
 	return reply.GetEpoch() != 0 || reply.GetLastSerial()>>wire.IncarnationShift != 0
 }

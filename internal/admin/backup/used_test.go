@@ -8,7 +8,7 @@ import (
 
 func TestX962AStoreThatTellsNoEpochStillShowsThatItWasUsed(t *testing.T) {
 	if !ShowsUse(&wire.StoreCommandReply{LastSerial: 1 << wire.IncarnationShift}) {
-		t.Error("a store of release 0.1.0 that has registered passes for new")
+		t.Error("a store that has registered passes for new")
 	}
 	if ShowsUse(nil) || ShowsUse(&wire.StoreCommandReply{}) {
 		t.Error("a silent store, or a new one, passes for used")

@@ -74,8 +74,6 @@ func (c *Client) call(ctx context.Context, method, target string, body []byte) (
 	return io.ReadAll(answer)
 }
 
-var errNoSuchCall = errors.New("the mount is of an older release")
-
 func (c *Client) open(ctx context.Context, method, target string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://agent"+target, bytes.NewReader(body))
 	if err != nil {
@@ -89,9 +87,6 @@ func (c *Client) open(ctx context.Context, method, target string, body []byte) (
 		return response.Body, nil
 	}
 	response.Body.Close()
-	if response.StatusCode == http.StatusNotFound {
-		return nil, errNoSuchCall
-	}
 	return nil, fmt.Errorf("the mount on %s answered %s", c.Mount.Dir, response.Status)
 }
 

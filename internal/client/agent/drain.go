@@ -84,10 +84,7 @@ func askToDrain(ctx context.Context, m Mount, patience time.Duration) error {
 		return err
 	}
 	body, err := c.open(ctx, http.MethodPost, drainPath+"?"+patienceParameter+"="+patience.String(), nil)
-	if errors.Is(err, errNoSuchCall) { // it is of release 0.1.0, and waits for its changes before it answers this
-		_, err = c.call(ctx, http.MethodGet, sessionPath, nil)
-		return err
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { body.Close() })

@@ -123,7 +123,7 @@ func TestStaleReadsPreferTheServerThatHasACheckpoint(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		g.kill(north1, north2)
 		kept := stale(9)
-		kept.Checkpoint = 4
+		kept.Checkpoints = []uint64{4}
 		g.stand(stale(9), south1)
 		g.stand(kept, south2)
 		for range 4 {
@@ -145,7 +145,7 @@ func TestX362StaleReadsPreferTheServerWhoseCheckpointsHideLeast(t *testing.T) {
 				g.kill(north1, north2)
 				with := func(ends []uint64) *wire.Availability {
 					a := stale(9)
-					a.Checkpoint, a.Checkpoints = ends[len(ends)-1], ends
+					a.Checkpoints = ends
 					return a
 				}
 				g.stand(with(kept[0]), south1)

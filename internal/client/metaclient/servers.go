@@ -198,14 +198,7 @@ func (s *serverSet) isBestLeft(l *conn) bool {
 // can fall back on, newest first, as a read tries them. One that came back on an empty disk has
 // fewer, and one that was away for longer than its neighbour has older ones.
 func compareStale(a, b *wire.Availability) int {
-	return cmp.Or(a.Position.Compare(b.Position), slices.Compare(checkpointsOf(a), checkpointsOf(b)))
-}
-
-func checkpointsOf(a *wire.Availability) []uint64 {
-	if len(a.Checkpoints) == 0 && a.Checkpoint != 0 {
-		return []uint64{a.Checkpoint} // all that release 0.1.0 tells
-	}
-	return a.Checkpoints
+	return cmp.Or(a.Position.Compare(b.Position), slices.Compare(a.Checkpoints, b.Checkpoints))
 }
 
 // frozenAfter is a gap that a client with a call in flight leaves only if it is not running.

@@ -7,8 +7,8 @@ import (
 )
 
 // A pedigree tells a blob's real copies from any that its writer uploaded with the same name, size and
-// checksum, and other bytes. It has a key of its own, which release 0.1.0 ignores. The blobs of that
-// release have none, and nor do merged ones, whose names no client can use.
+// checksum, and other bytes. It has a key of its own. The blobs of release
+// 0.1.0 have none, and nor do merged ones, whose names no client can use.
 type pedigree struct {
 	digest string // SHA-256
 	// former are the last copies that counted until their stores were given up.
@@ -47,7 +47,7 @@ func (f *file) pedigree(b *Blob) (p pedigree) {
 	return p
 }
 
-// isForeign judges a copy by its digest. A store of release 0.1.0 gives none.
+// isForeign judges a copy by its digest.
 func (f *file) isForeign(b *Blob, digest string) (foreign, known bool) {
 	if digest == "" {
 		return false, false

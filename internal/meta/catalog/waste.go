@@ -3,7 +3,7 @@ package catalog
 import "github.com/twinfs/twinfs/internal/meta/kv"
 
 // waste counts the dead bytes in a file's mostly dead blobs. Few files have any, so it has a key of its own.
-// A primary of release 0.1.0 does not keep it up, so it is allowed to be wrong until compaction has caught up.
+// Release 0.1.0 did not keep it up, so it is allowed to be wrong until compaction has caught up.
 type waste struct {
 	all      uint64
 	unshared uint64 // in blobs that no version keeps

@@ -53,12 +53,3 @@ func TestX1125ATokenThatMayOnlyCreateReplacesNothingByARestore(t *testing.T) {
 	c := ada.withScopes(scopes{"/in": auth.Read | auth.Modify, "/drop": auth.Create})
 	c.refused(wire.AccessDenied, &wire.TrashChange{Dir: c.forged(ada.ref("drop")), Name: []byte("f"), Restore: restore})
 }
-
-func TestX1165AServerThatDoesNotKnowARestoreChangesNothing(t *testing.T) {
-	c, change := replacedFile(t)
-	c.ok(c.removeOf("p/f", false))
-	trash := c.trash("p")
-	change.Restore = nil // as release 0.1.0 reads it
-	c.refused(wire.NotFound, change)
-	equal(t, "the trash", c.trash("p"), trash)
-}

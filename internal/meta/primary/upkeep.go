@@ -10,7 +10,6 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/sessions"
 	"github.com/twinfs/twinfs/internal/net/limits"
-	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -34,9 +33,6 @@ func (p *Primary) Excuse(c *Client) (end func()) {
 		endForSession()
 	}
 }
-
-// uploadStoresSince is the first version of the protocol with Hold.upload_stores.
-const uploadStoresSince = 5
 
 // KeepAlive renews a client's session, and notes the files that it has open.
 func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
@@ -63,9 +59,6 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 		return reply, nil
 	}
 	c.From.session.Store(c.Session)
-	if transport.PeerSpeaksBefore(c.From.Ctx, uploadStoresSince) {
-		p.sessions.HidesUploads(c.Session)
-	}
 	p.lost.note(c.From.Peer, c.Session, c.GetKeepAlive().GetLost())
 	if tooMany {
 		p.sessions.Spare(orphans)

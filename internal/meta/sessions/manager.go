@@ -151,8 +151,8 @@ type session struct {
 	horizonAt            time.Time
 
 	uploadStores []uint32 // see ReliesOn
-	hidesUploads bool     // likewise
-	pinsKnown    bool     // it has itself reported in this epoch, and has not merely been given up on
+
+	pinsKnown bool // it has itself reported in this epoch, and has not merely been given up on
 
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold

@@ -24,16 +24,8 @@ func (m *Manager) noteUploadStores(s *session, holds []*wire.Hold) {
 	s.uploadStores = stores
 }
 
-// HidesUploads notes that a session's client, of release 0.1.0, neither moves its uploads nor reports their stores.
-func (m *Manager) HidesUploads(id uint64) {
-	s := m.heard(id)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	s.hidesUploads = true
-}
-
 // ReliesOn reports whether a session may yet save an upload that it made to a store, at least the given time ago.
-// One that is silent, or hides its uploads, may, until it ends.
+// One that is silent may, until it ends.
 func (m *Manager) ReliesOn(id uint64, store uint32, age time.Duration) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -42,7 +34,7 @@ func (m *Manager) ReliesOn(id uint64, store uint32, age time.Duration) bool {
 		return true
 	case s == nil:
 		return false
-	case m.unawaited.sessions[id], s.hidesUploads, slices.Contains(s.uploadStores, store):
+	case m.unawaited.sessions[id], slices.Contains(s.uploadStores, store):
 		return true
 	default:
 		return m.unreportedSince(s.covered) >= age

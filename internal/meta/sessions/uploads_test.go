@@ -35,20 +35,6 @@ func TestX1121AWriterReliesOnAStoreUntilItSaysOtherwiseOrEnds(t *testing.T) {
 	})
 }
 
-func TestX1121AWriterOfTheLastReleaseReliesOnAStoreWhateverItReports(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, uploaded := newQuotaRig(t), time.Now()
-		r.HidesUploads(r.session)
-		for range 3 {
-			time.Sleep(2 * time.Second)
-			r.Keep(r.session, []*wire.Hold{{Ino: r.hers}})
-		}
-		if !r.ReliesOn(r.session, 1, time.Since(uploaded)) {
-			t.Error("its silence about uploads is believed")
-		}
-	})
-}
-
 func TestX1121AMovedUploadIsNotCountedTwice(t *testing.T) {
 	r := newQuotaRig(t)
 	r.Keep(7, []*wire.Hold{{Ino: r.mallorys, Uid: mallory}})

@@ -146,7 +146,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 func (h *handshaker) awaitTurn(s *socket, hint string, version int) (err error) {
 	// A connection whose deadlines cannot be set has failed, and its next read says so.
 	var notify func()
-	if version >= noticesSince {
+	if version > 0 {
 		_ = s.SetDeadline(time.Now().Add(longestQueue + handshakeTimeout))
 		notify = func() { _, _ = s.send(h.announcer.notice()) }
 	}

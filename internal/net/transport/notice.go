@@ -15,8 +15,7 @@ import (
 // TLS record, which say that it is running and what it could do. They prove nothing, and can only
 // make a caller wait. See journal/bugs/X260-a-crowd-that-keeps-redialling.md.
 const (
-	noticesSince = 5    // the version of the protocol
-	noticeBit    = 0x80 // no TLS record begins with it
+	noticeBit = 0x80 // no TLS record begins with it
 
 	// crowdedTimeout is how long a crowded server may be silent before a client leaves it.
 	crowdedTimeout = 30 * time.Second

@@ -145,16 +145,6 @@ func Peer(ctx context.Context) auth.Identity {
 	return auth.Identity{}
 }
 
-// PeerSpeaksBefore reports whether the caller's connection has an older version of the protocol than the given one.
-func PeerSpeaksBefore(ctx context.Context, version int) bool {
-	if p, ok := peer.FromContext(ctx); ok {
-		if info, ok := p.AuthInfo.(peerInfo); ok {
-			return versionIn(info.choice) < version
-		}
-	}
-	return false
-}
-
 // Dialer opens connections to a grid's nodes.
 type Dialer struct {
 	Grid *config.Grid

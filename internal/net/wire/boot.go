@@ -3,8 +3,7 @@ package wire
 import "math/rand/v2"
 
 // A store's boot number also says that its receipts have digests, so that a client cannot strip one
-// and pass the receipt off as an older build's. Every primary records that number, even one of
-// release 0.1.0, whose own stores chose odd ones.
+// and pass the receipt off as one that never had a digest.
 const (
 	bootMarkBits = 24
 	bootMark     = 0xd16e50

@@ -490,8 +490,7 @@ type Availability struct {
 	// STALE only: the other server at its site has a newer journal, and is running or may
 	// only be restarting. It is worth waiting for.
 	Lagging     bool     `protobuf:"varint,50,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	Checkpoint  uint64   `protobuf:"varint,51,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`          // the last record of its oldest checkpoint, or zero if it has none
-	Checkpoints []uint64 `protobuf:"varint,53,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"` // likewise of each, newest first; release 0.1.0 sends none
+	Checkpoints []uint64 `protobuf:"varint,53,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"` // the last record of each, newest first
 	// For how many whole seconds its disk has stood still. It answers from memory, but any other read waits.
 	DiskHungSeconds uint32 `protobuf:"varint,52,opt,name=disk_hung_seconds,json=diskHungSeconds,proto3" json:"disk_hung_seconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -596,13 +595,6 @@ func (x *Availability) GetLagging() bool {
 		return x.Lagging
 	}
 	return false
-}
-
-func (x *Availability) GetCheckpoint() uint64 {
-	if x != nil {
-		return x.Checkpoint
-	}
-	return 0
 }
 
 func (x *Availability) GetCheckpoints() []uint64 {
@@ -1567,14 +1559,12 @@ type Expect struct {
 	Ino        uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`
 	Generation uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Multipart  bool                   `protobuf:"varint,260,opt,name=multipart,proto3" json:"multipart,omitempty"` // instead, ino must be one of the caller's unfinished uploads
-	// If set, the file must also have this extended attribute, with this value. A server
-	// of protocol 4 does not check it.
+	// If set, the file must also have this extended attribute, with this value.
 	Xattr      []byte `protobuf:"bytes,70,opt,name=xattr,proto3" json:"xattr,omitempty"`
 	XattrValue []byte `protobuf:"bytes,71,opt,name=xattr_value,json=xattrValue,proto3" json:"xattr_value,omitempty"`
-	// If set, these names must also lead from the root to dir, through no symbolic link. A server
-	// of protocol 4 does not check it.
+	// If set, these names must also lead from the root to dir, through no symbolic link.
 	Way [][]byte `protobuf:"bytes,290,rep,name=way,proto3" json:"way,omitempty"`
-	// If checks_era, the file must also have this Attr.era. A server of protocol 4 does not check it.
+	// If checks_era, the file must also have this Attr.era.
 	ChecksEra     bool   `protobuf:"varint,72,opt,name=checks_era,json=checksEra,proto3" json:"checks_era,omitempty"`
 	Era           uint64 `protobuf:"varint,73,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3624,8 +3614,7 @@ type Rename struct {
 	ToName    []byte                 `protobuf:"bytes,4,opt,name=to_name,json=toName,proto3" json:"to_name,omitempty"`
 	NoReplace bool                   `protobuf:"varint,5,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
 	Exchange  bool                   `protobuf:"varint,6,opt,name=exchange,proto3" json:"exchange,omitempty"`
-	// If set, what has to_name is not removed but renamed, whatever its type. A server of
-	// protocol 4 makes a plain rename of this, which fails where a directory is in the way.
+	// If set, what has to_name is not removed but renamed, whatever its type.
 	Aside         *Rename_Aside `protobuf:"bytes,70,opt,name=aside,proto3" json:"aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3863,11 +3852,10 @@ type SetAttr struct {
 	Change *AttrChange            `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
 	Keep   *KeepDigests           `protobuf:"bytes,160,opt,name=keep,proto3" json:"keep,omitempty"` // in place of a change
 	// The caller came by a path, and will follow it again if told Gone. That is the answer if an overwrite
-	// has taken the file's last name: the new file would lack the change. A server of protocol 4 does not check it.
+	// has taken the file's last name: the new file would lack the change.
 	ByName   bool      `protobuf:"varint,300,opt,name=by_name,json=byName,proto3" json:"by_name,omitempty"`
 	LastName *LastName `protobuf:"bytes,370,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"` // with by_name, it is this name that the file must still have
 	// In place of the change, clear the set-ID bits that a write clears, in whatever the mode is by then.
-	// A server of protocol 4 makes the change, which is to the mode that the client expects of that.
 	ClearSetId    bool `protobuf:"varint,301,opt,name=clear_set_id,json=clearSetId,proto3" json:"clear_set_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5177,7 +5165,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18$ \x03(\fR\n" +
 	"successors\x12(\n" +
-	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x03\x10\x04\"\xe5\x03\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x03\x10\x04\"\xcb\x03\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -5188,17 +5176,14 @@ const file_meta_proto_rawDesc = "" +
 	"\bposition\x18\a \x01(\v2\x13.twinfs.v1.PositionR\bposition\x12!\n" +
 	"\finline_limit\x18\b \x01(\rR\vinlineLimit\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12\x18\n" +
-	"\alagging\x182 \x01(\bR\alagging\x12\x1e\n" +
-	"\n" +
-	"checkpoint\x183 \x01(\x04R\n" +
-	"checkpoint\x12 \n" +
+	"\alagging\x182 \x01(\bR\alagging\x12 \n" +
 	"\vcheckpoints\x185 \x03(\x04R\vcheckpoints\x12*\n" +
 	"\x11disk_hung_seconds\x184 \x01(\rR\x0fdiskHungSeconds\"6\n" +
 	"\x04Role\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xaa\x18\n" +
+	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xaa\x18\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +

@@ -129,7 +129,6 @@ func (m *Availability) CloneVT() *Availability {
 	r.InlineLimit = m.InlineLimit
 	r.Full = m.Full
 	r.Lagging = m.Lagging
-	r.Checkpoint = m.Checkpoint
 	r.DiskHungSeconds = m.DiskHungSeconds
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -2039,9 +2038,6 @@ func (this *Availability) EqualVT(that *Availability) bool {
 		return false
 	}
 	if this.Lagging != that.Lagging {
-		return false
-	}
-	if this.Checkpoint != that.Checkpoint {
 		return false
 	}
 	if this.DiskHungSeconds != that.DiskHungSeconds {
@@ -5332,13 +5328,6 @@ func (m *Availability) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.Checkpoint != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoint))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x98
 	}
 	if m.Lagging {
 		i--
@@ -10547,9 +10536,6 @@ func (m *Availability) SizeVT() (n int) {
 	if m.Lagging {
 		n += 3
 	}
-	if m.Checkpoint != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
-	}
 	if m.DiskHungSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskHungSeconds))
 	}
@@ -13530,25 +13516,6 @@ func (m *Availability) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lagging = bool(v != 0)
-		case 51:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoint", wireType)
-			}
-			m.Checkpoint = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Checkpoint |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 52:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskHungSeconds", wireType)

@@ -15,7 +15,7 @@ func (r *Request) PutsBack() (ino uint64, version int64, ok bool) {
 	return change.Inode(), version, version != 0
 }
 
-// RestoreAs returns the change that carries out a restore. It leaves Ino zero, or an older server would do only a part of it.
+// RestoreAs returns the change that carries out a restore.
 func RestoreAs(dir *Ref, name string, restore *TrashChange_Restore) *TrashChange {
 	return &TrashChange{Dir: dir, Name: []byte(name), Restore: restore}
 }

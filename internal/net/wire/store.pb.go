@@ -1357,7 +1357,7 @@ type StoreCommandReply struct {
 	Copies        []*ListedCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	More          bool          `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	LastSerial    uint64        `protobuf:"varint,5,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest durable before the command began
-	Epoch         uint64        `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // the newest that the store has seen; release 0.1.0 does not say
+	Epoch         uint64        `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // the newest that the store has seen
 	Milestone     *Milestone    `protobuf:"bytes,8,opt,name=milestone,proto3" json:"milestone,omitempty"`                      // the last that it was given, in answer to a command with no epoch
 	Disk          *DiskFault    `protobuf:"bytes,65,opt,name=disk,proto3" json:"disk,omitempty"`                               // with a list; absent while the disk is sound
 	unknownFields protoimpl.UnknownFields

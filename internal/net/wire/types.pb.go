@@ -965,7 +965,7 @@ type Receipt struct {
 	Copy     *Copy                  `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
 	Seal     []byte                 `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The SHA-256 of an upload, since a writer can give different bytes one checksum. It has a seal
-	// of its own, so that release 0.1.0, which gives none, can still check the first.
+	// of its own.
 	Digest        []byte `protobuf:"bytes,60,opt,name=digest,proto3" json:"digest,omitempty"`
 	DigestSeal    []byte `protobuf:"bytes,61,opt,name=digest_seal,json=digestSeal,proto3" json:"digest_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields

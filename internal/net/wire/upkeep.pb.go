@@ -24,12 +24,11 @@ const (
 type ChangeStore_Action int32
 
 const (
-	ChangeStore_SHOW    ChangeStore_Action = 0
-	ChangeStore_DRAIN   ChangeStore_Action = 1
-	ChangeStore_REMOVE  ChangeStore_Action = 2 // refused while it has copies that files use, unless forced
-	ChangeStore_RESTORE ChangeStore_Action = 3 // undoes DRAIN and REMOVE
-	// As REMOVE, but release 0.1.0 refuses it, since it would not wait for readers and writers.
-	ChangeStore_REMOVE_SAFELY ChangeStore_Action = 4
+	ChangeStore_SHOW          ChangeStore_Action = 0
+	ChangeStore_DRAIN         ChangeStore_Action = 1
+	ChangeStore_REMOVE        ChangeStore_Action = 2 // refused while it has copies that files use, unless forced
+	ChangeStore_RESTORE       ChangeStore_Action = 3 // undoes DRAIN and REMOVE
+	ChangeStore_REMOVE_SAFELY ChangeStore_Action = 4 // protocol 5's other name for REMOVE
 )
 
 // Enum value maps for ChangeStore_Action.

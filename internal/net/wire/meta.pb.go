@@ -678,6 +678,7 @@ type Request struct {
 	//	*Request_Upkeep
 	//	*Request_Switchover
 	//	*Request_ForceSingleSite
+	//	*Request_FinishUpgrade
 	//	*Request_AskHolder
 	//	*Request_GetStatus
 	//	*Request_Promote
@@ -1218,6 +1219,15 @@ func (x *Request) GetForceSingleSite() *ForceSingleSite {
 	return nil
 }
 
+func (x *Request) GetFinishUpgrade() *FinishUpgrade {
+	if x != nil {
+		if x, ok := x.Op.(*Request_FinishUpgrade); ok {
+			return x.FinishUpgrade
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAskHolder() *AskHolder {
 	if x != nil {
 		if x, ok := x.Op.(*Request_AskHolder); ok {
@@ -1437,6 +1447,10 @@ type Request_ForceSingleSite struct {
 	ForceSingleSite *ForceSingleSite `protobuf:"bytes,75,opt,name=forceSingleSite,proto3,oneof"`
 }
 
+type Request_FinishUpgrade struct {
+	FinishUpgrade *FinishUpgrade `protobuf:"bytes,130,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
+}
+
 type Request_AskHolder struct {
 	AskHolder *AskHolder `protobuf:"bytes,77,opt,name=ask_holder,json=askHolder,proto3,oneof"`
 }
@@ -1541,6 +1555,8 @@ func (*Request_Upkeep) isRequest_Op() {}
 func (*Request_Switchover) isRequest_Op() {}
 
 func (*Request_ForceSingleSite) isRequest_Op() {}
+
+func (*Request_FinishUpgrade) isRequest_Op() {}
 
 func (*Request_AskHolder) isRequest_Op() {}
 
@@ -2999,12 +3015,13 @@ type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"`                                  // as in a Ref; without it the hold is ignored
+	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"`                                  // as in a Ref; it proves the hold until protocol 5 is retired
 	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`                                               // as in a Caller: whom the old generations and uncommitted uploads count against
 	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`                                           // the first version that the client has not seen; zero is no limit
 	OnlyReads     bool                   `protobuf:"varint,60,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"`                 // no upload counts against this user; a file has a hold for each who has it open
 	Pinned        bool                   `protobuf:"varint,61,opt,name=pinned,proto3" json:"pinned,omitempty"`                                        // a handle stays at its generation, and once that is replaced cannot ask where it has moved
 	UploadStores  []uint32               `protobuf:"varint,62,rep,packed,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"` // those that have unsaved bytes of the file, which the client no longer has itself
+	Grant         *Grant                 `protobuf:"bytes,130,opt,name=grant,proto3" json:"grant,omitempty"`                                          // the Proof of the grant that opened the file. A hold that nothing proves is ignored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3091,6 +3108,13 @@ func (x *Hold) GetPinned() bool {
 func (x *Hold) GetUploadStores() []uint32 {
 	if x != nil {
 		return x.UploadStores
+	}
+	return nil
+}
+
+func (x *Hold) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
 	}
 	return nil
 }
@@ -4901,6 +4925,51 @@ func (x *Switchover) GetSite() uint32 {
 	return 0
 }
 
+// FinishUpgrade retires the older of the server's two protocols, and is answered once that is committed.
+type FinishUpgrade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Force         bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"` // even if some nodes are down, or some clients speak only that protocol
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgrade) Reset() {
+	*x = FinishUpgrade{}
+	mi := &file_meta_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgrade) ProtoMessage() {}
+
+func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
+func (*FinishUpgrade) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *FinishUpgrade) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 // ForceSingleSite asks for a membership that leaves one site out, or no longer does. It is
 // answered before that is committed.
 type ForceSingleSite struct {
@@ -4912,7 +4981,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +4993,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +5006,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{47}
+	return file_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -4956,7 +5025,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4968,7 +5037,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5050,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{48}
+	return file_meta_proto_rawDescGZIP(), []int{49}
 }
 
 // Promote makes the server that is asked primary although the membership cannot
@@ -4995,7 +5064,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5076,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5089,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{49}
+	return file_meta_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -5040,7 +5109,7 @@ type Join_Range struct {
 
 func (x *Join_Range) Reset() {
 	*x = Join_Range{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5052,7 +5121,7 @@ func (x *Join_Range) String() string {
 func (*Join_Range) ProtoMessage() {}
 
 func (x *Join_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5161,7 @@ type Rename_Aside struct {
 
 func (x *Rename_Aside) Reset() {
 	*x = Rename_Aside{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +5173,7 @@ func (x *Rename_Aside) String() string {
 func (*Rename_Aside) ProtoMessage() {}
 
 func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5183,7 +5252,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xaa\x18\n" +
+	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xee\x18\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -5255,7 +5324,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"switchover\x18H \x01(\v2\x15.twinfs.v1.SwitchoverH\x00R\n" +
 	"switchover\x12F\n" +
-	"\x0fforceSingleSite\x18K \x01(\v2\x1a.twinfs.v1.ForceSingleSiteH\x00R\x0fforceSingleSite\x125\n" +
+	"\x0fforceSingleSite\x18K \x01(\v2\x1a.twinfs.v1.ForceSingleSiteH\x00R\x0fforceSingleSite\x12B\n" +
+	"\x0efinish_upgrade\x18\x82\x01 \x01(\v2\x18.twinfs.v1.FinishUpgradeH\x00R\rfinishUpgrade\x125\n" +
 	"\n" +
 	"ask_holder\x18M \x01(\v2\x14.twinfs.v1.AskHolderH\x00R\taskHolder\x125\n" +
 	"\n" +
@@ -5389,7 +5459,7 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
 	"\x05holds\x18\x03 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"\r\n" +
-	"\vReportTaken\"\xd4\x01\n" +
+	"\vReportTaken\"\xfd\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -5399,7 +5469,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"only_reads\x18< \x01(\bR\tonlyReads\x12\x16\n" +
 	"\x06pinned\x18= \x01(\bR\x06pinned\x12#\n" +
-	"\rupload_stores\x18> \x03(\rR\fuploadStores\"\x83\x05\n" +
+	"\rupload_stores\x18> \x03(\rR\fuploadStores\x12'\n" +
+	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\x83\x05\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -5587,7 +5658,9 @@ const file_meta_proto_rawDesc = "" +
 	"\bquestion\x18\x01 \x01(\x04R\bquestion\" \n" +
 	"\n" +
 	"Switchover\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\rR\x04site\".\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\"%\n" +
+	"\rFinishUpgrade\x12\x14\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\".\n" +
 	"\x0fForceSingleSite\x12\x1b\n" +
 	"\tonly_site\x18\x01 \x01(\rR\bonlySite\"\v\n" +
 	"\tGetStatus\"&\n" +
@@ -5611,7 +5684,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),  // 0: twinfs.v1.Availability.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
@@ -5664,72 +5737,73 @@ var file_meta_proto_goTypes = []any{
 	(*AskHolder)(nil),       // 48: twinfs.v1.AskHolder
 	(*AnswerHolder)(nil),    // 49: twinfs.v1.AnswerHolder
 	(*Switchover)(nil),      // 50: twinfs.v1.Switchover
-	(*ForceSingleSite)(nil), // 51: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),       // 52: twinfs.v1.GetStatus
-	(*Promote)(nil),         // 53: twinfs.v1.Promote
-	(*Join_Range)(nil),      // 54: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),    // 55: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),    // 56: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 57: twinfs.v1.Position
-	(*Receipt)(nil),         // 58: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 59: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 60: twinfs.v1.Caller
-	(*Delegated)(nil),       // 61: twinfs.v1.Delegated
-	(*AccountQuery)(nil),    // 62: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 63: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 64: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),        // 65: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),  // 66: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),    // 67: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),     // 68: twinfs.v1.OpenVersion
-	(*AccountChange)(nil),   // 69: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 70: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 71: twinfs.v1.TrashChange
-	(*VersionChange)(nil),   // 72: twinfs.v1.VersionChange
-	(*Delegate)(nil),        // 73: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 74: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),       // 75: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),  // 76: twinfs.v1.AbortMultipart
-	(*Upkeep)(nil),          // 77: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 78: twinfs.v1.Ref
-	(*Failure)(nil),         // 79: twinfs.v1.Failure
-	(*Attr)(nil),            // 80: twinfs.v1.Attr
-	(*Layout)(nil),          // 81: twinfs.v1.Layout
-	(*Grant)(nil),           // 82: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 83: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 84: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 85: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 86: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 87: twinfs.v1.TrashPage
-	(*AccessKey)(nil),       // 88: twinfs.v1.AccessKey
-	(*Multipart)(nil),       // 89: twinfs.v1.Multipart
-	(*HistoryPage)(nil),     // 90: twinfs.v1.HistoryPage
-	(*Status)(nil),          // 91: twinfs.v1.Status
-	(*Dependencies)(nil),    // 92: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 93: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 94: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 95: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 96: twinfs.v1.LostChange
-	(*Digest)(nil),          // 97: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 98: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 99: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 100: twinfs.v1.BlobID
+	(*FinishUpgrade)(nil),   // 51: twinfs.v1.FinishUpgrade
+	(*ForceSingleSite)(nil), // 52: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),       // 53: twinfs.v1.GetStatus
+	(*Promote)(nil),         // 54: twinfs.v1.Promote
+	(*Join_Range)(nil),      // 55: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),    // 56: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),    // 57: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 58: twinfs.v1.Position
+	(*Receipt)(nil),         // 59: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 60: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 61: twinfs.v1.Caller
+	(*Delegated)(nil),       // 62: twinfs.v1.Delegated
+	(*AccountQuery)(nil),    // 63: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 64: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 65: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),        // 66: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),  // 67: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),    // 68: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),     // 69: twinfs.v1.OpenVersion
+	(*AccountChange)(nil),   // 70: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 71: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 72: twinfs.v1.TrashChange
+	(*VersionChange)(nil),   // 73: twinfs.v1.VersionChange
+	(*Delegate)(nil),        // 74: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 75: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),       // 76: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),  // 77: twinfs.v1.AbortMultipart
+	(*Upkeep)(nil),          // 78: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 79: twinfs.v1.Ref
+	(*Failure)(nil),         // 80: twinfs.v1.Failure
+	(*Attr)(nil),            // 81: twinfs.v1.Attr
+	(*Layout)(nil),          // 82: twinfs.v1.Layout
+	(*Grant)(nil),           // 83: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 84: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 85: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 86: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 87: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 88: twinfs.v1.TrashPage
+	(*AccessKey)(nil),       // 89: twinfs.v1.AccessKey
+	(*Multipart)(nil),       // 90: twinfs.v1.Multipart
+	(*HistoryPage)(nil),     // 91: twinfs.v1.HistoryPage
+	(*Status)(nil),          // 92: twinfs.v1.Status
+	(*Dependencies)(nil),    // 93: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 94: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 95: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 96: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 97: twinfs.v1.LostChange
+	(*Digest)(nil),          // 98: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 99: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 100: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 101: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	56,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	57,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	58,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	57,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	58,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	59,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
 	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	57,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	59,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	58,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	60,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	57,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
-	60,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	58,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	61,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	61,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	62,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
 	11,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	12,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
 	13,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
@@ -5740,13 +5814,13 @@ var file_meta_proto_depIdxs = []int32{
 	19,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
 	46,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	20,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	62,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	63,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	64,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	65,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	66,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	67,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	68,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	63,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	64,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	65,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	66,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	67,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	68,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	69,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
 	21,  // 31: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	23,  // 32: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	22,  // 33: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
@@ -5758,118 +5832,120 @@ var file_meta_proto_depIdxs = []int32{
 	39,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
 	40,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
 	47,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	69,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	70,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	71,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	72,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	70,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	71,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	72,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	73,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
 	30,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
 	29,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	73,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	74,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	74,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	75,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
 	41,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
 	42,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	75,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	76,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	76,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	77,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
 	24,  // 54: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	77,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	78,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
 	50,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	51,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	48,  // 58: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	52,  // 59: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	53,  // 60: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	49,  // 61: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	78,  // 62: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	79,  // 63: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	80,  // 64: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	81,  // 65: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	82,  // 66: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15,  // 67: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	45,  // 68: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	83,  // 69: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	84,  // 70: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	85,  // 71: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	86,  // 72: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	87,  // 73: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	88,  // 74: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	89,  // 75: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	90,  // 76: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	91,  // 77: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	92,  // 78: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	57,  // 79: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	10,  // 80: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	93,  // 81: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	74,  // 82: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	94,  // 83: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	95,  // 84: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	78,  // 85: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	78,  // 86: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	78,  // 87: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	35,  // 88: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	78,  // 89: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	82,  // 90: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	80,  // 91: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	81,  // 92: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	82,  // 93: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	78,  // 94: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	78,  // 95: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	82,  // 96: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	78,  // 97: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	78,  // 98: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	27,  // 99: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	96,  // 100: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	27,  // 101: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	78,  // 102: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	40,  // 103: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 104: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	35,  // 105: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	39,  // 106: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	97,  // 107: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	78,  // 108: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	78,  // 109: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	78,  // 110: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	78,  // 111: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	32,  // 112: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	54,  // 113: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	28,  // 114: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	78,  // 115: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	78,  // 116: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	78,  // 117: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	55,  // 118: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	78,  // 119: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	35,  // 120: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	38,  // 121: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	36,  // 122: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	97,  // 123: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	78,  // 124: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	36,  // 125: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	78,  // 126: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	82,  // 127: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	43,  // 128: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	44,  // 129: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	35,  // 130: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	98,  // 131: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	78,  // 132: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	82,  // 133: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	98,  // 134: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	99,  // 135: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	100, // 136: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	58,  // 137: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 138: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 139: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	78,  // 140: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	45,  // 141: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	78,  // 142: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	45,  // 143: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	82,  // 144: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 145: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	25,  // 146: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	5,   // 147: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	26,  // 148: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	147, // [147:149] is the sub-list for method output_type
-	145, // [145:147] is the sub-list for method input_type
-	145, // [145:145] is the sub-list for extension type_name
-	145, // [145:145] is the sub-list for extension extendee
-	0,   // [0:145] is the sub-list for field type_name
+	52,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	51,  // 58: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	48,  // 59: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	53,  // 60: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	54,  // 61: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	49,  // 62: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	79,  // 63: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	80,  // 64: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	81,  // 65: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	82,  // 66: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	83,  // 67: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15,  // 68: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	45,  // 69: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	84,  // 70: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	85,  // 71: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	86,  // 72: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	87,  // 73: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	88,  // 74: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	89,  // 75: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	90,  // 76: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	91,  // 77: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	92,  // 78: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	93,  // 79: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	58,  // 80: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	10,  // 81: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	94,  // 82: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	75,  // 83: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	95,  // 84: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	96,  // 85: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	79,  // 86: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	79,  // 87: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	79,  // 88: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	35,  // 89: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	79,  // 90: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	83,  // 91: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	81,  // 92: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	82,  // 93: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	83,  // 94: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	79,  // 95: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	79,  // 96: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	83,  // 97: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	79,  // 98: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	79,  // 99: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	27,  // 100: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	97,  // 101: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	27,  // 102: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	83,  // 103: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
+	79,  // 104: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	40,  // 105: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 106: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	35,  // 107: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	39,  // 108: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	98,  // 109: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	79,  // 110: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	79,  // 111: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	79,  // 112: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	79,  // 113: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	32,  // 114: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	55,  // 115: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	28,  // 116: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	79,  // 117: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	79,  // 118: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	79,  // 119: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	56,  // 120: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	79,  // 121: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	35,  // 122: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	38,  // 123: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	36,  // 124: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	98,  // 125: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	79,  // 126: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	36,  // 127: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	79,  // 128: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	83,  // 129: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	43,  // 130: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	44,  // 131: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	35,  // 132: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	99,  // 133: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	79,  // 134: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	83,  // 135: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	99,  // 136: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	100, // 137: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	101, // 138: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	59,  // 139: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 140: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 141: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	79,  // 142: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	45,  // 143: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	79,  // 144: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	45,  // 145: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	83,  // 146: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 147: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	25,  // 148: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	5,   // 149: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	26,  // 150: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	149, // [149:151] is the sub-list for method output_type
+	147, // [147:149] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5931,6 +6007,7 @@ func file_meta_proto_init() {
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),
 		(*Request_ForceSingleSite)(nil),
+		(*Request_FinishUpgrade)(nil),
 		(*Request_AskHolder)(nil),
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),
@@ -5945,7 +6022,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -102,7 +102,9 @@ type Status struct {
 	LinkUse          []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
 	Build            string                 `protobuf:"bytes,70,opt,name=build,proto3" json:"build,omitempty"`                    // this server's
 	Peers            []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
-	LostChanges      []*LostChange          `protobuf:"bytes,160,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"` // from the primary: as mounts have lately told it
+	OldestProtocol   uint32                 `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that this server still speaks; zero from release 0.2.0
+	OldPeers         []string               `protobuf:"bytes,131,rep,name=old_peers,json=oldPeers,proto3" json:"old_peers,omitempty"`                    // the holders that are connected to it with a protocol that is to be retired
+	LostChanges      []*LostChange          `protobuf:"bytes,160,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"`           // from the primary: as mounts have lately told it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -336,6 +338,20 @@ func (x *Status) GetBuild() string {
 func (x *Status) GetPeers() []*PeerBuild {
 	if x != nil {
 		return x.Peers
+	}
+	return nil
+}
+
+func (x *Status) GetOldestProtocol() uint32 {
+	if x != nil {
+		return x.OldestProtocol
+	}
+	return 0
+}
+
+func (x *Status) GetOldPeers() []string {
+	if x != nil {
+		return x.OldPeers
 	}
 	return nil
 }
@@ -719,8 +735,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xc1\n" +
-	"\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x89\v\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -755,7 +770,9 @@ const file_status_proto_rawDesc = "" +
 	"linkPolicy\x12-\n" +
 	"\blink_use\x18\x1f \x03(\v2\x12.twinfs.v1.LinkUseR\alinkUse\x12\x14\n" +
 	"\x05build\x18F \x01(\tR\x05build\x12*\n" +
-	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\x129\n" +
+	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\x12(\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\x12\x1c\n" +
+	"\told_peers\x18\x83\x01 \x03(\tR\boldPeers\x129\n" +
 	"\flost_changes\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\vlostChanges\x1aS\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +

@@ -44,6 +44,7 @@ func (m *Status) CloneVT() *Status {
 	r.Full = m.Full
 	r.LinkPolicy = m.LinkPolicy.CloneVT()
 	r.Build = m.Build
+	r.OldestProtocol = m.OldestProtocol
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*VoterStatus, len(rhs))
 		for k, v := range rhs {
@@ -112,6 +113,11 @@ func (m *Status) CloneVT() *Status {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Peers = tmpContainer
+	}
+	if rhs := m.OldPeers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OldPeers = tmpContainer
 	}
 	if rhs := m.LostChanges; rhs != nil {
 		tmpContainer := make([]*LostChange, len(rhs))
@@ -465,6 +471,18 @@ func (this *Status) EqualVT(that *Status) bool {
 			return false
 		}
 	}
+	if this.OldestProtocol != that.OldestProtocol {
+		return false
+	}
+	if len(this.OldPeers) != len(that.OldPeers) {
+		return false
+	}
+	for i, vx := range this.OldPeers {
+		vy := that.OldPeers[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if len(this.LostChanges) != len(that.LostChanges) {
 		return false
 	}
@@ -704,6 +722,24 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if len(m.OldPeers) > 0 {
+		for iNdEx := len(m.OldPeers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OldPeers[iNdEx])
+			copy(dAtA[i:], m.OldPeers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OldPeers[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if m.OldestProtocol != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestProtocol))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.ObjectingStores) > 0 {
 		for iNdEx := len(m.ObjectingStores) - 1; iNdEx >= 0; iNdEx-- {
@@ -1525,6 +1561,15 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if len(m.ObjectingStores) > 0 {
 		for _, s := range m.ObjectingStores {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.OldestProtocol != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestProtocol))
+	}
+	if len(m.OldPeers) > 0 {
+		for _, s := range m.OldPeers {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2723,6 +2768,57 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ObjectingStores = append(m.ObjectingStores, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestProtocol", wireType)
+			}
+			m.OldestProtocol = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestProtocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldPeers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldPeers = append(m.OldPeers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 160:
 			if wireType != 2 {

@@ -778,6 +778,7 @@ type ReadCopy struct {
 	Repair        bool                   `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`       // between stores: nobody's save or read waits for it
 	Far           bool                   `protobuf:"varint,6,opt,name=far,proto3" json:"far,omitempty"`             // the reply crosses the link
 	Checksum      uint32                 `protobuf:"fixed32,20,opt,name=checksum,proto3" json:"checksum,omitempty"` // the whole blob's; see Grant.versioned
+	Pass          *Pass                  `protobuf:"bytes,130,opt,name=pass,proto3" json:"pass,omitempty"`          // one that covers the range; see Grant.needs_pass
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +860,13 @@ func (x *ReadCopy) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *ReadCopy) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
 }
 
 type TopUpRequest struct {
@@ -1502,7 +1510,7 @@ const file_store_proto_rawDesc = "" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +
-	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\xd1\x01\n" +
+	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\xf7\x01\n" +
 	"\bReadCopy\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12'\n" +
 	"\x04copy\x18\x02 \x01(\v2\x13.twinfs.v1.CopyNameR\x04copy\x12\x16\n" +
@@ -1510,7 +1518,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x10\n" +
 	"\x03far\x18\x06 \x01(\bR\x03far\x12\x1a\n" +
-	"\bchecksum\x18\x14 \x01(\aR\bchecksum\"^\n" +
+	"\bchecksum\x18\x14 \x01(\aR\bchecksum\x12$\n" +
+	"\x04pass\x18\x82\x01 \x01(\v2\x0f.twinfs.v1.PassR\x04pass\"^\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
 	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xc0\x03\n" +
@@ -1604,11 +1613,12 @@ var file_store_proto_goTypes = []any{
 	(*Receipt)(nil),           // 22: twinfs.v1.Receipt
 	(*Failure)(nil),           // 23: twinfs.v1.Failure
 	(*Grant)(nil),             // 24: twinfs.v1.Grant
-	(*Milestone)(nil),         // 25: twinfs.v1.Milestone
-	(*Ancestry)(nil),          // 26: twinfs.v1.Ancestry
-	(*Blob)(nil),              // 27: twinfs.v1.Blob
-	(*Extent)(nil),            // 28: twinfs.v1.Extent
-	(*DiskFault)(nil),         // 29: twinfs.v1.DiskFault
+	(*Pass)(nil),              // 25: twinfs.v1.Pass
+	(*Milestone)(nil),         // 26: twinfs.v1.Milestone
+	(*Ancestry)(nil),          // 27: twinfs.v1.Ancestry
+	(*Blob)(nil),              // 28: twinfs.v1.Blob
+	(*Extent)(nil),            // 29: twinfs.v1.Extent
+	(*DiskFault)(nil),         // 30: twinfs.v1.DiskFault
 }
 var file_store_proto_depIdxs = []int32{
 	21, // 0: twinfs.v1.CopyName.blob:type_name -> twinfs.v1.BlobID
@@ -1631,43 +1641,44 @@ var file_store_proto_depIdxs = []int32{
 	2,  // 17: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
 	24, // 18: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
 	1,  // 19: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
-	24, // 20: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
-	22, // 21: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
-	16, // 22: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
-	16, // 23: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
-	17, // 24: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
-	1,  // 25: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
-	1,  // 26: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
-	18, // 27: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
-	15, // 28: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
-	25, // 29: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
-	26, // 30: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
-	27, // 31: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
-	21, // 32: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
-	27, // 33: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
-	28, // 34: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
-	1,  // 35: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
-	2,  // 36: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
-	19, // 37: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
-	25, // 38: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
-	29, // 39: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
-	0,  // 40: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
-	4,  // 41: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
-	10, // 42: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
-	12, // 43: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
-	13, // 44: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
-	14, // 45: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
-	0,  // 46: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
-	6,  // 47: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 48: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
-	3,  // 49: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
-	2,  // 50: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
-	20, // 51: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
-	46, // [46:52] is the sub-list for method output_type
-	40, // [40:46] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 20: twinfs.v1.ReadCopy.pass:type_name -> twinfs.v1.Pass
+	24, // 21: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
+	22, // 22: twinfs.v1.TopUpRequest.from:type_name -> twinfs.v1.Receipt
+	16, // 23: twinfs.v1.StoreCommand.replicate:type_name -> twinfs.v1.InodeBlob
+	16, // 24: twinfs.v1.StoreCommand.put:type_name -> twinfs.v1.InodeBlob
+	17, // 25: twinfs.v1.StoreCommand.compose:type_name -> twinfs.v1.ComposeBlob
+	1,  // 26: twinfs.v1.StoreCommand.delete:type_name -> twinfs.v1.CopyName
+	1,  // 27: twinfs.v1.StoreCommand.verify:type_name -> twinfs.v1.CopyName
+	18, // 28: twinfs.v1.StoreCommand.list:type_name -> twinfs.v1.ListCopies
+	15, // 29: twinfs.v1.StoreCommand.remember:type_name -> twinfs.v1.Remember
+	26, // 30: twinfs.v1.Remember.milestone:type_name -> twinfs.v1.Milestone
+	27, // 31: twinfs.v1.Remember.ancestry:type_name -> twinfs.v1.Ancestry
+	28, // 32: twinfs.v1.InodeBlob.blob:type_name -> twinfs.v1.Blob
+	21, // 33: twinfs.v1.ComposeBlob.id:type_name -> twinfs.v1.BlobID
+	28, // 34: twinfs.v1.ComposeBlob.sources:type_name -> twinfs.v1.Blob
+	29, // 35: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
+	1,  // 36: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
+	2,  // 37: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
+	19, // 38: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
+	26, // 39: twinfs.v1.StoreCommandReply.milestone:type_name -> twinfs.v1.Milestone
+	30, // 40: twinfs.v1.StoreCommandReply.disk:type_name -> twinfs.v1.DiskFault
+	0,  // 41: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
+	4,  // 42: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
+	10, // 43: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
+	12, // 44: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
+	13, // 45: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
+	14, // 46: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
+	0,  // 47: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
+	6,  // 48: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
+	11, // 49: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
+	3,  // 50: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
+	2,  // 51: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
+	20, // 52: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
+	47, // [47:53] is the sub-list for method output_type
+	41, // [41:47] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

@@ -134,7 +134,7 @@ func (x StoreInfo_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StoreInfo_State.Descriptor instead.
 func (StoreInfo_State) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{12, 0}
+	return file_types_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type DiskFault_Kind int32
@@ -195,7 +195,7 @@ func (x DiskFault_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskFault_Kind.Descriptor instead.
 func (DiskFault_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17, 0}
+	return file_types_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Failure is an Error as it crosses the network.
@@ -717,12 +717,15 @@ func (x *Copy) GetSerial() uint64 {
 // Blob is the immutable contents of one upload to one inode. A file that was
 // written once is one blob, and each copy of that blob is a whole-file copy.
 type Blob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *BlobID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"` // CRC-32C of all its bytes
-	Copies        []*Copy                `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	Inline        []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"` // the bytes themselves, while they go inline in the journal
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       *BlobID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Size     uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"` // CRC-32C of all its bytes
+	Copies   []*Copy                `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	Inline   []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"` // the bytes themselves, while they go inline in the journal
+	// In a layout, for a caller who may read: the parts of a stored blob that the layout's extents use, in order.
+	// Unless those are the whole blob, checksum is only a number that tells this blob from others.
+	Passes        []*Pass `protobuf:"bytes,130,rep,name=passes,proto3" json:"passes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +795,75 @@ func (x *Blob) GetInline() []byte {
 	return nil
 }
 
+func (x *Blob) GetPasses() []*Pass {
+	if x != nil {
+		return x.Passes
+	}
+	return nil
+}
+
+// Pass is a metadata server's sealed word that some ranges of one blob were part of a layout that it showed.
+// A store serves those ranges to whoever also has a grant to read the inode.
+type Pass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bounds        []uint64               `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // where each range begins and ends, in rising order
+	Seal          []byte                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	Receipt       *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"` // in place of those: whoever uploaded a blob may read all of it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pass) Reset() {
+	*x = Pass{}
+	mi := &file_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pass) ProtoMessage() {}
+
+func (x *Pass) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
+func (*Pass) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Pass) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *Pass) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *Pass) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 // Extent maps a range of a file to a range of a blob.
 type Extent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -805,7 +877,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_types_proto_msgTypes[8]
+	mi := &file_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +889,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[8]
+	mi := &file_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +902,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{8}
+	return file_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Extent) GetOffset() uint64 {
@@ -878,7 +950,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_types_proto_msgTypes[9]
+	mi := &file_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +962,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[9]
+	mi := &file_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +975,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{9}
+	return file_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Layout) GetVersion() uint64 {
@@ -974,7 +1046,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_types_proto_msgTypes[10]
+	mi := &file_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1058,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[10]
+	mi := &file_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1071,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{10}
+	return file_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetIno() uint64 {
@@ -1071,11 +1143,13 @@ type Grant struct {
 	Expires int64                  `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"` // on its clock
 	Seal    []byte                 `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	Clock   uint64                 `protobuf:"fixed64,9,opt,name=clock,proto3" json:"clock,omitempty"` // the steady clock that it ends by
+	// A read also needs a Pass. Every grant to read says so once protocol 5 is retired, and then has none of the next three fields.
+	NeedsPass bool `protobuf:"varint,130,opt,name=needs_pass,json=needsPass,proto3" json:"needs_pass,omitempty"`
 	// The file has had earlier generations, whose blobs are its own too. So a reader must give a blob's
 	// checksum, which only a layout tells, as well as its name, which could be guessed.
 	Versioned bool `protobuf:"varint,20,opt,name=versioned,proto3" json:"versioned,omitempty"`
 	// Parts of the inode's blobs that were gone from the file when it was opened, and so may not be read.
-	// Each is a BlobRange, as four differences: see Grant.Hide. They have a seal of their own, which older stores ignore.
+	// Each is a BlobRange, as four differences: see Grant.Hide. They have a seal of their own.
 	Hidden        []byte `protobuf:"bytes,210,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	HiddenSeal    []byte `protobuf:"bytes,211,opt,name=hidden_seal,json=hiddenSeal,proto3" json:"hidden_seal,omitempty"`
 	Dated         int64  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"` // when it was made, in seconds since 1970 by its server's time of day
@@ -1085,7 +1159,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_types_proto_msgTypes[11]
+	mi := &file_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1171,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[11]
+	mi := &file_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1184,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{11}
+	return file_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Grant) GetIno() uint64 {
@@ -1176,6 +1250,13 @@ func (x *Grant) GetClock() uint64 {
 	return 0
 }
 
+func (x *Grant) GetNeedsPass() bool {
+	if x != nil {
+		return x.NeedsPass
+	}
+	return false
+}
+
 func (x *Grant) GetVersioned() bool {
 	if x != nil {
 		return x.Versioned
@@ -1221,7 +1302,7 @@ type StoreInfo struct {
 
 func (x *StoreInfo) Reset() {
 	*x = StoreInfo{}
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1314,7 @@ func (x *StoreInfo) String() string {
 func (*StoreInfo) ProtoMessage() {}
 
 func (x *StoreInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1327,7 @@ func (x *StoreInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreInfo.ProtoReflect.Descriptor instead.
 func (*StoreInfo) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{12}
+	return file_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreInfo) GetId() uint32 {
@@ -1316,7 +1397,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1409,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1422,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{13}
+	return file_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Position) GetEpoch() uint64 {
@@ -1373,7 +1454,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1466,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1479,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{14}
+	return file_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Milestone) GetEpoch() uint64 {
@@ -1448,7 +1529,7 @@ type Ancestry struct {
 
 func (x *Ancestry) Reset() {
 	*x = Ancestry{}
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1541,7 @@ func (x *Ancestry) String() string {
 func (*Ancestry) ProtoMessage() {}
 
 func (x *Ancestry) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[15]
+	mi := &file_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1554,7 @@ func (x *Ancestry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestry.ProtoReflect.Descriptor instead.
 func (*Ancestry) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{15}
+	return file_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ancestry) GetEpochs() []*Milestone {
@@ -1509,7 +1590,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1602,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[16]
+	mi := &file_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1615,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{16}
+	return file_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Record) GetEpoch() uint64 {
@@ -1569,7 +1650,7 @@ type DiskFault struct {
 
 func (x *DiskFault) Reset() {
 	*x = DiskFault{}
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1662,7 @@ func (x *DiskFault) String() string {
 func (*DiskFault) ProtoMessage() {}
 
 func (x *DiskFault) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[17]
+	mi := &file_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1675,7 @@ func (x *DiskFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskFault.ProtoReflect.Descriptor instead.
 func (*DiskFault) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{17}
+	return file_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiskFault) GetKind() DiskFault_Kind {
@@ -1669,13 +1750,18 @@ const file_types_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"4\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x9a\x01\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xc4\x01\n" +
 	"\x04Blob\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.twinfs.v1.BlobIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12'\n" +
 	"\x06copies\x18\x04 \x03(\v2\x0f.twinfs.v1.CopyR\x06copies\x12\x16\n" +
-	"\x06inline\x18\x05 \x01(\fR\x06inline\"m\n" +
+	"\x06inline\x18\x05 \x01(\fR\x06inline\x12(\n" +
+	"\x06passes\x18\x82\x01 \x03(\v2\x0f.twinfs.v1.PassR\x06passes\"`\n" +
+	"\x04Pass\x12\x16\n" +
+	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x12\n" +
+	"\x04seal\x18\x02 \x01(\fR\x04seal\x12,\n" +
+	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\"m\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
@@ -1700,7 +1786,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x16\n" +
 	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
 	"\vdigest_seal\x18= \x01(\fR\n" +
-	"digestSeal\"\xba\x02\n" +
+	"digestSeal\"\xda\x02\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1710,7 +1796,9 @@ const file_types_proto_rawDesc = "" +
 	"\x05write\x18\x06 \x01(\bR\x05write\x12\x18\n" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x12\n" +
 	"\x04seal\x18\b \x01(\fR\x04seal\x12\x14\n" +
-	"\x05clock\x18\t \x01(\x06R\x05clock\x12\x1c\n" +
+	"\x05clock\x18\t \x01(\x06R\x05clock\x12\x1e\n" +
+	"\n" +
+	"needs_pass\x18\x82\x01 \x01(\bR\tneedsPass\x12\x1c\n" +
 	"\tversioned\x18\x14 \x01(\bR\tversioned\x12\x17\n" +
 	"\x06hidden\x18\xd2\x01 \x01(\fR\x06hidden\x12 \n" +
 	"\vhidden_seal\x18\xd3\x01 \x01(\fR\n" +
@@ -1774,7 +1862,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_types_proto_goTypes = []any{
 	(Digest_Algorithm)(0), // 0: twinfs.v1.Digest.Algorithm
 	(StoreInfo_State)(0),  // 1: twinfs.v1.StoreInfo.State
@@ -1787,34 +1875,37 @@ var file_types_proto_goTypes = []any{
 	(*BlobID)(nil),        // 8: twinfs.v1.BlobID
 	(*Copy)(nil),          // 9: twinfs.v1.Copy
 	(*Blob)(nil),          // 10: twinfs.v1.Blob
-	(*Extent)(nil),        // 11: twinfs.v1.Extent
-	(*Layout)(nil),        // 12: twinfs.v1.Layout
-	(*Receipt)(nil),       // 13: twinfs.v1.Receipt
-	(*Grant)(nil),         // 14: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 15: twinfs.v1.StoreInfo
-	(*Position)(nil),      // 16: twinfs.v1.Position
-	(*Milestone)(nil),     // 17: twinfs.v1.Milestone
-	(*Ancestry)(nil),      // 18: twinfs.v1.Ancestry
-	(*Record)(nil),        // 19: twinfs.v1.Record
-	(*DiskFault)(nil),     // 20: twinfs.v1.DiskFault
+	(*Pass)(nil),          // 11: twinfs.v1.Pass
+	(*Extent)(nil),        // 12: twinfs.v1.Extent
+	(*Layout)(nil),        // 13: twinfs.v1.Layout
+	(*Receipt)(nil),       // 14: twinfs.v1.Receipt
+	(*Grant)(nil),         // 15: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 16: twinfs.v1.StoreInfo
+	(*Position)(nil),      // 17: twinfs.v1.Position
+	(*Milestone)(nil),     // 18: twinfs.v1.Milestone
+	(*Ancestry)(nil),      // 19: twinfs.v1.Ancestry
+	(*Record)(nil),        // 20: twinfs.v1.Record
+	(*DiskFault)(nil),     // 21: twinfs.v1.DiskFault
 }
 var file_types_proto_depIdxs = []int32{
 	7,  // 0: twinfs.v1.Attr.digests:type_name -> twinfs.v1.Digest
 	0,  // 1: twinfs.v1.Digest.algorithm:type_name -> twinfs.v1.Digest.Algorithm
 	8,  // 2: twinfs.v1.Blob.id:type_name -> twinfs.v1.BlobID
 	9,  // 3: twinfs.v1.Blob.copies:type_name -> twinfs.v1.Copy
-	11, // 4: twinfs.v1.Layout.extents:type_name -> twinfs.v1.Extent
-	10, // 5: twinfs.v1.Layout.blobs:type_name -> twinfs.v1.Blob
-	8,  // 6: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
-	9,  // 7: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
-	1,  // 8: twinfs.v1.StoreInfo.state:type_name -> twinfs.v1.StoreInfo.State
-	17, // 9: twinfs.v1.Ancestry.epochs:type_name -> twinfs.v1.Milestone
-	2,  // 10: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 4: twinfs.v1.Blob.passes:type_name -> twinfs.v1.Pass
+	14, // 5: twinfs.v1.Pass.receipt:type_name -> twinfs.v1.Receipt
+	12, // 6: twinfs.v1.Layout.extents:type_name -> twinfs.v1.Extent
+	10, // 7: twinfs.v1.Layout.blobs:type_name -> twinfs.v1.Blob
+	8,  // 8: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
+	9,  // 9: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
+	1,  // 10: twinfs.v1.StoreInfo.state:type_name -> twinfs.v1.StoreInfo.State
+	18, // 11: twinfs.v1.Ancestry.epochs:type_name -> twinfs.v1.Milestone
+	2,  // 12: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -1828,7 +1919,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

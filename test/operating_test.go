@@ -100,9 +100,19 @@ func TestActsAndRefusalsAreAudited(t *testing.T) {
 	if _, err := g.Try("switchover", gridtest.South, "--credential", credential); err == nil {
 		t.Fatal("a user moved the lease")
 	}
+	g.Run("mkdir", "/p")
+	g.Run("versions", "on", "/p")
+	c := g.Client(gridtest.North)
+	for _, name := range []string{"/p/edited", "/p/edited", "/p/deleted"} {
+		succeed(t, writeInPlace(t.Context(), c, name, []byte("x"), 0o644))
+	}
+	g.Run("rm", "/p/deleted")
+	g.Run("versions", "discard", "/p")
+	g.Run("trash", "empty", "/p")
 	const primary = "northgate-meta1"
 	g.Stop()
 	for file, want := range map[string]string{
+		audit.DiscardsFile: `"what":"discard earlier versions.*"path":"/p/edited"}\n.*"what":"discard from the trash.*"path":"/p/deleted"}\n$`,
 		audit.ActsFile:     `"who":"admin/admin","what":"account_change.*ada`,
 		audit.RefusalsFile: `"who":"user/ada","what":"switchover.*"error":"not authorized`,
 	} {

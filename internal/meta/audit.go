@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"time"
@@ -42,6 +43,9 @@ var countersByOp = func() map[reflect.Type]*requestCounters {
 // confirmations are the saves that change nothing, and only ask whether a file is still safe.
 var confirmations = &requestCounters{"confirm", monitor.ByOutcome(requests, "confirm")}
 
+// discards describes the requests that delete part of the past for good, by their kinds.
+var discards = map[string]string{"trash_change": "discard from the trash", "version_change": "discard earlier versions"}
+
 // countAndAudit counts an answer, and audits it if it should be.
 func (c call) countAndAudit(failure *wire.Failure) {
 	t, outcome := countersByOp[reflect.TypeOf(c.Op)], monitor.OutcomeOf(failure)
@@ -58,6 +62,10 @@ func (c call) countAndAudit(failure *wire.Failure) {
 		if !c.Caller.GetGroupsLeftOut() && c.GetAccess() == nil {
 			describe := func() (string, func() audit.Names) { return c.describe(t.kind, act), c.from.names.of(c.Request) }
 			audit.RefusalOf(c.from.Peer.Holder(), describe, failure.Err())
+		}
+	case c.GetTrashChange().GetDiscard() || c.GetVersionChange().GetDiscard():
+		if failure == nil || errors.Is(failure.Err(), wire.Deposed) { // the next primary may commit it
+			audit.Discard(c.from.Peer.Holder(), c.describe(discards[t.kind], nil), c.from.names.of(c.Request), failure.Err())
 		}
 	case act == nil, outcome == monitor.Redirected:
 	case c.from.Peer.Role != auth.RoleAdmin:

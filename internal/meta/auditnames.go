@@ -81,6 +81,10 @@ func placesIn(req *wire.Request) [2]place {
 		return [2]place{at(op.Link.GetFile()), at(op.Link.GetDir(), op.Link.GetName())}
 	case *wire.Request_Rename:
 		return [2]place{at(op.Rename.GetFromDir(), op.Rename.GetFromName()), at(op.Rename.GetToDir(), op.Rename.GetToName())}
+	case *wire.Request_TrashChange:
+		if op.TrashChange.GetDiscard() {
+			return [2]place{{ino: op.TrashChange.Inode()}}
+		}
 	case *wire.Request_QuotaChange:
 		return [2]place{at(op.QuotaChange.GetDir())}
 	}

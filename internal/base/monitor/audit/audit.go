@@ -1,11 +1,11 @@
-// Package audit keeps a server's record of administrative acts and of refusals, as
-// lines of JSON in two files.
+// Package audit keeps a server's record of administrative acts, of refusals, and of what
+// is discarded from a trash or a history, as lines of JSON in three files.
 //
 // Invariants:
 //   - Recording never waits for the disk, and never fails its caller.
-//   - Each of its two files, with the one before it, takes at most twice fileBytes.
-//   - Refusals are rate-limited for each peer and kept apart from acts, so nobody can
-//     push an act out of the record by being refused.
+//   - Each of its files, with the one before it, takes at most twice fileBytes.
+//   - Refusals are rate-limited for each peer. They and discards, which any user can cause,
+//     are kept apart from acts, so no user can push an act out of the record.
 //   - What is left out is counted, in the record and in a metric.
 //
 // No lock is held while another is taken.
@@ -34,6 +34,7 @@ import (
 const (
 	ActsFile     = "audit.log"
 	RefusalsFile = "refusals.log"
+	DiscardsFile = "discards.log"
 )
 
 const (
@@ -48,7 +49,7 @@ const (
 )
 
 var entries = monitor.New.NewCounterVec(prometheus.CounterOpts{
-	Name: "twinfs_audit_events_total", Help: "Administrative acts and refusals, and whether the audit log took them.",
+	Name: "twinfs_audit_events_total", Help: "Administrative acts, refusals and discards, and whether the audit log took them.",
 }, []string{"event", "outcome"})
 
 // An Entry is one line of the record.
@@ -82,9 +83,9 @@ type logFile struct {
 }
 
 type record struct {
-	acts, refusals *logFile
-	seed           maphash.Seed
-	buckets        [buckets]*rate.Limiter
+	acts, refusals, discards *logFile
+	seed                     maphash.Seed
+	buckets                  [buckets]*rate.Limiter
 }
 
 var current atomic.Pointer[record]
@@ -95,6 +96,7 @@ func Start(fs vfs.FS, dir string, log *slog.Logger) (stop func()) {
 	r := &record{
 		acts:     &logFile{fs: fs, event: "act", path: filepath.Join(dir, ActsFile), queue: make(chan Entry, actQueue)},
 		refusals: &logFile{fs: fs, event: "refusal", path: filepath.Join(dir, RefusalsFile), queue: make(chan Entry, buckets*bucketBurst)},
+		discards: &logFile{fs: fs, event: "discard", path: filepath.Join(dir, DiscardsFile), queue: make(chan Entry, actQueue)},
 		seed:     maphash.MakeSeed(),
 	}
 	for i := range r.buckets {
@@ -104,6 +106,7 @@ func Start(fs vfs.FS, dir string, log *slog.Logger) (stop func()) {
 	var writers sync.WaitGroup
 	writers.Go(func() { r.acts.keep(ctx, log) })
 	writers.Go(func() { r.refusals.keep(ctx, log) })
+	writers.Go(func() { r.discards.keep(ctx, log) })
 	current.Store(r)
 	return func() {
 		current.Store(nil)
@@ -119,6 +122,13 @@ func Act(who, what string, err error) { ActOn(who, what, nil, err) }
 func ActOn(who, what string, lookUp func() Names, err error) {
 	if r := current.Load(); r != nil {
 		r.acts.add(who, what, lookUp, err)
+	}
+}
+
+// Discard records that something was deleted for good from a trash or a history, or with err, may have been.
+func Discard(who, what string, lookUp func() Names, err error) {
+	if r := current.Load(); r != nil {
+		r.discards.add(who, what, lookUp, err)
 	}
 }
 

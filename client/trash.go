@@ -37,6 +37,7 @@ type Trashed struct {
 	gid        int
 	hasXattrs  bool
 	superseded bool // a hard link had its name later, and was removed
+	withheld   bool // it is another's to restore, and only its parent and Deleted are known
 }
 
 // Trash lists what was deleted at or below a path, and is the caller's to restore.
@@ -62,7 +63,10 @@ func (d *Dir) listTrash(ctx context.Context, name string, visit func(Trashed) bo
 		return err
 	}
 	found := false
-	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool { found = true; return visit(t) })
+	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool {
+		found = found || !t.withheld
+		return t.withheld || visit(t)
+	})
 	if err != nil || found {
 		return err
 	}
@@ -128,7 +132,7 @@ func (d *Dir) survivor(ctx context.Context, name string) (*Dir, string, error) {
 // unspelt begins a path that the trash cannot spell, as it is too long or its directory is gone.
 const unspelt = "?/"
 
-// eachTrashedAt visits what was deleted at or below a path, which is below d.
+// eachTrashedAt visits what was deleted at or below a path, which is below d. It also visits all that is withheld below d.
 func (d *Dir) eachTrashedAt(ctx context.Context, whole string, visit func(Trashed) bool) error {
 	var dirs []uint64                   // that are known to be within whole
 	uncertain := map[uint64][]Trashed{} // by directory
@@ -139,7 +143,7 @@ func (d *Dir) eachTrashedAt(ctx context.Context, whole string, visit func(Trashe
 		}
 	}
 	err := d.eachTrashed(ctx, func(t Trashed) bool {
-		if whole == "/" || t.Path == whole || strings.HasPrefix(t.Path, whole+"/") {
+		if whole == "/" || t.withheld || t.Path == whole || strings.HasPrefix(t.Path, whole+"/") {
 			take(t)
 		} else if strings.HasPrefix(t.Path, unspelt) {
 			uncertain[t.parent] = append(uncertain[t.parent], t)
@@ -180,6 +184,11 @@ func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 				parent: f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(), superseded: f.Superseded,
 			}
 			if !visit(t) {
+				return nil
+			}
+		}
+		for _, f := range reply.Trash.GetWithheld() {
+			if !visit(Trashed{Deleted: time.Unix(0, f.Deleted), parent: f.Parent, withheld: true}) {
 				return nil
 			}
 		}
@@ -244,6 +253,7 @@ type Restored struct {
 // one has been made again, if that has the old one's owner and lets in nobody new. If not, the
 // rest is restored, and it fails. So it does if what was deleted last under a name was one of
 // a file's several links, which the trash does not keep: no older file is put in its place.
+// And it fails if a directory comes back without files that are other users' to restore.
 func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done Restored, err error) {
 	defer d.describe(ctx, &err, "restore", name)
 	d = d.toChange()
@@ -256,7 +266,10 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &restoration{client: d.client, workers: parallel.New(), fail: fail, inside: map[uint64]map[string]Trashed{}, dirs: map[uint64]bool{}}
+	r := &restoration{
+		client: d.client, workers: parallel.New(), fail: fail,
+		inside: map[uint64]map[string]Trashed{}, dirs: map[uint64]bool{}, withheld: map[uint64]int64{},
+	}
 	var top Trashed
 	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool {
 		if t.Mode.IsDir() {
@@ -264,6 +277,8 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 		}
 		switch {
 		case t.Deleted.Before(o.Since):
+		case t.withheld:
+			r.withheld[t.parent]++
 		case t.Path != whole:
 			r.note(t)
 		case t.Inode == o.Inode || o.Inode == 0 && t.Deleted.After(top.Deleted):
@@ -283,11 +298,12 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 
 // A restoration is one call of Restore.
 type restoration struct {
-	client  *Client
-	workers *parallel.Group
-	fail    context.CancelCauseFunc
-	inside  map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
-	dirs    map[uint64]bool               // all that were listed, even those that later ones have replaced
+	client   *Client
+	workers  *parallel.Group
+	fail     context.CancelCauseFunc
+	inside   map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
+	dirs     map[uint64]bool               // all that were listed, even those that later ones have replaced
+	withheld map[uint64]int64              // by deleted directory, how many of its files are others' to restore
 
 	files, left atomic.Int64
 	incomplete  atomic.Pointer[error] // why some were left whose names may be free
@@ -459,9 +475,19 @@ func (r *restoration) tree(ctx context.Context, dir *Dir, name string, t Trashed
 	}
 	r.files.Add(1)
 	if t.Mode.IsDir() {
+		r.leaveWithheld(t)
 		r.contents(ctx, &dir.Entry(&Info{name: name, attr: reply.Attr}).at.Dir, t.Inode)
 	}
 	return nil
+}
+
+// leaveWithheld accounts for other users' files in a directory whose contents are being put back.
+func (r *restoration) leaveWithheld(dir Trashed) {
+	if n := r.withheld[dir.Inode]; n > 0 {
+		r.left.Add(n)
+		r.incomplete.Store(new(wire.Errorf(wire.NotPermitted, "%s lacks %s that only their owners, those who deleted them or root may restore",
+			dir.Path, human.Count(n, "file"))))
+	}
 }
 
 // leaveSuperseded is tree for a file that was not the last to have its name.
@@ -492,6 +518,7 @@ func (r *restoration) merge(ctx context.Context, dir *Dir, name string, t Trashe
 		return err
 	}
 	if t.mayGiveWayTo(at.attr) {
+		r.leaveWithheld(t)
 		r.contents(ctx, &at.Dir, t.Inode)
 	} else {
 		r.left.Add(r.countBelow(t.Inode))

@@ -191,7 +191,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 		}
 		if done.Left > 0 {
 			why := ", as other files have their paths"
-			if errors.Is(err, fs.ErrNotExist) {
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 				why = ""
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "left %s in the trash%s\n", human.Count(done.Left, "file"), why)

@@ -128,9 +128,9 @@ func (c *call) searchPast(dir *pastNode, name string) (f found, stale bool, err 
 	switch {
 	case err != nil:
 		return f, false, err
-	case len(listed) == 0:
+	case len(listed) == 0 && !strings.HasPrefix(name, history.WithheldName):
 		return f, false, wire.NotFound
-	case listed[0].Attr == nil: // it is listed, so that a copy of the tree does not leave it out in silence
+	case len(listed) == 0 || listed[0].Attr == nil: // it is listed, so that a copy of the tree does not leave it out in silence
 		return f, false, wire.AccessDenied
 	}
 	return dir.child(listed[0]), stale, nil
@@ -160,15 +160,15 @@ func (c *call) listPast(dir *pastNode, name string) (listed []history.File, stal
 	case err != nil:
 		return nil, false, err
 	case dir.view == viewDeleted:
-		return d.LastRemoved(), d.Stale, nil
+		return history.MarkWithheld(d.LastRemoved()), d.Stale, nil
 	case d.Covers(dir.at) != nil: // an empty listing would be a wrong answer
 		return nil, false, wire.Errorf(wire.Gone, "%v", d.Covers(dir.at))
 	}
-	then, _ := d.At(dir.at)
+	then, withheld := d.At(dir.at)
 	for _, t := range then {
 		listed = append(listed, t.File)
 	}
-	return listed, d.Stale, nil
+	return history.MarkWithheld(listed, withheld), d.Stale, nil
 }
 
 func (p *past) openDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

@@ -4,6 +4,7 @@
 //
 // Invariants:
 //   - What it shows for a time never has bytes that were saved after that time.
+//   - What it cannot show of a time is listed all the same, or else stood in for by WithheldName.
 //   - A label leads to the same bytes for as long as they are kept.
 //   - It has no rights of its own: the servers judge every request.
 package history
@@ -215,16 +216,40 @@ func Find(ctx context.Context, ask Ask, dir *wire.Ref, label string) (found Earl
 	return found, d.Stale, nil
 }
 
-// LastRemoved returns, of each name, the file that was deleted last and is still in the trash.
-func (d *Directory) LastRemoved() (files []File) {
+// LastRemoved returns, of each name, the file that was deleted last, and how many more are not the caller's to see.
+// A file that has been deleted for good has no Attr.
+func (d *Directory) LastRemoved() (files []File, withheld int) {
 	for _, e := range d.Entries {
-		if e.Attr == nil || !e.Removed || e.Attr.Nlink > 0 {
+		switch n := len(files); {
+		case !e.Removed:
 			continue
-		}
-		if n := len(files); n > 0 && files[n-1].Name() == string(e.Name) {
+		case len(e.Name) == 0:
+			withheld++
+			continue
+		case n > 0 && files[n-1].Name() == string(e.Name):
 			files = files[:n-1]
 		}
-		files = append(files, File{e, e.Attr, 0})
+		if e.Attr.GetNlink() > 0 { // it lives on under another name, and may have changed there
+			files = append(files, contentsAt(e, e.Until).File)
+		} else {
+			files = append(files, File{e, e.Attr, 0})
+		}
 	}
-	return files
+	return files, withheld
+}
+
+// WithheldName begins the name that stands in a listing for all the files whose names are not the caller's to see.
+const WithheldName = "WITHHELD-files-of-other-users"
+
+// MarkWithheld adds that name to a listing, if the listing lacks any files. Like every file that cannot be
+// had, the name has no Attr. So a program that copies the directory copies the rest, and fails.
+func MarkWithheld(files []File, withheld int) []File {
+	if withheld == 0 {
+		return files
+	}
+	name := WithheldName
+	for slices.ContainsFunc(files, func(f File) bool { return f.Name() == name }) {
+		name += "+"
+	}
+	return append(files, File{Entry: &wire.HistoryEntry{Name: []byte(name)}})
 }

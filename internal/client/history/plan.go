@@ -2,11 +2,13 @@ package history
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -75,8 +77,10 @@ func (r *rollback) start(ctx context.Context, top spot) error {
 		return err
 	}
 	if top.name != "" {
-		if then, _ := d.At(r.at); len(then) == 0 {
-			return wire.Errorf(wire.NotFound, "at that time nothing had this name, or nothing that is yours to restore")
+		if then, withheld := d.At(r.at); withheld > 0 {
+			return wire.Errorf(wire.NotPermitted, "what had this name at that time is another user's to put back")
+		} else if len(then) == 0 {
+			return wire.Errorf(wire.NotFound, "at that time nothing had this name")
 		}
 		top.path = path.Dir(top.path)
 	}
@@ -123,7 +127,7 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 		here, now := at.below(dir, then.Name()), present[then.Name()]
 		delete(present, then.Name())
 		if then.Availability == Lost {
-			r.failed(here.path, errLost)
+			r.step(Step{Leave, here.path, errLost})
 		}
 		if then.Entry.Attr == nil { // whatever has the name is better than nothing
 			continue
@@ -136,7 +140,8 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 		}
 	}
 	if withheld > 0 { // any of the other names may be one of those, so they all stay
-		r.failed(at.path, errWithheld)
+		r.failed(at.path, wire.Errorf(wire.NotPermitted, "others have removed or renamed %s here, whose names are not yours to see; "+
+			"their owners or root can put them back", human.Count(withheld, "file")))
 		return
 	}
 	for name, e := range present {
@@ -144,10 +149,7 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 	}
 }
 
-var (
-	errLost     = wire.Errorf(wire.NotFound, "what it had then has been deleted for good, or is not yours to restore")
-	errWithheld = wire.Errorf(wire.NotPermitted, "others have removed or renamed files here that are not yours to restore")
-)
+var errLost = errors.New("what it had then is another user's to put back, or has been deleted for good")
 
 // note enters how a name differs from what it was, and reports whether there is a directory to look into.
 func (p *plan) note(w wanted, now *wire.HistoryEntry) (descend bool) {

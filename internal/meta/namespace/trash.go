@@ -337,7 +337,13 @@ func (c *call) listTrash(places *pathCache, project uint64, from []byte) error {
 		if n, err = loadInode(c.r, trashedIno(key)); err != nil {
 			return false
 		}
-		if at := places.find(n.parent); at.inside && c.mayTakeOut(n, at) {
+		switch at := places.find(n.parent); {
+		case !at.inside:
+		case !c.mayTakeOut(n, at):
+			if at.dir != nil && at.dir.trashed() && c.mayTakeOut(at.dir, places.find(at.dir.parent)) {
+				page.Withheld = append(page.Withheld, &wire.Trashed{Parent: n.parent, Deleted: n.deleted})
+			}
+		default:
 			superseded, read := c.superseded(n)
 			places.work += max(read-2, 0) // its own entry and the next are part of any file's cost
 			page.Files = append(page.Files, &wire.Trashed{

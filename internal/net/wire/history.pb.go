@@ -163,12 +163,13 @@ func (x *HistoryPage) GetTrash() bool {
 // A HistoryEntry is a span of time in which a name belonged to a file of any type.
 // A time of zero is from before the file was in a project.
 type HistoryEntry struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty for a former entry that is not the caller's to see, which has only its span
-	From    int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Until   int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`      // zero for a present entry
-	By      uint32                 `protobuf:"varint,4,opt,name=by,proto3" json:"by,omitempty"`            // who ended it
-	Removed bool                   `protobuf:"varint,15,opt,name=removed,proto3" json:"removed,omitempty"` // it was removed or replaced, not renamed
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A former entry that is not the caller's to see has only its span and removed, and its name if the caller could have listed that.
+	Name    []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	From    int64  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Until   int64  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`      // zero for a present entry
+	By      uint32 `protobuf:"varint,4,opt,name=by,proto3" json:"by,omitempty"`            // who ended it
+	Removed bool   `protobuf:"varint,15,opt,name=removed,proto3" json:"removed,omitempty"` // it was removed or replaced, not renamed
 	// The file as it is now. There is no attr if it has been deleted for good, or is out of the caller's reach.
 	Attr     *Attr      `protobuf:"bytes,5,opt,name=attr,proto3" json:"attr,omitempty"`
 	Target   []byte     `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
@@ -181,6 +182,7 @@ type HistoryEntry struct {
 	NowDir        *Ref   `protobuf:"bytes,12,opt,name=now_dir,json=nowDir,proto3" json:"now_dir,omitempty"`
 	NowName       []byte `protobuf:"bytes,13,opt,name=now_name,json=nowName,proto3" json:"now_name,omitempty"`
 	NowFrom       int64  `protobuf:"varint,14,opt,name=now_from,json=nowFrom,proto3" json:"now_from,omitempty"`
+	InSafetyNet   bool   `protobuf:"varint,16,opt,name=in_safety_net,json=inSafetyNet,proto3" json:"in_safety_net,omitempty"` // the file is in its owner's safety net, and so will be whatever its restoration replaces
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,13 @@ func (x *HistoryEntry) GetNowFrom() int64 {
 		return x.NowFrom
 	}
 	return 0
+}
+
+func (x *HistoryEntry) GetInSafetyNet() bool {
+	if x != nil {
+		return x.InSafetyNet
+	}
+	return false
 }
 
 // A Version is what a file held for a span of time. It is known by the end of that.
@@ -535,7 +544,7 @@ const file_history_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x17.twinfs.v1.HistoryEntryR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05trash\x18\x04 \x01(\bR\x05trash\"\xa0\x03\n" +
+	"\x05trash\x18\x04 \x01(\bR\x05trash\"\xc4\x03\n" +
 	"\fHistoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -552,7 +561,8 @@ const file_history_proto_rawDesc = "" +
 	"\bversions\x18\v \x03(\v2\x12.twinfs.v1.VersionR\bversions\x12'\n" +
 	"\anow_dir\x18\f \x01(\v2\x0e.twinfs.v1.RefR\x06nowDir\x12\x19\n" +
 	"\bnow_name\x18\r \x01(\fR\anowName\x12\x19\n" +
-	"\bnow_from\x18\x0e \x01(\x03R\anowFrom\"h\n" +
+	"\bnow_from\x18\x0e \x01(\x03R\anowFrom\x12\"\n" +
+	"\rin_safety_net\x18\x10 \x01(\bR\vinSafetyNet\"h\n" +
 	"\aVersion\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x0e\n" +

@@ -93,6 +93,7 @@ func (m *HistoryEntry) CloneVT() *HistoryEntry {
 	r.Restored = m.Restored
 	r.NowDir = m.NowDir.CloneVT()
 	r.NowFrom = m.NowFrom
+	r.InSafetyNet = m.InSafetyNet
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -318,6 +319,9 @@ func (this *HistoryEntry) EqualVT(that *HistoryEntry) bool {
 		return false
 	}
 	if this.Removed != that.Removed {
+		return false
+	}
+	if this.InSafetyNet != that.InSafetyNet {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -569,6 +573,18 @@ func (m *HistoryEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InSafetyNet {
+		i--
+		if m.InSafetyNet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Removed {
 		i--
@@ -964,6 +980,9 @@ func (m *HistoryEntry) SizeVT() (n int) {
 	}
 	if m.Removed {
 		n += 2
+	}
+	if m.InSafetyNet {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1777,6 +1796,26 @@ func (m *HistoryEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Removed = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InSafetyNet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InSafetyNet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -148,6 +148,9 @@ type Quota struct {
 	FilesGraceEnds int64                  `protobuf:"varint,34,opt,name=files_grace_ends,json=filesGraceEnds,proto3" json:"files_grace_ends,omitempty"`
 	DefaultBytes   bool                   `protobuf:"varint,35,opt,name=default_bytes,json=defaultBytes,proto3" json:"default_bytes,omitempty"` // the limits on bytes are the defaults
 	DefaultFiles   bool                   `protobuf:"varint,36,opt,name=default_files,json=defaultFiles,proto3" json:"default_files,omitempty"`
+	// Only for a user: what the safety net has of theirs. It is no part of bytes and files.
+	SafetyNetBytes int64 `protobuf:"varint,37,opt,name=safety_net_bytes,json=safetyNetBytes,proto3" json:"safety_net_bytes,omitempty"`
+	SafetyNetFiles int64 `protobuf:"varint,38,opt,name=safety_net_files,json=safetyNetFiles,proto3" json:"safety_net_files,omitempty"`
 	// Only for a project.
 	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	TrashNanos    int64  `protobuf:"varint,10,opt,name=trash_nanos,json=trashNanos,proto3" json:"trash_nanos,omitempty"` // how long deleted files are kept; zero if the trash is off
@@ -290,6 +293,20 @@ func (x *Quota) GetDefaultFiles() bool {
 		return x.DefaultFiles
 	}
 	return false
+}
+
+func (x *Quota) GetSafetyNetBytes() int64 {
+	if x != nil {
+		return x.SafetyNetBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetSafetyNetFiles() int64 {
+	if x != nil {
+		return x.SafetyNetFiles
+	}
+	return 0
 }
 
 func (x *Quota) GetPath() []byte {
@@ -653,9 +670,11 @@ func (x *TrashQuery) GetFrom() []byte {
 }
 
 type TrashPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*Trashed             `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	Next          []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"` // if not empty, ask again from here, even if this page has no files
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []*Trashed             `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Next  []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"` // if not empty, ask again from here, even if this page has no files
+	// Files that are not the caller's to restore, from deleted directories that are. Each has only parent and deleted.
+	Withheld      []*Trashed `protobuf:"bytes,3,rep,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +719,13 @@ func (x *TrashPage) GetFiles() []*Trashed {
 func (x *TrashPage) GetNext() []byte {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *TrashPage) GetWithheld() []*Trashed {
+	if x != nil {
+		return x.Withheld
 	}
 	return nil
 }
@@ -941,7 +967,7 @@ var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
 	"\n" +
-	"\vquota.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\x86\x05\n" +
+	"\vquota.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\xda\x05\n" +
 	"\x05Quota\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.twinfs.v1.Quota.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -960,7 +986,9 @@ const file_quota_proto_rawDesc = "" +
 	"\x10bytes_grace_ends\x18! \x01(\x03R\x0ebytesGraceEnds\x12(\n" +
 	"\x10files_grace_ends\x18\" \x01(\x03R\x0efilesGraceEnds\x12#\n" +
 	"\rdefault_bytes\x18# \x01(\bR\fdefaultBytes\x12#\n" +
-	"\rdefault_files\x18$ \x01(\bR\fdefaultFiles\x12\x12\n" +
+	"\rdefault_files\x18$ \x01(\bR\fdefaultFiles\x12(\n" +
+	"\x10safety_net_bytes\x18% \x01(\x03R\x0esafetyNetBytes\x12(\n" +
+	"\x10safety_net_files\x18& \x01(\x03R\x0esafetyNetFiles\x12\x12\n" +
 	"\x04path\x18\t \x01(\fR\x04path\x12\x1f\n" +
 	"\vtrash_nanos\x18\n" +
 	" \x01(\x03R\n" +
@@ -1020,10 +1048,11 @@ const file_quota_proto_rawDesc = "" +
 	"\n" +
 	"TrashQuery\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\"I\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\"y\n" +
 	"\tTrashPage\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.twinfs.v1.TrashedR\x05files\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\xcd\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12.\n" +
+	"\bwithheld\x18\x03 \x03(\v2\x12.twinfs.v1.TrashedR\bwithheld\"\xcd\x01\n" +
 	"\aTrashed\x12#\n" +
 	"\x04attr\x18\x01 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
@@ -1084,14 +1113,15 @@ var file_quota_proto_depIdxs = []int32{
 	11, // 5: twinfs.v1.QuotaChange.dir:type_name -> twinfs.v1.Ref
 	11, // 6: twinfs.v1.TrashQuery.dir:type_name -> twinfs.v1.Ref
 	8,  // 7: twinfs.v1.TrashPage.files:type_name -> twinfs.v1.Trashed
-	12, // 8: twinfs.v1.Trashed.attr:type_name -> twinfs.v1.Attr
-	11, // 9: twinfs.v1.TrashChange.dir:type_name -> twinfs.v1.Ref
-	10, // 10: twinfs.v1.TrashChange.restore:type_name -> twinfs.v1.TrashChange.Restore
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 8: twinfs.v1.TrashPage.withheld:type_name -> twinfs.v1.Trashed
+	12, // 9: twinfs.v1.Trashed.attr:type_name -> twinfs.v1.Attr
+	11, // 10: twinfs.v1.TrashChange.dir:type_name -> twinfs.v1.Ref
+	10, // 11: twinfs.v1.TrashChange.restore:type_name -> twinfs.v1.TrashChange.Restore
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_quota_proto_init() }

@@ -39,6 +39,8 @@ func (m *Quota) CloneVT() *Quota {
 	r.FilesGraceEnds = m.FilesGraceEnds
 	r.DefaultBytes = m.DefaultBytes
 	r.DefaultFiles = m.DefaultFiles
+	r.SafetyNetBytes = m.SafetyNetBytes
+	r.SafetyNetFiles = m.SafetyNetFiles
 	r.TrashNanos = m.TrashNanos
 	r.Versions = m.Versions
 	r.Counting = m.Counting
@@ -193,6 +195,13 @@ func (m *TrashPage) CloneVT() *TrashPage {
 		copy(tmpBytes, rhs)
 		r.Next = tmpBytes
 	}
+	if rhs := m.Withheld; rhs != nil {
+		tmpContainer := make([]*Trashed, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Withheld = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -336,6 +345,12 @@ func (this *Quota) EqualVT(that *Quota) bool {
 		return false
 	}
 	if this.DefaultFiles != that.DefaultFiles {
+		return false
+	}
+	if this.SafetyNetBytes != that.SafetyNetBytes {
+		return false
+	}
+	if this.SafetyNetFiles != that.SafetyNetFiles {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -521,6 +536,23 @@ func (this *TrashPage) EqualVT(that *TrashPage) bool {
 	if string(this.Next) != string(that.Next) {
 		return false
 	}
+	if len(this.Withheld) != len(that.Withheld) {
+		return false
+	}
+	for i, vx := range this.Withheld {
+		vy := that.Withheld[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Trashed{}
+			}
+			if q == nil {
+				q = &Trashed{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -653,6 +685,20 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SafetyNetFiles != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafetyNetFiles))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.SafetyNetBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafetyNetBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.DefaultFiles {
 		i--
@@ -1137,6 +1183,18 @@ func (m *TrashPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Withheld) > 0 {
+		for iNdEx := len(m.Withheld) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Withheld[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.Next) > 0 {
 		i -= len(m.Next)
 		copy(dAtA[i:], m.Next)
@@ -1426,6 +1484,12 @@ func (m *Quota) SizeVT() (n int) {
 	if m.DefaultFiles {
 		n += 3
 	}
+	if m.SafetyNetBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafetyNetBytes))
+	}
+	if m.SafetyNetFiles != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafetyNetFiles))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1561,6 +1625,12 @@ func (m *TrashPage) SizeVT() (n int) {
 	l = len(m.Next)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Withheld) > 0 {
+		for _, e := range m.Withheld {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2055,6 +2125,44 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DefaultFiles = bool(v != 0)
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafetyNetBytes", wireType)
+			}
+			m.SafetyNetBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafetyNetBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafetyNetFiles", wireType)
+			}
+			m.SafetyNetFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafetyNetFiles |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2907,6 +3015,40 @@ func (m *TrashPage) UnmarshalVT(dAtA []byte) error {
 			m.Next = append(m.Next[:0], dAtA[iNdEx:postIndex]...)
 			if m.Next == nil {
 				m.Next = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Withheld = append(m.Withheld, &Trashed{})
+			if err := m.Withheld[len(m.Withheld)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

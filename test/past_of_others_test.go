@@ -1,0 +1,90 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/client/history"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// shellAs runs a script for a user of the group 500, and returns its output and whether it succeeded.
+func shellAs(uid uint32, dir, script string) (output string, succeeded bool) {
+	cmd := exec.Command("sh", "-ec", "umask 002; "+script)
+	cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uid, Gid: 500}}
+	out, err := cmd.CombinedOutput()
+	return string(out), err == nil
+}
+
+func TestX1540ACopyOfThePastIsWholeOrFails(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const ada, bob = 1001, 1002
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	top := g.Mount(gridtest.North)
+	succeed(t, os.Chmod(filepath.Dir(g.Dir), 0o755))
+	shell(t, top, "mkdir -m 777 p out; mkdir -m 777 p/public; mkdir -m 770 p/group; chgrp 500 p/group")
+	g.Run("versions", "on", "/p")
+	must := func(uid uint32, script string) {
+		t.Helper()
+		if out, ok := shellAs(uid, top, script); !ok {
+			t.Fatalf("%s: %s", script, out)
+		}
+	}
+	must(ada, "mkdir p/public/run; for d in p/public p/group p/public/run; do echo a > $d/ada.csv; done")
+	must(bob, "for d in p/public p/group p/public/run; do echo b > $d/bob.csv; done; ln p/public/run/bob.csv p/public/run/link")
+	then := time.Now().UTC().Format(time.RFC3339Nano)
+	must(bob, "rm p/public/bob.csv p/group/bob.csv; rm -r p/public/run")
+
+	for _, test := range []struct{ view, complaint string }{
+		{"p/public/.twinfs-versions/@" + then, "bob.csv"},
+		{"p/group/.twinfs-versions/@" + then, history.WithheldName},
+		{"p/public/.twinfs-versions/run@*", history.WithheldName},
+	} {
+		for _, copier := range []string{"cp -r . $out", "cp -r * $out", "tar cf $out/all.tar . || { tar xf $out/all.tar -C $out; exit 1; }"} {
+			script := "out=$(mktemp -d $PWD/out/XXXXXX); trap 'cat $out/ada.csv' EXIT; cd " + test.view + "; " + copier
+			if out, ok := shellAs(ada, top, script); ok || !strings.Contains(out, test.complaint) || !strings.HasSuffix(out, "\na\n") {
+				t.Errorf("%s: succeeded: %v, with: %s", script, ok, out)
+			}
+		}
+	}
+	if out, _ := shellAs(ada, top, "cat p/group/.twinfs-versions/@"+then+"/bob.csv"); !strings.Contains(out, "Permission denied") {
+		t.Errorf("asked for by name, Bob's file gives: %s", out)
+	}
+	must(bob, "cp -r p/public/.twinfs-versions/run@* out/run; cat out/run/ada.csv out/run/bob.csv out/run/link")
+}
+
+func TestX1540WhatPutsATreeBackSaysWhatOthersFilesItLeft(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, root, _, _ := startHistoryGrid(t)
+	for _, line := range []string{"user add ada", "user add bob", "credential issue user/ada", "credential issue user/bob", "mkdir /p", "versions on /p"} {
+		g.Run(strings.Fields(line)...)
+	}
+	ctx, ada, bob := t.Context(), g.ClientOf("ada", gridtest.North), g.ClientOf("bob", gridtest.North)
+	succeed(t, root.Chmod(ctx, "/p", 0o777))
+	succeed(t, ada.Mkdir(ctx, "/p/run", 0o777))
+	for _, name := range []string{"/p/deleted", "/p/overwritten", "/p/run/his"} {
+		succeed(t, writeInPlace(ctx, bob, name, []byte("old"), 0o644))
+	}
+	then := time.Now().Format(time.RFC3339Nano)
+	succeed(t, bob.Remove(ctx, "/p/deleted"))
+	succeed(t, writeInPlace(ctx, bob, "/p/overwritten", []byte("new"), 0o644))
+	out, err := g.Try("--credential=ada", "versions", "rollback", "/p", "--to", then)
+	for _, name := range []string{"/p/deleted", "/p/overwritten"} {
+		if err == nil || !strings.Contains(out, name+": what it had then is another user's") {
+			t.Errorf("the rollback does not name %s: %s: %v", name, out, err)
+		}
+	}
+
+	succeed(t, bob.RemoveAll(ctx, "/p/run"))
+	if done, err := ada.Restore(ctx, "/p/run", client.RestoreOptions{}); err == nil || done != (client.Restored{Files: 1, Left: 1}) {
+		t.Errorf("restoring a directory without Bob's file: %+v, %v", done, err)
+	}
+}

@@ -37,6 +37,7 @@ func oneWriterAt(m mounts, p place) {
 	record("small file", load("save", small...))
 	record("64 KiB", load("save", "--size=64KiB"))
 	record("256 KiB", load("save", "--size=256KiB"))
+	record("2 MiB", load("save", "--size=2MiB"))
 	record("publish", load("save", append(small, "--publish")...))
 	record("append", load("append", "--size=1MiB"))
 
@@ -126,6 +127,12 @@ func flatOut(t *trial) {
 		on, from := m.bothSites()
 		measure("512 writers at both sites, 64 shared directories", on, from, append(small, "--workers=512")...)
 	})
+	for _, s := range sharings {
+		t.onMounts(func(m mounts) {
+			result := m.manyWriters(s, flag("files", t.scale(600_000)), "--limit=6s")
+			t.record("1,024 writers at both sites, "+s.label, "saved a second", result.rate("saved"))
+		})
+	}
 }
 
 func reread(t *trial) {

@@ -50,7 +50,7 @@ would stop the whole grid, so each now fails just that request.
 
 ## Measured against another user
 
-[The benchmark](../docs/benchmarks.md#one-user-against-another) ran eleven loads once each. Ten kept the other user's p99 within twice its quiet
+[The benchmark](170-benchmarks-up-to-0.2.0.md#one-user-against-another) ran eleven loads once each. Ten kept the other user's p99 within twice its quiet
 value, and large attributes gave 2.18. The guess was that one person's 32 MB of journal a second is too much, so half of that was tried, in turn
 with the whole, three times each. The worst ratios were 1.48, 1.16 and 1.13 at 32 MB/s, and 1.10, 1.10 and 1.29 at 16. The first run's host had been
 busy, and these runs' was not. The ranges overlap, and half the rate would slow honest work, so it stays. The thinnest margin is now that of

@@ -4,7 +4,7 @@
 
 A bystander's p99 in a storm was 30 ms at best, and live saves' p99 doubled during a catch-up. Both had been blamed on an
 overloaded machine. On a quiet one the storm was worse, 150 ms, so that was wrong. The figures here are single runs, made
-to find causes. [The benchmarks](../docs/benchmarks.md#the-link) have the repeated ones.
+to find causes. [The benchmarks](170-benchmarks-up-to-0.2.0.md#the-link) have the repeated ones.
 
 ## The storm's first two seconds
 

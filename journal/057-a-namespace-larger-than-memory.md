@@ -3,7 +3,7 @@
 *2027-01-04.*
 
 Three minutes at 100 million files, on a machine of 32 cores, had looked nearly as good as a million. Thirty minutes on
-separate machines of 4 and 8 cores showed four things. [Entry 123](123-an-hour-and-220-million-files.md#the-runs-of-earlier-builds) has that build's figures, and [docs/scale.md](../docs/scale.md#many-files) the latest.
+separate machines of 4 and 8 cores showed four things. [Entry 123](123-an-hour-and-220-million-files.md#the-runs-of-earlier-builds) has that build's figures, and [docs/scale.md](171-runs-at-scale-up-to-0.2.0.md#many-files) the latest.
 
 ## Memory beyond the cache
 

@@ -3,7 +3,7 @@
 *2027-01-05.*
 
 This is the series by which [pacing](039-pacing-the-link.md) and [its fixes](056-tails-on-a-full-link.md) were judged, on 4 January 2027.
-**These are not figures of the present code:** [the benchmarks](../docs/benchmarks.md#the-link) repeat the main rows on that. Real packets,
+**These are not figures of the present code:** [the benchmarks](170-benchmarks-up-to-0.2.0.md#the-link) repeat the main rows on that. Real packets,
 1% loss, small files under live saves, and changes to repair's share were measured only here.
 
 **Before** is the same build with `--set pace=false`, and **after** is 4381fb5. Each pair ran in turn, with a whole grid on

@@ -41,7 +41,7 @@ with them: that an overwrite never shows an empty file, and that a mount reads o
   must show that the look-up is part of such a call.
 
 **The price** is a commit for each create and truncation, made under the kernel's lock on the directory.
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures.
+[docs/benchmarks.md](170-benchmarks-up-to-0.2.0.md) has the figures.
 
 **The judges** changed too. `twinfs check` records a mount's truncation as a change of its own, and models a save as written over
 whatever the file then has, to the byte. Its contents say in every 16 bytes which save they are from, so a reader can name each save

@@ -48,7 +48,7 @@ It now counts its hits, and fails if there are too few to show anything.
 
 ## A hundred mounts, and ten thousand
 
-Measured at 837a0e0 by `twinfs-test figures recalls crowd`, three times each on an otherwise idle machine of 32 cores. [The figures](../docs/benchmarks.md#what-caches-cost).
+Measured at 837a0e0 by `twinfs-test figures recalls crowd`, three times each on an otherwise idle machine of 32 cores. [The figures](170-benchmarks-up-to-0.2.0.md#what-caches-cost).
 
 **Replacing a file that 100 mounts have cached misses its four round trips:** it takes 4.4 by rename, and 5.4 in place. The last of 100 mounts must answer a recall
 before the change is even numbered, and either way there are two commits. With 10 mounts, on a busy machine, one trial took about as long, so the cost is the steps and not the

@@ -59,7 +59,7 @@ Those figures are from before going inline was [applied in bulk](044-inline-data
 
 The experiment's commit (2c98521) ran both ways on sixteen machines, three times each and in turn, on a new grid each time. The primary had 8 cores, the other metadata servers
 and the six stores 4, and six writers 6. Half were at each site, 9 ms apart. Each writer had one mount, and 256 callers in its own directories. The loads followed one another, for 6 to 8 s each,
-and every file was read back. The network is tunnels in user space, which use the machines' processors. [Every run](../docs/results/save-paths-machines.csv).
+and every file was read back. The network is tunnels in user space, which use the machines' processors. [Every run](results/save-paths-machines.csv).
 
 | each run; times are of the median writer | in the journal | staged |
 |---|---|---|

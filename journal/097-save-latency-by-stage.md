@@ -47,6 +47,6 @@ The *link* stage grows from 12 ms to 18 with the load. **The guess was that node
 ## Not done
 
 A file still costs eight requests from the kernel, and a large file's bytes are still copied eight times in the mount. Nor does the sequencer run the next
-batch while the last is being added to the database, which would give it a sixth more. [The figures](../docs/benchmarks.md#many-writers).
+batch while the last is being added to the database, which would give it a sixth more. [The figures](170-benchmarks-up-to-0.2.0.md#many-writers).
 
 **Later.** [Some of that cost was removed](106-the-cost-of-a-save.md).

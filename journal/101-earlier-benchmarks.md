@@ -6,7 +6,7 @@
 a load generator outside the repository. Nobody could tell the present state from it, or repeat it.
 
 **Decision.** `twinfs-test figures` runs every experiment with the project's own load generator, and adds each run to a CSV file in
-[docs/results](../docs/results/summary.md). Tables and plots are drawn from those. The earlier runs were entered there under their commits.
+[journal/results](results/summary.md). Tables and plots are drawn from those. The earlier runs were entered there under their commits.
 The scripts could have been kept, but they were a second language and had no test. Where both generators have measured nearly the same
 code, they agree: one writer's median was 12.4 ms with the old one and 12.3 with ours, and p99 at 10,000 files a second was 58 and 56 ms.
 

@@ -40,7 +40,7 @@ a range lease is recalled only by changes, and a [hold](083-directory-leases.md)
 where it would have paid for three commits. And `unzip` got no hold at all, since it sets a directory's mode just before it fills it, and what has just changed
 gets no callback. The primary now overlooks the holder's own change.
 
-**Measured.** [The benchmarks](../docs/benchmarks.md#the-programs-that-people-save-with) have the times at 9 ms, where a commit's own 3 ms makes every tool miss its goal.
+**Measured.** [The benchmarks](170-benchmarks-up-to-0.2.0.md#the-programs-that-people-save-with) have the times at 9 ms, where a commit's own 3 ms makes every tool miss its goal.
 At 50 ms that matters less. These are whole times over the round trip, with 40 files in each directory, from one run on a busy machine:
 
 | round trips a file | goal | primary's site | other site |

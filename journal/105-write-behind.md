@@ -48,7 +48,7 @@ to the root; a directory that another client has changed in the last two seconds
 read it; and a user's first change after a rest, unless the mount made the directory. Most of these also end the user's delegation. Such a mount asks for no holds, so where it
 has no delegation a plain create costs a round trip that a strict mount may be spared.
 
-**Measured** at 9 ms on a quiet virtual machine, at the primary's site. [The benchmarks](../docs/benchmarks.md#with---write-behind) have the ranges, the other places and CephFS.
+**Measured** at 9 ms on a quiet virtual machine, at the primary's site. [The benchmarks](170-benchmarks-up-to-0.2.0.md#with---write-behind) have the ranges, the other places and CephFS.
 
 | ms a file | `cp -a` | `tar x` | `git clone` | `rsync -a` | publish by rename |
 |---|--:|--:|--:|--:|--:|

@@ -42,7 +42,7 @@ The first is kept. **The second was a mistake.** It was chosen on one run at one
 and the disk took 10.7 times the files' size and not 6.7. We take the cause to be the filling of longer segments with zeros, which stops only at higher rates. It is in 8af64b3, and 7e0df17 took it out. That gave 19 ms again, in two runs of three.
 
 In turn with 8af64b3, on a busy host, 3d35acd gave 57, 67 and 442 ms at 10,000 in own directories, and 78, 78 and 429 in shared ones, where it answered creates unsoundly. 7e0df17 ran
-later, on a calmer host, and gave 40 to 57, and 71 to 75. [The figures](../docs/benchmarks.md#many-writers).
+later, on a calmer host, and gave 40 to 57, and 71 to 75. [The figures](170-benchmarks-up-to-0.2.0.md#many-writers).
 
 Two runs had collapsed in another way. A burst made commits 6 ms slow, so admission control sent saves to the stores. On one machine that costs more
 processor time than it spares, so commits stayed slow. It now waits for a queue of 10 ms, which is what the stores would add. That was reasoned, and not measured apart.

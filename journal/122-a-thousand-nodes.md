@@ -3,7 +3,7 @@
 *2027-01-05.*
 
 The large runs were of old builds, and of a judge that had missed a loss. They were repeated at `11fb745` on 1,005 nodes, about four on each of 229 machines.
-[docs/scale.md](../docs/scale.md#many-machines) has the figures. Nothing was answered wrongly, but stores that were only overloaded were taken for dead.
+[docs/scale.md](171-runs-at-scale-up-to-0.2.0.md#many-machines) has the figures. Nothing was answered wrongly, but stores that were only overloaded were taken for dead.
 
 ## How it was run
 

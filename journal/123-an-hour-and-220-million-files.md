@@ -4,7 +4,7 @@
 
 Earlier long runs were scripts around short benchmarks, so the grid rested between rounds, and files were removed in bulk by another client.
 `twinfs-test bench soak` saves, reads back and removes at one steady rate, all through mounts, and `twinfs-test watch` records every node meanwhile.
-[docs/scale.md](../docs/scale.md) has the figures.
+[docs/scale.md](171-runs-at-scale-up-to-0.2.0.md) has the figures.
 
 ## Answers that could never be used again
 

@@ -18,7 +18,7 @@ about 90 files a second in a directory. A centre that adds to a large directory 
 
 The pages need not be of one moment. Nobody else can add a name during the hold, and the mount notes each that it gives. A page that fails or is stale ends the attempt.
 
-**Measured.** In three runs p99 was back within 10 s, at [25 to 29 ms for the dead site's mounts](../docs/benchmarks.md#a-site-dies-under-load). The simulation's directories are small, so 42 seeds
+**Measured.** In three runs p99 was back within 10 s, at [25 to 29 ms for the dead site's mounts](170-benchmarks-up-to-0.2.0.md#a-site-dies-under-load). The simulation's directories are small, so 42 seeds
 were run with no names in a hold and pages of three. None failed.
 
 **Still so.** A mount keeps 262,144 names for a directory, and beyond that asks a server again. So it does in a directory that it may not read, or that

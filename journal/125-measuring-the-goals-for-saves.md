@@ -2,7 +2,7 @@
 
 *2027-01-05.*
 
-**Problem.** Several [goals for saves](../docs/benchmarks.md#the-goals-for-saves) had been run only for seconds, on a crowded machine, or never in turn with older builds.
+**Problem.** Several [goals for saves](170-benchmarks-up-to-0.2.0.md#the-goals-for-saves) had been run only for seconds, on a crowded machine, or never in turn with older builds.
 They were run at full length on a machine that did nothing else. That found [one bug](124-listing-a-held-directory.md). No call failed.
 
 ## Where the slowest saves' time goes

@@ -28,7 +28,7 @@ Those marked * need only mounts. With --primary-site and --other-site they run o
 system that is there already: another kind, or a grid whose servers are on other machines.
 `,
 		Example: "  twinfs-test figures\n  twinfs-test figures one-writer reread --twinfs old/twinfs --build 3d35acd\n" +
-			"  twinfs-test figures --build 'CephFS 16.2' --primary-site /ceph/a --other-site /ceph/b --fsync\n  twinfs-test figures --runs 0 --out docs/results",
+			"  twinfs-test figures --build 'CephFS 16.2' --primary-site /ceph/a --other-site /ceph/b --fsync\n  twinfs-test figures --runs 0 --out journal/results",
 		Args: cobra.OnlyValidArgs,
 	}
 	for _, e := range figures.Experiments {

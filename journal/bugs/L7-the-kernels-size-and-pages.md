@@ -20,5 +20,5 @@ If the caller cannot be seen, the short read has to set the size by itself, as i
 
 **Tests.** `TestL7...`, `TestF5...` and `TestF14...`. `TestL7OpensBesideBusyReadersSeeTheLastClose` reads in five ways beside busy readers and two mounts' writers.
 
-**Cost.** Each read is a trip to the mount again: [70 times slower](../../docs/benchmarks.md#what-the-fixes-cost) for reads of 4 KiB of a large file that was cached, and 7 times for reads of 1 MiB.
+**Cost.** Each read is a trip to the mount again: [70 times slower](../170-benchmarks-up-to-0.2.0.md#what-the-fixes-cost) for reads of 4 KiB of a large file that was cached, and 7 times for reads of 1 MiB.
 `--page-cache` does nothing. Paging in the end of a file that has shrunk may start a process. Tests reach the path of older kernels by the hidden `--old-kernel`.

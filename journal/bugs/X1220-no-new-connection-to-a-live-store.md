@@ -1,6 +1,6 @@
 # X1220. Saves gave `EIO` while no new connection got through to stores that were running
 
-- **Found by** a run of a returning site on [205 nodes of one machine](../../docs/scale.md#the-three-failures-again-on-one-machine).
+- **Found by** a run of a returning site on [205 nodes of one machine](../171-runs-at-scale-up-to-0.2.0.md#the-three-failures-again-on-one-machine).
 - **Showed:** 120 saves failed with "no store at northgate can take a copy". The primary heard every store throughout, and no disk had a fault.
   All were at the site that had stayed, whose mounts had had no use for a connection to the returning stores.
 - **Cause:** a store counted as [only slow](O5-slow-stores.md) only while its connections were accepted and left waiting. Those that were dropped or closed used up a save's 15 s, or a read's 4.

@@ -37,13 +37,13 @@ func TestRunsAddUpToMediansRangesAndPlots(t *testing.T) {
 	}
 }
 
-const published = "../../../docs/results"
+const published = "../../../journal/results"
 
 func isExperiment(name string) bool {
 	return slices.ContainsFunc(Experiments, func(e Experiment) bool { return e.Name == name })
 }
 
-// Files with "machines" in their names are of grids that span machines, for which docs/scale.md gives the commands.
+// Files with "machines" in their names are of grids that span machines, for which journal/171-runs-at-scale-up-to-0.2.0.md gives the commands.
 func TestAnExperimentMakesEveryPublishedFile(t *testing.T) {
 	files, err := os.ReadDir(published)
 	if err != nil {
@@ -52,13 +52,13 @@ func TestAnExperimentMakesEveryPublishedFile(t *testing.T) {
 	for _, file := range files {
 		name := strings.TrimSuffix(file.Name(), filepath.Ext(file.Name()))
 		if !isExperiment(name) && file.Name() != SummaryName && !strings.Contains(name, "machines") {
-			t.Errorf("no experiment makes docs/results/%s", file.Name())
+			t.Errorf("no experiment makes journal/results/%s", file.Name())
 		}
 	}
 }
 
 func TestDocumentsNameOnlyExperimentsThatExist(t *testing.T) {
-	documents, _ := filepath.Glob(published + "/../*.md")
+	documents, _ := filepath.Glob("../../../docs/*.md")
 	command := regexp.MustCompile(`twinfs-test figures((?: [a-z][a-z-]*)+)`)
 	for _, path := range documents {
 		text, err := os.ReadFile(path)
@@ -81,7 +81,7 @@ func TestThePublishedSummaryIsCurrent(t *testing.T) {
 		t.Fatal(err)
 	}
 	if got, err := os.ReadFile(filepath.Join(published, SummaryName)); string(got) != want {
-		t.Errorf("docs/results/%s does not match the data (%v); run `go run ./cmd/twinfs-test figures --runs 0 --out docs/results`", SummaryName, err)
+		t.Errorf("journal/results/%s does not match the data (%v); run `go run ./cmd/twinfs-test figures --runs 0 --out journal/results`", SummaryName, err)
 	}
 }
 

@@ -77,7 +77,7 @@ func TestAnArchiveCopyKeepsWhatGNUCpDoes(t *testing.T) {
 	hops := [][2]string{{dir + "/src", "twinfs:/in/a"}, {"twinfs:/in/a", "twinfs:/in/b"}, {"twinfs:/in/b", dir + "/out/c"}}
 	copies := []string{mount + "/in/a", mount + "/in/b", "out/c"}
 	for _, hop := range hops {
-		g.Run("cp", "-a", hop[0], hop[1])
+		g.Run("cp", "-a", "--numeric-ids", hop[0], hop[1])
 	}
 	wantLike("gnu", copies...)
 	runShell(t, dir, `getfattr -n security.capability out/c/setuid`) // which a mount does not show
@@ -85,8 +85,8 @@ func TestAnArchiveCopyKeepsWhatGNUCpDoes(t *testing.T) {
 	runShell(t, dir+"/src", `setfacl -b listed; setfacl -k shared; setfacl -m u:1005:- plain; chown 1006:1007 empty setuid closed
 		setfattr -x user.a tagged; setfattr -n user.z -v y nobody; chmod 640 one; rm shared/two; ln large shared/two; ln -sfn one link`)
 	for _, hop := range hops {
-		g.Run("sync", hop[0], hop[1])
-		if out := g.Run("sync", "--checksum", "--verbose", hop[0], hop[1]); !strings.HasPrefix(out, "copied 0 files") {
+		g.Run("sync", "--numeric-ids", hop[0], hop[1])
+		if out := g.Run("sync", "--numeric-ids", "--checksum", "--verbose", hop[0], hop[1]); !strings.HasPrefix(out, "copied 0 files") {
 			t.Errorf("a second sync to %s did\n%s", hop[1], out)
 		}
 	}
@@ -118,7 +118,7 @@ func TestAUsersSyncRefusesToLoseAnOwner(t *testing.T) {
 	defer ada.Close()
 	runShell(t, dir, `mkdir src; cd src; echo > mine; echo > theirs; chown 4001:4002 theirs; chmod 4664 theirs; setfattr -n trusted.a -v b theirs`)
 
-	err = treecopy.New(ada, treecopy.Options{}).Sync(ctx, dir+"/src", "twinfs:/copy")
+	err = treecopy.New(ada, treecopy.Options{NumericIDs: true}).Sync(ctx, dir+"/src", "twinfs:/copy")
 	_, mine := ada.Stat(ctx, "/copy/mine")
 	_, theirs := ada.Stat(ctx, "/copy/theirs")
 	if err == nil || !strings.Contains(err.Error(), "--no-preserve=owner,group,xattr") || mine != nil || theirs == nil {

@@ -49,6 +49,9 @@ run again continues each directory that it had made and not finished.`,
 		if slices.Contains(args, "-") {
 			return copyStream(ctx, cmd, c, args[:len(args)-1], args[len(args)-1])
 		}
+		if !t.Archive && (t.Centre != "" || t.NumericIDs) {
+			return errors.New("--centre and --numeric-ids are for a copy that keeps owners; give -a too")
+		}
 		t.Recursive = t.Recursive || t.Archive
 		return t.run(ctx, c, args, func(j *treecopy.Job) error { return j.Copy(ctx, args[:len(args)-1], args[len(args)-1]) })
 	}))
@@ -76,10 +79,11 @@ so this is also the way in from Gfarm or Lustre. It is safe to interrupt.
 
 It keeps all that "cp -a" does: owners, ACLs, extended attributes, hard links and
 holes. A file that would lose any is left out, unless --no-preserve allows that, and
-then its mode is narrowed so that nobody gains a right.
+then its mode is narrowed so that nobody gains a right. Other people's numbers are
+carried only with a centre's credential, --centre or --numeric-ids.
 
 With --delete it refuses stale answers, since an old listing would delete new files.`,
-		Example: "  twinfs sync /gfarm/project twinfs:/project\n  twinfs sync --checksum --delete --dry-run twinfs:/project backup",
+		Example: "  twinfs sync --centre harwell /gfarm/project twinfs:/project\n  twinfs sync --numeric-ids --checksum --delete --dry-run twinfs:/project backup",
 		Args:    argCount(2, 2),
 	}
 	t := a.newTransfer(cmd)
@@ -109,6 +113,9 @@ func (a *app) newTransfer(cmd *cobra.Command) *transfer {
 	cmd.Flags().StringArrayVar(&t.Exclude, "exclude", nil,
 		"neither copy nor delete what matches this `pattern`, such as '*.tmp', 'build/' or '/logs/**/*.out'; may be repeated")
 	cmd.Flags().Var(&t.NoPreserve, "no-preserve", "do without some of: owner, group, acl, xattr, links, holes")
+	cmd.Flags().StringVar(&t.Centre, "centre", "", "translate owners and ACLs by the map of the centre with this `name`, whose numbers this machine has")
+	cmd.Flags().BoolVar(&t.NumericIDs, "numeric-ids", false, "take this machine's user and group numbers for the grid's, as for a backup")
+	cmd.MarkFlagsMutuallyExclusive("centre", "numeric-ids")
 	cmd.Flags().BoolVarP(&t.verbose, "verbose", "v", false, "list each change and each failure")
 	cmd.Flags().BoolVar(&t.json, "json", false, "print the totals, and any listed changes, as lines of JSON")
 	return t

@@ -2,8 +2,10 @@ package treecopy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -146,52 +148,60 @@ func (j *Job) attrsFor(ctx context.Context, source file, from, to entry) (attrs,
 	if j.NoPreserve&Xattrs != 0 {
 		a.xattrs = nil
 	}
+	if a.foreignACL {
+		return attrs{}, &LossError{Path: to.path, Lost: ACLs, Cause: errors.New("the other side has no counterpart")}
+	}
 	var lost Properties
+	var first string
 	switch {
 	case from.onGrid() && !to.onGrid():
-		a, lost = a.translate(j.grid.LocalUID, j.grid.LocalGID)
+		a, lost, first = a.translate(j.owners.LocalUID, j.owners.LocalGID)
+		first = "the grid's " + first
 	case !from.onGrid() && to.onGrid():
-		a, lost = a.translate(j.grid.GridUID, j.grid.GridGID)
-	}
-	if a.foreignACL {
-		lost |= ACLs
+		a, lost, first = a.translate(j.owners.GridUID, j.owners.GridGID)
+		first = "this machine's " + first
 	}
 	if lost != 0 {
-		return attrs{}, &LossError{Path: to.path, Lost: lost, Cause: errors.New("the other side has no counterpart")}
+		advice := "an administrator can name this machine's centre with --centre, or add to its map; --numeric-ids keeps numbers as they are"
+		if j.Centre != "" {
+			advice = "add it with `twinfs centre map " + j.Centre + "`"
+		}
+		return attrs{}, &LossError{Path: to.path, Lost: lost, Cause: fmt.Errorf("%s has no counterpart: %s", first, advice)}
 	}
 	return a, nil
 }
 
-// translate gives users and groups the other side's numbers, and says where there are none.
-func (a attrs) translate(user, group func(uint32) (uint32, bool)) (_ attrs, lost Properties) {
-	find := func(id uint32, in func(uint32) (uint32, bool), part Properties) uint32 {
+// translate gives users and groups the other side's numbers. It says where there are none, and names the first such.
+func (a attrs) translate(user, group func(uint32) (uint32, bool)) (_ attrs, lost Properties, first string) {
+	find := func(id uint32, tag acl.Tag, part Properties) uint32 {
+		in, kind := user, "user"
+		if tag == acl.Group {
+			in, kind = group, "group"
+		}
 		other, ok := in(id)
 		if !ok {
-			lost |= part
+			lost, first = lost|part, cmp.Or(first, fmt.Sprint(kind, " ", id))
 		}
 		return other
 	}
 	list := func(l acl.List) acl.List {
 		l = slices.Clone(l)
 		for i, e := range l {
-			switch e.Tag {
-			case acl.User:
-				l[i].ID = find(e.ID, user, ACLs)
-			case acl.Group:
-				l[i].ID = find(e.ID, group, ACLs)
+			if e.Tag.Named() {
+				l[i].ID = find(e.ID, e.Tag, ACLs)
 			}
 		}
 		slices.SortFunc(l, acl.Compare)
 		return l
 	}
 	if a.uid != nil {
-		a.uid = new(find(*a.uid, user, Owner))
+		a.uid = new(find(*a.uid, acl.User, Owner))
 	}
 	if a.gid != nil {
-		a.gid = new(find(*a.gid, group, Group))
+		a.gid = new(find(*a.gid, acl.Group, Group))
 	}
 	a.access, a.defaults = list(a.access), list(a.defaults)
-	return a, lost
+	return a, lost, first
 }
 
 // checkKept refuses a copy, before any work is done for it, that is sure to lose something.

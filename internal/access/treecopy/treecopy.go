@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,10 @@ type Options struct {
 	Archive    bool
 	NoPreserve Properties
 	Exclude    []string // patterns for files that are neither copied nor deleted
+	// Centre names the centre whose numbers this machine's users and groups have. NumericIDs says instead
+	// that they have the grid's. With neither, only the numbers that the credential vouches for are carried.
+	Centre     string
+	NumericIDs bool
 
 	SkipUnchanged bool // leave a file that has its source's size and time
 	Checksum      bool // before leaving one, compare its contents in place of its time
@@ -90,6 +95,7 @@ type Totals struct {
 type Job struct {
 	Options
 	grid      *client.Client
+	owners    client.OwnerMap
 	workers   *parallel.Group
 	stop      context.CancelCauseFunc
 	excluded  patterns
@@ -217,6 +223,12 @@ func (j *Job) run(ctx context.Context, find func(*locator) ([]pair, error)) (err
 	}
 	for _, p := range pairs {
 		if err := j.check(ctx, p.from, p.to); err != nil {
+			return err
+		}
+	}
+	crosses := func(p pair) bool { return p.from.onGrid() != p.to.onGrid() }
+	if j.owners = j.grid; j.Archive && !j.NumericIDs && slices.ContainsFunc(pairs, crosses) {
+		if j.owners, err = j.grid.Owners(ctx, j.Centre); err != nil {
 			return err
 		}
 	}

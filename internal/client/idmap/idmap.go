@@ -19,8 +19,18 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Nobody stands for a user or group that has no number on the other side.
+// Nobody is whom a process acts as if the grid does not know its user or group.
 const Nobody = 65534
+
+// At a centre, a user or group that has no number there is shown by a stand-in: its grid number plus firstStandIn.
+// Tools such as sed -i, cp -a and tar read a file's owners and ACL, and write them to another file. If any
+// of that fails they carry on with the mode alone, which can let in someone whom the ACL kept out. So whatever
+// a mount shows must mean the same when it is written back. A stand-in does, at every centre.
+const (
+	firstStandIn = 1 << 31 // machines give their own users no number from here on
+	// unnamed is shown for an owner who has no stand-in either. It is refused when it is written back.
+	unnamed = acl.NoID - 1
+)
 
 const refreshEvery = 10 * time.Second
 
@@ -35,12 +45,14 @@ type Asker interface {
 type Map struct {
 	asker  Asker
 	role   auth.Role
+	centre string // unless it is the credential's own
 	tables atomic.Pointer[tables]
 }
 
 type tables struct {
 	users, groups table
-	version       int64 // of a centre's map
+	self          *wire.User // whose credential it is, if a user's
+	version       int64      // of a centre's map
 }
 
 // A table translates one kind of number.
@@ -64,6 +76,28 @@ func (d direction) find(id uint32) (uint32, bool) {
 		return other, true
 	}
 	return id, d.open
+}
+
+// local translates a grid's number for a mount to show.
+func (t table) local(grid uint32) uint32 {
+	if local, ok := t.toLocal.find(grid); ok {
+		return local
+	}
+	if _, taken := t.toGrid.find(grid + firstStandIn); taken || grid >= unnamed-firstStandIn {
+		return unnamed
+	}
+	return grid + firstStandIn
+}
+
+// grid is the inverse of local. A stand-in stays good after its user has been given a number.
+func (t table) grid(local uint32) (uint32, error) {
+	if grid, ok := t.toGrid.find(local); ok {
+		return grid, nil
+	}
+	if local < firstStandIn || local >= unnamed {
+		return Nobody, wire.Errorf(wire.Invalid, "the grid does not know this centre's number %d", local)
+	}
+	return local - firstStandIn, nil
 }
 
 func (d direction) or(id, otherwise uint32) uint32 {
@@ -128,6 +162,7 @@ func (m *Map) query(ctx context.Context, q *wire.AccountQuery) (*wire.AccountRep
 func (m *Map) fetchUser(ctx context.Context, t *tables) error {
 	reply, err := m.query(ctx, &wire.AccountQuery{Table: wire.AccountQuery_SELF})
 	for _, user := range reply.GetUsers() {
+		t.self = user
 		uid, gid := uint32(os.Getuid()), uint32(os.Getgid())
 		// A swap, so that no other user's files seem to be the process's own.
 		t.users.pair(user.Uid, uid)
@@ -144,7 +179,7 @@ func (m *Map) fetchCentre(ctx context.Context, t *tables) error {
 		t.groups.pair(same, same)
 	}
 	// A large centre's map is megabytes, and each of its mounts asks every few seconds.
-	query, old := &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS}, m.tables.Load()
+	query, old := &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS, Centre: m.centre}, m.tables.Load()
 	if old != nil {
 		query.MapVersion = old.version
 	}
@@ -164,7 +199,7 @@ func (m *Map) fetchCentre(ctx context.Context, t *tables) error {
 				t.users.pair(mapping.Local, mapping.Grid)
 			}
 		}
-		query = &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS, From: page.GetNext()}
+		query = &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS, Centre: m.centre, From: page.GetNext()}
 		if err != nil || len(query.From) == 0 {
 			return err
 		}
@@ -185,10 +220,10 @@ func (m *Map) Caller(uid, gid uint32, groups []uint32) *wire.Caller {
 }
 
 // LocalUID translates a file's owner for stat.
-func (m *Map) LocalUID(grid uint32) uint32 { return m.tables.Load().users.toLocal.or(grid, Nobody) }
+func (m *Map) LocalUID(grid uint32) uint32 { return m.tables.Load().users.local(grid) }
 
 // LocalGID translates a file's group for stat.
-func (m *Map) LocalGID(grid uint32) uint32 { return m.tables.Load().groups.toLocal.or(grid, Nobody) }
+func (m *Map) LocalGID(grid uint32) uint32 { return m.tables.Load().groups.local(grid) }
 
 // GridUID translates an owner for chown.
 func (m *Map) GridUID(local uint32) (uint32, error) { return m.tables.Load().users.grid(local) }
@@ -196,27 +231,15 @@ func (m *Map) GridUID(local uint32) (uint32, error) { return m.tables.Load().use
 // GridGID translates a group for chown.
 func (m *Map) GridGID(local uint32) (uint32, error) { return m.tables.Load().groups.grid(local) }
 
-func (t table) grid(local uint32) (uint32, error) {
-	id, ok := t.toGrid.find(local)
-	if !ok {
-		return Nobody, wire.Errorf(wire.Invalid, "the grid does not know this centre's number %d", local)
-	}
-	return id, nil
-}
-
 // XattrToGrid translates the numbers in an ACL that is being set. Other
 // attributes pass unchanged.
 func (m *Map) XattrToGrid(name string, value []byte) ([]byte, error) {
 	return m.translateACL(name, value, table.grid)
 }
 
-// XattrToLocal translates the numbers in an ACL that is being read. As in a user
-// namespace, an entry for a stranger gets the number -1, so that writing the list
-// back fails rather than giving the stranger's rights to someone else.
+// XattrToLocal translates the numbers in an ACL that is being read.
 func (m *Map) XattrToLocal(name string, value []byte) []byte {
-	value, _ = m.translateACL(name, value, func(t table, id uint32) (uint32, error) {
-		return t.toLocal.or(id, acl.NoID), nil
-	})
+	value, _ = m.translateACL(name, value, func(t table, grid uint32) (uint32, error) { return t.local(grid), nil })
 	return value
 }
 

@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
@@ -59,10 +61,10 @@ func (s *server) Do(_ context.Context, req *wire.Request) (*wire.Reply, error) {
 	return &wire.Reply{Account: account}, err
 }
 
-func TestACentresStrangersAreNobody(t *testing.T) {
+func TestACentresStrangersActAsNobodyAndAreShownByStandIns(t *testing.T) {
 	m, _ := load(t, auth.RoleCentre, "harwell")
 	got := []uint32{m.Caller(500, 1, nil).Uid, m.Caller(adaUID, 1, nil).Uid, m.Caller(0, 0, nil).Uid, m.LocalUID(adaUID), m.LocalUID(500)}
-	if want := []uint32{adaUID, Nobody, 0, 500, Nobody}; !slices.Equal(got, want) {
+	if want := []uint32{adaUID, Nobody, 0, 500, firstStandIn + 500}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 	if _, err := m.GridUID(501); !errors.Is(err, wire.Invalid) {
@@ -93,8 +95,64 @@ func TestACLsAreTranslatedAndNeverMisdirected(t *testing.T) {
 	if got := m.XattrToLocal(acl.DefaultXattr, naming(adaUID)); !slices.Equal(got, naming(500)) {
 		t.Errorf("got %x", got)
 	}
-	if _, err := m.XattrToGrid(acl.AccessXattr, m.XattrToLocal(acl.AccessXattr, naming(500))); err == nil {
-		t.Error("an entry for a stranger was written back as someone else's")
+	for _, stranger := range []uint32{500, 1_000_002, firstStandIn - 3} {
+		shown := m.XattrToLocal(acl.AccessXattr, naming(stranger))
+		if back, err := m.XattrToGrid(acl.AccessXattr, shown); err != nil || !slices.Equal(back, naming(stranger)) {
+			t.Errorf("an entry for %d was written back as %x: %v", stranger, back, err)
+		}
+	}
+}
+
+func TestAnOwnerIsWrittenBackAsItselfOrRefused(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		near := rapid.Custom(func(t *rapid.T) uint32 { // few numbers, so that they meet
+			return rapid.SampledFrom([]uint32{0, firstStandIn}).Draw(t, "base") + uint32(rapid.IntRange(-4, 4).Draw(t, "offset"))
+		})
+		users := newTable(false)
+		for range 3 {
+			local, grid := near.Draw(t, "local"), near.Draw(t, "grid")
+			_, localTaken := users.toGrid.find(local)
+			if _, gridTaken := users.toLocal.find(grid); !localTaken && !gridTaken && local < unnamed {
+				users.pair(local, grid)
+			}
+		}
+		owner := near.Draw(t, "owner")
+		if back, err := users.grid(users.local(owner)); err == nil && back != owner {
+			t.Fatalf("%d is shown as %d, which is written back as %d", owner, users.local(owner), back)
+		}
+	})
+}
+
+func TestACopyTranslatesOnlyTheNumbersThatAreKnownToMatch(t *testing.T) {
+	own := uint32(os.Getuid())
+	for _, c := range []struct {
+		role         auth.Role
+		name, centre string
+		local, grid  uint32
+		known        bool
+	}{
+		{auth.RoleAdmin, "admin", "", 0, 0, true},
+		{auth.RoleAdmin, "admin", "", 500, 500, false},
+		{auth.RoleAdmin, "admin", "harwell", 500, adaUID, true},
+		{auth.RoleAdmin, "admin", "harwell", 501, 501, false},
+		{auth.RoleCentre, "harwell", "", 500, adaUID, true},
+		{auth.RoleUser, "ada", "", own, adaUID, true},
+		{auth.RoleUser, "ada", "", 777777, 777777, false},
+	} {
+		m, _ := load(t, c.role, c.name)
+		pairs, err := m.Pairs(t.Context(), c.centre)
+		if err != nil {
+			t.Fatal(err)
+		}
+		grid, in := pairs.GridUID(c.local)
+		local, out := pairs.LocalUID(c.grid)
+		if in != c.known || out != c.known || c.known && (grid != c.grid || local != c.local) {
+			t.Errorf("%+v: an import gives %d, %v, and an export %d, %v", c, grid, in, local, out)
+		}
+	}
+	m, _ := load(t, auth.RoleAdmin, "admin")
+	if _, err := m.Pairs(t.Context(), "harwel"); !errors.Is(err, wire.Invalid) {
+		t.Errorf("a centre that does not exist: %v", err)
 	}
 }
 

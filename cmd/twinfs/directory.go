@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ type userSync struct {
 	caFile, password string
 	passwd, group    string
 	dryRun           bool
+	skipUnknown      bool
 	allowRemovals    int
 }
 
@@ -51,6 +53,10 @@ func userSyncCommand(a *app) *cobra.Command {
 	f.BoolVar(&s.Adopt, "adopt", false, "give each entry the account of its name, and so its files, even if that was made by hand or for another entry")
 	f.BoolVarP(&s.dryRun, "dry-run", "n", false, "list the changes, and make none")
 	f.IntVar(&s.allowRemovals, "allow-removals", 0, "remove up to this `many` users, groups, memberships, mappings and user names each, however large a share that is")
+	// This follows a group file that names people who have left; there is no gain to measure. It is off because a
+	// mistyped member would lose the group. Turn it on once the members that it names are known to have gone. See
+	// journal/161-part-of-a-directory.md.
+	f.BoolVar(&s.skipUnknown, "skip-unknown-members", false, "name each member in --group who is no known user, and go on without them, as for LDAP")
 	f.Uint32Var(&s.filter.MinNumber, "min-id", 1000, "leave out the system's accounts, whose numbers are below this")
 	f.StringArrayVar(&s.filter.Exclude, "exclude", nil, "leave out users and groups whose names match this `pattern`; may be repeated")
 	f.StringVar(&s.passwd, "passwd", "", "a `file` of users, as getent passwd prints them; - is standard input")
@@ -63,6 +69,7 @@ func userSyncCommand(a *app) *cobra.Command {
 	// This reaches a server that has no TLS; no gain in speed was measured. It is off because accounts could be forged. Turn
 	// it on only for a server on the same machine. See journal/107-following-a-directory.md for the import.
 	f.BoolVar(&s.ldap.NoTLS, "no-tls", false, "leave ldap:// unencrypted, so that anyone on the path can forge accounts")
+	f.StringArrayVar(&s.ldap.SkipReferrals, "skip-referral", nil, "go on without the subtree with this `DN`, which is on another server; may be repeated")
 	f.StringVar(&s.ldap.UserFilter, "user-filter", directory.DefaultUserFilter, "the LDAP `filter` for users")
 	f.StringVar(&s.ldap.GroupFilter, "group-filter", directory.DefaultGroupFilter, "the LDAP `filter` for groups")
 	f.StringVar(&s.ldap.NameAttribute, "name-attribute", "uid", "the `attribute` with a user's name")
@@ -78,10 +85,11 @@ func userSyncCommand(a *app) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
-		if err := s.show(plan, r.out, cmd.ErrOrStderr()); err != nil {
-			return err
+		refusal := s.checkRemovals(plan)
+		if refusal != nil && !s.dryRun {
+			plan.Notes = nil // so that the reason is all that a timer's log gets
 		}
-		if err := s.checkRemovals(plan); err != nil || s.dryRun {
+		if err := cmp.Or(s.show(plan, r.out, cmd.ErrOrStderr()), refusal); err != nil || s.dryRun {
 			return err
 		}
 		stopped, unlisted := plan.Apply(r.ctx, r.router), error(nil)
@@ -124,7 +132,17 @@ func (s *userSync) plan(r *registry, stdin io.Reader) (*directory.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return directory.NewPlan(listing, grid, s.Options)
+	plan, err := directory.NewPlan(listing, grid, s.Options)
+	if err != nil || s.MapOnly {
+		return plan, err
+	}
+	unknown, err := listing.UnknownMembers(grid)
+	// An LDAP group goes on naming an entry that has been deleted. To refuse would keep everyone who leaves in the grid.
+	if err != nil && !s.skipUnknown && s.ldap.URL == "" {
+		return nil, fmt.Errorf("%w; mend the file, or give --skip-unknown-members", err)
+	}
+	plan.Notes = append(plan.Notes, unknown...)
+	return plan, nil
 }
 
 func (s *userSync) readGrid(r *registry) (*wire.AccountReply, error) {
@@ -166,6 +184,9 @@ func (s *userSync) readFiles(stdin io.Reader) (*directory.Listing, error) {
 			return nil, err
 		}
 		files = append(files, directory.File{Name: name, Text: string(text)})
+	}
+	if strings.Trim(files[1].Text, "\ufeff \t\r\n") == "" {
+		return nil, fmt.Errorf("%s is empty, as a failed export leaves it; if there truly are no groups, give it a comment such as \"# none\"", s.group)
 	}
 	return directory.ReadFiles(files[0], files[1])
 }

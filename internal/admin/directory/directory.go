@@ -22,6 +22,7 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // NoNumber is the number of a group that has no gid in the directory.
@@ -65,21 +66,49 @@ func (l *Listing) Select(f Filter) error {
 			return matches
 		})
 	}
+	leftOut := map[string]bool{"root": true, "nobody": true}
 	l.Users = slices.DeleteFunc(l.Users, func(u Entry) bool {
+		leftOut[u.Name] = true // unless it stays
 		return u.Number < f.MinNumber || accounts.Reserved(u.Number) || excluded(u)
 	})
 	primary := make(map[uint32]bool)
 	for _, user := range l.Users {
 		primary[user.GID] = true
+		delete(leftOut, user.Name)
 	}
 	l.Groups = slices.DeleteFunc(l.Groups, func(g Entry) bool {
 		system := g.Number < f.MinNumber && !primary[g.Number] || accounts.Reserved(g.Number)
 		return system && g.Number != NoNumber || excluded(g)
 	})
+	for i, group := range l.Groups {
+		l.Groups[i].Members = slices.DeleteFunc(group.Members, func(name string) bool { return leftOut[name] || excluded(Entry{Name: name}) })
+	}
 	var found faults
 	found.check("user", l.Users)
 	found.check("group", l.Groups)
 	return found.err()
+}
+
+// UnknownMembers describes each member of a group who is a user neither of a listing that has been through
+// Select, nor of the grid. That is a slip of the pen, or a sign that the listing is only part of the directory.
+// The error, if there are any, has the first few.
+func (l *Listing) UnknownMembers(grid *wire.AccountReply) ([]string, error) {
+	known := make(map[string]bool)
+	for _, user := range l.Users {
+		known[user.Name] = true
+	}
+	for _, user := range grid.Users {
+		known[user.Name] = true // so that a user who has left can be removed, though a group still names them
+	}
+	var found faults
+	for _, group := range l.Groups {
+		for _, name := range group.Members {
+			if !known[name] {
+				found.add(group.Where, "the group %s has a member %.200q, who is no known user", group.Name, name)
+			}
+		}
+	}
+	return found, found.err()
 }
 
 // faults collects what is wrong with a directory, so that one run shows several.

@@ -28,7 +28,7 @@ func ReadFiles(passwd, group File) (*Listing, error) {
 func (f *faults) parse(file File, form string, fourth func(*Entry, string)) (entries []Entry) {
 	// getent prints an entry once for each service that has it.
 	seen, count := make(map[string]bool), 0
-	for whole := range strings.Lines(file.Text) {
+	for whole := range strings.Lines(strings.TrimPrefix(file.Text, "\ufeff")) {
 		count++
 		where, line := fmt.Sprintf("%s:%d", file.Name, count), strings.TrimSpace(whole)
 		fields := strings.Split(line, ":")

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,7 +10,9 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -25,8 +28,8 @@ const (
 )
 
 const (
-	ldapPage    = 500 // the most that OpenLDAP gives by default
-	ldapTimeout = time.Minute
+	ldapPage       = 500 // the most that OpenLDAP gives by default
+	defaultTimeout = time.Minute
 )
 
 // LDAP says how to read a directory server.
@@ -35,21 +38,24 @@ type LDAP struct {
 	Roots            *x509.CertPool // nil for the system's
 	NoTLS            bool           // leave ldap:// in the clear
 	BindDN, Password string         // empty to read anonymously
+	Timeout          time.Duration  // for each answer; zero is a minute
 
 	Base                    string
 	UserFilter, GroupFilter string
-	NameAttribute           string // of a user
-	IDAttribute             string // one that the server never gives to two entries, such as entryUUID
+	NameAttribute           string   // of a user
+	IDAttribute             string   // one that the server never gives to two entries, such as entryUUID
+	SkipReferrals           []string // subtrees on other servers that are known to have none of the grid's accounts
 }
 
-// Read returns all of the directory, or fails. A search that the server cuts short is a failure.
+// Read returns all of the directory, or fails. Whatever a partial answer left out would be taken to have gone.
 func (s LDAP) Read(ctx context.Context) (*Listing, error) {
-	conn, err := s.connect()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	conn, err := s.connect(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
 	users, err := s.search(conn, s.UserFilter, s.NameAttribute, "uidNumber", "gidNumber")
 	if err != nil {
@@ -59,22 +65,41 @@ func (s LDAP) Read(ctx context.Context) (*Listing, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, group := range groups {
+		if err := readRanges(conn, group); err != nil {
+			return nil, fmt.Errorf("reading the members of %s: %w", group.DN, err)
+		}
+	}
 	return s.interpret(users, groups)
 }
 
-func (s LDAP) connect() (*ldap.Conn, error) {
+// connect returns a connection that breaks when ctx ends. It dials for itself, because the library
+// can neither time out nor interrupt the handshake that follows StartTLS.
+func (s LDAP) connect(ctx context.Context) (*ldap.Conn, error) {
 	address, err := url.Parse(s.URL)
 	if err != nil || address.Scheme != "ldap" && address.Scheme != "ldaps" || address.Hostname() == "" {
 		return nil, fmt.Errorf("%q is not an address such as ldaps://ldap.example.org", s.URL)
 	}
-	config := &tls.Config{RootCAs: s.Roots, ServerName: address.Hostname()}
-	conn, err := ldap.DialURL(s.URL, ldap.DialWithTLSConfig(config), ldap.DialWithDialer(&net.Dialer{Timeout: ldapTimeout}))
+	timeout, isTLS, port := cmp.Or(s.Timeout, defaultTimeout), address.Scheme == "ldaps", ldap.DefaultLdapPort
+	config, plain := &tls.Config{RootCAs: s.Roots, ServerName: address.Hostname()}, &net.Dialer{Timeout: timeout}
+	dial := plain.DialContext
+	if isTLS {
+		dial, port = (&tls.Dialer{NetDialer: plain, Config: config}).DialContext, ldap.DefaultLdapsPort
+	}
+	socket, err := dial(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), port)))
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s: %w", s.URL, err)
 	}
-	conn.SetTimeout(ldapTimeout)
-	if address.Scheme == "ldap" && !s.NoTLS {
-		if err := conn.StartTLS(config); err != nil {
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	conn := ldap.NewConn(socket, isTLS)
+	conn.SetTimeout(timeout)
+	conn.Start()
+	if !isTLS && !s.NoTLS {
+		stalled := time.AfterFunc(timeout, func() { _ = socket.Close() })
+		if err = conn.StartTLS(config); !stalled.Stop() {
+			err = fmt.Errorf("the server has not answered in %v", timeout)
+		}
+		if err != nil {
 			conn.Close()
 			return nil, fmt.Errorf("starting TLS with %s: %w", s.URL, err)
 		}
@@ -95,10 +120,80 @@ func (s LDAP) search(conn *ldap.Conn, filter string, attributes ...string) ([]*l
 	if ldap.IsErrorWithCode(err, ldap.LDAPResultSizeLimitExceeded) {
 		err = errors.New("the server gave only some of the entries; have its size limit for paged searches raised")
 	}
+	if err == nil {
+		err = s.checkReferrals(result.Referrals)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("searching %s for %s: %w", s.Base, filter, err)
 	}
 	return result.Entries, nil
+}
+
+// checkReferrals fails if part of the directory is on another server. A referral is not followed, since
+// that would send the password to whichever machine it names.
+func (s LDAP) checkReferrals(referrals []string) error {
+	for _, referral := range referrals {
+		subtree := referral
+		if address, err := url.Parse(referral); err == nil && len(address.Path) > 1 {
+			subtree = address.Path[1:]
+		}
+		if !slices.ContainsFunc(s.SkipReferrals, func(skipped string) bool { return canonical(skipped) == canonical(subtree) }) {
+			return fmt.Errorf("part of the directory is elsewhere, at %q; name a server that has all of it, "+
+				"or if that part has none of the grid's accounts, give --skip-referral %q", referral, subtree)
+		}
+	}
+	return nil
+}
+
+// rangedName is how Active Directory names a part of an attribute that has many values. The last part ends in *.
+var rangedName = regexp.MustCompile(`(?i)^(.+);range=(\d+)-(\d+|\*)$`)
+
+// readRanges fetches the rest of each attribute that came in part, and puts the whole in the entry.
+func readRanges(conn *ldap.Conn, entry *ldap.Entry) error {
+	for _, part := range slices.Clone(entry.Attributes) {
+		name, _, _ := strings.Cut(part.Name, ";")
+		if !isRanged(part) {
+			continue
+		}
+		var values []string
+		for from := 0; ; {
+			bounds := rangedName.FindStringSubmatch(part.Name)
+			if bounds == nil || bounds[2] != strconv.Itoa(from) {
+				return fmt.Errorf("the server sent %q, and not those from %d on", part.Name, from)
+			}
+			if values = append(values, part.Values...); bounds[3] == "*" {
+				break
+			}
+			last, err := strconv.Atoi(bounds[3])
+			if err != nil || last < from || len(part.Values) == 0 {
+				return fmt.Errorf("the server sent %q, which has none", part.Name)
+			}
+			from = last + 1
+			if part, err = readRange(conn, entry.DN, fmt.Sprintf("%s;range=%d-*", name, from)); err != nil {
+				return err
+			}
+		}
+		// The server also sends the plain attribute, with no values.
+		entry.Attributes = slices.Insert(entry.Attributes, 0, ldap.NewEntryAttribute(name, values))
+	}
+	return nil
+}
+
+func isRanged(a *ldap.EntryAttribute) bool {
+	return strings.Contains(strings.ToLower(a.Name), ";range=")
+}
+
+func readRange(conn *ldap.Conn, dn, attribute string) (*ldap.EntryAttribute, error) {
+	result, err := conn.Search(&ldap.SearchRequest{BaseDN: dn, Scope: ldap.ScopeBaseObject, Filter: "(objectClass=*)", Attributes: []string{attribute}})
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range result.Entries {
+		if i := slices.IndexFunc(entry.Attributes, isRanged); i >= 0 && canonical(entry.DN) == canonical(dn) {
+			return entry.Attributes[i], nil
+		}
+	}
+	return nil, fmt.Errorf("the server did not send %s", attribute)
 }
 
 func (s LDAP) interpret(users, groups []*ldap.Entry) (*Listing, error) {
@@ -120,9 +215,6 @@ func (s LDAP) interpret(users, groups []*ldap.Entry) (*Listing, error) {
 		group.Number, group.Members = NoNumber, tree.members(raw, make(map[*ldap.Entry]bool))
 		if gid := raw.GetEqualFoldAttributeValue("gidNumber"); gid != "" {
 			group.Number = found.number(raw.DN+": gidNumber", gid)
-		}
-		if slices.ContainsFunc(raw.Attributes, func(a *ldap.EntryAttribute) bool { return strings.Contains(a.Name, ";range=") }) {
-			found.add(raw.DN, "the server gave only some of its members")
 		}
 		listing.Groups = append(listing.Groups, group)
 	}
@@ -160,15 +252,26 @@ type memberTree struct {
 	groups map[string]*ldap.Entry
 }
 
+// optionalUID may follow a uniqueMember's distinguished name (RFC 4517, section 3.3.21).
+var optionalUID = regexp.MustCompile(`#'[01]*'B$`)
+
 // members returns the names of a group's users, and of those in the groups that it contains.
+// A member that the searches did not find keeps its distinguished name, which is no user's name.
 func (t memberTree) members(group *ldap.Entry, visited map[*ldap.Entry]bool) []string {
 	visited[group] = true
-	names := slices.Clone(group.GetEqualFoldAttributeValues("memberUid"))
-	for _, dn := range slices.Concat(group.GetEqualFoldAttributeValues("member"), group.GetEqualFoldAttributeValues("uniqueMember")) {
-		dn = canonical(dn)
-		if name, ok := t.users[dn]; ok {
+	names, dns := slices.Clone(group.GetEqualFoldAttributeValues("memberUid")), slices.Clone(group.GetEqualFoldAttributeValues("member"))
+	for _, member := range group.GetEqualFoldAttributeValues("uniqueMember") {
+		dns = append(dns, optionalUID.ReplaceAllString(member, ""))
+	}
+	for _, dn := range dns {
+		key := canonical(dn)
+		name, isUser := t.users[key]
+		switch inner := t.groups[key]; {
+		case isUser:
 			names = append(names, name)
-		} else if inner := t.groups[dn]; inner != nil && !visited[inner] {
+		case inner == nil && dn != "": // an empty one fills a groupOfNames that has no members
+			names = append(names, dn)
+		case inner != nil && !visited[inner]:
 			names = append(names, t.members(inner, visited)...)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/provision"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 func init() { register(groupGrid, initCommand) }
@@ -55,7 +56,7 @@ func initCommand(*app) *cobra.Command {
 	flags.IntVar(&machines.MetricsOffset, "metrics-offset", 0, "have each node serve metrics on its own port plus `N`, such as 2000")
 	flags.StringVar(&machines.Data, "data", "nodes", "the `folder` under which each node keeps its own; if relative, it is beside cluster.toml")
 	flags.StringVar(&console, "console", "", "the console's `HOST:PORT`")
-	flags.DurationVar(&lifetime, "lifetime", provision.DefaultLifetime, "how long the credentials last")
+	human.DurationVar(flags, &lifetime, "lifetime", provision.DefaultLifetime, "how long the credentials last")
 	return cmd
 }
 

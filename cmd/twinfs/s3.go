@@ -19,6 +19,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/s3"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -159,7 +160,8 @@ the credential or token that made it. Its buckets are the directories in its roo
 	}
 	root := cmd.Flags().String("root", "/", "the `directory` whose subdirectories are the buckets")
 	note := cmd.Flags().String("note", "", "what the key is for")
-	valid := cmd.Flags().Duration("valid", 0, "how long it lasts; 0 is until it is revoked")
+	valid := new(time.Duration)
+	human.DurationVar(cmd.Flags(), valid, "valid", 0, "how long it lasts; 0 is until it is revoked")
 	// This keeps listings working at a cut-off site; that gain was not measured. It is off because S3 tools cannot see the
 	// flag, and one deleted good files on such a listing's word. Turn it on for keys of jobs that only read. See
 	// journal/bugs/H9-stale-listings.md.

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 	"github.com/twinfs/twinfs/internal/testing/lab/link"
@@ -66,7 +67,7 @@ passes an emulated link. Run again on the same folder, the grid resumes with its
 }
 
 func linkFlags(cmd *cobra.Command, c *link.Conditions) {
-	cmd.Flags().DurationVar(&c.RTT, "rtt", 9*time.Millisecond, "round trip between sites")
+	human.DurationVar(cmd.Flags(), &c.RTT, "rtt", 9*time.Millisecond, "round trip between sites")
 	cmd.Flags().Float64Var(&c.LossPercent, "loss", 0, "`percent` of packets lost between sites, each way")
 	cmd.Flags().Float64Var(&c.Mbit, "mbit", 0, "cap the link at `N` Mbit/s each way; 0 is no cap")
 }

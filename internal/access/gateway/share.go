@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -118,7 +119,7 @@ func (x *exchange) beneath(top *client.Entry) (subject, error) {
 }
 
 func (x *exchange) share() error {
-	lifetime, err := time.ParseDuration(x.URL.Query().Get("for"))
+	lifetime, err := human.ParseDuration(x.URL.Query().Get("for"))
 	if err != nil {
 		return refuse(http.StatusBadRequest, "say how long the link is to last, as in for=72h")
 	}

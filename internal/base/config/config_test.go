@@ -72,7 +72,12 @@ func TestSavedGridCanBeMoved(t *testing.T) {
 func TestMistakesAreExplained(t *testing.T) {
 	for _, c := range []struct{ old, new, words string }{
 		{"version = 1", "version = 2\nnovelty = true", "format version 2"},
-		{"version = 1", "", "format version 0"},
+		{"version = 1", "", "no line `version = 1`"},
+		{sample(), " \n", "the file is empty"},
+		{"id = 'g1'", "id =\u00a0'g1'", "line 2, column 5: U+00A0 is a no-break"},
+		{"id = 'g1'", "\u00a0id = 'g1'", "line 2, column 1: U+00A0 is a no-break"},
+		{"id = 'g1'", "id = ‘g1’", "U+2018 '‘'"},
+		{"'2s'", "'2 months'", `"months" is not a unit of time`},
 		{"address = 'host:7001'", "adress = 'host:7001'", `line 17: unknown key "node.adress"`},
 		{"id = 'g1'", "id = ", "line 2"},
 		{"grace", "graze", `unknown tuning key "graze"`},

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -61,13 +63,19 @@ func Load(path string) (*Grid, error) {
 
 func parse(text []byte, dir string) (*Grid, error) {
 	var doc document
+	text = bytes.TrimPrefix(text, []byte("\ufeff")) // as some editors begin a file
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, errors.New("the file is empty; copy it again from the folder that `twinfs init` wrote")
+	}
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&doc)
 	// Another version explains unknown keys, so it is reported first.
-	if doc.Version != fileVersion && (err == nil || doc.Version != 0) {
+	switch {
+	case doc.Version != fileVersion && doc.Version != 0:
 		return nil, fmt.Errorf("it has format version %d, and this twinfs reads version %d", doc.Version, fileVersion)
-	}
-	if err != nil {
-		return nil, explain(err)
+	case err != nil:
+		return nil, explain(err, text)
+	case doc.Version == 0:
+		return nil, fmt.Errorf("it has no line `version = %d`, with which a grid's file begins", fileVersion)
 	}
 	if len(doc.Sites) != 2 {
 		return nil, fmt.Errorf("a grid needs exactly 2 sites, and this has %d", len(doc.Sites))
@@ -90,17 +98,37 @@ func parse(text []byte, dir string) (*Grid, error) {
 }
 
 // explain puts a decoder's error on one line, with its place in the file.
-func explain(err error) error {
+func explain(err error, text []byte) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := &unknown.Errors[0]
 		line, _ := first.Position()
 		return fmt.Errorf("line %d: unknown key %q; check its spelling", line, strings.Join(first.Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
+		line, column := bad.Position()
+		if r := runeAt(text, line, column); r > unicode.MaxASCII { // the decoder would show its first byte
+			what := "a character"
+			switch {
+			case r == utf8.RuneError:
+				return fmt.Errorf("line %d is not UTF-8; save the file in that encoding", line)
+			case unicode.IsSpace(r):
+				what = "a no-break or other special space"
+			}
+			return fmt.Errorf("line %d, column %d: %#U is %s that cannot stand there; type it again in plain ASCII", line, column, r, what)
+		}
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err
+}
+
+// runeAt returns the character at a decoder's position, which counts lines and bytes from 1.
+func runeAt(text []byte, line, column int) rune {
+	lines := bytes.Split(text, []byte("\n"))
+	if line < 1 || line > len(lines) || column < 1 || column > len(lines[line-1]) {
+		return 0
+	}
+	r, _ := utf8.DecodeRune(lines[line-1][column-1:])
+	return r
 }
 
 // Save checks the grid and writes it to its Path.

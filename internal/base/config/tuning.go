@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 // Tuning is the [tuning] table. A field's tag is its key there. An int64 is a
@@ -91,8 +93,7 @@ func (t *Tuning) Set(key, value string) error {
 func parseInto(field any, text string) (err error) {
 	switch p := field.(type) {
 	case *time.Duration:
-		*p, err = time.ParseDuration(text)
-		if err != nil || *p <= 0 {
+		if *p, err = human.ParseDuration(text); err == nil && *p == 0 {
 			return errors.New(`give a time above zero, such as "30s"`)
 		}
 	case *int64:

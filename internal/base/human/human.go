@@ -1,4 +1,4 @@
-// Package human writes quantities the way that people read them.
+// Package human writes quantities the way that people read them, and reads times as they write them.
 package human
 
 import (

@@ -97,11 +97,15 @@ the other nodes learn of it from the primary.`,
 			return fmt.Errorf("it needs --site %s or --site %s", r.grid.Sites[0], r.grid.Sites[1])
 		}
 		node.Name, node.Site = args[0], a.site
-		node = provision.LikeItsNeighbours(r.grid, node)
-		return addStore(r, node)
+		completed, err := provision.LikeItsNeighbours(r.grid, node)
+		if err != nil {
+			return err
+		}
+		return addStore(r, completed)
 	})
 	cmd.Flags().StringVar(&node.Address, "address", "", "where others reach it, as `HOST:PORT`")
 	cmd.Flags().StringVar(&node.Data, "data", "", "its data `folder` (otherwise named and placed as for the other stores of its site)")
+	cmd.Flags().StringVar(&node.Metrics, "metrics", "", "where it serves metrics and health checks, as `HOST:PORT` (otherwise placed as for those stores)")
 	cmd.PreRunE = needFlags("address")
 	return cmd
 }

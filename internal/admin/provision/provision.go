@@ -11,9 +11,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -53,20 +56,39 @@ func add(g *config.Grid, name, role, site string) {
 }
 
 // LikeItsNeighbours completes a new store's entry after the last one at its site. Its
-// data goes where the service may write, and the same port is scraped for metrics.
-func LikeItsNeighbours(g *config.Grid, store config.Node) config.Node {
+// data goes where the service may write, and its port for metrics is as far from its own as that one's is.
+func LikeItsNeighbours(g *config.Grid, store config.Node) (config.Node, error) {
 	var model config.Node
 	for _, n := range g.Stores() {
-		if n.Site == store.Site {
+		if n.Site == store.Site && (n.Metrics != "" || model.Metrics == "") {
 			model = n
 		}
 	}
 	store.Data = cmp.Or(store.Data, filepath.Join(filepath.Dir(model.Data), store.Name))
-	metrics := MovedWith(model.Metrics, model.Address, store.Address)
-	if !slices.ContainsFunc(g.Nodes, func(n config.Node) bool { return n.Metrics == metrics }) {
-		store.Metrics = metrics
+	host, port := splitAddress(store.Address)
+	if store.Metrics != "" || model.Metrics == "" || port == 0 { // Validate finds a bad address
+		return store, nil
 	}
-	return store
+	_, modelPort := splitAddress(model.Address)
+	metricsHost, metricsPort := splitAddress(MovedWith(model.Metrics, model.Address, store.Address))
+	metricsPort += port - modelPort
+	taken := slices.ContainsFunc(g.Nodes, func(n config.Node) bool {
+		itsHost, itsPort := splitAddress(n.Address)
+		_, itsMetrics := splitAddress(n.Metrics)
+		return itsHost == host && (itsPort == metricsPort || itsMetrics == metricsPort)
+	})
+	if taken || metricsPort < 1 || metricsPort > math.MaxUint16 {
+		return store, fmt.Errorf("its metrics cannot have port %d, as they would if it were like %s; give --metrics HOST:PORT", metricsPort, model.Name)
+	}
+	store.Metrics = net.JoinHostPort(metricsHost, strconv.Itoa(metricsPort))
+	return store, nil
+}
+
+// splitAddress returns the port zero for what is not HOST:PORT.
+func splitAddress(address string) (host string, port int) {
+	host, digits, _ := net.SplitHostPort(address)
+	port, _ = strconv.Atoi(digits)
+	return host, port
 }
 
 // Create writes a new grid's files. It overwrites nothing, and writes the

@@ -103,6 +103,12 @@ func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History,
 	out := cmd.OutOrStdout()
 	err := salvage.Read(cmd.Context(), dialer, h, to, under, func(item salvage.Item) {
 		line := fmt.Sprintf("%-8s %10s  %s", item.Change, human.Bytes(item.Size), human.Printable(item.Path))
+		if item.FormerOwner != "" {
+			line += "  (root's, as the grid lacks its user " + item.FormerOwner + ")"
+		}
+		if item.FormerGroup != "" {
+			line += "  (private, as the grid lacks its group " + item.FormerGroup + ")"
+		}
 		if found++; item.Recovered {
 			recovered++
 		} else if item.Error != "" {

@@ -12,6 +12,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -63,6 +64,9 @@ func (c *comparison) compare(ctx context.Context, ino uint64) error {
 		return nil
 	}
 	file.Path = []byte(namespace.Path(c.then, ino))
+	if err := c.disown(file); err != nil {
+		return err
+	}
 	if c.stores == nil || !was.Regular() || !recoverable(file) {
 		return c.send(&wire.Salvaged{File: file, End: true})
 	}
@@ -71,6 +75,22 @@ func (c *comparison) compare(ctx context.Context, ino uint64) error {
 	}
 	// If it was the stream that failed, this fails too.
 	return c.send(&wire.Salvaged{End: true, Failure: wire.FailureOf(c.sendContents(ctx, was))})
+}
+
+// disown gives a file to root if its owner or group is not the grid's account of that number. Accounts have only
+// 32 bits, so two histories can give one number to different people, before the salvage or after it.
+func (c *comparison) disown(file *wire.DivergedFile) (err error) {
+	attr := file.Attr
+	if file.FormerOwner, err = accounts.FormerUser(c.then, c.now, attr.Uid); file.FormerOwner != "" {
+		attr.Uid = 0
+	}
+	if err != nil {
+		return err
+	}
+	if file.FormerGroup, err = accounts.FormerGroup(c.then, c.now, attr.Gid); file.FormerGroup != "" {
+		attr.Gid, attr.Mode = 0, attr.Mode&^0o077 // the group's members would count as others
+	}
+	return err
 }
 
 // lacksGivenUpBlob reports whether the grid's file is short of a copy of a blob that the other history no longer had.

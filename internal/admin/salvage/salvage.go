@@ -114,6 +114,9 @@ type Item struct {
 	Recovered bool   `json:"recovered"`
 	Error     string `json:"error,omitempty"`
 	History   string `json:"history"`
+	// These say whose the file was, if the grid does not have that account. Root then stands in for it.
+	FormerOwner string `json:"former_owner,omitempty"`
+	FormerGroup string `json:"former_group,omitempty"`
 
 	contents contentsID
 }

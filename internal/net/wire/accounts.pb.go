@@ -81,13 +81,15 @@ func (AccountQuery_Table) EnumDescriptor() ([]byte, []int) {
 
 // User is a person with a grid-wide name and number.
 type User struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`              // the primary group
-	Groups        []uint32               `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"` // the others
-	Locals        []*LocalID             `protobuf:"bytes,5,rep,name=locals,proto3" json:"locals,omitempty"`         // the centres that may act for the user; shown to administrators
-	Origin        *Origin                `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`         // shown to administrators
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Uid    uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid    uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`              // the primary group
+	Groups []uint32               `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"` // the others
+	Locals []*LocalID             `protobuf:"bytes,5,rep,name=locals,proto3" json:"locals,omitempty"`         // the centres that may act for the user; shown to administrators
+	Origin *Origin                `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`         // shown to administrators
+	// When it was added, in Unix nanoseconds; zero up to release 0.2.0. It tells apart two histories' accounts of one number.
+	Added         int64 `protobuf:"varint,7,opt,name=added,proto3" json:"added,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,12 +166,20 @@ func (x *User) GetOrigin() *Origin {
 	return nil
 }
 
+func (x *User) GetAdded() int64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
 type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
 	Locals        []*LocalID             `protobuf:"bytes,3,rep,name=locals,proto3" json:"locals,omitempty"` // shown to administrators
 	Origin        *Origin                `protobuf:"bytes,4,opt,name=origin,proto3" json:"origin,omitempty"` // likewise
+	Added         int64                  `protobuf:"varint,5,opt,name=added,proto3" json:"added,omitempty"`  // as for a user
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +240,13 @@ func (x *Group) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Group) GetAdded() int64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
 }
 
 // Origin says which directory entry an account follows. One that was made by hand has none.
@@ -1513,19 +1530,21 @@ var File_accounts_proto protoreflect.FileDescriptor
 
 const file_accounts_proto_rawDesc = "" +
 	"\n" +
-	"\x0eaccounts.proto\x12\ttwinfs.v1\"\xad\x01\n" +
+	"\x0eaccounts.proto\x12\ttwinfs.v1\"\xc3\x01\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x04 \x03(\rR\x06groups\x12*\n" +
 	"\x06locals\x18\x05 \x03(\v2\x12.twinfs.v1.LocalIDR\x06locals\x12)\n" +
-	"\x06origin\x18\x06 \x01(\v2\x11.twinfs.v1.OriginR\x06origin\"\x84\x01\n" +
+	"\x06origin\x18\x06 \x01(\v2\x11.twinfs.v1.OriginR\x06origin\x12\x14\n" +
+	"\x05added\x18\a \x01(\x03R\x05added\"\x9a\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12*\n" +
 	"\x06locals\x18\x03 \x03(\v2\x12.twinfs.v1.LocalIDR\x06locals\x12)\n" +
-	"\x06origin\x18\x04 \x01(\v2\x11.twinfs.v1.OriginR\x06origin\"N\n" +
+	"\x06origin\x18\x04 \x01(\v2\x11.twinfs.v1.OriginR\x06origin\x12\x14\n" +
+	"\x05added\x18\x05 \x01(\x03R\x05added\"N\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1c\n" +

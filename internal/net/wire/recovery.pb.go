@@ -749,11 +749,14 @@ func (x *Salvaged) GetFailure() *Failure {
 }
 
 type DivergedFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Change        DivergedFile_Change    `protobuf:"varint,1,opt,name=change,proto3,enum=twinfs.v1.DivergedFile_Change" json:"change,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Attr          *Attr                  `protobuf:"bytes,3,opt,name=attr,proto3" json:"attr,omitempty"`
-	Target        []byte                 `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"` // of a symbolic link
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Change DivergedFile_Change    `protobuf:"varint,1,opt,name=change,proto3,enum=twinfs.v1.DivergedFile_Change" json:"change,omitempty"`
+	Path   []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Attr   *Attr                  `protobuf:"bytes,3,opt,name=attr,proto3" json:"attr,omitempty"`
+	Target []byte                 `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"` // of a symbolic link
+	// Whose it was, as a name or else a number, if the grid does not have that account. The attributes then give it to root.
+	FormerOwner   string `protobuf:"bytes,5,opt,name=former_owner,json=formerOwner,proto3" json:"former_owner,omitempty"`
+	FormerGroup   string `protobuf:"bytes,6,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +817,20 @@ func (x *DivergedFile) GetTarget() []byte {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *DivergedFile) GetFormerOwner() string {
+	if x != nil {
+		return x.FormerOwner
+	}
+	return ""
+}
+
+func (x *DivergedFile) GetFormerGroup() string {
+	if x != nil {
+		return x.FormerGroup
+	}
+	return ""
 }
 
 type TakeBackup struct {
@@ -972,12 +989,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12&\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\bR\x03end\x12,\n" +
-	"\afailure\x18\x05 \x01(\v2\x12.twinfs.v1.FailureR\afailure\"\xcf\x01\n" +
+	"\afailure\x18\x05 \x01(\v2\x12.twinfs.v1.FailureR\afailure\"\x95\x02\n" +
 	"\fDivergedFile\x126\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x1e.twinfs.v1.DivergedFile.ChangeR\x06change\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12#\n" +
 	"\x04attr\x18\x03 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\fR\x06target\"6\n" +
+	"\x06target\x18\x04 \x01(\fR\x06target\x12!\n" +
+	"\fformer_owner\x18\x05 \x01(\tR\vformerOwner\x12!\n" +
+	"\fformer_group\x18\x06 \x01(\tR\vformerGroup\"6\n" +
 	"\x06Change\x12\a\n" +
 	"\x03NEW\x10\x00\x12\v\n" +
 	"\aCHANGED\x10\x01\x12\t\n" +

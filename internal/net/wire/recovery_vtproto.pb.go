@@ -253,6 +253,8 @@ func (m *DivergedFile) CloneVT() *DivergedFile {
 	r := new(DivergedFile)
 	r.Change = m.Change
 	r.Attr = m.Attr.CloneVT()
+	r.FormerOwner = m.FormerOwner
+	r.FormerGroup = m.FormerGroup
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -651,6 +653,12 @@ func (this *DivergedFile) EqualVT(that *DivergedFile) bool {
 		return false
 	}
 	if string(this.Target) != string(that.Target) {
+		return false
+	}
+	if this.FormerOwner != that.FormerOwner {
+		return false
+	}
+	if this.FormerGroup != that.FormerGroup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1342,6 +1350,20 @@ func (m *DivergedFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerGroup) > 0 {
+		i -= len(m.FormerGroup)
+		copy(dAtA[i:], m.FormerGroup)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerGroup)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.FormerOwner) > 0 {
+		i -= len(m.FormerOwner)
+		copy(dAtA[i:], m.FormerOwner)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerOwner)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Target) > 0 {
 		i -= len(m.Target)
 		copy(dAtA[i:], m.Target)
@@ -1710,6 +1732,14 @@ func (m *DivergedFile) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Target)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FormerOwner)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FormerGroup)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3422,6 +3452,70 @@ func (m *DivergedFile) UnmarshalVT(dAtA []byte) error {
 			if m.Target == nil {
 				m.Target = []byte{}
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerOwner", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerOwner = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerGroup", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerGroup = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

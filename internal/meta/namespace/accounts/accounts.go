@@ -10,6 +10,7 @@
 //	U name                     the user's uid
 //	g gid                      a group
 //	G name                     the group's gid
+//	x gid                      empty; a group that was removed had this number, which is below those that the grid chooses
 //	M gid uid                  empty; the user is in the group, or has it as their primary one
 //	c name                     a centre
 //	m centre 0 isGroup local   one of a centre's mappings
@@ -133,17 +134,18 @@ func asUnauthorized(err error) error {
 }
 
 const (
-	userTable      = 'u'
-	userNameTable  = 'U'
-	groupTable     = 'g'
-	groupNameTable = 'G'
-	memberTable    = 'M'
-	centreTable    = 'c'
-	mappingTable   = 'm'
-	versionTable   = 'v'
-	departedTable  = 'd'
-	holderTable    = 'h'
-	counterTable   = 'n'
+	userTable         = 'u'
+	userNameTable     = 'U'
+	groupTable        = 'g'
+	groupNameTable    = 'G'
+	memberTable       = 'M'
+	removedGroupTable = 'x'
+	centreTable       = 'c'
+	mappingTable      = 'm'
+	versionTable      = 'v'
+	departedTable     = 'd'
+	holderTable       = 'h'
+	counterTable      = 'n'
 )
 
 func nameKey(table byte, name string) []byte {

@@ -130,6 +130,7 @@ func (e editor) claim(names, table byte, name string, wanted uint32) (uint32, er
 }
 
 func (e editor) addUser(op *wire.AccountChange_AddUser) error {
+	next, _, _ := getNumber(e.tx, nameKey(counterTable, "")) // claim reports any damage
 	uid, err := e.claim(userNameTable, userTable, op.GetName(), op.GetUid())
 	if err != nil {
 		return err
@@ -141,8 +142,10 @@ func (e editor) addUser(op *wire.AccountChange_AddUser) error {
 			return wire.Errorf(wire.Exists, "there is a group named %s already; say which group is the user's", op.Name)
 		}
 		groupName = op.Name
+		// Nor may the group have a number that another has had, here or in a history that was given up.
 		gid := uid
-		if _, taken := e.tx.Get(numberKey(groupTable, gid)); taken {
+		_, taken := e.tx.Get(numberKey(groupTable, gid))
+		if _, removed := e.tx.Get(numberKey(removedGroupTable, gid)); taken || removed || gid >= firstNumber && gid < next {
 			gid = 0
 		}
 		if err := e.addGroup(groupName, gid); err != nil {
@@ -153,7 +156,7 @@ func (e editor) addUser(op *wire.AccountChange_AddUser) error {
 	if err != nil {
 		return err
 	}
-	return e.putUser(&wire.User{Name: op.Name, Uid: uid, Gid: group.Gid})
+	return e.putUser(&wire.User{Name: op.Name, Uid: uid, Gid: group.Gid, Added: e.now})
 }
 
 // putUser stores a user, and keeps the index of members.
@@ -218,7 +221,7 @@ func (e editor) addGroup(name string, wanted uint32) error {
 	if err != nil {
 		return err
 	}
-	return put(e.tx, numberKey(groupTable, gid), &wire.Group{Name: name, Gid: gid})
+	return put(e.tx, numberKey(groupTable, gid), &wire.Group{Name: name, Gid: gid, Added: e.now})
 }
 
 func (e editor) removeGroup(name string) error {
@@ -255,6 +258,9 @@ func (e editor) deleteGroup(group *wire.Group) {
 	e.depart(groupTable, group.Gid, group.Origin)
 	e.tx.Delete(nameKey(groupNameTable, group.Name))
 	e.tx.Delete(numberKey(groupTable, group.Gid))
+	if group.Gid < firstNumber { // the counter remembers the others
+		e.tx.Put(numberKey(removedGroupTable, group.Gid), nil)
+	}
 }
 
 func (e editor) setMembership(op *wire.AccountChange_Membership) error {

@@ -34,6 +34,7 @@ func (e editor) sync(op *wire.AccountChange_Sync) error {
 func (e editor) syncUser(op *wire.AccountChange_Sync) (err error) {
 	user := &wire.User{Name: op.Name}
 	if op.Number == 0 {
+		user.Added = e.now
 		user.Uid, err = e.arrive(userNameTable, userTable, op)
 	} else {
 		err = e.loadFollower(userTable, op, user)
@@ -83,6 +84,7 @@ func (e editor) syncGroupsOf(user *wire.User, op *wire.AccountChange_Sync) error
 func (e editor) syncGroup(op *wire.AccountChange_Sync) (err error) {
 	group := &wire.Group{Name: op.Name}
 	if op.Number == 0 {
+		group.Added = e.now
 		group.Gid, err = e.arrive(groupNameTable, groupTable, op)
 	} else {
 		err = e.loadFollower(groupTable, op, group)

@@ -43,7 +43,9 @@ func TestToolsAtAnotherCentreKeepOwnersAndACLs(t *testing.T) {
 		top := fmt.Sprint("/", i)
 		runShell(t, grid, `mkdir -p .$1/d; cd .$1; echo a > d/f; touch ref; chown -R $(stat -c %u ..):4003 .
 			setfacl -m u:4002:-,g:4003:r d/f d; setfacl -m d:u:4002:- d`, top)
-		show := func() string { return runShell(t, dir, rights, grid+top+"/d") + runShell(t, dir, rights, grid+top+"/d/f") }
+		show := func() string {
+			return runShell(t, dir, rights, grid+top+"/d") + runShell(t, dir, rights, grid+top+"/d/f")
+		}
 		before := show()
 		said := runShell(t, harwell+top, `setpriv --reuid $1 --regid $1 --clear-groups sh -ec "$2"`, c.uid, c.tool)
 		if after := show(); after != before || said != "" {

@@ -97,11 +97,7 @@ the other nodes learn of it from the primary.`,
 			return fmt.Errorf("it needs --site %s or --site %s", r.grid.Sites[0], r.grid.Sites[1])
 		}
 		node.Name, node.Site = args[0], a.site
-		completed, err := provision.LikeItsNeighbours(r.grid, node)
-		if err != nil {
-			return err
-		}
-		return addStore(r, completed)
+		return addStore(r, provision.LikeItsNeighbours(r.grid, node))
 	})
 	cmd.Flags().StringVar(&node.Address, "address", "", "where others reach it, as `HOST:PORT`")
 	cmd.Flags().StringVar(&node.Data, "data", "", "its data `folder` (otherwise named and placed as for the other stores of its site)")

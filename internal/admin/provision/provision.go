@@ -56,8 +56,9 @@ func add(g *config.Grid, name, role, site string) {
 }
 
 // LikeItsNeighbours completes a new store's entry after the last one at its site. Its
-// data goes where the service may write, and its port for metrics is as far from its own as that one's is.
-func LikeItsNeighbours(g *config.Grid, store config.Node) (config.Node, error) {
+// data goes where the service may write, and its port for metrics is as far from its own as that one's is,
+// or else the next that is free.
+func LikeItsNeighbours(g *config.Grid, store config.Node) config.Node {
 	var model config.Node
 	for _, n := range g.Stores() {
 		if n.Site == store.Site && (n.Metrics != "" || model.Metrics == "") {
@@ -67,21 +68,24 @@ func LikeItsNeighbours(g *config.Grid, store config.Node) (config.Node, error) {
 	store.Data = cmp.Or(store.Data, filepath.Join(filepath.Dir(model.Data), store.Name))
 	host, port := splitAddress(store.Address)
 	if store.Metrics != "" || model.Metrics == "" || port == 0 { // Validate finds a bad address
-		return store, nil
+		return store
 	}
 	_, modelPort := splitAddress(model.Address)
 	metricsHost, metricsPort := splitAddress(MovedWith(model.Metrics, model.Address, store.Address))
 	metricsPort += port - modelPort
-	taken := slices.ContainsFunc(g.Nodes, func(n config.Node) bool {
+	if metricsPort < 1024 || metricsPort > math.MaxUint16 {
+		metricsPort = port
+	}
+	takes := func(n config.Node) bool {
 		itsHost, itsPort := splitAddress(n.Address)
 		_, itsMetrics := splitAddress(n.Metrics)
 		return itsHost == host && (itsPort == metricsPort || itsMetrics == metricsPort)
-	})
-	if taken || metricsPort < 1 || metricsPort > math.MaxUint16 {
-		return store, fmt.Errorf("its metrics cannot have port %d, as they would if it were like %s; give --metrics HOST:PORT", metricsPort, model.Name)
+	}
+	for takes(store) || slices.ContainsFunc(g.Nodes, takes) {
+		metricsPort++
 	}
 	store.Metrics = net.JoinHostPort(metricsHost, strconv.Itoa(metricsPort))
-	return store, nil
+	return store
 }
 
 // splitAddress returns the port zero for what is not HOST:PORT.

@@ -82,15 +82,15 @@ func TestANewStoreIsSetUpLikeItsNeighbours(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, _ := LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e4:7400"})
+	got := LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e4:7400"})
 	if got.Data != "/srv/twinfs/east-store3" || got.Metrics != "e4:9400" {
 		t.Errorf("on a machine of its own, it is %+v", got)
 	}
-	got, _ = LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e3:7401", Data: "/disk2"})
+	got = LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e3:7401", Data: "/disk2"})
 	if got.Data != "/disk2" || got.Metrics != "e3:9401" {
 		t.Errorf("beside another store, it is %+v", got)
 	}
-	if got, err = LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e3:5400"}); err == nil {
+	if got = LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e3:5400"}); got.Metrics != "e3:7401" {
 		t.Errorf("where its metrics would have another store's port, it is %+v", got)
 	}
 }

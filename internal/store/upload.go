@@ -223,19 +223,18 @@ func (s *server) keepParts(ctx context.Context, blob disk.Blob, next func() (*wi
 
 // TopUp implements wire.StoreServer.
 func (s *server) TopUp(ctx context.Context, req *wire.TopUpRequest) (*wire.Placed, error) {
-	receipt, err := s.topUp(ctx, transport.Peer(ctx), req)
-	if source, ok := err.(sourceError); ok {
-		return placed(nil, source.error), nil
-	}
-	return placed(receipt, nil), transport.Error(err)
+	placed, err := s.topUp(ctx, transport.Peer(ctx), req)
+	return placed, transport.Error(err)
 }
 
-func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpRequest) (*wire.Receipt, error) {
-	if req.SizeVT() > maxEnvelope {
-		return nil, errPadded
-	}
+func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpRequest) (*wire.Placed, error) {
 	from := req.From
-	if from == nil || !s.seal.CheckReceipt(from) {
+	switch {
+	case req.SizeVT() > maxEnvelope:
+		return nil, errPadded
+	case req.Forward != nil && isServer(peer):
+		return nil, errForwardedTwice
+	case from == nil || !s.seal.CheckReceipt(from):
 		return nil, wire.Errorf(wire.Unauthorized, "the receipt is not from this grid's stores")
 	}
 	if err := s.mayWrite(ctx, peer, req.Grant, from.Ino, from.Blob); err != nil {
@@ -247,15 +246,21 @@ func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpR
 		return nil, err
 	}
 	defer memory.Release(who, fetchCost(from.Size))
+	if req.Forward != nil {
+		return s.others.ForwardTopUp(ctx, req)
+	}
 	blob := &wire.Blob{Id: from.Blob, Size: from.Size, Checksum: from.Checksum, Copies: []*wire.Copy{from.Copy}}
 	name := blobOf(from.Ino, from.Blob)
 	s.attempts.begin(name)
 	defer s.attempts.end(name)
 	receipt, err := s.fetch(ctx, storeclient.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
 	if err != nil {
-		return s.reconsider(ctx, name, err, known(from.Digest))
+		receipt, err = s.reconsider(ctx, name, err, known(from.Digest))
 	}
-	return receipt, nil
+	if source, ok := err.(sourceError); ok {
+		return placed(nil, source.error), nil
+	}
+	return placed(receipt, nil), err
 }
 
 // A sourceError is the fault of the copies that were to be read, not of this store.
@@ -295,6 +300,14 @@ func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Recei
 	w := s.create(blobOf(from.Ino, from.Blob.GetId()))
 	defer w.Close()
 	w.Background = from.Repair
+	var spare uint64
+	if from.Repair {
+		spare = wire.RoomForSaves(uint64(s.disk.Space().Capacity))
+	}
+	// All the room is taken first, or copies that run together could each fill half of it and fail.
+	if err := w.Reserve(from.Length, int64(spare)); err != nil {
+		return nil, err
+	}
 	sink := &faultWriter{Writer: w}
 	if err := s.others.Copy(ctx, countingWriter{sink, &s.fetched}, from); sink.err != nil {
 		return nil, sink.err

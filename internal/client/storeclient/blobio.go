@@ -98,10 +98,11 @@ type Client struct {
 	tasks sync.WaitGroup
 	wake  wait.Notifier // ends a maySleep
 
-	mu       sync.Mutex
-	peers    map[peerKey]*peer
-	asleep   bool        // the clock has stopped, as no peer needs it
-	required [2]lifetime // each ends when saves stop needing that site
+	mu         sync.Mutex
+	peers      map[peerKey]*peer
+	asleep     bool        // the clock has stopped, as no peer needs it
+	required   [2]lifetime // each ends when saves stop needing that site
+	cutOffSite wire.Sites  // see cutOff
 }
 
 type lifetime struct {

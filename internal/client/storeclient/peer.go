@@ -76,7 +76,7 @@ type peer struct {
 	revivals   int       // in a row
 	disowned   time.Time // when it was last given up on its own word
 
-	silent, sincePing, idle, backedOff int // in ticks
+	silent, unheard, sincePing, idle, backedOff int // in ticks
 }
 
 // acquire returns a store's peer with its load raised, which keeps it open.
@@ -114,7 +114,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		return nil, wire.Errorf(wire.Invalid, "%s is at no known site", store.Name)
 	}
 	node := config.Node{Name: store.Name, Role: config.RoleStore, Site: sites[store.Site], Address: store.Address}
-	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site}
+	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site, unheard: silentTicks}
 	p.alive = newLifetime(c.ctx)
 	for _, client := range []*wire.StoreClient{&p.quick, &p.bulk, &p.spare} {
 		class := transport.SmallContents
@@ -248,6 +248,7 @@ func (c *Client) watch() {
 				delete(c.peers, key)
 			}
 		}
+		c.surveyPathsLocked()
 		c.asleep = maySleep
 		c.mu.Unlock()
 		for _, p := range unused {
@@ -288,7 +289,11 @@ func (p *peer) tick(slept int) (idle int, settled bool) {
 	p.silent++
 	heard := p.heard.Swap(false)
 	flowed := p.pulse.Flowed()
-	if heard || flowed.After(p.flowed) || !busy {
+	p.unheard += 1 + slept
+	if heard || flowed.After(p.flowed) {
+		p.unheard = 0
+	}
+	if p.unheard == 0 || !busy {
 		p.silent = 0
 	}
 	p.flowed = flowed

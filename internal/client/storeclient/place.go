@@ -33,6 +33,7 @@ type placement struct {
 	window  int
 	not     []uint32 // these have the blob already
 	refused []uint32 // and these have said that they are full
+	relayed bool     // another store will pass the copy on, as this client has no path to the site
 }
 
 // Pick chooses a store at a site for a new copy. It fails with NoSpace if all that
@@ -78,6 +79,9 @@ func (c *Client) pick(l *listing, want placement) (*wire.StoreInfo, error) {
 			continue
 		}
 		h := c.health(s)
+		if want.relayed && listedUp(s) {
+			h.failing = false
+		}
 		seemsFull := s.Full || s.Free < uint64(want.size)
 		switch {
 		case slices.Contains(want.refused, s.Id), seemsFull && len(want.refused) >= maxFullTries:

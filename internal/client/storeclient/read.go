@@ -167,7 +167,7 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 	if err != nil {
 		return nil, err
 	}
-	holders, doubted := make([]holder, 0, len(ids)), c.doubted(l)
+	holders, doubted := make([]holder, 0, len(ids)), c.doubted(l)|c.cutOff()
 	for i, id := range ids {
 		store := l.byID[id]
 		if store == nil {

@@ -222,3 +222,18 @@ func (c *Client) ForwardPut(ctx context.Context, put *wire.PutBlob) (*wire.Recei
 	}
 	return reply.Receipt, reply.Failure.Err()
 }
+
+// ForwardTopUp is for a store: it passes on the request of a client that has no path to the other site.
+func (c *Client) ForwardTopUp(ctx context.Context, req *wire.TopUpRequest) (*wire.Placed, error) {
+	to, err := c.forwardee(ctx, req.GetForward())
+	if err != nil {
+		return nil, err
+	}
+	op, err := c.begin(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	defer op.end()
+	placed, err := op.peer.quick.TopUp(op, &wire.TopUpRequest{Grant: req.Grant, From: req.From})
+	return placed, op.outcome(err)
+}

@@ -44,8 +44,14 @@ var (
 
 // patience bounds how long a read or an upload goes on trying while it gets nowhere.
 type patience struct {
-	limit         time.Duration
-	spent, slowly time.Duration
+	limit                  time.Duration
+	spent, slowly, forDrop time.Duration
+}
+
+// awaitDrop charges for time in which a site had no stores, and reports whether it may still be dropped.
+func (p *patience) awaitDrop(took time.Duration) bool {
+	p.forDrop += took
+	return p.forDrop <= wire.StorelessWait
 }
 
 // spend charges for an attempt and the pause after it, and reports whether there may be another.
@@ -132,6 +138,24 @@ func (u *uploader) waitsForSlowStore() bool {
 		}
 	}
 	return some || slices.ContainsFunc(u.earlier, func(id uint32) bool { return slow(l.byID[id]) })
+}
+
+// awaitsDrop reports whether a copy is missing at a site whose stores are all down, while the other site could
+// take saves alone. The primary then drops the storeless site, unless a store returns first.
+func (u *uploader) awaitsDrop() bool {
+	l := u.client.storeList.current.Load()
+	if l == nil || u.client.opts.Sites() != wire.BothSites {
+		return false
+	}
+	var usable wire.Spread
+	for _, s := range slices.Concat(l.bySite[:]...) {
+		if s.State == wire.StoreInfo_UP && !s.Full {
+			usable.Add(int(s.Site), s.Machine())
+		}
+	}
+	return slices.ContainsFunc(u.missing(l, wire.BothSites), func(site int) bool {
+		return l.countUp(site) == 0 && wire.SiteSet(1-site).CoveredBy(usable)
+	})
 }
 
 // reviveLocked notes that the store has answered after it left the client unanswered.

@@ -102,6 +102,7 @@ type uploader struct {
 	donors   []*wire.Receipt // copies that another store could be made to fetch
 	full     [2][]uint32     // at each site, the stores that had no room
 	earlier  []uint32        // the stores with a copy that took no part in the last attempt
+	cutOff   wire.Sites      // the client's, as of this attempt
 }
 
 // A finalError ends an upload, where others lead to another attempt.
@@ -126,7 +127,7 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 		if err == nil || len(u.receipts) > had {
 			continue
 		}
-		pause := min(max((left.spent+left.slowly)/8, minRetryPause), maxRetryPause)
+		pause := min(max((left.spent+left.slowly+left.forDrop)/8, minRetryPause), maxRetryPause)
 		switch overLimit := errors.Is(err, wire.OverLimit); {
 		case overLimit && !u.final:
 			// Turns for whole blobs come by themselves. Those that growing ones hold may
@@ -137,6 +138,7 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 			continue
 		case overLimit:
 			pause = turnPause/2 + rand.N(turnPause)
+		case u.awaitsDrop() && left.awaitDrop(time.Since(began)+pause):
 		case !left.spend(time.Since(began), pause, u.waitsForSlowStore()):
 			return nil, u.exhausted(err)
 		}
@@ -193,7 +195,7 @@ func (u *uploader) holders() []uint32 {
 	return ids
 }
 
-// missing returns the site of each copy that is still needed, nearest first.
+// missing returns the site of each copy that is still needed, in the order of an upload's hops.
 func (u *uploader) missing(l *listing, sites wire.Sites) (missing []int) {
 	var machines wire.Spread
 	for _, id := range u.holders() {
@@ -201,7 +203,11 @@ func (u *uploader) missing(l *listing, sites wire.Sites) (missing []int) {
 			machines.Add(int(s.Site), s.Machine())
 		}
 	}
-	for _, site := range []int{u.client.site, 1 - u.client.site} {
+	first := u.client.site
+	if u.cutOff.Has(first) {
+		first = 1 - first
+	}
+	for _, site := range []int{first, 1 - first} {
 		if !sites.Has(site) {
 			continue
 		}
@@ -223,6 +229,7 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	if sites == 0 {
 		return false, wire.Errorf(wire.Unreachable, "it is not known which sites a save must reach")
 	}
+	u.cutOff = c.cutOff()
 	missing := u.missing(l, sites)
 	if len(missing) == 0 {
 		err := u.askEarlierStores(ctx, l, sites)
@@ -232,13 +239,13 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if missing[0] == c.site && u.seemsLarge() {
+	if missing[0] == c.site && !u.cutOff.Has(c.site) && u.seemsLarge() {
 		first = leastBusy(ctx, u.rivals(l, first), c.uploadsAt)
 	}
 	ctx, cancel := c.whileRequired(ctx, missing[0])
 	defer cancel()
 	if len(u.donors) > 0 {
-		return false, u.fetch(ctx, first)
+		return false, u.fetch(ctx, l, first)
 	}
 	if u.Source == nil {
 		return false, finalError{wire.Errorf(wire.Unreachable, "every copy of an upload to inode %d is lost", u.Ino)}
@@ -297,7 +304,9 @@ func (u *uploader) confirm(ctx context.Context, store *wire.StoreInfo, its func(
 }
 
 func (u *uploader) pick(l *listing, site, window int, not []uint32) (*wire.StoreInfo, error) {
-	store, err := u.client.pick(l, placement{site: site, size: u.size, window: window, not: l.withNeighbours(not, site), refused: u.full[site]})
+	store, err := u.client.pick(l, placement{
+		site: site, size: u.size, window: window, not: l.withNeighbours(not, site), refused: u.full[site], relayed: u.cutOff.Has(site),
+	})
 	if errors.Is(err, wire.NoSpace) {
 		return nil, finalError{err}
 	}
@@ -341,20 +350,29 @@ func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) erro
 	return err
 }
 
-// fetch has a store copy the blob from another.
-func (u *uploader) fetch(ctx context.Context, to *wire.StoreInfo) error {
-	op, err := u.client.begin(ctx, to)
+// fetch has a store copy the blob from another. If this client has no path to the store, the donor passes the request on.
+func (u *uploader) fetch(ctx context.Context, l *listing, to *wire.StoreInfo) error {
+	relayed := u.cutOff.Has(int(to.Site)) && u.client.opts.Dialer.Retired()
+	if relayed {
+		u.preferDonorAt(l, wire.BothSites&^u.cutOff)
+	}
+	donor, asked := u.donors[0], to
+	req := &wire.TopUpRequest{Grant: u.Grant(), From: donor}
+	if relay := l.byID[donor.GetCopy().GetStore()]; relayed && relay != nil && relay.Site != to.Site {
+		asked, req.Forward = relay, &to.Id
+	}
+	op, err := u.client.begin(ctx, asked)
 	if err != nil {
 		return err
 	}
 	defer op.end()
-	donor := u.donors[0]
 	u.earlier = slices.DeleteFunc(u.holders(), func(id uint32) bool { return id == donor.GetCopy().GetStore() })
-	placed, err := op.peer.quick.TopUp(op, &wire.TopUpRequest{Grant: u.Grant(), From: donor})
-	if err = op.outcome(err); placed.GetFailure() == nil {
+	placed, err := op.peer.quick.TopUp(op, req)
+	if err = op.outcome(err); placed.GetFailure() != nil {
+		err = placed.Failure.Err()
+	} else if asked == to || !u.client.health(asked).failing {
 		return u.note(to, placed.GetReceipt(), err)
 	}
-	err = placed.Failure.Err()
 	u.donors = u.donors[1:]
 	if errors.Is(err, wire.Damaged) {
 		u.receipts = slices.DeleteFunc(u.receipts, func(r *wire.Receipt) bool { return r == donor })

@@ -165,6 +165,7 @@ func (k *txnContext) alter(s *Store, do func()) {
 	do()
 	k.tx.Put(storeKey(s.ID), s.encode())
 	k.noteTrouble(&before, s)
+	k.noteAlive(s)
 }
 
 // changeStore is alter as a call of its own.

@@ -15,7 +15,8 @@ const prefixMark = '~'
 // Release 0.2.0 neither reads nor updates these tables, so write one only behind package gate,
 // unless the table may be out of date.
 const (
-	ProtocolTable Prefix = 'p' // the oldest protocol that the grid still speaks; see package gate
+	ProtocolTable  Prefix = 'p' // the oldest protocol that the grid still speaks; see package gate
+	StorelessTable Prefix = 'z' // site: its stores have all been dead for long enough to go on without it
 )
 
 // Key returns the prefix, and then each number in eight bytes, big-endian. The caller may append to the result.

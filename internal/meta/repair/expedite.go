@@ -93,6 +93,9 @@ func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 	const tries, registering = 4, 5 * time.Second
 	began := time.Now()
 	var before []catalog.QueueEntry
+	var booked *booking
+	release := func() {}
+	defer func() { release() }()
 	for failures, rested := 0, true; ; {
 		sc := r.clusterState.Load() // before the look, so that no later news is missed
 		short, err := r.survey(ctx, t)
@@ -123,7 +126,21 @@ func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 			}
 			continue
 		}
-		err = r.copyUntilWhole(ctx, sc, t, mine)
+		if booked == nil {
+			release()
+			if booked, release, err = r.book(ctx, t, short); err != nil {
+				release = func() {}
+				return err
+			}
+		}
+		err = r.copyUntilWhole(ctx, sc, t, mine, booked)
+		if err != nil || r.clusterState.Load().news != sc.news {
+			booked = nil // the stores or the mode may not be those that it was made for
+		}
+		if sc.awaitsDrop() && time.Since(began) < wire.StorelessWait {
+			failures, rested = max(failures, 1), false
+			continue
+		}
 		why, unplaced := errors.AsType[noTarget](err)
 		mayPass := err == nil || unplaced && errors.Is(why, wire.Unreachable)
 		if failures == tries && (!mayPass || time.Since(began) > registering) {
@@ -134,12 +151,14 @@ func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 }
 
 func (r *Repairer) shortfalls(ctx context.Context, t target, sites wire.Sites) ([]catalog.QueueEntry, error) {
-	return view(ctx, r, func(rd kv.Reader) ([]catalog.QueueEntry, error) {
-		if t.version != 0 {
-			return catalog.VersionShortfalls(rd, t.ino, t.version, sites, batchBlobs)
-		}
-		return catalog.Shortfalls(rd, t.ino, sites, batchBlobs)
-	})
+	return view(ctx, r, func(rd kv.Reader) ([]catalog.QueueEntry, error) { return t.shortfalls(rd, sites, batchBlobs) })
+}
+
+func (t target) shortfalls(rd kv.Reader, sites wire.Sites, limit int) ([]catalog.QueueEntry, error) {
+	if t.version != 0 {
+		return catalog.VersionShortfalls(rd, t.ino, t.version, sites, limit)
+	}
+	return catalog.Shortfalls(rd, t.ino, sites, limit)
 }
 
 // survey returns some of a file's shortfalls. If a large file has none, it records
@@ -167,7 +186,7 @@ func (r *Repairer) survey(ctx context.Context, t target) ([]catalog.QueueEntry, 
 
 // copyUntilWhole makes the copies that blobs lack, but stops if the file becomes
 // whole without them, or the mode comes to ask for others.
-func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, t target, backlog []catalog.QueueEntry) error {
+func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, t target, backlog []catalog.QueueEntry, booked *booking) error {
 	const workers = 8
 	sites := r.primary.Sites()
 	copying, stop := context.WithCancel(ctx)
@@ -181,7 +200,7 @@ func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, t targe
 		var group sync.WaitGroup
 		errs := make([]error, len(parts))
 		for i, part := range parts {
-			group.Go(func() { errs[i] = r.contain(func() error { return r.replicate(copying, part, true) }) })
+			group.Go(func() { errs[i] = r.contain(func() error { return r.replicate(copying, part, booked) }) })
 		}
 		group.Wait()
 		done <- errors.Join(errs...)

@@ -156,7 +156,7 @@ func (sc *clusterState) canReplicate(d catalog.QueueEntry) bool {
 }
 
 func (r *Repairer) replicateBatch(ctx context.Context, q *queueCursor, batch []catalog.QueueEntry) {
-	r.note(ctx, "making missing copies", r.contain(func() error { return r.replicate(ctx, batch, false) }))
+	r.note(ctx, "making missing copies", r.contain(func() error { return r.replicate(ctx, batch, nil) }))
 
 	first, last := batch[0].Place, batch[len(batch)-1].Place
 	err := r.primary.View(ctx, func(rd kv.Reader) error {

@@ -92,18 +92,20 @@ type Repairer struct {
 	clusterState atomic.Pointer[clusterState]
 	look         wait.Notifier // asks the watcher for a new cluster state now
 
-	busy           claims[catalog.BlobName] // being copied or composed in the background
-	expedited      claims[catalog.BlobName] // being copied for a save that waits
-	expeditedFiles expeditedFiles
-	hurries        timeBudget // for audits that find nothing
-	retries        timeBudget
-	verified       recent[suspect]
-	suspects       chan suspect
-	progress       progress
-	patience       atomic.Int64  // with an order to destage, in nanoseconds
-	fetched        atomic.Uint64 // see Fetched
-	composed       atomic.Uint64 // the number of the last blob that compaction named
-	lastCopies     sync.Map      // a lastCopy by store, for those that an operator has tried to remove
+	busy               claims[catalog.BlobName] // being copied or composed in the background
+	expedited          claims[catalog.BlobName] // being copied for a save that waits
+	expeditedFiles     expeditedFiles
+	bookings           bookings
+	recordingStoreless atomic.Bool
+	hurries            timeBudget // for audits that find nothing
+	retries            timeBudget
+	verified           recent[suspect]
+	suspects           chan suspect
+	progress           progress
+	patience           atomic.Int64  // with an order to destage, in nanoseconds
+	fetched            atomic.Uint64 // see Fetched
+	composed           atomic.Uint64 // the number of the last blob that compaction named
+	lastCopies         sync.Map      // a lastCopy by store, for those that an operator has tried to remove
 
 	complaints complaints
 }

@@ -23,8 +23,9 @@ type order struct {
 }
 
 // replicate makes the copies that some claimed blobs lack, records them, and gives up
-// the claims. The error is the first of any.
-func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, urgent bool) error {
+// the claims. The error is the first of any. Copies that a save waits for come with a booking.
+func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, booked *booking) error {
+	urgent := booked != nil
 	claimed := &r.busy
 	if urgent {
 		claimed = &r.expedited
@@ -39,7 +40,7 @@ func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, 
 	if err != nil {
 		return err
 	}
-	p := &planner{Repairer: r, clusterState: r.clusterState.Load(), mode: r.primary.Sites(), urgent: urgent}
+	p := &planner{Repairer: r, clusterState: r.clusterState.Load(), mode: r.primary.Sites(), urgent: urgent, booking: booked}
 	var surplus []catalog.BlobName
 	for _, d := range short {
 		// An inline blob may have enough copies to destage on, though it would like better ones.
@@ -94,6 +95,7 @@ type planner struct {
 	clusterState *clusterState
 	mode         wire.Sites
 	urgent       bool
+	booking      *booking
 
 	picked [2][]*wire.StoreInfo
 	spent  [2]bool // the site has no further store to offer
@@ -103,17 +105,15 @@ type planner struct {
 
 // plan orders the copies that a blob lacks, and reports whether it lacks any.
 func (p *planner) plan(ctx context.Context, d catalog.QueueEntry) (lacks bool) {
-	var targets []*wire.StoreInfo
+	var targets []uint32
 	for _, site := range [...]int{p.near, 1 - p.near} {
 		for range p.wants(d.Blob, site) {
 			lacks = true
 			if store := p.target(ctx, d.Blob, site, targets); store != nil {
-				targets = append(targets, store)
+				targets = append(targets, store.Id)
+				p.add(store, d)
 			}
 		}
-	}
-	for _, store := range targets {
-		p.add(store, d)
 	}
 	return lacks
 }
@@ -150,25 +150,30 @@ func (p *planner) counts(b *catalog.Blob, c catalog.Copy) bool {
 
 // target returns a store for one more copy of b, or nil. It is on a machine that has no
 // copy which counts. It prefers those that the batch already uses.
-func (p *planner) target(ctx context.Context, b *catalog.Blob, site int, taken []*wire.StoreInfo) *wire.StoreInfo {
+func (p *planner) target(ctx context.Context, b *catalog.Blob, site int, taken []uint32) *wire.StoreInfo {
 	for i := 0; ; i++ {
 		if i == len(p.picked[site]) && !p.pickAnother(ctx, site) {
 			return nil
 		}
 		store := p.picked[site][i]
 		known := p.clusterState.stores[store.Id]
-		machine := p.clusterState.machineOf(store.Id)
-		holds := slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool {
-			beside := c.Site == site && p.counts(b, c) && p.clusterState.machineOf(c.Store) == machine
-			return beside || c.Store == store.Id && !c.Damaged
-		})
-		gets := slices.ContainsFunc(taken, func(other *wire.StoreInfo) bool {
-			return slices.Contains(p.picked[site], other) && p.clusterState.machineOf(other.Id) == machine
-		})
-		if !holds && !gets && (known == nil || !known.Draining && known.State == catalog.Up) {
+		if p.mayTake(b, site, store.Id, taken) && p.booking.allows(b.BlobName, store.Id) && (known == nil || !known.Draining && known.State == catalog.Up) {
 			return store
 		}
 	}
+}
+
+// mayTake reports whether a store is on a machine that has no copy which counts, and is not about to get one.
+func (p *planner) mayTake(b *catalog.Blob, site int, store uint32, taken []uint32) bool {
+	machine := p.clusterState.machineOf(store)
+	holds := slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool {
+		beside := c.Site == site && p.counts(b, c) && p.clusterState.machineOf(c.Store) == machine
+		return beside || c.Store == store && !c.Damaged
+	})
+	return !holds && !slices.ContainsFunc(taken, func(other uint32) bool {
+		known := p.clusterState.stores[other]
+		return (known == nil || known.Site == site) && p.clusterState.machineOf(other) == machine
+	})
 }
 
 // A noTarget error says why there was no store to take a copy.

@@ -83,6 +83,7 @@ type disk struct {
 	findings   uint64
 	fault      *wire.DiskFault
 	off, full  bool
+	capacity   uint64 // zero if it does not say
 	copies     map[uint64]*held
 }
 
@@ -149,8 +150,11 @@ func identity(id uint32) auth.Identity {
 
 func (g *rig) beat(ctx context.Context, r *Repairer, id uint32) {
 	var d disk
-	g.locked(func() { d = *g.disks[id] })
-	req := &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Incarnation: d.life, Full: d.full, Disk: d.fault, Findings: d.findings}}}
+	var free uint64
+	g.locked(func() { d, free = *g.disks[id], g.disks[id].free() })
+	req := &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
+		Incarnation: d.life, Full: d.full, Disk: d.fault, Findings: d.findings, Capacity: d.capacity, Free: free,
+	}}}
 	if d.life == 0 {
 		req.Op = &wire.Upkeep_Register{Register: &wire.RegisterStore{Boot: rand.Uint64(), LastSerial: d.last, Stamp: d.stamp}}
 	}

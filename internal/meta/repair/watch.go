@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -18,9 +19,6 @@ import (
 const (
 	watchEvery = 250 * time.Millisecond
 	downAfter  = 3 * time.Second
-	// storelessAfter is how long all of a site's stores must be dead before saves go on without
-	// it. That outlasts a restart of their machines, as a rule.
-	storelessAfter = 90 * time.Second
 	// lookPerStore keeps a run of changes from having the table read without a break.
 	lookPerStore = 100 * time.Microsecond
 )
@@ -260,7 +258,10 @@ func (r *Repairer) watch(ctx context.Context) {
 func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) error {
 	var table []*catalog.Store
 	var place uint64
+	var recorded wire.Sites
+	var retired bool
 	err := r.primary.View(ctx, func(rd kv.Reader) (err error) {
+		recorded, retired = catalog.Storeless(rd), gate.Retired(rd)
 		if table, err = catalog.Table(rd); err == nil {
 			place, err = catalog.LastPlace(rd)
 		}
@@ -301,7 +302,11 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 			is.storeWorkers[s.ID] = r.newStoreWorker(s.ID)
 		}
 	}
-	is.storeless = r.findStoreless(is, now)
+	is.storeless = r.findStoreless(is, now, recorded)
+	if is.storeless&^recorded != 0 && retired {
+		r.recordStoreless(ctx, is.storeless)
+		is.storeless = 0 // until it is recorded, for the next primary to find
+	}
 	if changed {
 		is.news, is.outdated, is.unreadable = is.news+1, make(chan struct{}), new(recent[suspect])
 		defer close(was.outdated)
@@ -390,25 +395,4 @@ func takesCopies(s *catalog.Store) bool { return s.State == catalog.Up && !s.Dra
 // given sites needs.
 func (r *Repairer) CanDestage(sites wire.Sites) bool {
 	return sites.CoveredBy(r.clusterState.Load().usable)
-}
-
-// Storeless returns the site in sync whose stores have all been dead for storelessAfter, if the
-// other could take saves alone. A store that says that its disk is full or slow is not dead.
-func (r *Repairer) Storeless() wire.Sites { return r.clusterState.Load().storeless }
-
-func (r *Repairer) findStoreless(sc *clusterState, now time.Duration) wire.Sites {
-	var dead, alive wire.Sites
-	for _, s := range sc.stores {
-		if s.State == catalog.Up {
-			alive |= wire.SiteSet(s.Site)
-		} else if h, _ := r.heartbeats.last(s); s.State != catalog.Removed && now-max(h.heard, h.struggled, sc.since[s.Site]) < storelessAfter {
-			alive |= wire.SiteSet(s.Site)
-		} else {
-			dead |= wire.SiteSet(s.Site)
-		}
-	}
-	if dead &^= alive; sc.sites != wire.BothSites || !(wire.BothSites &^ dead).CoveredBy(sc.usable) {
-		return 0
-	}
-	return dead
 }

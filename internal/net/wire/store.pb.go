@@ -870,9 +870,11 @@ func (x *ReadCopy) GetPass() *Pass {
 }
 
 type TopUpRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	From          *Receipt               `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Grant *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	From  *Receipt               `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// The store that is to make the copy, if the client has no path to it. Sent only once protocol 5 is retired.
+	Forward       *uint32 `protobuf:"varint,3,opt,name=forward,proto3,oneof" json:"forward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +921,13 @@ func (x *TopUpRequest) GetFrom() *Receipt {
 		return x.From
 	}
 	return nil
+}
+
+func (x *TopUpRequest) GetForward() uint32 {
+	if x != nil && x.Forward != nil {
+		return *x.Forward
+	}
+	return 0
 }
 
 // StoreCommand is refused with OldEpoch if the store has seen a later epoch. It
@@ -1519,10 +1528,13 @@ const file_store_proto_rawDesc = "" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x10\n" +
 	"\x03far\x18\x06 \x01(\bR\x03far\x12\x1a\n" +
 	"\bchecksum\x18\x14 \x01(\aR\bchecksum\x12$\n" +
-	"\x04pass\x18\x82\x01 \x01(\v2\x0f.twinfs.v1.PassR\x04pass\"^\n" +
+	"\x04pass\x18\x82\x01 \x01(\v2\x0f.twinfs.v1.PassR\x04pass\"\x89\x01\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
-	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xc0\x03\n" +
+	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\x12\x1d\n" +
+	"\aforward\x18\x03 \x01(\rH\x00R\aforward\x88\x01\x01B\n" +
+	"\n" +
+	"\b_forward\"\xc0\x03\n" +
 	"\fStoreCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\treplicate\x18\x02 \x03(\v2\x14.twinfs.v1.InodeBlobR\treplicate\x12&\n" +
@@ -1688,6 +1700,7 @@ func file_store_proto_init() {
 	}
 	file_types_proto_init()
 	file_store_proto_msgTypes[8].OneofWrappers = []any{}
+	file_store_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

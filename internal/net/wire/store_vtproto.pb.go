@@ -308,6 +308,10 @@ func (m *TopUpRequest) CloneVT() *TopUpRequest {
 	r := new(TopUpRequest)
 	r.Grant = m.Grant.CloneVT()
 	r.From = m.From.CloneVT()
+	if rhs := m.Forward; rhs != nil {
+		tmpVal := *rhs
+		r.Forward = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -896,6 +900,9 @@ func (this *TopUpRequest) EqualVT(that *TopUpRequest) bool {
 		return false
 	}
 	if !this.From.EqualVT(that.From) {
+		return false
+	}
+	if p, q := this.Forward, that.Forward; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2074,6 +2081,11 @@ func (m *TopUpRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Forward != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Forward))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.From != nil {
 		size, err := m.From.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2939,6 +2951,9 @@ func (m *TopUpRequest) SizeVT() (n int) {
 	if m.From != nil {
 		l = m.From.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Forward != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Forward))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5163,6 +5178,26 @@ func (m *TopUpRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Forward = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -207,12 +207,12 @@ func (d *Disk) SetCapacity(bytes int64) { d.capacity.Store(bytes) }
 // Space reports on the space for new copies.
 func (d *Disk) Space() Space { return peek(d, func(v *volume) Space { return v.space.report() }) }
 
-// Suspend refuses new copies until Begin, and returns the last serial.
+// Suspend refuses new copies until Begin, and returns the serial through which the disk vouches for its copies.
 func (d *Disk) Suspend() uint64 {
 	return peek(d, func(v *volume) uint64 {
 		v.log.suspend()
 		v.reopened.Store(false)
-		return v.index.summarize().lastSerial
+		return v.index.summarize().vouched()
 	})
 }
 
@@ -299,7 +299,7 @@ func (d *Disk) putAll(all []Small, background bool) (copies []Copy, err error) {
 				break
 			}
 		}
-		if err := v.space.promise(size); err != nil {
+		if err := v.space.promise(size, 0); err != nil {
 			return copies, err
 		}
 		err := v.log.submit(j)

@@ -26,6 +26,7 @@ const (
 	keySummary = 'h'
 	keyMember  = 'm' // pack, serial: the copy lives in that pack or, for pack 0, in a file
 	keyPack    = 'p' // pack: a packUse
+	keyHole    = 'u' // the summary's hole
 	keyScrub   = 's' // a scrubState
 
 	// The index is flushed before a restart would have to replay more than this.
@@ -101,6 +102,9 @@ func openIndex(f *folder, fs vfs.FS) (_ *index, err error) {
 
 func (x *index) loadSummary() error {
 	if _, err := x.load(key(keySummary), x.summary.fields()...); err != nil {
+		return err
+	}
+	if _, err := x.load(key(keyHole), &x.summary.hole); err != nil {
 		return err
 	}
 	return x.scan(key(keyPack, 0), key(keyPack, math.MaxUint64), func(number uint64, value []byte) (bool, error) {

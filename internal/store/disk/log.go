@@ -79,7 +79,7 @@ type activePack struct {
 func startLog(f *folder, x *index, packBytes int64, makeRoom func() bool) *packLog {
 	l := &packLog{folder: f, index: x, packBytes: packBytes, makeRoom: makeRoom, jobs: make(chan *job, 1024), stopped: make(chan struct{})}
 	l.background = make(chan *job, 1024)
-	l.serials.pending = map[uint64]bool{}
+	l.serials.pending, l.serials.foundHole = map[uint64]bool{}, x.summarize().hole
 	x.eachPack(func(number uint64, _ packUse) { l.newest = max(l.newest, number) })
 	go l.commitGroups()
 	return l
@@ -156,6 +156,7 @@ func (l *packLog) commit(group []*job) {
 	if len(taken) == 0 {
 		return
 	}
+	frame.hole = l.serials.hole() // after the numbering, so that no lower serial is still to be reserved
 	err := l.append(&frame, taken)
 	if errors.Is(err, syscall.ENOSPC) && l.makeRoom() {
 		err = l.append(&frame, taken)

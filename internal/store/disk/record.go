@@ -50,6 +50,7 @@ type record struct {
 	op op
 	place
 	marks marks
+	hole  uint64 // of an opFrame; see serials.hole
 }
 
 func (r *record) hasData() bool { return r.op == opPack || r.op == opMove }
@@ -63,7 +64,7 @@ func (r *record) dataLen() int64 {
 
 func (r *record) numbers() []*uint64 {
 	if r.op == opFrame {
-		return []*uint64{&r.marks.frame, &r.marks.lastSerial, &r.marks.epoch, new(uint64)}
+		return []*uint64{&r.marks.frame, &r.marks.lastSerial, &r.marks.epoch, &r.hole}
 	}
 	return []*uint64{&r.Serial, &r.Ino, &r.Session, &r.Number}
 }

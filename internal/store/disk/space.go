@@ -45,6 +45,8 @@ type space struct {
 	capacity *atomic.Int64 // a limit on the sum of the copies' sizes, or zero
 	used     func() int64  // that sum
 
+	unwritten atomic.Int64 // reserved for copies, but not yet on the disk, which therefore measures as free
+
 	mu      sync.Mutex
 	pending int64 // promised to copies that are being written
 	total   int64 // of the disk
@@ -56,7 +58,7 @@ type space struct {
 func (s *space) room() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.free + s.reserve
+	return s.free + s.reserve + s.unwritten.Load()
 }
 
 func (s *space) reserved() int64 {
@@ -84,22 +86,22 @@ func (s *space) freeLocked() int64 {
 	return max(free, 0)
 }
 
-// promise sets room aside for a copy, until it is released.
-func (s *space) promise(bytes int64) error {
-	if s.tryPromise(bytes) {
+// promise sets room aside for a copy, until it is released. It fails unless that leaves spare bytes free.
+func (s *space) promise(bytes, spare int64) error {
+	if s.tryPromise(bytes, spare) {
 		return nil
 	}
 	s.measure() // space may have come back since the last look
-	if s.tryPromise(bytes) {
+	if s.tryPromise(bytes, spare) {
 		return nil
 	}
 	return errFull
 }
 
-func (s *space) tryPromise(bytes int64) bool {
+func (s *space) tryPromise(bytes, spare int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if bytes > s.freeLocked() {
+	if bytes+spare > s.freeLocked() {
 		return false
 	}
 	s.pending += bytes
@@ -119,7 +121,7 @@ func (s *space) measure() {
 	if usage, err := s.folder.FS.GetDiskUsage(s.folder.Dir); err == nil {
 		total = int64(usage.TotalBytes)
 		reserve = min(max(total/50, minReserve), maxReserve)
-		free = int64(usage.AvailBytes) - reserve
+		free = int64(usage.AvailBytes) - reserve - s.unwritten.Load()
 		if usage.AvailBytes < ballastBytes && s.dropBallast() {
 			free += ballastBytes
 		} else if usage.AvailBytes > minReserve/2 {

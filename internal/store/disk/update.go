@@ -36,6 +36,9 @@ func (x *index) update(change func(*update) error) error {
 		}
 	}
 	u.set(key(keySummary), u.summary.encode())
+	if u.summary.hole != x.summarize().hole {
+		u.set(key(keyHole), encodeValue(u.summary.hole))
+	}
 	if err := u.batch.Commit(pebble.NoSync); err != nil {
 		return x.failed(err)
 	}
@@ -86,6 +89,9 @@ func (u *update) advance(pack uint64, size int64) {
 // record's serial belongs to some other blob.
 func (u *update) apply(pack uint64, r *record) (ok bool, err error) {
 	if r.op == opFrame {
+		if r.marks.frame >= u.summary.frame {
+			u.summary.hole = r.hole
+		}
 		u.summary.raise(r.marks)
 		u.summary.lastPack = max(u.summary.lastPack, pack)
 		u.backlog.frames++

@@ -79,6 +79,15 @@ type summary struct {
 	used     uint64 // the sum of all copies' sizes
 	damaged  uint64 // copies
 	doubted  uint64 // 1 from when copies may have been lost without trace until the next incarnation begins
+	hole     uint64 // that of the newest frame; it has a key of its own
+}
+
+// vouched returns the serial through which the disk has every copy that it made and has not deleted.
+func (s summary) vouched() uint64 {
+	if s.hole != 0 {
+		return min(s.lastSerial, s.hole-1)
+	}
+	return s.lastSerial
 }
 
 func (s summary) rebuilding() bool { return s.disk == 0 }

@@ -17,17 +17,42 @@ type Writer struct {
 
 	small []byte // the bytes, while they would still fit in a pack
 
-	volume   *volume // where the file is; nil while there is none
-	file     *device.Appender
-	leftover string // the file's path, until it is logged
-	serial   uint64
-	sums     blockSums
-	promised int64
+	volume    *volume // where its room and its file are; nil while it has neither
+	file      *device.Appender
+	leftover  string // the file's path, until it is logged
+	serial    uint64
+	sums      blockSums
+	promised  int64
+	unwritten int64 // of what is promised
 }
 
 // Create starts a copy. The caller must Close the Writer.
 func (d *Disk) Create(blob Blob) *Writer {
 	return &Writer{disk: d, blob: blob, sums: blockSums{blob: blob}}
+}
+
+// Reserve sets room aside for the copy to grow to size, and fails with NoSpace unless that leaves spare bytes free.
+func (w *Writer) Reserve(size, spare int64) (err error) {
+	if size <= w.promised {
+		return nil
+	}
+	if w.volume == nil {
+		if w.volume, err = w.disk.enter(); err != nil {
+			return err
+		}
+		w.volume.leave() // only Commit needs it to be open
+	}
+	if err := w.volume.space.promise(size-w.promised, spare); err != nil {
+		return err
+	}
+	w.promised = size
+	w.noteUnwritten(size - w.size)
+	return nil
+}
+
+func (w *Writer) noteUnwritten(bytes int64) {
+	w.volume.space.unwritten.Add(bytes - w.unwritten)
+	w.unwritten = bytes
 }
 
 // Write adds bytes to the copy. After an error, only Close may be called.
@@ -41,17 +66,11 @@ func (w *Writer) Write(p []byte) (_ int, err error) {
 		w.small = append(w.small, p...)
 		return len(p), nil
 	}
-	if w.volume == nil {
-		if w.volume, err = w.disk.enter(); err != nil {
-			return 0, err
-		}
-		w.volume.leave() // only Commit needs it to be open
-	}
-	v := w.volume
-	if err := v.space.promise(size - w.promised); err != nil {
+	if err := w.Reserve(size, 0); err != nil {
 		return 0, err
 	}
-	w.promised = size
+	w.noteUnwritten(w.promised - size)
+	v := w.volume
 	defer v.Waits.End(v.Waits.Begin())
 	if w.file == nil {
 		if err := w.createFile(); err != nil {
@@ -85,6 +104,7 @@ func (w *Writer) Sum() (int64, uint32) { return w.size, w.checksum }
 // Commit returns once the copy is durable.
 func (w *Writer) Commit() (c Copy, err error) {
 	if w.size <= MaxPacked {
+		w.Close() // put makes a promise of its own
 		return w.disk.put(Small{w.blob, w.small, w.checksum}, w.Background)
 	}
 	v := w.volume
@@ -101,6 +121,7 @@ func (w *Writer) Commit() (c Copy, err error) {
 		v.files.groupMade.Store(0)
 		return c, v.files.fail(err)
 	}
+	v.log.serials.synced(w.serial)
 	if err := v.log.submit(&job{records: []record{{op: opFile, place: p}}}); err != nil {
 		return c, err
 	}
@@ -145,5 +166,6 @@ func (w *Writer) Close() {
 	}
 	v.log.serials.release(w.serial)
 	v.space.release(w.promised)
+	w.noteUnwritten(0)
 	w.volume = nil
 }

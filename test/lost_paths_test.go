@@ -1,0 +1,92 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// The centre's two mounts prefer different sites.
+func TestX1640ACentreThatLosesItsPathToASiteSavesThroughTheOther(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--centres=2")
+	mounts := []string{g.Mount(gridtest.Centre), g.Mount(gridtest.Centre + "-2")}
+	lost := gridtest.South
+	if g.Status().LeaseSite == lost {
+		lost = gridtest.North
+	}
+	g.files["before"] = noise(3 << 20)
+	g.must(g.north.WriteFile(g.ctx, "before", g.files["before"], 0o644))
+	g.Cut(gridtest.Centre, lost)
+	for i, mount := range mounts {
+		for _, size := range []int{1 << 20, 100 << 10, 9 << 20} {
+			name, began := fmt.Sprint(i, "-", size), time.Now()
+			g.files[name] = noise(size)
+			g.must(os.WriteFile(mount+"/"+name, g.files[name], 0o644))
+			t.Logf("%s took %v", name, time.Since(began))
+		}
+		if got, err := os.ReadFile(mount + "/before"); err != nil || !bytes.Equal(got, g.files["before"]) {
+			t.Errorf("%s read other bytes: %v", mount, err)
+		}
+	}
+	if r := g.Status(); r.Mode != status.TwoSite || r.SingleSiteFiles != 0 {
+		t.Errorf("the grid is %s, with %d single-site files", r.Mode, r.SingleSiteFiles)
+	}
+	g.readFromOnly(lost)
+}
+
+func TestX1640AnUploadIsToppedUpAtASiteThatItsClientCannotReach(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--centres=1")
+	lost := gridtest.South
+	if g.Status().LeaseSite == lost {
+		lost = gridtest.North
+	}
+	g.Kill(lost)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.Cut(gridtest.Centre, lost)
+	g.files["open"] = noise(40 << 20)
+	f, err := os.Create(g.Mount(gridtest.Centre) + "/open")
+	g.must(err)
+	defer f.Close()
+	_, err = f.Write(g.files["open"])
+	g.must(err)
+	g.Start(lost)
+	g.WaitFor("two-site mode", inMode(status.TwoSite))
+	g.must(f.Close())
+	g.WaitFor("the file to be at both sites", func(r *status.Report) bool { return r.SingleSiteFiles == 0 })
+	g.readFromOnly(lost)
+}
+
+func TestX1642SavesWaitUntilASiteWhoseStoresAreAllDeadIsDropped(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	for _, site := range []string{gridtest.North, gridtest.South} {
+		t.Run(site, func(t *testing.T) {
+			g := startCopyGrid(t, "--stores=2")
+			g.must(g.north.WriteFile(g.ctx, "old", noise(1<<20), 0o644))
+			g.Kill(site+"-store1", site+"-store2")
+			began, edited := time.Now(), make(chan error)
+			go func() {
+				time.Sleep(5 * time.Second) // until the stores are listed as down
+				f, err := g.north.OpenFile(g.ctx, "old", os.O_WRONLY, 0)
+				if err == nil {
+					err = errors.Join(f.Truncate(1<<19), f.Close())
+				}
+				edited <- err
+			}()
+			g.must(errors.Join(g.north.WriteFile(g.ctx, "new", noise(1<<20), 0o644), <-edited))
+			if took, mode := time.Since(began), g.Status().Mode; took > 45*time.Second || mode != status.SingleSite {
+				t.Errorf("the saves took %v, and the grid is %s", took, mode)
+			} else {
+				t.Logf("the saves took %v", took)
+			}
+		})
+	}
+}

@@ -89,7 +89,10 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [73. Only written bytes wait for a save](073-only-written-bytes-wait.md). MPI jobs lost data to what the mount put off, so it puts off nothing else.
 - [72. Only the changed bytes of a mapped page are saved](072-mapped-pages.md). Only the bytes of a page that a program changed are saved, merged at the client.
 - [71. A lock must not outlive the close that freed it](071-lock-release-on-close.md). A lock outlived the `close` that freed it.
-- [21. Reads and writes bypass the page cache](021-direct-io.md). Reads and writes bypass the page cache.
+- [21. Reads and writes bypass the page cache](021-direct-io.md) (superseded). Reads and writes bypass the page cache.
+- [154. The page cache returns](154-the-page-cache-returns.md). Which descriptors use it, and what that costs those that write.
+- [155. Callers that cannot be seen](155-callers-that-cannot-be-seen.md). They are refused by default, and a FIFO is kept from a call that could open it.
+- [157. What FUSE withholds](157-what-fuse-withholds.md). Why each remaining caveat is not the mount's to cure.
 - [23. Which flush is the close](023-which-flush-is-the-close.md) (superseded). A shell's `>` must not publish an empty file.
 - [22. Permissions in the mount: what the servers check, and what the kernel skips](022-permissions-in-the-mount.md). Servers check permissions, and the kernel does not. Watches on closed directories, and what is planted in sticky ones.
 - [91. One cache of contents, and the kernel's pages](091-content-cache.md). Contents in memory, on a local disk and in the kernel's pages.

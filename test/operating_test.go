@@ -179,7 +179,7 @@ func TestMountingFromFstab(t *testing.T) {
 		succeed(t, os.Mkdir(filepath.Join(dir, folder), 0o755))
 	}
 	succeed(t, os.Symlink(gridtest.Binary(t), filepath.Join(dir, "sbin", "mount.fuse.twinfs")))
-	fstab := fmt.Sprintf("%s %s/grid fuse.twinfs defaults,site=southmere,stale=refuse,page_cache,log=%[2]s/log,_netdev,x-systemd.automount 0 0\n", g.ConfigPath(), dir)
+	fstab := fmt.Sprintf("%s %s/grid fuse.twinfs defaults,site=southmere,stale=refuse,protect_sticky,log=%[2]s/log,_netdev,x-systemd.automount 0 0\n", g.ConfigPath(), dir)
 	succeed(t, os.WriteFile(filepath.Join(dir, "fstab"), []byte(fstab), 0o644))
 
 	g.Run("mkdir", "/kept")

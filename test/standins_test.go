@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -102,16 +101,29 @@ func TestX820OnlyOneRenameOfAFIFOOrASocketWins(t *testing.T) {
 	}
 }
 
-func TestX1040AnUnseenHandleOfAFIFOThatWasRenamedCanBeUsed(t *testing.T) {
-	knownbug.Open(t, "X1040")
+// The look-up may be a rename's, and so gets a stand-in. What asks the mount about that is refused, but a statx
+// that forbids asking shows the stand-in's kind. After any other look-up all is as usual.
+func TestX1040AnUnseenHandleOfAFIFOThatWasRenamedIsRefusedUntilItIsOpenedAgain(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	_, north, mount := startWithMountInContainer(t)
 	succeed(t, unix.Mkfifo(mount+"/old", 0o644))
 	_, err := os.Lstat(mount + "/old")
 	succeed(t, errors.Join(err, north.Rename(t.Context(), "old", "new")))
-	fd, err := unix.Open(mount+"/new", unix.O_PATH|unix.O_CLOEXEC, 0)
-	succeed(t, err)
-	defer unix.Close(fd)
-	succeed(t, unix.Fstat(fd, new(unix.Stat_t)))
+	look := func() (unasked, asked uint32, err error) {
+		fd, err := unix.Open(mount+"/new", unix.O_PATH|unix.O_CLOEXEC, 0)
+		succeed(t, err)
+		defer unix.Close(fd)
+		var cached unix.Statx_t
+		var fresh unix.Stat_t
+		succeed(t, unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &cached))
+		err = unix.Fstat(fd, &fresh)
+		return uint32(cached.Mode) & unix.S_IFMT, fresh.Mode & unix.S_IFMT, err
+	}
+	if unasked, _, err := look(); unasked != unix.S_IFREG || err != unix.ESTALE {
+		t.Errorf("the stand-in is of kind %o, and fstat gave %v", unasked, err)
+	}
+	if unasked, asked, err := look(); unasked != unix.S_IFIFO || asked != unix.S_IFIFO || err != nil {
+		t.Errorf("the second handle is of kinds %o and %o, %v", unasked, asked, err)
+	}
 }

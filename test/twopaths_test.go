@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -295,9 +294,9 @@ func TestR2ARenameThatTheMountCannotSeeFollowsBothItsPathsAgain(t *testing.T) {
 	}
 }
 
-// As in R3, but the mount cannot tell these look-ups from those of a read, and hears nothing after them.
-func TestX190ARenameThatTheMountCannotSeeDoesNotSucceedOnFlaggedLookUps(t *testing.T) {
-	knownbug.Open(t, "X190")
+// As in R3, but the mount cannot tell these look-ups from those of a read, and hears nothing after them. The kernel
+// ends the rename by itself, as it would have just before the cut.
+func TestX190ARenameThatTheMountCannotSeeChangesNothingOnFlaggedLookUps(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	g, north, mount := startWithMountInContainer(t)
@@ -305,10 +304,32 @@ func TestX190ARenameThatTheMountCannotSeeDoesNotSucceedOnFlaggedLookUps(t *testi
 	if data, err := os.ReadFile(mount + "/run1/f"); string(data) != "run1" {
 		t.Errorf("reading at the cut-off site gave %q, %v", data, err)
 	}
-	if err := unix.Rename(mount+"/latest/f", mount+"/run1/f"); !errors.Is(err, unix.EROFS) {
-		t.Errorf("moving latest/f, which is run2/f, to run1/f gave %v, not EROFS", err)
-	}
+	succeed(t, unix.Rename(mount+"/latest/f", mount+"/run1/f"))
 	g.Heal()
+	for _, dir := range []string{"run1", "run2"} {
+		if data, err := north.ReadFile(t.Context(), dir+"/f"); string(data) != dir {
+			t.Errorf("%s/f has %q, %v", dir, data, err)
+		}
+	}
+}
+
+func TestX190CallersOutsideTheMountsPIDNamespaceAreRefused(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, north, _ := startWithMountInContainer(t)
+	succeed(t, north.WriteFile(t.Context(), "f", []byte("f"), 0o644))
+	mount := g.AddMountWith(&syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South, "--allow-unseen=false")
+	_, reading := os.ReadFile(mount + "/f")
+	_, listing := os.ReadDir(mount)
+	for call, err := range map[string]error{
+		"a read": reading, "a listing": listing, "a rename": unix.Rename(mount+"/f", mount+"/g"),
+		"mkdir": unix.Mkdir(mount+"/d", 0o755), "chmod": unix.Chmod(mount, 0o700),
+	} {
+		if !errors.Is(err, unix.EACCES) {
+			t.Errorf("%s gave %v", call, err)
+		}
+	}
+	succeed(t, errors.Join(unix.Stat(mount, new(unix.Stat_t)), unix.Statfs(mount, new(unix.Statfs_t)))) // for df and umount
 }
 
 // startWithMountInContainer starts a grid whose only mount is in the south, and cannot see the test's process.

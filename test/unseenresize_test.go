@@ -163,21 +163,41 @@ func TestX1044AFailedUnseenWriteLengthensNothingBesideARemovalOfCapabilities(t *
 		func() { _ = unix.Fremovexattr(int(f.Fd()), "security.capability") })
 }
 
-func TestX1045AReadBesideAnAllocationDoesNotHangOnAnOldKernel(t *testing.T) {
-	knownbug.Open(t, "X1045")
+func TestX1045AReadBesideAnAllocationDoesNotHang(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
-	g := gridtest.Start(t, "--mounts=0")
+	g := gridtest.Start(t, "--mounts=0", "--stores=2")
 	north := g.Client(gridtest.North)
-	succeed(t, north.WriteFile(t.Context(), "shared", nil, 0o644))
-	f := openUntilTheEnd(t, g.AddMount(gridtest.North, "--old-kernel")+"/shared", os.O_RDWR)
-	read := func() {
-		began := time.Now()
-		if _, _ = unix.Pread(int(f.Fd()), make([]byte, 99999), 0); time.Since(began) > 20*time.Second {
-			t.Errorf("a read took %v", time.Since(began))
-		}
+	usual, old := g.AddMount(gridtest.North), g.AddMount(gridtest.North, "--old-kernel")
+	for name, c := range map[string]struct {
+		mount string
+		flags int
+		mode  uint32
+	}{
+		"lengthening":                  {usual, os.O_RDWR, 0},
+		"lengthening on an old kernel": {old, os.O_RDWR, 0},
+		"a descriptor that only reads": {usual, os.O_RDONLY, 0},
+		"punching":                     {usual, os.O_RDONLY, unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE},
+		"zeroing":                      {usual, os.O_RDWR, unix.FALLOC_FL_ZERO_RANGE},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_ = north.Remove(t.Context(), "shared") // the last case's
+			succeed(t, north.WriteFile(t.Context(), "shared", nil, 0o644))
+			f, reader := openUntilTheEnd(t, c.mount+"/shared", os.O_RDWR), openUntilTheEnd(t, c.mount+"/shared", c.flags)
+			read := func() {
+				began := time.Now()
+				_, err := unix.Pread(int(reader.Fd()), make([]byte, 99999), 0)
+				if time.Since(began) > 20*time.Second || err != nil && c.mode != unix.FALLOC_FL_ZERO_RANGE {
+					t.Errorf("a read took %v, and gave %v", time.Since(began), err)
+				}
+			}
+			allocate := func() {
+				err := unix.Fallocate(int(f.Fd()), c.mode, 0, 1)
+				if err != nil && err != unix.EINTR {
+					t.Errorf("an allocation gave %v", err)
+				}
+			}
+			whileResizing(t, north, func(int64) {}, read, func() { _, _ = f.Stat() }, allocate)
+		})
 	}
-	whileResizing(t, north, func(int64) {}, read,
-		func() { _, _ = f.Stat() },
-		func() { _ = unix.Fallocate(int(f.Fd()), 0, 0, 1) })
 }

@@ -91,12 +91,14 @@ command is stopped. A mount that was killed is cleared away first.`,
 	// the mount follows the machine's fs.protected_* settings, as a local disk does. Turn it on where those are off and
 	// users distrust one another. See journal/022-permissions-in-the-mount.md.
 	flags.BoolVar(&f.protect, "protect-sticky", false, "refuse others' files and links in sticky directories, whatever fs.protected_* say")
-	// This gains nothing now, and is kept so that old command lines work. See journal/bugs/L7-the-kernels-size-and-pages.md.
-	flags.Bool("page-cache", false, "has no effect: reads use the kernel's page cache only where they must, before Linux 6.6")
-	// This lets tests reach the path of older kernels. The page cache was 7 to 70 times quicker for cached reads, but is off
-	// because the kernel's own idea of a file's size gave wrong answers. Turn it on only in tests. See
-	// journal/bugs/L7-the-kernels-size-and-pages.md.
-	flags.BoolVar(&f.options.OldKernel, "old-kernel", false, "for tests: use the page cache as before Linux 6.6")
+	// This serves a mount that runs in a container for programs outside it; there is no gain to measure. It is off because
+	// the kernel gives all those programs the number zero, so the mount cannot tell their calls apart, and two of their
+	// renames can both succeed. Turn it on only where the mount cannot run in its users' PID namespace. See
+	// journal/155-callers-that-cannot-be-seen.md.
+	flags.BoolVar(&f.options.AllowUnseen, "allow-unseen", false, "admit programs outside this mount's PID namespace, though it cannot tell them apart")
+	// This lets tests reach the path of older kernels. It gains nothing, and is off because it slows writes. Turn it on
+	// only in tests. See journal/154-the-page-cache-returns.md.
+	flags.BoolVar(&f.options.OldKernel, "old-kernel", false, "for tests: write through the page cache, as before Linux 6.6")
 	flags.MarkHidden("old-kernel")
 	// This shows what the kernel asks. It is off because it logs every request, at a cost that was not measured. Turn it on
 	// to chase a bug. No journal entry is about it.

@@ -1,10 +1,10 @@
-# X190: a rename that the mount cannot see can succeed, and do nothing (open)
+# X190: a rename that the mount cannot see can succeed, and do nothing (refused, and in a cut not the mount's to cure)
 
 - **Found by** a tester of the first fixes.
 - **Shows:** at a cut-off site `rename` returns 0 and moves nothing, if its names led to one file before the cut and no longer do. The caller uses io_uring,
   is outside the mount's process namespace, or cannot be traced. (32-bit programs on x86-64 are [fixed](X342-a-32-bit-rename-does-nothing.md).)
 - **Cause:** as in [R3](R3-rename-does-nothing.md), the kernel ends such a rename by itself. That fix needs to see the caller's system call.
-- **Why it is open:** the mount gets only look-ups, the same as two `open(O_PATH)` calls send, and nothing after them. It could refuse them all, but a cut-off site must serve reads.
+- **Why it stayed open:** the mount gets only look-ups, the same as two `open(O_PATH)` calls send, and nothing after them. It could refuse them all, but a cut-off site must serve reads.
 - **Tried:** giving each such flagged look-up a new node, so that the kernel sees two files, and asks. The rename is then refused, as it should be. But `fuse_dentry_revalidate` drops a name whose node has changed,
   so at a cut-off site one `cat` made `getcwd` fail with `ENOENT` for a program in that directory. That is a commoner wrong answer than the bug, so it was undone.
 - **Tried, for fewer look-ups,** on mounts in process namespaces of their own. Each refused the marked test's rename, and each gave a wrong answer to programs that rename nothing, so none was kept.
@@ -23,4 +23,10 @@
   Waiting for current answers would stop the reads that a cut-off site has promised.
 - **Narrowed** by [X521](X521-two-renames-both-win.md), which tells two names of one file apart for any caller. Left are two paths to one name, and callers outside the mount's process namespace
   whose look-ups interleave, since they all have the number zero.
-- **Test:** `TestX190ARenameThatTheMountCannotSeeDoesNotSucceedOnFlaggedLookUps`, marked as a known bug.
+
+**How it ended.** The race needs callers that share the number zero, and [those are now refused](../155-callers-that-cannot-be-seen.md).
+
+In a cut: (1) the mount gets two look-ups, which are byte for byte those of two reads; (2) promise 5 requires their answers; (3) another node for the second breaks `getcwd`, as the table shows;
+(4) `vfs_rename` returns 0 for one inode before it calls the file system. Nothing is written, so promise 3 holds, and the outcome is that of the same rename just before the cut.
+
+**Tests.** `TestX190...`: one for the refusal, and one that pins the rename in a cut.

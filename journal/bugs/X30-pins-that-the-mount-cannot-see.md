@@ -1,4 +1,4 @@
-# X30. What is put into a pinned page of a mapping can vanish (open)
+# X30. What is put into a pinned page of a mapping can vanish (partly fixed; the rest is not the mount's to cure)
 
 **Found by** a developer, while working on related bugs.
 
@@ -10,4 +10,24 @@ If another machine writes one byte, 98,303 of 98,304 are still lost, with or wit
 The one message that changes a page in place, `NOTIFY_STORE`, would overwrite what the pin's owner is putting there. And the loss cannot be reported, as the mount hears nothing that it would not hear with no pin.
 **Not built.** Keeping a reference to each page that is written back, by splicing it out of `/dev/fuse`, to compare at `msync`. Every page that a program has stored to would stay in memory until then, so a mapping larger than memory could not be filled.
 Refusing shared mappings would stop SQLite's WAL mode and `numpy.memmap`.
-**Test.** `TestX30...`, in `test/posix`, expected to fail. It has all six cases; three lose the bytes.
+
+## How it ended
+
+**Fixed:** another mapping, by [the page cache](../154-the-page-cache-returns.md); and another open, which dropped the pages because their view was noted at the first open and not at the first read.
+
+**A wrong guess** was that this ends the bug on one machine. An unlock, a rename and a `chmod` must save the stores first, and the only message that has the kernel write pages back also drops them.
+So they lose the bytes as another machine's write does.
+
+**Refusals that were built,** on Linux 7.3. Each made `msync` and `close` fail.
+
+| fail if | what it did |
+|---|---|
+| any drop follows a store | `numpy.memmap` across machines failed with `EIO`, since each `msync` that shows another's stores drops the pages |
+| another machine's write recalls pages that were stored to | `numpy.memmap` passed. But plain stores failed beside a write to another page, which `docs/posix.md` promises. It also leaves every other drop |
+| a drop writes back a page that is dirty and unchanged, as a fresh pin leaves it | It caught all four losses of the test. But it failed a program that stored zeros over zeros, and by reasoning misses a pinned page that has any earlier store |
+
+**Proof for the rest.** (1) The drop is needed, as above. (2) A pin sends what a store sends: a read of the page, and later its write-back. Nothing is sent when it ends.
+(3) So a rule that catches every pin fails programs that only store, as the first row did. (4) The one other witness is the dropped page itself, and keeping those takes unbounded room.
+`close` still puts at both sites all that the mapping shows: the bytes never enter the file, and the program can see that they are missing.
+
+**Test.** `TestX30...`, in `test/posix`, has five cases that keep the bytes, and pins four that do not.

@@ -1,4 +1,4 @@
-# X526: `sendfile` at the end of a file misses another mount's appends (open)
+# X526: `sendfile` at the end of a file misses another mount's appends (not the mount's to cure)
 
 - **Found by** a tester of the clients.
 - **Shows:** `sendfile`, `splice`, `copy_file_range` and reads by AIO or `io_uring` keep returning 0 on a descriptor that was opened before the append. `read` sees it. One case is fixed: [X603](X603-direct-aio-missed-appends.md).
@@ -25,4 +25,9 @@
   Dropping that page first, or storing the new bytes in it, gave none, but the kernel takes the page's lock for both. So that is the attempt above again, with its waits.
 - **Nothing is left that could cure it in the mount:** it gets no request, and a save cannot wait for it for ever. The kernel can. Linux's maintainers have since made `sendfile` and `splice`
   ask, for a file that is open for direct I/O, as most are here. That was read and not tried, and it leaves AIO and `io_uring`.
-- **Tests:** `TestX526...` in `test/posix`, marked as a known bug.
+
+**How it ended.** AIO and `io_uring` are fixed by [the page cache](../154-the-page-cache-returns.md), through which the kernel asks for the size at the end. That leaves out descriptors that still bypass it.
+
+`sendfile`, `splice` and `copy_file_range` send no request, as the paused mount showed. They give a true prefix, and `docs/posix.md` lets another machine's bytes stay unseen until the reader's `open`, `fsync`, `fstat` or lock. Promise 2 is about opens.
+
+**Tests.** `TestX526...`: AIO sees appends, and `sendfile` is pinned.

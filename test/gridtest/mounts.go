@@ -19,9 +19,10 @@ func (g *Grid) AddMount(site string, flags ...string) string {
 	return g.AddMountWith(nil, site, flags...)
 }
 
-// AddMountWith is AddMount for a process that is set apart, as by a namespace.
+// AddMountWith is AddMount for a process that is set apart, as by a namespace. It admits the test all the same.
 func (g *Grid) AddMountWith(attr *syscall.SysProcAttr, site string, flags ...string) string {
 	g.t.Helper()
+	flags = append([]string{"--allow-unseen"}, flags...)
 	return g.addMount(func(cmd *exec.Cmd) { cmd.SysProcAttr = attr }, site, flags...)
 }
 
@@ -53,8 +54,10 @@ func (g *Grid) addMount(prepare func(*exec.Cmd), site string, flags ...string) s
 		}
 	})
 	Eventually(g.t, "a mount on "+dir, func() error {
-		_, err := unix.Getxattr(dir, agent.SocketXattr, nil)
-		return err
+		if _, err := unix.Getxattr(dir, agent.SocketXattr, nil); err != unix.EACCES { // which only the mount gives
+			return err
+		}
+		return nil
 	})
 	return dir
 }

@@ -31,6 +31,7 @@ func TestMountsUnderFaults(t *testing.T) {
 		{"an aborted mount ends, though a lock is awaited", abortedMountEnds},
 		{"hundreds of waiting closes starve nobody", waitingClosesStarveNobody},
 		{"Ctrl-C ends a call that no server answers", ctrlCEndsCall},
+		{"a handled Ctrl-C ends a read that no store answers", handledCtrlCEndsRead},
 		{"a cut-off site flags or refuses reads", cutOffSiteFlagsReads},
 		{"a lost lock stops a save through a new descriptor", lostLockStopsRedirection},
 		{"locks and open files survive a failover", locksSurviveFailover},
@@ -144,6 +145,24 @@ func ctrlCEndsCall(t *testing.T, g *gridtest.Grid, mounts twins) {
 	}
 	if log := g.Log("southmere-mount"); strings.Contains(log, "a call failed") {
 		t.Fatalf("the call ran until the mount gave up:\n%s", log)
+	}
+}
+
+// The kernel reads pages ahead, and tells the mount of no signal to whoever waits for them.
+func handledCtrlCEndsRead(t *testing.T, g *gridtest.Grid, mounts twins) {
+	file := mounts.fresh(t).join("large")
+	save(t, file.there, filled('x', 1<<20))
+	stores := []string{"northgate-store1", "northgate-store2", "northgate-store3", "southmere-store1", "southmere-store2", "southmere-store3"}
+	g.Pause(stores...)
+	defer g.Resume(stores...)
+	reader := exec.Command("bash", "-c", `trap "exit 7" INT; read -N 100 line <"$0"`, file.here)
+	var said strings.Builder
+	reader.Stderr = &said
+	must(t, reader.Start())
+	awaitThreadsIn(t, reader.Process.Pid, unix.SYS_READ, 1)
+	must(t, reader.Process.Signal(os.Interrupt))
+	if _ = reader.Wait(); reader.ProcessState.ExitCode() != 7 || strings.Contains(g.Log("southmere-mount"), "a call failed") {
+		t.Fatalf("it ended with %v, or only when the mount gave up: %s", reader.ProcessState, &said)
 	}
 }
 

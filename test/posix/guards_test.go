@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,8 @@ func runGuardTests(t *testing.T, g *gridtest.Grid) {
 	there := g.Mount(gridtest.North)
 	runEach(t, twins{mountAgain(t, g, "--protect-sticky").dir, there}, []twinTest{
 		{"a closed directory cannot be watched", closedDirectoryCannotBeWatched},
+		{"no way opens a FIFO against its mode", fifoIsNotOpenedAgainstItsMode},
+		{"an open directory's watcher sees only this machine's names", searchableDirectoryCanBeWatched},
 		{"a planted link is not followed", plantedLinkIsNotFollowed},
 		{"a planted file is not taken for a new one", plantedFileIsNotTaken},
 	})
@@ -117,6 +120,51 @@ func closedDirectoryCannotBeWatched(t *testing.T, dir twins) {
 }
 
 func unlistedDirectoryCannotBeWatched(t *testing.T, dir twins) { checkWatches(t, dir, 0o711) }
+
+// The kernel sends no request for a watch on the working directory. Other machines' names do not reach it.
+func searchableDirectoryCanBeWatched(t *testing.T, dir twins) {
+	start := openToAll(t, dir)
+	shell(t, `cd "$1"; mkdir -m 711 home`, dir.there)
+	watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	must(t, err)
+	defer unix.Close(watcher)
+	as(t, stranger.Uid, nil, "watching", func() error {
+		_, err := unix.InotifyAddWatch(watcher, within(start, "home"), unix.IN_CREATE)
+		return err
+	})
+	save(t, dir.join("home/from-there").there, "")
+	save(t, dir.join("home/from-here").here, "")
+	events := make([]byte, 4096)
+	n, err := unix.Read(watcher, events)
+	must(t, err)
+	if heard := string(events[:n]); !strings.Contains(heard, "from-here") || strings.Contains(heard, "from-there") {
+		t.Errorf("the watcher heard %q", heard)
+	}
+}
+
+func fifoIsNotOpenedAgainstItsMode(t *testing.T, dir twins) {
+	start := openToAll(t, dir)
+	shell(t, `cd "$1"; mkfifo -m 644 fifo; chown 1001 fifo`, dir.there)
+	const flags = unix.O_RDWR | unix.O_CLOEXEC
+	path := within(start, "fifo")
+	for way, try := range map[string]func() error{
+		"O_EXCL":  func() error { return closeOpened(unix.Open(path, flags|unix.O_EXCL, 0)) },
+		"openat2": func() error { return closeOpened(unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: flags})) },
+		"O_PATH": func() error {
+			fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+			if err != nil {
+				return err
+			}
+			defer unix.Close(fd)
+			return closeOpened(unix.Open(fmt.Sprint("/proc/self/fd/", fd), flags, 0))
+		},
+	} {
+		as(t, member.Uid, nil, way, try)
+		as(t, stranger.Uid, unix.EACCES, way, try)
+	}
+	as(t, stranger.Uid, nil, "reading", func() error { return closeOpened(unix.Open(path, unix.O_NONBLOCK|unix.O_CLOEXEC, 0)) })
+	may(t, true, stranger, start, "ls -l fifo && test -p fifo")
+}
 
 func plantedLinkIsNotFollowed(t *testing.T, dir twins) {
 	start := openToAll(t, dir)

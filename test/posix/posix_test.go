@@ -53,6 +53,7 @@ func TestMounts(t *testing.T) {
 	t.Run("attributes", func(t *testing.T) { runEach(t, direct, attributeTests) })
 	t.Run("closing", func(t *testing.T) { runEach(t, direct, closingTests) })
 	t.Run("locks", func(t *testing.T) { runEach(t, direct, lockTests) })
+	t.Run("withheld", func(t *testing.T) { runEach(t, direct, withheldTests) })
 	t.Run("permissions", func(t *testing.T) { runPermissionTests(t, direct) })
 	t.Run("guards", func(t *testing.T) { runGuardTests(t, g) })
 	t.Run("contents are kept", func(t *testing.T) { contentsAreKept(t, g) })

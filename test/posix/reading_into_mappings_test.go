@@ -14,9 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
+
+// pinning opens a file for reads that bypass the page cache.
+const pinning = os.O_RDONLY | unix.O_DIRECT
 
 // A read that bypasses the page cache pins the pages of its buffer. If those belong to a mapped
 // file, and are dropped meanwhile, the bytes go to pages that no file has.
@@ -28,11 +30,11 @@ func TestF11WhatIsReadIntoAMappingIsSaved(t *testing.T) {
 
 	t.Run("workers on a local disk", func(t *testing.T) {
 		dir := t.TempDir()
-		gatherInputs(t, readWhole, twins{dir, dir}, dir)
+		gatherInputs(t, os.O_RDONLY, readWhole, twins{dir, dir}, dir)
 	})
 	t.Run("workers that read into a buffer, and copy that", func(t *testing.T) {
 		dir := mounts.fresh(t)
-		gatherInputs(t, func(f *os.File, into []byte) error {
+		gatherInputs(t, os.O_RDONLY, func(f *os.File, into []byte) error {
 			buffer := make([]byte, len(into))
 			err := readWhole(f, buffer)
 			copy(into, buffer)
@@ -41,11 +43,15 @@ func TestF11WhatIsReadIntoAMappingIsSaved(t *testing.T) {
 	})
 	t.Run("workers on one mount", func(t *testing.T) {
 		dir := mounts.fresh(t)
-		gatherInputs(t, readWhole, dir, dir.here)
+		gatherInputs(t, os.O_RDONLY, readWhole, dir, dir.here)
 	})
 	t.Run("workers on two mounts", func(t *testing.T) {
 		dir := mounts.fresh(t)
-		gatherInputs(t, readWhole, dir, dir.both()...)
+		gatherInputs(t, os.O_RDONLY, readWhole, dir, dir.both()...)
+	})
+	t.Run("workers on two mounts, past the page cache", func(t *testing.T) {
+		dir := mounts.fresh(t)
+		gatherInputs(t, pinning, readWhole, dir, dir.both()...)
 	})
 
 	for _, test := range []struct {
@@ -59,7 +65,7 @@ func TestF11WhatIsReadIntoAMappingIsSaved(t *testing.T) {
 			data := bytes.Repeat([]byte("input "), 16<<10)
 			dir := mounts.fresh(t)
 			must(t, os.WriteFile(dir.join("in").there, data, 0o644))
-			in, out := open(t, dir.join("in").here, os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
+			in, out := open(t, dir.join("in").here, pinning), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
 			must(t, out.Truncate(int64(len(data))))
 			memory := mapFile(t, out, len(data), unix.PROT_READ|unix.PROT_WRITE)
 			clear(memory)
@@ -98,7 +104,7 @@ func TestF11EachKindOfReadIntoAMappingIsSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
 			must(t, os.WriteFile(dir.join("in").there, data, 0o644))
-			in, out := open(t, dir.join("in").here, os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
+			in, out := open(t, dir.join("in").here, pinning), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
 			must(t, out.Truncate(at+length+1))
 			memory := mapFile(t, out, at+length+1, unix.PROT_READ|unix.PROT_WRITE)
 			memory[at-1], memory[at], memory[at+length] = '<', '!', '>'
@@ -125,7 +131,7 @@ func TestX200AReadIntoAMappingDoesNotUndoATruncation(t *testing.T) {
 	data := bytes.Repeat([]byte("input "), 16<<10)
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
 	must(t, os.WriteFile(dir.join("in").there, data, 0o644))
-	in, out := open(t, dir.join("in").here, os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
+	in, out := open(t, dir.join("in").here, pinning), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
 	must(t, errors.Join(out.Truncate(int64(len(data))), out.Sync()))
 	memory := mapFile(t, out, len(data), unix.PROT_READ|unix.PROT_WRITE)
 
@@ -150,20 +156,24 @@ func wantResident(memory []byte) error {
 	return nil
 }
 
-// Any other pin is out of the mount's sight. Here it is another mount's read.
-func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSaved(t *testing.T) {
-	knownbug.Open(t, "X30")
+// Any other pin is out of the mount's sight. Here it is another mount's read. Its bytes are saved, unless the
+// mapping's pages have to be taken back while it is under way. See journal/bugs/X30-pins-that-the-mount-cannot-see.md.
+func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSavedUnlessItsPagesAreTakenBack(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	data := bytes.Repeat([]byte("input "), 16<<10)
 	// The input is read through a third mount, which is held up meanwhile.
 	slow := mountAgain(t, g)
-	for kind, here := range map[string]string{"direct": g.Mount(gridtest.South), "page cache": g.AddMount(gridtest.South, "--old-kernel")} {
-		for _, meanwhile := range []string{"nothing", "another mapping", "a write elsewhere"} {
+	for kind, here := range map[string]string{"a new kernel": g.Mount(gridtest.South), "an old one": g.AddMount(gridtest.South, "--old-kernel")} {
+		for meanwhile, takenBack := range map[string]bool{
+			"nothing": false, "another mapping": false, "another open": false, "a write here": false, "an msync": false,
+			"a chmod": true, "an unlock": true, "a rename": true, "a write elsewhere": true,
+		} {
 			t.Run(kind+", "+meanwhile, func(t *testing.T) {
 				dir := twins{here, g.Mount(gridtest.North)}.fresh(t)
 				must(t, os.WriteFile(slow.dir+"/in", data, 0o644))
-				in, out := open(t, slow.dir+"/in", os.O_RDONLY), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
+				in, out := open(t, slow.dir+"/in", pinning), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
 				must(t, out.Truncate(int64(len(data))))
 				memory := mapFile(t, out, len(data), unix.PROT_READ|unix.PROT_WRITE)
 
@@ -176,6 +186,18 @@ func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSaved(t *testing.T) {
 				switch meanwhile {
 				case "another mapping":
 					mapFile(t, out, len(data), unix.PROT_READ)
+				case "another open":
+					err = open(t, out.Name(), os.O_RDWR).Close()
+				case "a write here":
+					_, err = out.WriteAt(data[:1], 0)
+				case "an msync":
+					err = unix.Msync(memory, unix.MS_SYNC)
+				case "a chmod":
+					err = out.Chmod(0o600)
+				case "an unlock":
+					err = errors.Join(flock(out, unix.LOCK_EX), flock(out, unix.LOCK_UN))
+				case "a rename":
+					err = errors.Join(os.Rename(out.Name(), out.Name()+"2"), os.Rename(out.Name()+"2", out.Name()))
 				case "a write elsewhere":
 					other := open(t, dir.join("out").there, os.O_WRONLY)
 					_, err = other.WriteAt(data[:1], 0)
@@ -183,6 +205,11 @@ func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSaved(t *testing.T) {
 				}
 				must(t, errors.Join(err, slow.process.Process.Signal(unix.SIGCONT)))
 				must(t, errors.Join(reader.Wait(), unix.Msync(memory, unix.MS_SYNC), out.Close()))
+				if takenBack { // the mapping and the file agree that the bytes are not there, and a second read is saved
+					wantContents(t, dir.join("out").there, string(memory))
+					must(t, expect(bytes.Count(memory[1:], []byte{0}), len(data)-1))
+					must(t, errors.Join(readWhole(in, memory), unix.Msync(memory, unix.MS_SYNC)))
+				}
 				got, err := os.ReadFile(dir.join("out").there)
 				if zeros := bytes.Count(got, []byte{0}); !bytes.Equal(got, data) {
 					t.Errorf("%d of the file's %d bytes are still zeros: %v", zeros, len(got), err)
@@ -193,7 +220,7 @@ func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSaved(t *testing.T) {
 }
 
 // gatherInputs has four workers fill one mapped array, each row from a small file of its own.
-func gatherInputs(t *testing.T, read func(*os.File, []byte) error, dir twins, mounts ...string) {
+func gatherInputs(t *testing.T, flags int, read func(*os.File, []byte) error, dir twins, mounts ...string) {
 	const rows, rowSize = 64, 64 << 10
 	row := func(i int) []byte { return bytes.Repeat([]byte{byte(i + 1)}, rowSize) }
 	for i := range rows {
@@ -205,7 +232,7 @@ func gatherInputs(t *testing.T, read func(*os.File, []byte) error, dir twins, mo
 	for i := range rows {
 		workers.Go(func() error {
 			here := mounts[i%len(mounts)]
-			in, inErr := os.Open(fmt.Sprint(here, "/", i))
+			in, inErr := os.OpenFile(fmt.Sprint(here, "/", i), flags, 0)
 			out, outErr := os.OpenFile(here+"/out", os.O_RDWR, 0)
 			if err := errors.Join(inErr, outErr); err != nil {
 				return err

@@ -40,7 +40,7 @@ func TestX203AMountThatCannotSeeItsCallersIsStillRight(t *testing.T) {
 	mounts := startWithBlindMount(t)
 	t.Run("reads into a mapping", func(t *testing.T) {
 		dir := mounts.fresh(t)
-		gatherInputs(t, readWhole, dir, dir.here)
+		gatherInputs(t, os.O_RDONLY, readWhole, dir, dir.here)
 	})
 	t.Run("an appender's offset", func(t *testing.T) {
 		file := mounts.fresh(t).join("file")

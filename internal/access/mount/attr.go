@@ -137,7 +137,6 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	if n.standIn.Load() {
 		return c.findUsualNode()
 	}
-	defer n.cache.forgetWarnings()
 	beforeWrite := n.endsRemoval(in)
 	if f != nil && change == nil && f.mayUndoWrite(c, in.Size) {
 		return fs.status(f.answerUndo(c, in, out))
@@ -161,7 +160,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	// While it truncates, the kernel writes no page back, and would keep this call waiting.
 	if update.Size != nil {
-		defer c.beginResize(n)()
+		defer c.beginResize(n, false)()
 		err = n.pages.Load().Save(c)
 	} else {
 		err = c.savePagesBeforeChange(n) // the engine sees to the written bytes
@@ -219,7 +218,7 @@ func (n *node) noteIfNameless(err error) {
 // known only of the process that made the file, until any copy of its descriptor is closed.
 func (c *call) deferAttrs(n *node, change *wire.AttrChange) *wire.Attr {
 	open := n.open.list()
-	if len(open) != 1 || n.paged.Load() && n.pages.Load() != nil || !c.isProcessOf(open[0].maker.Load()) || c.fs.engine.CheckLocks(n.ino) != nil {
+	if len(open) != 1 || n.pages.Load().MayHaveStores() || !c.isProcessOf(open[0].maker.Load()) || c.fs.engine.CheckLocks(n.ino) != nil {
 		return nil
 	}
 	return open[0].DeferAttrs(c, c.callerWithoutGroups(), change)

@@ -10,8 +10,8 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// This file keeps the kernel's size and pages of an open file in step with its vnode. Mappings, sendfile and splice go
-// by them; reads do not, unless the kernel is old. See journal/bugs/L7-the-kernels-size-and-pages.md.
+// This file keeps the kernel's size and pages of an open file in step with its vnode. Reads, mappings, sendfile and
+// splice go by them. See journal/bugs/L7-the-kernels-size-and-pages.md.
 //
 // The kernel takes a reply's size some time after it is sent, and ignores it if anything has touched the inode since
 // the request. So the mount counts on no reply, but keeps bounds on the size. Its own messages are done when
@@ -38,7 +38,6 @@ type kernelCache struct {
 	growing        uint64 // what a Grow that is under way gives it
 	imposed        *imposedSize
 	undo           undoSizes
-	warnings       warnings
 
 	view   files.View // which every page is of, unless it is zero
 	padded bool       // some page may be filled out with zeros,
@@ -61,7 +60,7 @@ type correction struct {
 func (k *kernelCache) toldLocked(size uint64) {
 	if !k.sized {
 		k.floor, k.sized = math.MaxUint64, true
-		k.undo.sizeBounds, k.undo.likely = exactly(size), exactly(size)
+		k.undo.sizeBounds = exactly(size)
 	}
 	k.floor, k.unvoided = min(k.floor, size), max(k.unvoided, size)
 	k.undo.fallsTo(size)
@@ -71,12 +70,7 @@ func (k *kernelCache) toldLocked(size uint64) {
 func (k *kernelCache) raise(size uint64) {
 	k.ceiling, k.lately = max(k.ceiling, size), max(k.lately, size)
 	k.undo.ceiling = max(k.undo.ceiling, size)
-	k.setLikely(max(k.likely, size))
-}
-
-func (k *kernelCache) setLikely(size uint64) {
-	k.likely = size
-	k.undo.likely, k.undo.lately = k.undo.likely.or(exactly(size)), k.undo.lately.or(exactly(size))
+	k.likely = max(k.likely, size)
 }
 
 // show returns the attributes for a reply. They are either noted before a correction
@@ -102,7 +96,7 @@ func (k *kernelCache) truncated(size uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.floor, k.likely = min(k.floor, size), size
-	k.undo.sizeBounds, k.undo.likely = sizeBounds{size, max(size, k.growing)}, exactly(size)
+	k.undo.sizeBounds = sizeBounds{size, max(size, k.growing)}
 	k.undo.atLeast(size)
 }
 
@@ -111,7 +105,7 @@ func (k *kernelCache) emptied() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.floor = 0
-	k.setLikely(0)
+	k.likely = 0
 	k.undo.emptying++
 	k.undo.fallsTo(0)
 }
@@ -169,10 +163,12 @@ func (k *kernelCache) assume(view files.View) {
 }
 
 // filling notes a read of pages. A flagged open may have a vnode of its own.
-func (k *kernelCache) filling(from files.View) {
+func (k *kernelCache) filling(from files.View, paged *atomic.Bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if from.Vnode != k.view.Vnode {
+	if !paged.Swap(true) {
+		k.view = from
+	} else if from.Vnode != k.view.Vnode || from.Moves < k.view.Moves && k.drops == 0 {
 		k.view = files.View{}
 	}
 }
@@ -309,7 +305,7 @@ func (c *call) showSafely(n *node, a *wire.Attr) (shown *wire.Attr) {
 			}
 			shown = newest
 			if k.toldLocked(shown.Size); !c.corrected {
-				k.setLikely(shown.Size)
+				k.likely = shown.Size
 			}
 			return correction{}
 		})

@@ -23,6 +23,9 @@ const (
 	// untilCtrlC is for questions. They also give way to a SIGINT or SIGTERM that
 	// the caller handles, since the handler cannot run before the call returns.
 	untilCtrlC
+	// untilCtrlCInRead is for pages. The kernel interrupts no read ahead, and an error would
+	// be SIGBUS to a mapping. So they give way like a question, but only to a caller that is in a read.
+	untilCtrlCInRead
 )
 
 // signalCheckEvery is how often a slow call looks at its caller's signals.
@@ -130,6 +133,9 @@ func (c *call) watchSignals() {
 
 func (c *call) abandoned() bool {
 	if c.fs.stopping.Load() {
+		return true
+	}
+	if c.patience == untilCtrlCInRead && parseSignals(c.fs.threads.Status(c.from.Pid)).askToStop() && c.systemCall().reads() {
 		return true
 	}
 	select {

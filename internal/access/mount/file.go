@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"time"
@@ -77,7 +78,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) 
 	f := fs.file(in.Fh)
 	read, patience := f.read, untilCtrlC
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-		read, patience = f.readPages, untilKilled // any error would be SIGBUS to a mapping
+		read, patience = f.readPages, untilCtrlCInRead
 	}
 	c := fs.begin(cancel, &in.InHeader, patience)
 	defer c.end()
@@ -119,8 +120,7 @@ func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (n int, err e
 	if err := f.PlaceAppends(c); err != nil {
 		return 0, err
 	}
-	f.node.paged.Store(true)
-	f.node.cache.filling(f.View())
+	f.node.cache.filling(f.View(), &f.node.paged)
 	for round := 0; ; round++ {
 		if pages := f.node.pages.Load(); pages != nil {
 			c.fs.mapped.add(f.node)
@@ -135,10 +135,10 @@ func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (n int, err e
 		if round == maxCorrections {
 			break
 		}
-		if err := c.shrink(f, end, findForPagesWithin); errors.Is(err, errRootIsBusy) {
-			return 0, err // the kernel asks again for a page that it needs
-		} else if err != nil {
+		if err := c.shrink(f, end, findForPagesWithin); errors.Is(err, errOutOfSight) {
 			break
+		} else if err != nil {
+			return 0, err // the kernel asks again for a page that it needs
 		}
 	}
 	// The kernel has to take the end from this reply, as it will unless that is voided. One that is wholly beyond
@@ -205,8 +205,10 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 	if cached {
 		f.node.paged.Store(true)
 		if pages != nil {
-			pages.Wrote(data, int64(in.Offset))
-			c.dropWritten(f.node, in.Offset, uint64(len(data)))
+			if !c.fs.unlocksWritten {
+				data = bytes.Clone(data) // the drop outlasts the request's buffer
+			}
+			c.dropWritten(f.node, in.Offset, uint64(len(data)), pages.Wrote(data, int64(in.Offset)))
 		}
 	} else {
 		c.dropOverwritten(f.node, written)
@@ -274,9 +276,15 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 		return fs.status(err)
 	}
 	zero, extend := in.Mode&zeroing != 0, in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
-	defer c.beginResize(f.node)()
+	if extend && f.node.isStarved() {
+		return fs.status(errReadIsStarved)
+	}
+	defer c.beginResize(f.node, zero && extend)()
 	sizes := f.node.cache.bounds()
-	err := c.savePages(f.node) // the kernel would zero parts of pages, unknown to their twins
+	var err error
+	if zero { // the kernel would zero parts of pages, unknown to their twins
+		err = c.savePages(f.node)
+	}
 	if err == nil {
 		err = f.Allocate(c, int64(in.Offset), int64(in.Length), zero, extend)
 	}

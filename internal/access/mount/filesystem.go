@@ -30,12 +30,14 @@ type fileSystem struct {
 	agent   string
 	log     *slog.Logger
 
-	protected Protected
+	protected     Protected
+	allowUnseen   bool
+	refusedUnseen sync.Once // logs it
 
 	// Set before the first request.
 	kernel     Kernel
 	dir        string // where it is mounted
-	direct     bool   // reads and writes bypass the page cache
+	direct     bool   // the kernel keeps a write past the page cache in order with stores to its pages
 	seeSyscall bool   // it is safe to ask which system call a caller is in
 	// unlocksWritten says that whole pages are not locked while they are written through the cache.
 	unlocksWritten bool
@@ -76,6 +78,7 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		agent:         o.Agent,
 		log:           o.Log,
 		protected:     o.Protected,
+		allowUnseen:   o.AllowUnseen,
 		direct:        !o.OldKernel,
 		drops:         make(chan struct{}, maxDrops),
 		doubts:        doubtTable{byReader: map[reader]*doubts{}},
@@ -95,6 +98,18 @@ func (fs *fileSystem) adapt(kernel Kernel) {
 	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
 	fs.seeSyscall = settings.SupportsVersion(7, 33)
 	fs.unlocksWritten = settings.SupportsVersion(7, 34) // Linux 5.14
+}
+
+// Admits implements device.Gate. The kernel gives every caller outside the mount's PID namespace the number zero,
+// so that the look-ups of their renames cannot be told apart.
+func (fs *fileSystem) Admits(from fuse.Caller) bool {
+	if from.Pid != 0 || fs.allowUnseen {
+		return true
+	}
+	fs.refusedUnseen.Do(func() {
+		fs.log.Warn("refusing programs that are outside this mount's PID namespace; mount in theirs, or with --allow-unseen", "uid", from.Uid)
+	})
+	return false
 }
 
 // status turns an error into what the kernel is told. An errno cannot say why a

@@ -53,8 +53,16 @@ func (c *call) checkFound(dir *node, a *wire.Attr) (planted bool, err error) {
 			return false, err
 		}
 	}
-	// The kernel opens a FIFO or a socket by itself.
-	return false, c.access(a, c.systemCall().needs())
+	// The kernel opens a FIFO or a socket by itself. A call that may keep hold of one could go on to any use of it.
+	needs, known := c.systemCall().needs()
+	switch {
+	case known || c.owns(a): // who could change the mode
+	case a.Mode&unix.S_IFMT == unix.S_IFSOCK:
+		needs = unix.W_OK
+	case a.Mode&unix.S_IFMT == unix.S_IFIFO:
+		needs = unix.R_OK | unix.W_OK
+	}
+	return false, c.access(a, needs)
 }
 
 // checkDirectory keeps a directory from a user who may neither list nor search it, unless the

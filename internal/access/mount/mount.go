@@ -6,9 +6,8 @@
 //   - The kernel may cache no name and no attribute: every time-out is zero, so
 //     each step of each path is looked up as the calling user, by a server or in the
 //     router's cache, which is kept current by leases.
-//   - Reads and writes bypass the page cache where the kernel can still map such
-//     files. Before a call that brings a reader up to date returns, the kernel has no
-//     older page and no smaller size: see kernelCache.
+//   - Descriptors that can read use the page cache, unless they append. Before a call that brings
+//     a reader up to date returns, the kernel has no older page and no smaller size: see kernelCache.
 //   - A node id is the inode's number, which is never used twice. The exception is
 //     an inode that the kernel must be shown as a new one: see placeTable.
 //   - No change is made, and no file is opened unflagged, on the strength of a
@@ -93,7 +92,9 @@ type Options struct {
 	Protected Protected
 	// DefaultPermissions has the kernel check permissions too, by this machine's groups.
 	DefaultPermissions bool
-	// OldKernel is for tests. It sends all reads and writes through the kernel's page cache, as they
+	// AllowUnseen admits callers that are outside the mount's PID namespace.
+	AllowUnseen bool
+	// OldKernel is for tests. It sends all writes but appends through the kernel's page cache, as they
 	// must go on kernels before 6.6.
 	OldKernel bool
 	// PollFor is how long to look for the kernel's next request before sleeping.
@@ -138,7 +139,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if o.Router.WritesBehind() && !o.ReadOnly {
 		enterInUtab(ctx, o.Name, dir, o.Log)
 	}
-	o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
+	o.Log.Info("mounted", "dir", dir)
 	if o.Mounted != nil {
 		o.Mounted()
 	}

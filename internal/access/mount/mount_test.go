@@ -81,12 +81,13 @@ func TestGroupsAreThoseOfTheProcess(t *testing.T) {
 
 func TestAnUnknownSystemCallIsNeverTakenForAStat(t *testing.T) {
 	for _, text := range []string{"", "running", "-1 0x7ffd 0x7fdc", "x y z w"} {
-		if call := parseSystemCall([]byte(text)); call.needs() != 0 {
+		call := parseSystemCall([]byte(text))
+		if mask, known := call.needs(); mask != 0 || known {
 			t.Errorf("%q was read as %+v", text, call)
 		}
 	}
 	open := systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: unix.O_WRONLY}}
-	if open.needs() != unix.W_OK {
+	if mask, _ := open.needs(); mask != unix.W_OK {
 		t.Error("an open for writing was misread")
 	}
 }

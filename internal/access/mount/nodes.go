@@ -3,6 +3,7 @@ package mount
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files"
@@ -19,9 +20,10 @@ type node struct {
 	parent      atomic.Pointer[node]   // the directory in which it was last found; nil for the root
 	name        atomic.Pointer[string] // by which a regular file was last found
 	stalePaths  stalePaths
-	made        atomic.Pointer[newFile] // between the two halves of the open that created it
-	resizing    atomic.Pointer[resize]  // the last
-	losingNames atomic.Int32            // removals for which the kernel may have yet to lower its count; see countLinks
+	made        atomic.Pointer[newFile]   // between the two halves of the open that created it
+	resizing    atomic.Pointer[resize]    // the last
+	starvedAt   atomic.Pointer[time.Time] // when a call was last seen to have waited long for a smaller size
+	losingNames atomic.Int32              // removals for which the kernel may have yet to lower its count; see countLinks
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
 	plantedFor userSet
 	linked     linkedNames          // of a directory

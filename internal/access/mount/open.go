@@ -115,14 +115,25 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 		c.catchUp(f)
 	}
 	out.Fh, out.OpenFlags = fs.files.add(f), fuse.FOPEN_KEEP_CACHE
-	// Through the page cache, an append would be cut at page boundaries and kept at
-	// an offset that is only the kernel's guess. And fcntl can make an appender of any writer.
-	// A reader with O_DIRECT passes the cache anyway. Without the flag, the kernel asks for
-	// the size before it reads beyond its own, and so AIO does not stop at an old end.
-	if f.appends || fs.direct && (f.writable || kernelFlags&unix.O_DIRECT == 0 && c.systemCall().opens()) { // see storeIfMapped
+	if c.bypassesCache(f) {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return f
+}
+
+// bypassesCache chooses direct I/O for a new descriptor. See journal/154-the-page-cache-returns.md.
+//
+// A descriptor that could be mapped should use the page cache, because the kernel drops all of a file's pages,
+// pinned or not, whenever a direct descriptor is mapped. But the page cache cuts an append at a page's end, and
+// fcntl can make an appender of any writer. The mount joins the parts only if it can trace the caller (see gather).
+func (c *call) bypassesCache(f *openFile) bool {
+	switch {
+	case !f.writable:
+		return false
+	case f.appends:
+		return true
+	}
+	return c.fs.direct && (!f.mappable || c.systemCall() == unknownCall)
 }
 
 // forgetOpen undoes fillOpen, for a file that has been saved and unlocked.

@@ -6,8 +6,8 @@ import (
 	"github.com/twinfs/twinfs/internal/base/ranges"
 )
 
-// This file has the pages that programs can store to. There are pages only if a file is mapped,
-// or the kernel is too old to map one that is read and written past them.
+// This file has the pages that programs can store to. The kernel does not say whether it wants a page for
+// a mapping or for a read, so that is every page of a file that is open for reading and writing.
 
 // addMapper counts an open through which the node could be mapped for writing.
 func (fs *fileSystem) addMapper(f *openFile) {
@@ -43,16 +43,19 @@ func (c *call) dropRanges(n *node, set ranges.Set) {
 
 // dropWritten follows a write through the page cache to a file that could be mapped. The whole
 // pages that it leaves there could be stored to with no read, and so with no mapping lease.
-func (c *call) dropWritten(n *node, offset, length uint64) {
+func (c *call) dropWritten(n *node, offset, length uint64, dropped func()) {
 	page := uint64(os.Getpagesize())
-	whole := ranges.Range{From: (offset + page - 1) / page * page, To: (offset + length) / page * page}
-	if whole.From >= whole.To {
-		return
-	}
-	if c.fs.unlocksWritten {
+	switch whole := (ranges.Range{From: (offset + page - 1) / page * page, To: (offset + length) / page * page}); {
+	case whole.From >= whole.To:
+		dropped()
+	case c.fs.unlocksWritten:
 		c.dropRanges(n, ranges.Set{whole})
-	} else {
-		c.fs.dropping.Go(func() { c.fs.kernel.DropPages(n.id, whole) }) // it waits for this call's reply
+		dropped()
+	default:
+		c.fs.dropping.Go(func() { // it waits for this call's reply
+			c.fs.kernel.DropPages(n.id, whole)
+			dropped()
+		})
 	}
 }
 
@@ -62,7 +65,7 @@ func (c *call) dropRefused(n *node, offset, length uint64) {
 	n.paged.Store(true)
 	n.cache.spoil()
 	dropped := n.pages.Load().Refuse(ranges.Of(offset, length))
-	c.dropWritten(n, offset, length)
+	c.dropWritten(n, offset, length, func() {})
 	c.fs.dropping.Go(func() { // a page at either end may be locked until the reply
 		c.fs.kernel.DropPages(n.id, ranges.Of(offset, length))
 		dropped()

@@ -31,11 +31,14 @@ const (
 	findForPagesWithin = 10 * time.Second
 	// growWithin is how long a Grow is given to raise the size, after which it is taken to be waiting for a page.
 	growWithin = 200 * time.Millisecond
+	// starvedAfter is how long allocations may keep the kernel from taking a smaller size.
+	starvedAfter = time.Second
 )
 
 var (
 	errOutOfSight = errors.New("the kernel's inode cannot be reached")
 	errRootIsBusy = wire.Errorf(wire.Unreachable, "the kernel's inode was not reached in time")
+	errKeepsSize  = wire.Errorf(wire.Unreachable, "the kernel keeps a size that is too large")
 )
 
 // A smallerSize is what shrink is after. Opens of one node may differ, if some are flagged.
@@ -69,20 +72,26 @@ func (c *call) shrink(f *openFile, size uint64, patience time.Duration) error {
 	for began := time.Now(); time.Since(began) < shrinkWithin; {
 		if !statting.Load() { // measuring would void its reply
 			if c.measure(n, inode, time.Since(began) > growWithin); !k.mayExceed(size) || f.Attr().Size > size {
+				n.starvedAt.Store(nil)
 				return nil
 			}
 			if err := c.fs.startStat(inode, &statting); err != nil {
-				return err
+				return errors.Join(errOutOfSight, err)
 			}
 		} else if sizeInKernel(inode) <= size { // the stat goes on to wait for the caller's pages
 			statting.Store(false)
 			continue
 		}
-		if !wait.Sleep(c, 200*time.Microsecond+time.Since(began)/8) {
-			return c.Err()
+		if time.Since(began) > starvedAfter {
+			if n.starvedAt.Store(new(time.Now())); n.mayBeZeroing() {
+				break
+			}
+		}
+		if !wait.Sleep(c, min(200*time.Microsecond+time.Since(began)/8, starvedAfter/8)) {
+			return wire.Interrupted
 		}
 	}
-	return errors.New("the kernel keeps a size that is too large")
+	return errKeepsSize
 }
 
 // findInode returns an O_PATH descriptor of a node. Its patience is for findByChild.
@@ -237,7 +246,7 @@ func (c *call) answerOwnStat(n *node, out *fuse.Attr) (status fuse.Status, own b
 		return fuse.EAGAIN, true
 	}
 	n.cache.toldLocked(attr.Size)
-	n.cache.setLikely(attr.Size)
+	n.cache.likely = attr.Size
 	c.fs.convertAttr(out, attr)
 	return fuse.OK, true
 }

@@ -76,15 +76,6 @@ func (c systemCall) openFlags() (flags uint64, opens bool) {
 	return c.args[2], true
 }
 
-// opens reports whether the call is one that opens a file. If a caller's open is not seen as one, its reads will not be seen either.
-func (c systemCall) opens() bool {
-	switch c.number {
-	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_OPEN_BY_HANDLE_AT, unix.SYS_EXECVE, unix.SYS_EXECVEAT:
-		return true
-	}
-	return false
-}
-
 // looks reports whether the call opens, or only asks about, what a path leads to. These start
 // again after ESTALE from any request, which mkdir and its like do not.
 func (c systemCall) looks() bool {
@@ -135,6 +126,15 @@ func (c systemCall) writes() bool {
 	return false
 }
 
+// reads reports whether the call is read or one of its variants.
+func (c systemCall) reads() bool {
+	switch c.number {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
+		return true
+	}
+	return false
+}
+
 // readsLink reports whether the call is readlink.
 func (c systemCall) readsLink() bool { return c.number == unix.SYS_READLINKAT }
 
@@ -158,19 +158,22 @@ func (c systemCall) letsGo() bool {
 	return false
 }
 
-// needs returns the permissions that the call needs on a special file.
-func (c systemCall) needs() uint32 {
+// needs returns the permissions that the call needs on a special file, if the call shows all that can come of it.
+func (c systemCall) needs() (mask uint32, known bool) {
+	const creates = unix.O_CREAT | unix.O_EXCL
 	switch flags, opens := c.openFlags(); {
 	case c.number == unix.SYS_CONNECT:
-		return unix.W_OK
-	case !opens, flags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) != 0:
-		return 0
+		return unix.W_OK, true
+	case opens && (flags&unix.O_DIRECTORY != 0 || flags&(creates|unix.O_PATH) == creates): // it will fail
+		return 0, true
+	case !opens || flags&unix.O_PATH != 0:
+		return 0, c.letsGo()
 	case flags&unix.O_ACCMODE == unix.O_RDONLY:
-		return unix.R_OK
+		return unix.R_OK, true
 	case flags&unix.O_ACCMODE == unix.O_WRONLY:
-		return unix.W_OK
+		return unix.W_OK, true
 	}
-	return unix.R_OK | unix.W_OK
+	return unix.R_OK | unix.W_OK, true
 }
 
 type syscallFile struct {

@@ -53,10 +53,8 @@ func (f *openFile) followsRefusal(size uint64) bool {
 // is cleared only by a request that is sent under that lock too, and never by the clock. See journal/bugs/X983-a-late-undo.md.
 type undoSizes struct {
 	sizeBounds
-	zero     bool       // zero is among them too
-	emptying int        // truncating opens that may not have returned
-	likely   sizeBounds // those since a program's truncation was last made; the rest may lengthen the file
-	lately   sizeBounds // those since capabilities were last removed, which are the likely ones if the kernel removed them
+	zero     bool // zero is among them too
+	emptying int  // truncating opens that may not have returned
 }
 
 func (u *undoSizes) fallsTo(size uint64) { u.floor = min(u.floor, size) }
@@ -68,15 +66,6 @@ func (k *kernelCache) mayUndoTo(size uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.undo.has(size) || size == 0 && k.undo.zero
-}
-
-func (k *kernelCache) likelyUndoesTo(size uint64) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.warnings.heeded() {
-		return k.undo.lately.has(size)
-	}
-	return k.undo.likely.has(size)
 }
 
 // endWrite ends a write or an allocation that began with the given bounds. The kernel takes its end only if it succeeds.
@@ -108,46 +97,28 @@ func (f *openFile) mayUndoWrite(c *call, size uint64) bool {
 	return suspect || f.node.cache.mayUndoTo(size)
 }
 
-// answerUndo cuts nothing off. It succeeds if there is surely nothing to cut, since the truncation may be
+// answerUndo changes no size. It succeeds if the file surely has that size already, since the truncation may be
 // real after all: an unseen program's, or that of the core file of one that was killed in a write.
 func (f *openFile) answerUndo(c *call, in *fuse.SetAttrIn, out *fuse.AttrOut) error {
 	if err := c.fs.router.Writable(); err != nil {
 		return err
 	}
-	size, unseen := in.Size, c.systemCall() == unknownCall
-	lengthens := unseen && !f.node.cache.likelyUndoesTo(size)
-	if err := f.requireSize(c, size, lengthens); err != nil {
+	if err := f.requireSize(c, in.Size); err != nil {
 		return err
 	}
-	untouched := false
+	unseen := c.systemCall() == unknownCall
 	if unseen {
-		err := f.touch(c)
-		if untouched = errors.Is(err, errNoTouch); err != nil && !untouched {
+		// The touch has other machines save what they have written, which a real truncation would cut off.
+		if err := f.touch(c); err != nil {
 			return err
 		}
-		// By now a program that only asked about capabilities has come back for their value.
-		lengthens = lengthens && !f.node.cache.likelyUndoesTo(size)
-		// The touch has had other machines save what they had written, which a real truncation would cut off.
-		if err := f.requireSize(c, size, lengthens); err != nil {
+		if err := f.requireSize(c, in.Size); err != nil {
 			return err
 		}
-	}
-	if lengthens && f.Attr().Size < size {
-		defer c.beginResize(f.node)()
-		if err := f.lengthen(c, size); err != nil {
-			return err
-		}
-	} else if untouched {
-		return errNoTouch
 	}
 	// A failed write clears these bits on a local disk too.
 	if unseen && (c.from.Uid != 0 || in.Valid&fuse.FATTR_KILL_SUIDGID != 0) && f.MayBeSetID() {
 		if err := cmp.Or(f.clearSetID(c), f.Refresh(c)); err != nil {
-			return err
-		}
-	}
-	if untouched { // only now have the others had to save
-		if err := f.requireSize(c, size, false); err != nil {
 			return err
 		}
 	}
@@ -156,22 +127,10 @@ func (f *openFile) answerUndo(c *call, in *fuse.SetAttrIn, out *fuse.AttrOut) er
 	return nil
 }
 
-func (f *openFile) requireSize(c *call, size uint64, orLess bool) error {
+func (f *openFile) requireSize(c *call, size uint64) error {
 	err := f.Refresh(c)
-	if now := f.Attr().Size; err == nil && (now > size || now < size && !orLess || f.Stale()) {
+	if err == nil && (f.Attr().Size != size || f.Stale()) {
 		return errNoUndo
-	}
-	return err
-}
-
-// lengthen is a truncation that spares whatever others have saved beyond the size meanwhile.
-func (f *openFile) lengthen(c *call, size uint64) error {
-	err := f.node.pages.Load().Save(c)
-	if err == nil {
-		err = f.Allocate(c, 0, int64(size), false, true)
-	}
-	if err != nil {
-		f.node.cache.spoil() // it may be saved all the same
 	}
 	return err
 }

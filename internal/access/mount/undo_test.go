@@ -37,7 +37,7 @@ func TestX552AStatDoesNotHideTheSizeThatAnUndoMayHave(t *testing.T) {
 		t.Error("a truncation that a stat has overtaken passes for real")
 	}
 	k.floor = 200 // the kernel has been made to take it
-	k.clearBelowFloor()
+	k.narrowUndo()
 	if k.mayUndoTo(100) {
 		t.Error("a program's truncation after a stat is suspected")
 	}
@@ -78,9 +78,9 @@ func TestX983NoSizeThatTheKernelMayHaveIsCleared(t *testing.T) {
 		then func(*kernelCache)
 		size uint64
 	}{
-		"it ignored a smaller one": {func(k *kernelCache) { k.toldLocked(10); k.clearBelowFloor(); write(k, 5, nil) }, 100},
-		"it ignored a larger one":  {func(k *kernelCache) { k.toldLocked(200); k.clearBelowFloor(); write(k, 5, nil) }, 100},
-		"a write failed late":      {func(k *kernelCache) { write(k, 200, errNoUndo); k.clearBelowFloor() }, 100},
+		"it ignored a smaller one": {func(k *kernelCache) { k.toldLocked(10); k.narrowUndo(); write(k, 5, nil) }, 100},
+		"it ignored a larger one":  {func(k *kernelCache) { k.toldLocked(200); k.narrowUndo(); write(k, 5, nil) }, 100},
+		"a write failed late":      {func(k *kernelCache) { write(k, 200, errNoUndo); k.narrowUndo() }, 100},
 		"a read was short":         {func(k *kernelCache) { k.pad(10, true) }, 10},
 		"an open truncated":        {func(k *kernelCache) { k.emptied() }, 100},
 		"an open has yet to":       {func(k *kernelCache) { k.emptied(); write(k, 200, nil) }, 0},
@@ -100,9 +100,9 @@ func TestX983TheAnswerToAQuestionAboutCapabilitiesClearsNoSize(t *testing.T) {
 	n.open.add(&openFile{node: n})
 	n.cache.toldLocked(100)
 	n.cache.toldLocked(200)
-	for _, room := range []int{0, firstLength} { // as for a program that asks for the length
+	for _, room := range []int{0, falseLength} { // as for a program that asks for the length
 		fs.GetXAttr(nil, &fuse.InHeader{NodeId: n.id}, capabilityXattr, make([]byte, room))
-		if !n.cache.mayUndoTo(100) || !n.cache.likelyUndoesTo(100) {
+		if !n.cache.mayUndoTo(100) {
 			t.Errorf("after a question with room for %d bytes, a truncation that is on its way passes for real", room)
 		}
 	}

@@ -28,15 +28,10 @@ const capabilityXattr = "security.capability"
 
 func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if name == capabilityXattr {
-		n := fs.nodes.get(in.NodeId)
-		if len(dest) > 0 {
-			n.cache.withdrawWarning(len(dest))
-			return 0, fuse.ENODATA
-		}
 		c := fs.begin(cancel, in, untilCtrlC)
 		defer c.end()
-		if c.wantsWarning(n) {
-			return n.cache.askForWarning(), fuse.OK
+		if len(dest) == 0 && c.wantsWarning(fs.nodes.get(in.NodeId)) {
+			return falseLength, fuse.OK
 		}
 		return 0, fuse.ENODATA
 	}

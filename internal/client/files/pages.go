@@ -71,6 +71,7 @@ type Pages struct {
 	under    Guards         // the locks that the stores may rely on
 	tooLate  error          // one of them had been lost when some dirty page was written back
 	refused  []ranges.Range // writes that failed, whose bytes the kernel's pages may have
+	written  []*Store       // writes that succeeded, whose pages the kernel has yet to drop
 }
 
 // A dirtyPage has been written back. The two slices have the same length.
@@ -117,7 +118,9 @@ func (p *Pages) Read(ctx context.Context, h *Handle, pages []byte, off int64) (i
 	n, err := h.ReadAt(ctx, pages, off)
 	if err == nil {
 		clear(pages[n:]) // as the kernel does
-		p.Wrote(pages, off)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.keepTwins(pages, off)
 	}
 	return n, err
 }
@@ -133,17 +136,34 @@ func (p *Pages) isDirty(from, to int64) bool {
 	return false
 }
 
-// Wrote notes bytes that the kernel has in its pages, and that the file has too.
-func (p *Pages) Wrote(data []byte, off int64) {
+// Wrote follows a write through the page cache. The kernel is about to drop the pages that the write has filled,
+// so they get no twins in the spool. Until dropped is called, data stands in for those twins, and must not change.
+func (p *Pages) Wrote(data []byte, off int64) (dropped func()) {
+	written := &Store{off, data}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.keepTwins(data, off)
+	p.noteSpoolError(errors.Join(p.twins.update(data, off), p.retiring.update(data, off)))
+	p.written = append(p.written, written)
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.written = slices.DeleteFunc(p.written, func(s *Store) bool { return s == written })
+	}
+}
+
+func (p *Pages) noteSpoolError(err error) {
+	if err != nil && p.broken == nil {
+		p.broken = spoolError(err)
+	}
+}
+
+// MayHaveStores reports whether the kernel may have a page that a program has stored to. A nil Pages has none.
+func (p *Pages) MayHaveStores() bool {
+	return p != nil && (p.pending.Load() || p.leases.get() != nil)
 }
 
 func (p *Pages) keepTwins(data []byte, off int64) {
-	if err := errors.Join(p.twins.write(data, off), p.retiring.update(data, off)); err != nil && p.broken == nil {
-		p.broken = spoolError(err)
-	}
+	p.noteSpoolError(errors.Join(p.twins.write(data, off), p.retiring.update(data, off)))
 	if p.twins.size < maxTwins || p.retiring != nil {
 		return
 	}
@@ -236,6 +256,12 @@ func (p *Pages) twinOf(at int64, stored []byte) ([]byte, error) {
 	for _, t := range [...]*twins{p.twins, p.retiring} {
 		if t.has(at) {
 			return twin, t.read(twin, at)
+		}
+	}
+	for _, w := range slices.Backward(p.written) {
+		if within := at - w.Offset; within >= 0 && within+pageSize <= int64(len(w.Data)) {
+			copy(twin, w.Data[within:])
+			return twin, nil
 		}
 	}
 	for i, b := range stored {

@@ -80,8 +80,9 @@ type Device struct {
 	settings fuse.InitIn
 	buffers  sync.Pool // of *[]byte that hold the largest message
 
-	releasing func(handle uint64) // may be nil
-	drains    sync.Map            // of channels, by the number that the kernel will send back
+	releasing func(handle uint64)    // may be nil
+	admits    func(fuse.Caller) bool // may be nil
+	drains    sync.Map               // of channels, by the number that the kernel will send back
 	lastDrain atomic.Uint64
 	replies   sync.Map // of channels, by request; see Replied
 
@@ -116,6 +117,9 @@ func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger)
 	}
 	if watcher, ok := fs.(ReleaseWatcher); ok {
 		d.releasing = watcher.Releasing
+	}
+	if gate, ok := fs.(Gate); ok {
+		d.admits = gate.Admits
 	}
 	size := max(o.MaxWrite, quickTransfer) + os.Getpagesize()
 	d.buffers.New = func() any { return new(make([]byte, size)) }

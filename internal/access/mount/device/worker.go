@@ -93,13 +93,16 @@ func (w *worker) answer(request []byte) {
 	}
 	unique, write := header(request).Unique, writerOfReply(header(request).Opcode)
 	w.vectors = [2][]byte{request, reply}
-	n, status := w.protocol.HandleRequest(w.vectors[:1], w.vectors[1:])
+	n, status := 0, fuse.EACCES
+	if w.admits == nil || !isProgramsCall(request) || w.admits(header(request).Caller) {
+		n, status = w.protocol.HandleRequest(w.vectors[:1], w.vectors[1:])
+	}
 	w.vectors = [2][]byte{}
 	if w.large != nil {
 		w.buffers.Put(w.large)
 		w.large = nil
 	}
-	if !status.Ok() { // the library has logged why, and its caller must not wait for ever
+	if !status.Ok() { // the reason has been logged, and its caller must not wait for ever
 		n = int(unsafe.Sizeof(fuse.OutHeader{}))
 		*(*fuse.OutHeader)(unsafe.Pointer(&reply[0])) = fuse.OutHeader{Length: uint32(n), Status: -int32(status), Unique: unique}
 	}

@@ -1,0 +1,91 @@
+package posix
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// These pin what happens where the kernel tells the mount nothing, or a local disk does the same.
+// If a newer kernel makes one fail, the mount may be able to do better. See journal/157-what-fuse-withholds.md.
+var withheldTests = []twinTest{
+	{"syncfs saves nothing, and close does", syncfsSavesNothing},
+	{"a redirection empties the file as it opens it", redirectionEmptiesAsOnALocalDisk},
+	{"RWF_APPEND by AIO writes at the end that this machine knows", appendByAIOGoesByThisMachine},
+	{"mappings on two machines share stores only through msync", mappingsAreNotSharedMemory},
+	{"a directory's lock excludes only its own machine", directoryLockIsLocal},
+}
+
+// It runs in a process of its own, since any fork of this one would close a copy of the descriptor, and so save.
+func syncfsSavesNothing(t *testing.T, dir twins) {
+	gridtest.Need(t, "python3")
+	file := dir.join("file")
+	save(t, file.there, "old")
+	seen := shell(t, `exec python3 -c "$1" "$2" "$3"`, `import ctypes, os, sys
+fd = os.open(sys.argv[1], os.O_WRONLY); os.write(fd, b"new")
+print(ctypes.CDLL(None).syncfs(fd), open(sys.argv[2]).read())`, file.here, file.there)
+	must(t, expect(seen, "0 old"))
+	wantContents(t, file.there, "new")
+}
+
+func redirectionEmptiesAsOnALocalDisk(t *testing.T, dir twins) {
+	local := t.TempDir()
+	for _, file := range []twins{dir.join("file"), twins{local, local}.join("file")} {
+		save(t, file.there, "old")
+		open(t, file.here, os.O_WRONLY|os.O_TRUNC)
+		wantContents(t, file.there, "")
+	}
+}
+
+func appendByAIOGoesByThisMachine(t *testing.T, dir twins) {
+	record, err := unix.Mmap(-1, 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	t.Cleanup(func() { must(t, unix.Munmap(record)) })
+	copy(record, "mine")
+	for name, c := range map[string]struct {
+		flags int
+		fstat bool
+		want  string
+	}{
+		"alone":          {0, false, "startminers"},
+		"after an fstat": {0, true, "starttheirsmine"},
+		"with O_APPEND":  {os.O_APPEND, false, "starttheirsmine"},
+	} {
+		file := dir.join(name)
+		save(t, file.there, "start")
+		mine, theirs := open(t, file.here, os.O_WRONLY|c.flags), open(t, file.there, os.O_WRONLY|os.O_APPEND)
+		write(t, theirs, "theirs")
+		must(t, theirs.Close())
+		if c.fstat {
+			_, err := mine.Stat()
+			must(t, err)
+		}
+		submitAIO(t, aioWrite, unix.RWF_APPEND, mine, record, 0)
+		must(t, mine.Close())
+		wantContents(t, file.there, c.want)
+	}
+}
+
+// SQLite's WAL mode needs more than this.
+func mappingsAreNotSharedMemory(t *testing.T, dir twins) {
+	file := dir.join("index")
+	save(t, file.there, "0")
+	mine := mapFile(t, open(t, file.here, os.O_RDWR), 1, unix.PROT_READ|unix.PROT_WRITE)
+	theirs := mapFile(t, open(t, file.there, os.O_RDWR), 1, unix.PROT_READ|unix.PROT_WRITE)
+	must(t, expect(theirs[0], '0'))
+	mine[0] = '1'
+	must(t, expect(theirs[0], '0'))
+	must(t, errors.Join(unix.Msync(mine, unix.MS_SYNC), unix.Msync(theirs, unix.MS_SYNC)))
+	must(t, expect(theirs[0], '1'))
+}
+
+func directoryLockIsLocal(t *testing.T, dir twins) {
+	const how = unix.LOCK_EX | unix.LOCK_NB
+	must(t, flock(open(t, dir.here, os.O_RDONLY), how))
+	wantError(t, flock(open(t, dir.here, os.O_RDONLY), how), unix.EWOULDBLOCK)
+	must(t, flock(open(t, dir.there, os.O_RDONLY), how))
+}

@@ -26,7 +26,9 @@ func TestARollingRestartFailsNoCall(t *testing.T) {
 	restartEachServerUnderLoad(t, gridtest.Start(t))
 }
 
-func restartEachServerUnderLoad(t *testing.T, g *gridtest.Grid) {
+// startLoad has programs write through each site's mount and read through the other's, until stop is called.
+// Progress returns once each of them has got on.
+func startLoad(t *testing.T, g *gridtest.Grid) (progress func(when string), stop func()) {
 	const writers = 16
 	mounts := [2]string{g.Mount(gridtest.North), g.Mount(gridtest.South)}
 
@@ -46,9 +48,12 @@ func restartEachServerUnderLoad(t *testing.T, g *gridtest.Grid) {
 			}
 		})
 	}
-	stop := sync.OnceFunc(func() { over.Store(true); load.Wait() })
-	defer stop()
-	progress := func(when string) {
+	stop = sync.OnceFunc(func() {
+		over.Store(true)
+		load.Wait()
+		t.Logf("the slowest round took %v", slices.Max(slowest[:]))
+	})
+	progress = func(when string) {
 		var before [writers]int64
 		for w := range rounds {
 			before[w] = rounds[w].Load()
@@ -62,7 +67,12 @@ func restartEachServerUnderLoad(t *testing.T, g *gridtest.Grid) {
 			})
 		}
 	}
+	return progress, stop
+}
 
+func restartEachServerUnderLoad(t *testing.T, g *gridtest.Grid) {
+	progress, stop := startLoad(t, g)
+	defer stop()
 	for _, n := range g.Config().Nodes {
 		primary := g.Status().Primary
 		g.Terminate(n.Name)
@@ -76,7 +86,6 @@ func restartEachServerUnderLoad(t *testing.T, g *gridtest.Grid) {
 	}
 	progress("at the end")
 	stop()
-	t.Logf("the slowest round took %v", slices.Max(slowest[:]))
 	for _, e := range g.Status().Events {
 		t.Log(e.Reason)
 		if strings.Contains(e.Reason, "single-site") {

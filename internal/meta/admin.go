@@ -30,6 +30,8 @@ func (s *server) administer(c call) (*wire.Reply, error) {
 		return &wire.Reply{}, s.switchover(c.from.Peer, op.Switchover)
 	case *wire.Request_ForceSingleSite:
 		return &wire.Reply{}, s.forceSingleSite(op.ForceSingleSite)
+	case *wire.Request_FinishUpgrade:
+		return &wire.Reply{}, s.finishUpgrade(c, op.FinishUpgrade.GetForce())
 	}
 	return s.status(c)
 }
@@ -85,6 +87,7 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	}
 	status.Traffic, status.SilentStores = s.traffic(), uint32(s.stores.silent(s.holder.Now()))
 	status.Build, status.Peers = transport.Build(), s.holder.Server.Peers()
+	status.OldestProtocol, status.OldPeers = s.retirement.latch.Oldest(), oldPeers(s.holder.Server.Connected())
 	status.DiskFaults = s.holder.DiskFaults()
 	s.stores.addDisks(s.holder.Now(), status)
 	status.DamagedDatabases = *s.damagedDatabases.Load()

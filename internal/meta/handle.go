@@ -63,7 +63,7 @@ func (f *frontend) carryOut(c call) (*wire.Reply, error) {
 		return nil, err
 	}
 	switch op := c.Op.(type) {
-	case *wire.Request_GetStatus, *wire.Request_Promote, *wire.Request_Switchover, *wire.Request_ForceSingleSite:
+	case *wire.Request_GetStatus, *wire.Request_Promote, *wire.Request_Switchover, *wire.Request_ForceSingleSite, *wire.Request_FinishUpgrade:
 		return f.administer(c)
 	case *wire.Request_AskHolder:
 		return &wire.Reply{}, nil // handle asks first
@@ -89,6 +89,9 @@ func (f *frontend) admit(c call) error {
 	peer := c.from.Peer
 	if (c.GetPromote() != nil || c.GetSwitchover() != nil || c.GetForceSingleSite() != nil) && peer.Role != auth.RoleAdmin {
 		return wire.Errorf(wire.Unauthorized, "only an administrator may move the lease or change the mode")
+	}
+	if c.GetFinishUpgrade() != nil && peer.Role != auth.RoleAdmin {
+		return wire.Errorf(wire.Unauthorized, "only an administrator may finish an upgrade")
 	}
 	if c.GetKeepAlive() != nil {
 		return nil // the rules check it

@@ -3,15 +3,18 @@ package meta
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/gate"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -89,4 +92,78 @@ func (r *retirement) record(ctx context.Context) error {
 		return wire.WrongServer
 	}
 	return err
+}
+
+// finishUpgrade retires the old protocol on an operator's word.
+func (s *server) finishUpgrade(c call, force bool) error {
+	if !s.driver.Availability().Writable {
+		return wire.WrongServer
+	}
+	if !s.retirement.latch.Retired() {
+		nodes, err := s.otherNodes()
+		if err != nil {
+			return err
+		}
+		if err := checkUpgraded(nodes, s.holder.Server.Connected(), force); err != nil {
+			return err
+		}
+		if err := s.retirement.latch.Retire(); err != nil {
+			return err
+		}
+		s.holder.Log.Info("retired a protocol", "protocol", wire.OldestProtocol, "by", c.from.Peer.Holder(), "forced", force)
+	}
+	return s.retirement.record(c.from.Ctx)
+}
+
+// otherNodes returns the names of the other voters, and of the stores that have not been given up.
+func (s *server) otherNodes() ([]string, error) {
+	voters := s.holder.Names()
+	nodes := slices.DeleteFunc(voters[:], func(name string) bool { return name == s.holder.Node.Name })
+	view := s.database.View(metadb.Latest)
+	stores, err := catalog.Stores(view)
+	for _, store := range stores {
+		if store.State != wire.StoreInfo_GONE {
+			nodes = append(nodes, store.Name)
+		}
+	}
+	return nodes, errors.Join(err, view.Close())
+}
+
+// checkUpgraded refuses a retirement that would cut off a running node. Unless it is forced, it also
+// refuses one that would cut off a client, or shut out a node whose build the primary cannot see.
+func checkUpgraded(nodes []string, connected []transport.Connected, force bool) error {
+	var oldNodes []string
+	unseen := slices.Clone(nodes)
+	for _, peer := range connected {
+		if peer.Role.Server() {
+			unseen = slices.DeleteFunc(unseen, func(name string) bool { return name == peer.Name })
+			if peer.OldProtocol {
+				oldNodes = append(oldNodes, peer.Name)
+			}
+		}
+	}
+	switch oldClients := oldPeers(connected); {
+	case len(oldNodes) > 0:
+		return wire.Errorf(wire.NotPermitted, "upgrade these nodes first, which still speak protocol %d: %s", wire.OldestProtocol, human.List(oldNodes))
+	case force:
+	case len(unseen) > 0:
+		return wire.Errorf(wire.NotPermitted, "these nodes are down or out of reach, and may not have been upgraded: %s; "+
+			"start them, or give --force, after which they are refused until they are upgraded", human.List(unseen))
+	case len(oldClients) > 0:
+		return wire.Errorf(wire.NotPermitted, "mounts, gateways or programs with these credentials still speak protocol %d: %s; "+
+			"upgrade them, or give --force, which cuts them off with whatever they have not saved", wire.OldestProtocol, human.List(oldClients))
+	}
+	return nil
+}
+
+// maxOldPeers bounds a list that is for a person to read.
+const maxOldPeers = 32
+
+func oldPeers(connected []transport.Connected) (holders []string) {
+	for _, peer := range connected {
+		if peer.OldProtocol && len(holders) < maxOldPeers {
+			holders = append(holders, string(peer.Role)+"/"+peer.Name)
+		}
+	}
+	return holders
 }

@@ -13,8 +13,10 @@ import (
 // A backup is this line, then frames: a wire.BackupLabel, and the wire.StateChunks of
 // a whole snapshot. A frame is a message's length and CRC-32C, then the message.
 const (
-	magic     = "twinfs backup 1\n"
-	frameHead = 8
+	// The two formats differ only in that release 0.2.0, which would misread some of the keys, refuses the second.
+	magic      = "twinfs backup 2\n"
+	firstMagic = "twinfs backup 1\n"
+	frameHead  = 8
 )
 
 var errDamaged = wire.Errorf(wire.Damaged, "the backup is damaged or cut short; use another")
@@ -48,8 +50,8 @@ func newReader(in io.Reader) (*reader, error) {
 	if err := r.fill(line); err != nil && err != errDamaged {
 		return nil, err
 	}
-	if string(line) != magic {
-		return nil, wire.Errorf(wire.Invalid, "it is not a twinfs backup of format 1")
+	if string(line) != magic && string(line) != firstMagic {
+		return nil, wire.Errorf(wire.Invalid, "it is not a twinfs backup of format 1 or 2")
 	}
 	return r, r.frame(&r.label)
 }

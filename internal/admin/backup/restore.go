@@ -20,6 +20,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -74,7 +75,7 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 	}
 	// By the epoch, so that numbers also pass those of an earlier restore whose clock was ahead.
 	age := time.UnixMilli(int64(epoch)).Sub(time.Unix(0, r.label.Time))
-	if err := markRestored(draft, epoch, seq, age, revoked, log); err != nil {
+	if err := markRestored(draft, holder.Dialer.Cred.Gate(), epoch, seq, age, revoked, log); err != nil {
 		return nil, err
 	}
 	// Without the database this membership elects nobody, so a crash here only means trying again.
@@ -156,18 +157,21 @@ func unpack(ctx context.Context, r *reader, dir string, seen uint64) (epoch, seq
 // It also ends the backup's sessions. A client that outlived the restore would believe in
 // locks that the backup lacks, and the primary would free nothing while it awaited the rest.
 // And it revokes the access keys and the credentials of users, centres and administrators, as nothing says for sure which have been revoked since.
-func markRestored(dir string, epoch, seq uint64, age time.Duration, revoked []revocations.Entry, log *slog.Logger) error {
+func markRestored(dir string, latch *gate.Latch, epoch, seq uint64, age time.Duration, revoked []revocations.Entry, log *slog.Logger) error {
 	l, err := metadb.Open(vfs.Default, dir, metadb.Options{CacheBytes: 64 << 20, Log: log})
 	if err != nil {
 		return err
 	}
 	view := l.View(metadb.Latest)
 	tx := kv.NewDraft(view)
+	if gate.Retired(view) {
+		err = latch.Retire()
+	}
 	skipNumbers(tx, age)
 	catalog.KeepOrphans(tx, 0)
 	catalog.KeepOrphans(tx, 1)
 	accounts.Distrust(tx, time.Now().UnixNano(), "")
-	if err = errors.Join(namespace.EndAllSessions(tx), accounts.RevokeAllKeys(tx), revokeAgain(tx, revoked), view.Close()); err == nil {
+	if err = errors.Join(err, namespace.EndAllSessions(tx), accounts.RevokeAllKeys(tx), revokeAgain(tx, revoked), view.Close()); err == nil {
 		l.Append([]*wire.Record{{Epoch: epoch, Seq: seq + 1, Changes: tx.Changes()}})
 		l.Commit(seq + 1)
 	}

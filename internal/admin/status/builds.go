@@ -50,6 +50,7 @@ func (s *survey) gateways() (nodes []Node) {
 
 // addBuilds notes each node's version, or that it has been refused for it.
 func (s *survey) addBuilds(r *Report) {
+	r.OldestProtocol, r.OldPeers = int(s.best.OldestProtocol), s.best.OldPeers
 	calls := s.lastCalls()
 	for i, n := range r.Nodes {
 		call := calls[caller{n.Role, n.Name}]

@@ -67,6 +67,7 @@ func (s *survey) explain(r *Report) {
 	explainWitness(r)
 	explainBacklog(r)
 	s.explainBuilds(r)
+	explainUpgrade(r)
 	explainGateways(r)
 }
 

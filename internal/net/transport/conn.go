@@ -11,10 +11,12 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/gate"
 )
 
 const (
@@ -33,7 +35,8 @@ type conn struct {
 	*tls.Conn
 	host    *Host
 	socket  *socket
-	alerted func() // if not nil, hears when the peer's TLS gives up on us
+	gate    *gate.Latch // nil unless the connection speaks the protocol that is to be retired
+	alerted func()      // if not nil, hears when the peer's TLS gives up on us
 	expiry  *time.Timer
 	open    context.Context
 	shut    context.CancelFunc
@@ -46,9 +49,18 @@ func newConn(secure *tls.Conn, s *socket, lifetime time.Duration) *conn {
 	return c
 }
 
+var errRetired = errors.New("the connection's protocol has been retired")
+
+// isRetired is asked at each read and write, so that nothing which is made after the retirement reaches a peer
+// that would misread it. The peer learns why when it dials again.
+func (c *conn) isRetired() bool { return c.gate != nil && c.gate.Retired() }
+
 // Read is where a client learns of a refusal, since in TLS 1.3 the server judges last.
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if c.isRetired() {
+		return 0, errRetired
+	}
 	if err != nil && c.alerted != nil {
 		if e, ok := errors.AsType[*net.OpError](err); ok && e.Op == "remote error" {
 			c.alerted()
@@ -61,6 +73,9 @@ func (c *conn) Read(p []byte) (int, error) {
 // receiver. It returns from a long write as soon as it is encrypted: the kernel takes as
 // long again to send it, and meanwhile the next can be encrypted.
 func (c *conn) Write(p []byte) (int, error) {
+	if c.isRetired() {
+		return 0, errRetired
+	}
 	if len(p) > recordBytes {
 		c.socket.gather(len(p))
 		defer c.socket.sendGathered()
@@ -87,8 +102,11 @@ func (c *conn) screen(cred *auth.Credential, peer auth.Identity) {
 	if !peer.Role.Server() && peer.Signer == nil && !peer.OldProtocol {
 		return
 	}
+	if peer.OldProtocol {
+		c.gate = cred.Gate()
+	}
 	c.host.screening.add(c, func() {
-		if cred.Screen(peer) != nil || peer.OldProtocol && cred.Gate().Retired() {
+		if cred.Screen(peer) != nil || c.isRetired() {
 			c.socket.Close()
 		}
 	})
@@ -155,12 +173,22 @@ func (w *watch) tick() {
 }
 
 // Ping checks that the server at the end of a channel answers.
-func Ping(ctx context.Context, channel *grpc.ClientConn) error {
+func Ping(ctx context.Context, channel *grpc.ClientConn, opts ...grpc.CallOption) error {
 	// No service has this method, so gRPC itself replies, and no handler can
 	// delay that.
-	err := channel.Invoke(ctx, "/twinfs.v1.Transport/Ping", &emptypb.Empty{}, &emptypb.Empty{})
+	err := channel.Invoke(ctx, "/twinfs.v1.Transport/Ping", &emptypb.Empty{}, &emptypb.Empty{}, opts...)
 	if status.Code(err) == codes.Unimplemented {
 		return nil
 	}
 	return FromError(err)
+}
+
+// Identify returns whom the certificate of a channel's server names. It makes the server take up a renewed credential,
+// unless the channel has been connected since before the renewal.
+func Identify(ctx context.Context, channel *grpc.ClientConn) (auth.Identity, error) {
+	var server peer.Peer
+	if err := Ping(ctx, channel, grpc.Peer(&server)); err != nil {
+		return auth.Identity{}, err
+	}
+	return Peer(peer.NewContext(ctx, &server)), nil
 }

@@ -122,7 +122,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 		}
 		return nil, nil, err
 	}
-	info.identity.OldProtocol = versionIn(info.choice) < wire.NewestProtocol
+	info.identity.OldProtocol = versionIn(info.choice) == wire.OldestProtocol
 	h.peers.noteHandshake(info)
 	who := limits.Of(info.identity.Holder())
 	if !h.acceptor.prove(raw, !info.identity.Role.Server()) {
@@ -134,6 +134,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.watchBackoff()
 	context.AfterFunc(c.open, forget)
+	context.AfterFunc(c.open, h.peers.connect(info))
 	c.screen(h.cred, info.identity)
 	if unlimited(info.identity) {
 		return c, info, nil
@@ -209,7 +210,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		socket.Close()
 		return nil, nil, err
 	}
-	info.identity.OldProtocol = versionIn(secure.ConnectionState().NegotiatedProtocol) < wire.NewestProtocol
+	info.identity.OldProtocol = versionIn(secure.ConnectionState().NegotiatedProtocol) == wire.OldestProtocol
 	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	socket.pulse = h.pulse
 	c := newConn(secure, socket, time.Until(info.identity.Expires))

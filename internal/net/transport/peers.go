@@ -37,6 +37,14 @@ type peers struct {
 	mu      sync.Mutex
 	nodes   map[string]peerVersion // by holder
 	clients map[string]peerVersion
+	open    map[Connected]int // how many connections
+}
+
+// Connected is a peer that has a connection open.
+type Connected struct {
+	Role        auth.Role
+	Name        string
+	OldProtocol bool
 }
 
 type peerVersion struct {
@@ -47,7 +55,7 @@ type peerVersion struct {
 }
 
 func newPeers(speaks versions) *peers {
-	return &peers{speaks: speaks, nodes: map[string]peerVersion{}, clients: map[string]peerVersion{}}
+	return &peers{speaks: speaks, nodes: map[string]peerVersion{}, clients: map[string]peerVersion{}, open: map[Connected]int{}}
 }
 
 func isNode(id auth.Identity) bool { return id.Role.Server() || id.Role == auth.RoleGateway }
@@ -75,6 +83,33 @@ func (p *peers) noteHandshake(info peerInfo) {
 		p.note(peerVersion{identity: info.identity, choice: info.choice, at: time.Now()})
 		audit.Refusal(info.identity.Holder(), func() string { return "connect" }, ErrIncompatible)
 	}
+}
+
+// connect counts a connection until leave is called, if it is a node's or speaks the old protocol.
+func (p *peers) connect(info peerInfo) (leave func()) {
+	id := info.identity
+	if versionIn(info.choice) == 0 || !isNode(id) && !id.OldProtocol {
+		return func() {}
+	}
+	count := func(change int) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		who := Connected{id.Role, id.Name, id.OldProtocol}
+		if p.open[who] += change; p.open[who] == 0 {
+			delete(p.open, who)
+		}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// Connected returns the nodes that are connected to the server, and the clients that are with the old protocol.
+func (s *Server) Connected() []Connected {
+	s.peers.mu.Lock()
+	defer s.peers.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(s.peers.open), func(a, b Connected) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
+	})
 }
 
 // admitCall is a tap.ServerInHandle. Only a build from before versions makes a call without

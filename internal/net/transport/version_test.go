@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -128,5 +129,51 @@ func TestAServerFromBeforeVersionsIsNotCalled(t *testing.T) {
 	defer server.Stop()
 	if err := b.ping(spoken()); !errors.Is(err, ErrIncompatible) || !strings.Contains(err.Error(), "runs an older twinfs") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARetirementCutsTheOldProtocolsConnectionsAndRefusesNewOnes(t *testing.T) {
+	b := newTwoBuilds(t)
+	server, lastRelease := b.serve(spoken()), versions{wire.OldestProtocol - 1, wire.OldestProtocol}
+	dial := func(cred *auth.Credential, speaks versions) *grpc.ClientConn {
+		d := Dialer{Grid: &config.Grid{ID: "grid"}, Cred: cred, speaks: speaks}
+		channel, err := d.Dial(config.Node{Name: "meta", Role: config.RoleMeta, Address: b.listener.Addr().String()})
+		if err == nil {
+			t.Cleanup(func() { channel.Close() })
+			err = Ping(t.Context(), channel)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return channel
+	}
+	old, upgraded := dial(b.user, lastRelease), dial(b.store, spoken())
+	want := []Connected{{auth.RoleStore, "store", false}, {auth.RoleUser, "user", true}}
+	if got := server.Connected(); !slices.Equal(got, want) {
+		t.Errorf("the server lists %v", got)
+	}
+
+	if err := b.meta.Gate().Retire(); err != nil {
+		t.Fatal(err)
+	}
+	if Ping(t.Context(), old) == nil {
+		t.Error("a connection of the old protocol is still answered")
+	}
+	if err := Ping(t.Context(), upgraded); err != nil {
+		t.Errorf("a connection of the new protocol gave %v", err)
+	}
+	if err := b.ping(lastRelease); !errors.Is(err, ErrIncompatible) || !strings.Contains(err.Error(), "upgrade this machine") {
+		t.Errorf("dialling with the old protocol gave %v", err)
+	}
+}
+
+func TestAProcessThatKnowsOfTheRetirementCallsNoServerOfTheLastRelease(t *testing.T) {
+	b := newTwoBuilds(t)
+	b.serve(versions{wire.OldestProtocol - 1, wire.OldestProtocol})
+	if err := errors.Join(b.ping(spoken()), b.store.Gate().Retire()); err != nil {
+		t.Fatal(err)
+	}
+	if err := b.ping(spoken()); !errors.Is(err, ErrIncompatible) {
+		t.Errorf("dialling gave %v", err)
 	}
 }

@@ -143,7 +143,7 @@ func (r *Request) Class() Class {
 		return Read
 	case *Request_KeyChange, *Request_AbortMultipart:
 		return Change
-	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_ForceSingleSite, *Request_AskHolder:
+	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_ForceSingleSite, *Request_FinishUpgrade, *Request_AskHolder:
 		return ForPrimary
 	case *Request_GetStatus, *Request_AnswerHolder, *Request_Promote:
 		return ForServer

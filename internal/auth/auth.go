@@ -58,6 +58,8 @@ type Identity struct {
 	Expires time.Time
 	// Replaced is, for a node's certificate, when its machine took another's place, in seconds since 1970, or zero.
 	Replaced int64
+	// SealStage is, for a metadata server or a store, that of the seal keys which came with the certificate.
+	SealStage SealStage
 
 	ShortLived  bool      // signed by a metadata server, not by the authority
 	Signer      *Identity // for a short-lived certificate that has been verified: that server
@@ -123,6 +125,9 @@ func (i Identity) subject(gridID string) pkix.Name {
 	if i.Replaced != 0 {
 		name.SerialNumber = strconv.FormatInt(i.Replaced, 10)
 	}
+	if i.SealStage != 0 {
+		name.PostalCode = []string{strconv.FormatUint(uint64(i.SealStage), 10)}
+	}
 	return name
 }
 
@@ -144,7 +149,8 @@ func namedIn(cert *x509.Certificate) (Identity, error) {
 		Issued:  cert.NotBefore.Add(backdating),
 		Expires: cert.NotAfter,
 
-		Replaced: replacedIn(cert),
+		Replaced:  replacedIn(cert),
+		SealStage: sealStageIn(cert),
 	}
 	if !id.Role.valid() || id.Name == "" {
 		return Identity{}, errors.New("the certificate names no twinfs role")

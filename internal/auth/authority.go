@@ -26,13 +26,12 @@ type Authority struct{ bundle *bundle }
 
 // NewAuthority makes the authority, and the seal key, of a new grid.
 func NewAuthority(gridID string) (*Authority, error) {
-	b := &bundle{sealKey: make([]byte, sealKeyLength)}
-	rand.Read(b.sealKey)
+	b := &bundle{seal: sealKeys{keys: [][]byte{newSealKey()}}}
 	template := &x509.Certificate{
 		Subject: pkix.Name{
 			Organization: []string{gridID},
 			CommonName:   "twinfs authority",
-			SerialNumber: sealDigest(b.sealKey),
+			SerialNumber: sealDigest(b.seal.keys[0]),
 		},
 		NotAfter:              time.Now().Add(rootLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -79,7 +78,7 @@ func LoadAuthority(path string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("certificate authority %s: %w", path, err)
 	}
-	if !b.cert.IsCA || b.sealKey == nil {
+	if !b.cert.IsCA || b.seal.keys == nil {
 		return nil, fmt.Errorf("%s is not a certificate authority", path)
 	}
 	return &Authority{b}, nil
@@ -101,6 +100,10 @@ func (a *Authority) issue(id Identity, lifetime time.Duration) (*Credential, err
 	if !role.valid() || id.Name == "" {
 		return nil, errors.New("a credential needs a name and one of the roles admin, centre, user, guest, gateway, meta, store or witness")
 	}
+	b := &bundle{}
+	if role.seals() {
+		b.seal, id.SealStage = a.bundle.seal, a.bundle.seal.stage
+	}
 	template := &x509.Certificate{
 		Subject:     id.subject(a.Grid()),
 		NotAfter:    time.Now().Add(lifetime),
@@ -109,10 +112,6 @@ func (a *Authority) issue(id Identity, lifetime time.Duration) (*Credential, err
 	}
 	if role.Server() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	}
-	b := &bundle{}
-	if role.seals() {
-		b.sealKey = a.bundle.sealKey
 	}
 	if err := b.certify(template, a.bundle); err != nil {
 		return nil, err

@@ -14,22 +14,25 @@ import (
 // bundle is the contents of a credential's file, or of the authority's: a line
 // with the format's version, and then PEM blocks. It needs no checksum, since
 // the root signs both certificates, cert holds the key's public half, and root
-// holds the seal key's digest.
+// holds the first seal key's digest. Later seal keys have a checksum of their own.
 type bundle struct {
-	cert    *x509.Certificate
-	key     ed25519.PrivateKey
-	root    *x509.Certificate // in the authority's file, cert again
-	sealKey []byte            // may be nil
+	cert *x509.Certificate
+	key  ed25519.PrivateKey
+	root *x509.Certificate // in the authority's file, cert again
+	seal sealKeys          // may have none
 }
 
 const (
-	bundleVersion = 1
-	bundleHeading = "twinfs credential %d\n"
+	// A file has the second version if it has seal keys, and those have been changed.
+	bundleVersion      = 1
+	changedKeysVersion = 2
+	bundleHeading      = "twinfs credential %d\n"
 
-	certBlock = "CERTIFICATE"
-	keyBlock  = "PRIVATE KEY"
-	rootBlock = "TWINFS AUTHORITY"
-	sealBlock = "TWINFS SEAL KEY"
+	certBlock        = "CERTIFICATE"
+	keyBlock         = "PRIVATE KEY"
+	rootBlock        = "TWINFS AUTHORITY"
+	sealBlock        = "TWINFS SEAL KEY"
+	changedKeysBlock = "TWINFS SEAL KEYS"
 )
 
 func sealDigest(key []byte) string {
@@ -42,14 +45,18 @@ func (b *bundle) encode() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text := fmt.Appendf(nil, bundleHeading, bundleVersion)
+	version, seal := bundleVersion, &pem.Block{Type: sealBlock, Bytes: bytes.Join(b.seal.keys, nil)}
+	if b.seal.stage > 0 {
+		version, seal = changedKeysVersion, &pem.Block{Type: changedKeysBlock, Bytes: b.seal.encode()}
+	}
+	text := fmt.Appendf(nil, bundleHeading, version)
 	for _, block := range []*pem.Block{
 		{Type: certBlock, Bytes: b.cert.Raw},
 		{Type: keyBlock, Bytes: key},
 		{Type: rootBlock, Bytes: b.root.Raw},
-		{Type: sealBlock, Bytes: b.sealKey},
+		seal,
 	} {
-		if block.Bytes != nil {
+		if len(block.Bytes) > 0 {
 			text = append(text, pem.EncodeToMemory(block)...)
 		}
 	}
@@ -63,8 +70,8 @@ func decodeBundle(text []byte) (*bundle, error) {
 	if _, err := fmt.Fscanf(bytes.NewReader(text), bundleHeading, &version); err != nil {
 		return nil, errors.New("it is not a twinfs credential")
 	}
-	if version != bundleVersion {
-		return nil, fmt.Errorf("it has format version %d, and this twinfs reads version %d", version, bundleVersion)
+	if version != bundleVersion && version != changedKeysVersion {
+		return nil, fmt.Errorf("it has format version %d, and this twinfs reads versions %d and %d", version, bundleVersion, changedKeysVersion)
 	}
 	blocks := map[string][]byte{}
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
@@ -77,8 +84,13 @@ func decodeBundle(text []byte) (*bundle, error) {
 	if certErr != nil || rootErr != nil || !keyOK {
 		return nil, errDamaged
 	}
-	b := &bundle{cert: cert, key: key, root: root, sealKey: blocks[sealBlock]}
-	if !b.consistent() {
+	b, intact := &bundle{cert: cert, key: key, root: root}, true
+	if version == changedKeysVersion {
+		b.seal, intact = decodeSealKeys(blocks[changedKeysBlock])
+	} else if first := blocks[sealBlock]; first != nil {
+		b.seal.keys, intact = [][]byte{first}, sealDigest(first) == root.Subject.SerialNumber
+	}
+	if !intact || !b.consistent() {
 		return nil, errDamaged
 	}
 	return b, nil
@@ -88,5 +100,5 @@ func (b *bundle) consistent() bool {
 	return b.root.CheckSignatureFrom(b.root) == nil &&
 		b.cert.CheckSignatureFrom(b.root) == nil &&
 		b.key.Public().(ed25519.PublicKey).Equal(b.cert.PublicKey) &&
-		(b.sealKey == nil || sealDigest(b.sealKey) == b.root.Subject.SerialNumber)
+		(b.cert.IsCA || sealStageIn(b.cert) == b.seal.stage)
 }

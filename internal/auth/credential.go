@@ -51,10 +51,11 @@ func newCredential(b *bundle) (*Credential, error) {
 	c.roots.AddCert(b.root)
 	c.held.Store(&held{b, id})
 	if id.Role.seals() {
-		if b.sealKey == nil {
+		if b.seal.keys == nil {
 			return nil, errDamaged
 		}
-		c.seal = NewSeal(b.sealKey)
+		c.seal = new(Seal)
+		c.seal.setKeys(b.seal.keys)
 	}
 	return c, nil
 }
@@ -148,8 +149,8 @@ func (c *Credential) Replaces(shown *x509.Certificate) bool {
 	return c.path != "" && !c.held.Load().cert.Equal(shown)
 }
 
-// reload takes up a renewed certificate. A file that is missing, half written
-// or someone else's is ignored: a mistake there must not stop a running server.
+// reload takes up a renewed certificate. A file that is missing, half written, someone
+// else's, or has older seal keys is ignored: a mistake there must not stop a running server.
 func (c *Credential) reload() {
 	if c.path == "" {
 		return
@@ -166,9 +167,13 @@ func (c *Credential) reload() {
 		return
 	}
 	old, next := c.held.Load(), renewed.held.Load()
-	if next.root.Equal(old.root) && next.identity.Holder() == old.identity.Holder() {
-		c.held.Store(next)
+	if !next.root.Equal(old.root) || next.identity.Holder() != old.identity.Holder() || next.seal.stage < old.seal.stage {
+		return
 	}
+	if c.seal != nil { // first, since the certificate tells others that the server has these keys
+		c.seal.setKeys(next.seal.keys)
+	}
+	c.held.Store(next)
 }
 
 // Verify checks that a peer's certificate is from this credential's grid, is

@@ -46,7 +46,7 @@ func TestOnlyThisGridsMetadataServersCanSignShortLivedCertificates(t *testing.T)
 	}
 
 	// It claims to be the server, with a key of its own.
-	impostor, _ := newCredential(&bundle{cert: meta.held.Load().cert, root: meta.held.Load().root, key: good.held.Load().key, sealKey: []byte{1}})
+	impostor, _ := newCredential(&bundle{cert: meta.held.Load().cert, root: meta.held.Load().root, key: good.held.Load().key, seal: sealKeys{keys: [][]byte{{1}}}})
 	posing := *impostor.held.Load().cert
 	posing.PublicKey = impostor.held.Load().key.Public()
 	impostor.held.Load().cert = &posing

@@ -111,11 +111,11 @@ func (c *call) checkSignature(ref *wire.Ref) error {
 	switch {
 	case ino == 0:
 		return wire.Errorf(wire.Invalid, "the request names no inode")
-	case ino == wire.RootIno, c.shadow != nil, ref.Signature == c.signature(ino):
+	case ino == wire.RootIno, c.shadow != nil, c.env.Seal.CheckSignature(ref.Signature, c.holder, ino):
 		return nil
 	case numbers(c.r, c.session, ino) && (c.tx != nil || c.checkSession() == nil):
 		return nil
-	case ref.Signature == c.ownSignature(sessionOf(c.r, ino)):
+	case c.env.Seal.CheckSignature(ref.Signature, c.holder, wire.FirstIno(sessionOf(c.r, ino))): // see ownSignature
 		return nil
 	}
 	return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ino)
@@ -127,7 +127,7 @@ func (c *call) checkSignature(ref *wire.Ref) error {
 func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 	holder, users := env.Peer.Holder(), map[uint32]uint32{}
 	for i, h := range holds {
-		if h.GetSignature() != env.Seal.Signature(holder, h.GetIno()) && !numbers(r, session, h.GetIno()) {
+		if !env.Seal.CheckSignature(h.GetSignature(), holder, h.GetIno()) && !numbers(r, session, h.GetIno()) {
 			holds[i] = nil
 			continue
 		}

@@ -112,7 +112,7 @@ func (c *call) checkSession() error {
 		return wire.Errorf(wire.Unauthorized, "session %d belongs to another credential", c.session)
 	case !found || s.state == SessionEnded:
 		return wire.SessionExpired
-	case c.secret != c.env.Seal.SessionSecret(c.holder, c.session):
+	case !c.env.Seal.CheckSessionSecret(c.secret, c.holder, c.session):
 		return wire.Errorf(wire.Unauthorized, "session %d belongs to another client", c.session)
 	}
 	c.reply.LockEpoch, c.unlocking = s.lockEpoch, s.state == SessionUnlocking

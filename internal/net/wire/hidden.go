@@ -5,8 +5,7 @@ import (
 	"slices"
 )
 
-// ErrHidden refuses a read of what a grant hides.
-var ErrHidden = Errorf(Unauthorized, "some of those bytes were gone from the file when it was opened")
+// This file is how grants of protocol 5 keep erased bytes from readers. Passes replace it once that is retired.
 
 // A BlobRange is the bytes of a blob from From up to To.
 type BlobRange struct{ Session, Number, From, To uint64 }

@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"slices"
+	"sort"
+)
+
+// ErrHidden refuses a read of bytes that the reader has not been shown as part of the file.
+var ErrHidden = Errorf(Unauthorized, "those bytes were not part of the file when its layout was fetched")
+
+// MaxPassRanges keeps a Pass, which goes with each read, to a few hundred bytes.
+const MaxPassRanges = 32
+
+// Covers reports whether one of the ranges of a pass has all of some bytes.
+func (p *Pass) Covers(offset, length uint64) bool {
+	for bounds := p.GetBounds(); len(bounds) >= 2; bounds = bounds[2:] {
+		if bounds[0] <= offset && offset <= bounds[1] && length <= bounds[1]-offset {
+			return true
+		}
+	}
+	return p.GetReceipt() != nil
+}
+
+// PassFor returns the blob's pass that covers some bytes, or nil.
+func (b *Blob) PassFor(offset, length uint64) *Pass {
+	// The passes are in order, so only the last that begins by the offset can cover it.
+	n := sort.Search(len(b.Passes), func(i int) bool { return len(b.Passes[i].Bounds) > 0 && b.Passes[i].Bounds[0] > offset })
+	if n == 0 || !b.Passes[n-1].Covers(offset, length) {
+		return nil
+	}
+	return b.Passes[n-1]
+}
+
+// MovedTo returns the blob with the copies that a later layout lists for it. Its passes stay, since
+// the later layout may no longer use the same parts.
+func (b *Blob) MovedTo(later *Blob) *Blob {
+	moved := &Blob{Id: b.Id, Size: b.Size, Checksum: b.Checksum, Inline: b.Inline, Passes: b.Passes, Copies: slices.Clip(later.Copies)}
+	if len(b.Passes) == 0 { // it was shown by a server of protocol 5
+		moved.Passes = later.Passes
+	}
+	return moved
+}

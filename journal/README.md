@@ -165,6 +165,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [85. Checking the fault tests that were changed](085-checking-changed-fault-tests.md). Which changes to fault tests lost strictness, and how it was restored.
 - [101. Benchmarks of earlier builds, and why they missed](101-earlier-benchmarks.md). One command now makes the published figures; the older series, and why they missed.
 - [164. Lost paths, storeless sites, and room for a copy](164-lost-paths-and-room.md). When a client blames its path; handing a finding to the next primary; booking room.
+- [165. A gateway does what it accepts, or refuses](165-what-a-gateway-accepts.md). Headers, directories and locks; how each caveat ended.
 - [122. A thousand nodes](122-a-thousand-nodes.md). No wrong answers at size, but overloaded stores looked dead; and the large runs of earlier builds.
 - [4. The emulated link is a TCP relay](004-emulated-link.md). The lab's link is a TCP relay; what that gets wrong.
 - [5. How `twinfs up` keeps its processes and ports](005-lab-processes.md). How `twinfs up` keeps its processes and ports.

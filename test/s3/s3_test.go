@@ -46,6 +46,9 @@ func newWorld(t *testing.T) *world {
 	ada := w.ClientOf("ada", gridtest.North)
 	succeed(t, ada.Mkdir(t.Context(), "/ada/partly", 0o755))
 	succeed(t, ada.Mkdir(t.Context(), "/ada/partly/private", 0o700))
+	succeed(t, ada.Mkdir(t.Context(), "/ada/shared", 0o755))
+	succeed(t, ada.Mkdir(t.Context(), "/ada/mixed", 0o755))
+	succeed(t, ada.Mkdir(t.Context(), "/ada/mixed/shut", 0o700))
 	succeed(t, ada.Mkdir(t.Context(), "/ada/forged", 0o755))
 	record := []byte(`{"etag": "x", "checksum": {"algorithm": "Type", "value": "x"}, "metadata": {"k": "v", "not a name\r\n": "v"}}`)
 	_, err := ada.Make(t.Context(), "/ada/forged/f", client.NewFile{Mode: 0o644, Xattrs: map[string][]byte{wire.ContentsXattrs + "s3": record}})
@@ -90,7 +93,7 @@ func TestS3(t *testing.T) {
 	w := newWorld(t)
 	t.Run("while all is well", func(t *testing.T) {
 		for name, test := range map[string]func(*testing.T){
-			"awscli": w.testAWS, "rclone": w.testRclone, "restic": w.testRestic,
+			"awscli": w.testAWS, "rclone": w.testRclone, "restic": w.testRestic, "the guide's rclone": w.testRecipeForRclone,
 			"boto3 objects":   func(t *testing.T) { w.boto3(t, "Objects") },
 			"boto3 listings":  func(t *testing.T) { w.boto3(t, "Listings") },
 			"boto3 multipart": func(t *testing.T) { w.boto3(t, "Multipart") },

@@ -48,17 +48,15 @@ type precondition struct {
 // precondition judges a request's conditions by what the name has now, which may be nil.
 func (x *exchange) pin(now *client.Info) (precondition, error) {
 	match, noneMatch := strings.Join(x.Header.Values("If-Match"), ","), strings.Join(x.Header.Values("If-None-Match"), ",")
-	since, undated := http.ParseTime(x.Header.Get("If-Unmodified-Since"))
 	switch {
 	case match == "" && len(x.Header.Values("If-Match")) > 0: // an empty list matches nothing
 		return precondition{}, errPrecondition
-	case match == "" && noneMatch == "" && undated != nil:
+	case match == "" && noneMatch == "":
 		return precondition{}, nil
 	case now == nil && match == "":
 		return precondition{absent: true}, nil
 	case now == nil,
 		match != "" && !listed(match, now),
-		match == "" && undated == nil && now.ModTime().Unix() > since.Unix(),
 		listed(strings.ReplaceAll(noneMatch, "W/", ""), now):
 		return precondition{}, errPrecondition
 	case now.IsDir():
@@ -136,7 +134,7 @@ func (x *exchange) put() error {
 	case strings.HasSuffix(x.URL.Path, "/"):
 		return wire.IsDirectory
 	case x.Header.Get("Content-Range") != "":
-		return refuse(http.StatusBadRequest, "a PUT must bring the whole file")
+		return refuse(http.StatusBadRequest, wholeFile)
 	}
 	old, err := x.look(x.grid.Stat, x.path)
 	if err != nil {
@@ -146,6 +144,12 @@ func (x *exchange) put() error {
 	if err != nil {
 		return err
 	}
+	overwrite, err := x.mayOverwrite()
+	if err != nil {
+		return err
+	} else if pin.absent = pin.absent || !overwrite; pin.absent && old != nil {
+		return errPrecondition
+	}
 	claims, err := claimsIn(x.Header)
 	if err != nil {
 		return err
@@ -153,7 +157,12 @@ func (x *exchange) put() error {
 	digests := wanted(x.Header)
 	o := client.PutOptions{Exclusive: pin.absent, IfVersion: pin.version, Digests: toKeep(digests, claims)}
 	// This is ownCloud's header, and the only way that rclone has to keep times.
-	if seconds, err := strconv.ParseInt(x.Header.Get("X-OC-Mtime"), 10, 33); err == nil {
+	if asked := x.Header.Get("X-OC-Mtime"); asked != "" {
+		whole, _, _ := strings.Cut(asked, ".")
+		seconds, err := strconv.ParseInt(whole, 10, 34)
+		if err != nil {
+			return refuse(http.StatusBadRequest, "X-OC-Mtime must be a time in seconds since 1970, between the years 1698 and 2242")
+		}
 		o.ModTime = time.Unix(seconds, 0)
 		x.w.Header().Set("X-OC-Mtime", "accepted")
 	}
@@ -174,6 +183,9 @@ func (x *exchange) put() error {
 func (x *exchange) mkdir() error {
 	if x.ContentLength != 0 {
 		return refuse(http.StatusUnsupportedMediaType, "MKCOL takes no body")
+	}
+	if len(x.Header.Values("If-Match")) > 0 { // what is yet to be made matches nothing
+		return errPrecondition
 	}
 	err := x.grid.Mkdir(x.ctx, x.path, fs.ModePerm)
 	if errors.Is(err, wire.Exists) || x.path == "/" {
@@ -196,6 +208,9 @@ func (x *exchange) source(stat statFunc) (*client.Info, client.Version, error) {
 	pin, err := x.pin(info)
 	if err == nil && info == nil {
 		err = wire.NotFound
+	}
+	if err == nil && info.IsDir() && x.Method != "COPY" {
+		err = x.wholeTree()
 	}
 	return info, pin.version, err
 }

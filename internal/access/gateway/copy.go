@@ -221,6 +221,9 @@ func (x *exchange) copyHere() error {
 	if depth != "" && depth != "0" && depth != "infinity" {
 		return refuse(http.StatusBadRequest, "send Depth: 0 or Depth: infinity")
 	}
+	if claims, err := claimsIn(x.Header); err != nil || len(claims) > 0 {
+		return refuse(http.StatusNotImplemented, "a COPY within the grid checks no digest; use If-Match")
+	}
 	from, err := x.follow(x.path)
 	if err != nil {
 		return err

@@ -15,6 +15,9 @@ import (
 // Checksums come in two dialects: RFC 3230's Digest, which the grids' transfer
 // tools speak, and RFC 9530's Repr-Digest, which replaces it.
 
+// ownCloudChecksum is what rclone sends with a PUT, as in "SHA1:" and then hexadecimal.
+const ownCloudChecksum = "OC-Checksum"
+
 var algorithms = map[string]client.Algorithm{
 	"adler32": client.Adler32, "adler": client.Adler32, "crc32c": client.CRC32C,
 	"md5": client.MD5, "sha": client.SHA1, "sha-256": client.SHA256, "sha-512": client.SHA512,
@@ -29,7 +32,7 @@ func (d digest) format(sum []byte) string {
 	switch {
 	case d.header == "Repr-Digest" || d.header == "Content-Digest":
 		return ":" + base64.StdEncoding.EncodeToString(sum) + ":"
-	case len(sum) == 4:
+	case len(sum) == 4, d.header == ownCloudChecksum:
 		return hex.EncodeToString(sum)
 	}
 	return base64.StdEncoding.EncodeToString(sum)
@@ -49,7 +52,7 @@ type claim struct {
 }
 
 func (c claim) matches(sum []byte) bool {
-	if c.header == "Digest" && len(sum) == 4 { // in hexadecimal, perhaps without leading zeros
+	if c.header == "Digest" && len(sum) == 4 || c.header == ownCloudChecksum { // in hexadecimal, perhaps without leading zeros
 		return strings.EqualFold(strings.TrimLeft(c.value, "0"), strings.TrimLeft(c.format(sum), "0"))
 	}
 	return c.value == c.format(sum)
@@ -92,6 +95,13 @@ func wanted(h http.Header) (digests []digest) {
 func claimsIn(h http.Header) (claims []claim, err error) {
 	if value := h.Get("Content-MD5"); value != "" {
 		claims = append(claims, claim{digest{"Content-MD5", "md5"}, value})
+	}
+	for given := range strings.FieldsSeq(h.Get(ownCloudChecksum)) {
+		name, value, _ := strings.Cut(strings.ToLower(given), ":")
+		if name = strings.NewReplacer("sha1", "sha", "sha256", "sha-256").Replace(name); algorithms[name] == 0 {
+			return nil, refuse(http.StatusBadRequest, ownCloudChecksum+" needs one of ADLER32, MD5, SHA1 and SHA256")
+		}
+		claims = append(claims, claim{digest{ownCloudChecksum, name}, value})
 	}
 	for _, header := range []string{"Digest", "Repr-Digest", "Content-Digest"} {
 		given, before := members(h, header), len(claims)

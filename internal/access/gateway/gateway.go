@@ -123,12 +123,12 @@ type server struct {
 }
 
 func (s *server) serve(ctx context.Context, web *http.Server, listener net.Listener) error {
-	defer s.pool.close()
+	defer s.pool.Close()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	tasks.Go(func() { s.pool.tidy(ctx) })
+	tasks.Go(func() { s.pool.Tidy(ctx) })
 	tasks.Go(func() {
 		<-ctx.Done()
 		draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainLimit)
@@ -273,10 +273,8 @@ func workFor(r *http.Request, byLink bool) (func(*exchange) error, error) {
 		return nil, refuse(http.StatusMethodNotAllowed, "the method or the action is not supported")
 	case byLink && a.reach != linksToo:
 		return nil, refuse(http.StatusForbidden, "a link is only for reading")
-	case r.Header.Get("If") != "":
-		return nil, refuse(http.StatusNotImplemented, "there are no WebDAV locks; use If-Match")
 	}
-	return a.run, nil
+	return a.run, checkHeaders(r)
 }
 
 // admitTo does the work as whoever the proof stands for.
@@ -288,7 +286,7 @@ func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
 		return "", err
 	}
 	defer x.pool.leave(v)
-	x.grid, x.account, x.identity = v.client, v.account, v.identity
+	x.grid, x.account, x.identity = v.Client, v.Account, v.Cred.Identity()
 	switch err = x.ctx.Err(); {
 	case err != nil:
 	case x.link != nil:
@@ -297,7 +295,7 @@ func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
 		x.subject = named{x.grid.Dir, x.path}
 		err = work(x)
 	}
-	return v.account.name, x.unlessExpired(err)
+	return v.User, x.unlessExpired(err)
 }
 
 // unlessExpired gives the true reason for a failure if the proof ran out in mid-request. The

@@ -40,9 +40,9 @@ func TestNoFailureReadsAsSomethingMoreCertain(t *testing.T) {
 
 func TestOnlyIdleVisitorsGiveWay(t *testing.T) {
 	p := newPool(nil, userClients+1, nil)
-	arrive := func(user string) (v, loser *pooledClient, err error) {
-		v = &pooledClient{account: &account{name: user}, requests: 1, used: time.Now()}
-		loser, err = p.member(v)
+	arrive := func(user string) (v, loser *visitor, err error) {
+		v = &visitor{User: user, requests: 1, used: time.Now()}
+		loser, err = p.add(v)
 		return v, loser, err
 	}
 	for range userClients {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -40,12 +42,40 @@ func (x *exchange) properties() (err error) {
 			Logger: func(_ *http.Request, failure error) { err = failure },
 		}
 		x.URL.Path, x.Body = x.path, io.NopCloser(bytes.NewReader(namesOnly(body)))
-		handler.ServeHTTP(x.w, x.Request)
+		lockless := &withoutLocks{ResponseWriter: x.w}
+		handler.ServeHTTP(lockless, x.Request)
+		err = cmp.Or(err, lockless.flush())
 		if x.w.status != http.StatusMultiStatus {
 			return nil // it has refused the request in its own words
 		}
 		return err
 	})
+}
+
+// lockOffer is what the library has in every supportedlock property, whatever its LockSystem.
+var lockOffer = regexp.MustCompile(`<D:lockentry[^>]*>.*?</D:lockentry>`)
+
+// withoutLocks takes the offer of locks out of an answer, one response at a time. A name
+// cannot pass for the offer, as it is escaped.
+type withoutLocks struct {
+	http.ResponseWriter
+	held []byte
+}
+
+func (w *withoutLocks) Write(p []byte) (int, error) {
+	if w.held = append(w.held, p...); bytes.HasSuffix(w.held, []byte("</D:response>")) {
+		return len(p), w.flush()
+	}
+	return len(p), nil
+}
+
+func (w *withoutLocks) flush() error {
+	if len(w.held) == 0 {
+		return nil
+	}
+	_, err := w.ResponseWriter.Write(lockOffer.ReplaceAll(w.held, nil))
+	w.held = w.held[:0]
+	return err
 }
 
 // namesOnly empties the properties that a PROPFIND names. Davix sends <resourcetype><collection/></resourcetype>,

@@ -134,7 +134,7 @@ func (x *exchange) share() error {
 	if err != nil {
 		return err
 	}
-	text, err := certs.Share(x.ctx, x.pool.dialer, &wire.ShareRequest{Proof: x.proof, Path: []byte(shared), Lifetime: int64(lifetime)})
+	text, err := certs.Share(x.ctx, x.pool.Dialer, &wire.ShareRequest{Proof: x.proof, Path: []byte(shared), Lifetime: int64(lifetime)})
 	if err != nil {
 		return err
 	}

@@ -85,8 +85,8 @@ var ambiguousBucketName = regexp.MustCompile(`^[0-9]+(\.[0-9]+){3}$|\.\.|\.-|-\.
 func (backend) CreateBucket(ctx context.Context, in *awss3.CreateBucketInput, _ []byte) error {
 	return act(ctx, func(x *exchange) error {
 		name := aws.ToString(in.Bucket)
-		if aws.ToBool(in.ObjectLockEnabledForBucket) {
-			return notImplemented("object locks")
+		if in.CreateBucketConfiguration != nil && len(in.CreateBucketConfiguration.Tags) > 0 {
+			return notImplemented("tags on a bucket")
 		}
 		if _, err := x.bucket(name); err == nil {
 			return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, name) // clients that make sure of their bucket go on after this
@@ -95,6 +95,9 @@ func (backend) CreateBucket(ctx context.Context, in *awss3.CreateBucketInput, _ 
 			return s3err.GetBucketErr(s3err.ErrInvalidBucketName, name)
 		}
 		dir := newDirectory(nil)
+		if x.askedACL() != neutralACL {
+			dir.Umask = 0o077 // as in S3, a new bucket is its maker's alone. A default ACL overrides a umask
+		}
 		if x.asksPrivate() {
 			dir.Mode = fs.ModeDir | 0o700
 		}

@@ -3,8 +3,11 @@ package s3
 import (
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -30,34 +33,35 @@ func (backend) DeleteObject(ctx context.Context, in *awss3.DeleteObjectInput) (*
 		}
 		conditions := vgw.ObjectDeletePreconditions{IfMatch: in.IfMatch, IfMatchLastModTime: in.IfMatchLastModifiedTime, IfMatchSize: in.IfMatchSize}
 		// If the key has gone already, it may be by a request that did not live to prune.
-		if err = x.delete(bucket, *in.Bucket, *in.Key, conditions); err == nil && isPath(*in.Key) {
-			x.prune(bucket, *in.Key)
+		removed, err := x.delete(bucket, *in.Bucket, *in.Key, conditions)
+		if err == nil && isPath(*in.Key) {
+			x.prune(bucket, *in.Key, removed)
 		}
 		return new(awss3.DeleteObjectOutput), err
 	})
 }
 
-// delete deletes an object. As in S3, it is no error if there is none, unless it had to have an ETag.
-func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions vgw.ObjectDeletePreconditions) error {
+// delete deletes an object, and reports whether there was one. As in S3, it is no error if there is none, unless it had to have an ETag.
+func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions vgw.ObjectDeletePreconditions) (removed bool, _ error) {
 	var ifAbsent error
 	if conditions.IfMatch != nil {
 		ifAbsent = s3err.GetAPIError(s3err.ErrNoSuchKey)
 	}
 	if !isPath(key) {
-		return ifAbsent
+		return false, ifAbsent
 	}
 	var o *object
 	var err error
 	where, conditional := x.pathOf(bucketName, key), conditions != (vgw.ObjectDeletePreconditions{})
 	if isFolderKey(key) || conditional {
 		if o, err = x.find(bucket, key); o == nil {
-			return cmp.Or(x.unlessStale(err), ifAbsent)
+			return false, cmp.Or(x.unlessStale(err), ifAbsent)
 		}
 		if aws.ToString(conditions.IfMatch) == "*" {
 			conditions.IfMatch = nil
 		}
 		if err := vgw.EvaluateObjectDeletePreconditions(o.ETag, o.info.ModTime(), o.size(), conditions); err != nil {
-			return err
+			return false, err
 		}
 	}
 	bucket = bucket.WithoutSymlinks() // what lies beyond a link to a directory is another key's
@@ -72,12 +76,12 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 		err = bucket.RemoveVersion(x.ctx, key, client.Version{})
 	}
 	if x.isAbsent(err) || errors.Is(err, wire.IsDirectory) {
-		return cmp.Or(x.unlessStale(nil), ifAbsent)
+		return false, cmp.Or(x.unlessStale(nil), ifAbsent)
 	}
 	if err == nil {
 		x.staleReads.Forget(x.user, where)
 	}
-	return err
+	return err == nil, err
 }
 
 // endMove deletes a file only if it is as the user was shown it.
@@ -111,9 +115,13 @@ func (backend) DeleteObjects(ctx context.Context, in *awss3.DeleteObjectsInput) 
 		if len(objects) > maxListed {
 			return out, s3err.GetAPIError(s3err.ErrMalformedXML)
 		}
-		failures := make([]error, len(objects))
-		inParallel(len(objects), func(i int) { failures[i] = x.deleteListed(bucket, *in.Bucket, objects[i]) })
-		oneBelow := map[string]string{} // for each directory that has lost a key
+		var asked struct{ Quiet bool } // which versitygw does not pass on
+		if xml.Unmarshal(x.http.Request.Body(), &asked) != nil {
+			return out, s3err.GetAPIError(s3err.ErrMalformedXML)
+		}
+		removed, failures := make([]bool, len(objects)), make([]error, len(objects))
+		inParallel(len(objects), func(i int) { removed[i], failures[i] = x.deleteListed(bucket, *in.Bucket, objects[i]) })
+		oneBelow := map[string]int{} // for each directory, one of the objects that were deleted from it
 		for i, o := range objects {
 			if failures[i] != nil {
 				refusal, _ := translate(failures[i])
@@ -121,35 +129,37 @@ func (backend) DeleteObjects(ctx context.Context, in *awss3.DeleteObjectsInput) 
 				out.Error = append(out.Error, types.Error{Key: o.Key, VersionId: o.VersionId, Code: &why.Code, Message: &why.Description})
 				continue
 			}
-			out.Deleted = append(out.Deleted, types.DeletedObject{Key: o.Key, VersionId: o.VersionId})
+			if !asked.Quiet {
+				out.Deleted = append(out.Deleted, types.DeletedObject{Key: o.Key, VersionId: o.VersionId})
+			}
 			if key := aws.ToString(o.Key); isPath(key) {
-				oneBelow[path.Dir(strings.TrimSuffix(key, "/"))] = key
+				dir := path.Dir(strings.TrimSuffix(key, "/"))
+				if _, seen := oneBelow[dir]; !seen || removed[i] {
+					oneBelow[dir] = i
+				}
 			}
 		}
-		var keys []string
-		for _, key := range oneBelow {
-			keys = append(keys, key)
-		}
-		inParallel(len(keys), func(i int) { x.prune(bucket, keys[i]) })
+		chosen := slices.Collect(maps.Values(oneBelow))
+		inParallel(len(chosen), func(i int) { x.prune(bucket, *objects[chosen[i]].Key, removed[chosen[i]]) })
 		return out, nil
 	})
 }
 
-func (x *exchange) deleteListed(bucket *client.Dir, bucketName string, o types.ObjectIdentifier) error {
+func (x *exchange) deleteListed(bucket *client.Dir, bucketName string, o types.ObjectIdentifier) (removed bool, _ error) {
 	if o.VersionId != nil && *o.VersionId != "null" {
-		return invalid("objects have no version ids")
+		return false, invalid("objects have no version ids")
 	}
 	conditions := vgw.ObjectDeletePreconditions{IfMatchLastModTime: o.LastModifiedTime, IfMatchSize: o.Size}
 	if o.ETag != nil {
 		if conditions.IfMatch = vgw.TrimEtag(o.ETag); conditions.IfMatch == nil {
-			return invalid("the ETag is empty")
+			return false, invalid("the ETag is empty")
 		}
 	}
-	err := x.delete(bucket, bucketName, aws.ToString(o.Key), conditions)
+	removed, err := x.delete(bucket, bucketName, aws.ToString(o.Key), conditions)
 	if err != nil && x.isStale() && !errors.Is(err, client.ErrUnknownOutcome) { // as answer does for a whole request
-		return errCutOff
+		return false, errCutOff
 	}
-	return err
+	return removed, err
 }
 
 // inParallel calls do with each number below n.

@@ -134,18 +134,18 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 		cancel()
 		return nil, err
 	}
-	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.client, root: v.terms.Root, user: v.account.name, body: body, staleBefore: v.client.StaleAnswers()}
-	x.privileged = v.cred.Identity().Role != auth.RoleUser
-	x.presigned, x.refusesStale, x.staleReads = signature.kind == presigned, refusesStale(c, v.terms), &s.staleReads
+	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.Client, root: v.Terms.Root, user: v.User, body: body, staleBefore: v.Client.StaleAnswers()}
+	x.privileged = v.Cred.Identity().Role != auth.RoleUser
+	x.presigned, x.refusesStale, x.staleReads = signature.kind == presigned, refusesStale(c, v.Terms), &s.staleReads
 	x.atEnd(func() {
 		cancel()
 		if errors.Is(x.failure, wire.Unauthorized) {
-			s.pool.distrust(v)
+			s.pool.Distrust(v)
 		}
 		s.pool.leave(v, signature.kind)
 	})
 	x.http.SetUserValue(exchangeKey{}, x)
-	return x, x.admitDocument(c, v.account.documents[signature.kind])
+	return x, x.admitDocument(c, v.Account.documents[signature.kind])
 }
 
 // contextFor returns a request's context. That of a change ends with its client's connection.
@@ -154,122 +154,6 @@ func (s *server) contextFor(c fiber.Ctx) (context.Context, context.CancelFunc) {
 		return context.WithCancel(s.requests)
 	}
 	return gateway.WhileConnected(s.requests, c.RequestCtx().Conn())
-}
-
-// unsupportedHeaders begin the names of those that versitygw would ignore, though their sender relies on them.
-var unsupportedHeaders = []string{"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-write-offset-bytes", "x-amz-rename-source", "x-amz-grant-"}
-
-func isUnsupported(header string) bool {
-	return slices.ContainsFunc(unsupportedHeaders, func(prefix string) bool { return strings.HasPrefix(header, prefix) })
-}
-
-// harmlessParameters are a presigned link's signature, and what says nothing of the change that it asks for.
-var harmlessParameters = []string{
-	"x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-expires", "x-amz-signedheaders", "x-amz-signature", "x-amz-security-token",
-	"x-amz-content-sha256", "x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-request-payer", "x-amz-storage-class",
-}
-
-// isHarmless reports whether an x-amz- parameter may be ignored, as versitygw will. Amazon's
-// libraries make parameters of such headers when they presign a request.
-func isHarmless(c fiber.Ctx, name, value string) bool {
-	if c.Method() == fiber.MethodGet || c.Method() == fiber.MethodHead {
-		return !isUnsupported(name)
-	}
-	// JavaScript's library gives every link the checksum of an empty body.
-	return slices.Contains(harmlessParameters, name) || name == "x-amz-checksum-crc32" && value == "AAAAAA=="
-}
-
-// plainParameters are those with which a request is still about an object's contents.
-var plainParameters = []string{"partNumber", "uploadId", "versionId"}
-
-// checkRequest refuses what must not reach versitygw.
-func checkRequest(c fiber.Ctx) error {
-	header, query := &c.Request().Header, c.Request().URI().QueryArgs()
-	for name := range header.All() {
-		lower := strings.ToLower(string(name))
-		if isUnsupported(lower) {
-			return notImplemented("the header " + lower)
-		}
-	}
-	if c.Method() == fiber.MethodPost && len(header.MultipartFormBoundary()) > 0 {
-		return notImplemented("uploading through a form; use a presigned PUT")
-	}
-	if utils.IsPresignedURLAuthV2(c) || strings.HasPrefix(c.Get("Authorization"), "AWS ") {
-		return s3err.APIError{
-			Code: "InvalidRequest", HTTPStatusCode: http.StatusBadRequest,
-			Description: "Signature Version 2 is not supported; use AWS4-HMAC-SHA256, as boto3 does if its region is " + Region,
-		}
-	}
-	if version := string(query.Peek("versionId")); version != "" && version != "null" {
-		return invalid("objects have no version ids")
-	}
-	// Without these the request would be about the whole object.
-	if changes := c.Method() == fiber.MethodPut || c.Method() == fiber.MethodDelete; changes {
-		if query.Has("versionId") && len(query.Peek("versionId")) == 0 {
-			return invalid("the version id is empty")
-		}
-		if (query.Has("uploadId") || query.Has("partNumber")) && len(query.Peek("uploadId")) == 0 {
-			return invalid("the upload id is missing")
-		}
-	}
-	// versitygw would take an unknown part of an object for the object itself.
-	key, err := keyOf(c)
-	if err != nil {
-		return s3err.GetAPIError(s3err.ErrInvalidURI)
-	}
-	for name, value := range query.All() {
-		switch name := string(name); {
-		case name == "x-id":
-		case strings.HasPrefix(strings.ToLower(name), "x-amz-"):
-			if !isHarmless(c, strings.ToLower(name), string(value)) {
-				return notImplemented(name + " as a parameter; send it as a header")
-			}
-		case key == "" && c.Method() == fiber.MethodDelete: // likewise, it would delete the bucket
-			return notImplemented("the parameter " + name)
-		case key == "", slices.Contains(plainParameters, name), name == "tagging":
-		case name == "torrent" || c.Method() == fiber.MethodPut || c.Method() == fiber.MethodDelete:
-			return notImplemented("the parameter " + name)
-		}
-	}
-	switch length := header.ContentLength(); {
-	case isUpload(c):
-	case length == -1:
-		return s3err.GetAPIError(s3err.ErrMissingContentLength)
-	case length > maxDocument:
-		return s3err.GetMaxMessageLengthExceeded(maxDocument)
-	}
-	return nil
-}
-
-// checkChange refuses a change with a header that versitygw would pass over. It would be
-// made whatever its condition, or put a part of an object, or nothing, in the place of the whole.
-func checkChange(c fiber.Ctx) error {
-	if c.Method() == fiber.MethodGet || c.Method() == fiber.MethodHead {
-		return nil
-	}
-	for name, value := range c.Request().Header.All() {
-		name, understood := strings.ToLower(string(name)), true
-		switch name {
-		case "content-range", "if-unmodified-since":
-			return notImplemented("the header " + name + " on a change")
-		case aclHeader:
-			if acl := string(value); acl != "" && acl != privateACL && acl != neutralACL {
-				return notImplemented("any ACL but " + privateACL + " and " + neutralACL + "; rights are the file system's")
-			}
-		case "if-match", "x-amz-copy-source", "x-amz-copy-source-if-match":
-			understood = strings.Trim(string(value), `"`) != ""
-		case "if-none-match":
-			understood = strings.Trim(string(value), `"`) != "" && c.Method() != fiber.MethodDelete
-		case "x-amz-if-match-size":
-			understood = utils.ParseIfMatchSize(c) != nil
-		case "x-amz-if-match-last-modified-time":
-			understood = utils.ParsePreconditionDateHeader(string(value)) != nil
-		}
-		if !understood {
-			return invalid("the header " + name + " is empty, or makes no sense here")
-		}
-	}
-	return nil
 }
 
 // refusesStale reports whether a read is to fail, and not be flagged. Stock tools delete on the
@@ -308,13 +192,16 @@ func (x *exchange) describe(info *client.Info) {
 }
 
 // asksPrivate reports whether what the request makes is to be its user's alone.
-func (x *exchange) asksPrivate() bool {
+func (x *exchange) asksPrivate() bool { return x.askedACL() == privateACL }
+
+// askedACL returns the request's ACL, or "". If it has several, a private one counts.
+func (x *exchange) askedACL() (acl string) {
 	for name, value := range x.http.Request.Header.All() {
-		if strings.EqualFold(string(name), aclHeader) && string(value) == privateACL {
-			return true
+		if strings.EqualFold(string(name), aclHeader) && acl != privateACL {
+			acl = string(value)
 		}
 	}
-	return false
+	return acl
 }
 
 func (x *exchange) reads() bool { return x.http.IsGet() || x.http.IsHead() }

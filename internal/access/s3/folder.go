@@ -16,12 +16,14 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// S3 has no directories: a prefix exists while some key has it. So a directory that was made only
-// to hold a key goes with the last of them. One that anybody asked for stays, and so does one that has
-// been given rights or a quota of its own.
+// S3 has no directories: a prefix exists while some key has it. So a directory goes when S3 deletes the last key
+// in it, wherever it was made. It stays if it is an object itself, or has rights, attributes or a quota of its own.
 
 // folderXattr has the folderKind of a directory that was made through S3, as JSON.
 const folderXattr = "user.s3.folder"
+
+// folderRecordXattr has the record of a folder that is an object.
+const folderRecordXattr = "user.s3.record"
 
 type folderKind string
 
@@ -35,6 +37,9 @@ func (k folderKind) xattrs() map[string][]byte { return map[string][]byte{folder
 
 // of is the condition that a directory is still of this kind.
 func (k folderKind) of(dir *client.Info) client.Version {
+	if k == plainFolder {
+		return dir.Version().WithXattr(folderXattr, nil)
+	}
 	return dir.Version().WithXattr(folderXattr, marshal(k))
 }
 
@@ -77,7 +82,7 @@ func (x *exchange) inParent(bucket *client.Dir, key string, place func(dir *clie
 		err = place(dir, path.Base(key))
 	}
 	if err != nil && made && !errors.Is(err, client.ErrUnknownOutcome) {
-		x.prune(bucket, key)
+		x.prune(bucket, key, false)
 	}
 	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale) {
 		return errParentGone
@@ -87,35 +92,40 @@ func (x *exchange) inParent(bucket *client.Dir, key string, place func(dir *clie
 
 var errParentGone = slowDown("the key's directory was removed just as the object was saved; try again")
 
-// prune removes the implied directories above a key, as far as they are empty. If it
-// cannot, all that is left is an empty directory, so it reports nothing.
-func (x *exchange) prune(bucket *client.Dir, key string) {
+// prune removes the directories above a key, as far as they are empty. A plain one is an object while it is empty, so it
+// goes only if the key has just been removed. If it cannot, all that is left is an empty directory, so it reports nothing.
+func (x *exchange) prune(bucket *client.Dir, key string, removed bool) {
 	for above := path.Dir(strings.TrimSuffix(key, "/")); above != "."; above = path.Dir(above) {
 		entry, err := bucket.Lookup(x.ctx, above)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
-		} else if err != nil {
+		} else if err != nil || !entry.Info().IsDir() {
 			return
 		}
-		dir, err := x.asImplied(entry)
-		if dir == nil || err != nil {
+		kind, err := x.kindOfFolder(entry)
+		if err != nil || kind != impliedFolder && (kind != plainFolder || !removed) {
+			return
+		}
+		dir, err := entry.Dir(x.ctx)
+		if err != nil {
 			return
 		}
 		// Asking a near server first spares most deletions a round trip to the primary.
 		if empty, err := dir.IsEmpty(x.ctx); err != nil || !empty {
 			return
 		}
-		if same, err := x.isAsMade(bucket, above, entry); err != nil || !same {
+		if same, err := x.isAsMade(bucket, above, entry, kind); err != nil || !same {
 			return
 		}
-		if err := bucket.RemoveDirVersion(x.ctx, above, impliedFolder.of(entry.Info())); err != nil && !absent(err) && !errors.Is(err, client.ErrChanged) {
+		if err := bucket.RemoveDirVersion(x.ctx, above, kind.of(entry.Info())); err != nil && !absent(err) && !errors.Is(err, client.ErrChanged) {
 			return
 		}
 	}
 }
 
 // isAsMade reports whether a directory has just what it would get if it were made again for another key.
-func (x *exchange) isAsMade(bucket *client.Dir, name string, entry *client.Entry) (bool, error) {
+// A plain one may have been made with any umask, so it may have its parent's mode instead.
+func (x *exchange) isAsMade(bucket *client.Dir, name string, entry *client.Entry, kind folderKind) (bool, error) {
 	parent, err := x.lookUp(bucket, path.Dir(name))
 	if err != nil {
 		return false, err
@@ -138,6 +148,17 @@ func (x *exchange) isAsMade(bucket *client.Dir, name string, entry *client.Entry
 	if parent.Info().Mode()&fs.ModeSetgid != 0 {
 		if wantMode |= fs.ModeSetgid; info.GID() != parent.Info().GID() {
 			return false, nil
+		}
+	}
+	if above := parent.Info(); kind == plainFolder {
+		xattrs, err := entry.Xattrs(x.ctx)
+		delete(xattrs, acl.AccessXattr)
+		delete(xattrs, acl.DefaultXattr)
+		if err != nil || len(xattrs) > 0 || info.UID() != above.UID() || info.GID() != above.GID() {
+			return false, err
+		}
+		if info.Mode() == above.Mode() {
+			wantMode = above.Mode() &^ fs.ModeDir
 		}
 	}
 	isProject := project != nil && project.ID == info.Inode()
@@ -199,16 +220,19 @@ func (x *exchange) eachImplied(dir *client.Dir, depth int, visit func(parent *cl
 	return nil
 }
 
-func (x *exchange) putFolder(t target) error {
-	if t.ifVersion != (client.Version{}) { // it has been seen to be an object, and has no contents to replace
-		return x.unlessStale(nil)
+// putFolder makes a directory an object, with the given record and tags in place of any that it had.
+func (x *exchange) putFolder(t target, r record, tags map[string]string) error {
+	xattrs := explicitFolder.xattrs()
+	if encoded := marshal(r); !bytes.Equal(encoded, marshal(record{})) {
+		xattrs[folderRecordXattr] = encoded
+	}
+	if len(tags) > 0 {
+		xattrs[tagsXattr] = marshal(tags)
 	}
 	return x.inParent(t.bucket, strings.TrimSuffix(t.key, "/"), func(dir *client.Dir, name string) error {
 		for range attempts {
-			existed, err := x.makeFolder(dir, name)
-			if existed && t.ifAbsent {
-				return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
-			} else if !errors.Is(err, client.ErrChanged) && !x.isAbsent(err) || errors.Is(err, wire.NotDirectory) {
+			err := x.makeFolder(dir, name, t, xattrs)
+			if !errors.Is(err, client.ErrChanged) && !x.isAbsent(err) || errors.Is(err, wire.NotDirectory) || t.ifVersion != (client.Version{}) {
 				return err
 			}
 		}
@@ -216,26 +240,51 @@ func (x *exchange) putFolder(t target) error {
 	})
 }
 
-// makeFolder makes a name a folder that is an object, and reports whether it was one already.
-func (x *exchange) makeFolder(dir *client.Dir, name string) (existed bool, _ error) {
-	_, err := dir.Make(x.ctx, name, newDirectory(explicitFolder.xattrs()))
-	if !errors.Is(err, fs.ErrExist) {
-		return false, err
+// makeFolder makes one attempt at putFolder.
+func (x *exchange) makeFolder(dir *client.Dir, name string, t target, xattrs map[string][]byte) error {
+	if t.ifVersion == (client.Version{}) {
+		if _, err := dir.Make(x.ctx, name, newDirectory(xattrs)); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
 	}
 	entry, err := dir.Lookup(x.ctx, name)
 	if err != nil {
-		return false, err
+		return err
 	} else if !entry.Info().IsDir() {
-		return false, wire.Errorf(wire.NotDirectory, "%s is an object, so it cannot be a folder too", name)
+		return wire.Errorf(wire.NotDirectory, "%s is an object, so it cannot be a folder too", name)
 	}
+	x.note(entry.Info())
 	// Not kindOfFolder, which takes a directory that has just been pruned for a plain one.
-	switch kind, err := entry.Xattr(x.ctx, folderXattr); {
-	case err != nil && !errors.Is(err, wire.NoAttribute) && !errors.Is(err, wire.AccessDenied):
-		return false, err
-	case !bytes.Equal(kind, marshal(impliedFolder)):
-		return true, x.unlessStale(nil)
+	had := map[string][]byte{}
+	for _, attribute := range []string{folderXattr, folderRecordXattr, tagsXattr} {
+		if had[attribute], err = entry.Xattr(x.ctx, attribute); err != nil && !errors.Is(err, wire.NoAttribute) && !errors.Is(err, wire.AccessDenied) {
+			return err
+		}
 	}
-	return false, dir.SetXattrVersion(x.ctx, name, folderXattr, marshal(explicitFolder), impliedFolder.of(entry.Info()))
+	implied := bytes.Equal(had[folderXattr], marshal(impliedFolder))
+	if t.ifAbsent && !implied {
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+	}
+	// The kind is set first, and only if it is still as it was, so that the directory is not pruned under the rest.
+	version := entry.Info().Version().WithXattr(folderXattr, had[folderXattr])
+	for _, attribute := range []string{folderXattr, folderRecordXattr, tagsXattr} {
+		value := xattrs[attribute]
+		if value == nil && had[attribute] != nil {
+			value = []byte("{}")
+		}
+		if bytes.Equal(value, had[attribute]) {
+			continue
+		}
+		switch err := dir.SetXattrVersion(x.ctx, name, attribute, value, version); {
+		case err == nil:
+			x.partlyMade, version = true, explicitFolder.of(entry.Info())
+		case attribute == folderXattr && !implied && (errors.Is(err, wire.AccessDenied) || errors.Is(err, wire.NotPermitted)):
+			// Another's plain directory is an object already, and this user's deletions cannot prune it.
+		default:
+			return err
+		}
+	}
+	return x.unlessStale(nil)
 }
 
 // deleteFolder deletes the object that a directory is. One that still has keys in it stays for them.
@@ -244,7 +293,7 @@ func (x *exchange) deleteFolder(bucket *client.Dir, key string, entry *client.En
 	if err := bucket.RemoveDir(x.ctx, name); !errors.Is(err, wire.NotEmpty) {
 		return err
 	}
-	if kind, err := x.kindOfFolder(entry); err != nil || kind != explicitFolder {
+	if kind, err := x.kindOfFolder(entry); err != nil || kind == impliedFolder {
 		return err
 	}
 	if err := entry.SetXattr(x.ctx, folderXattr, marshal(impliedFolder)); err != nil {

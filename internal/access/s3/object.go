@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -203,11 +204,11 @@ func (x *exchange) find(bucket *client.Dir, key string) (*object, error) {
 func (x *exchange) objectOf(entry *client.Entry, info *client.Info) (*object, error) {
 	o := &object{entry: entry, info: info}
 	x.note(info)
+	xattr := recordXattr
 	if info.IsDir() {
-		o.ETag, o.ContentType = emptyETag, "application/x-directory"
-		return o, nil
+		xattr = folderRecordXattr
 	}
-	if err := x.readXattr(entry, recordXattr, &o.record); err != nil {
+	if err := x.readXattr(entry, xattr, &o.record); err != nil {
 		return nil, err
 	}
 	// A file's maker can have put anything there, and a line that is no header hides from a client all that follow it.
@@ -215,7 +216,9 @@ func (x *exchange) objectOf(entry *client.Entry, info *client.Info) (*object, er
 	if !slices.Contains(o.Checksum.Algorithm.Values(), o.Checksum.Algorithm) {
 		o.Checksum = checksum{}
 	}
-	if o.ETag == "" || o.Generation > info.Generation() {
+	if info.IsDir() {
+		o.ETag, o.ContentType = emptyETag, cmp.Or(o.ContentType, "application/x-directory")
+	} else if o.ETag == "" || o.Generation > info.Generation() {
 		o.record = record{ETag: plainETag(info)}
 		o.ContentType = mime.TypeByExtension(path.Ext(info.Name()))
 	}

@@ -134,11 +134,11 @@ func (backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (s3r
 		if err := cmp.Or(tagsErr, bodyErr, err); err != nil {
 			return out, err
 		}
+		h := headersOf(in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata)
 		if isFolderKey(t.key) {
 			out.ETag = emptyETag
-			return out, x.putEmptyFolder(t, contents)
+			return out, x.putEmptyFolder(t, contents, h, tags)
 		}
-		h := headersOf(in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata)
 		_, r, err := x.put(t, contents, h, tags)
 		out.ETag, out.ChecksumType = r.ETag, r.Checksum.Type
 		r.Checksum.putIn(&out)
@@ -146,14 +146,14 @@ func (backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (s3r
 	})
 }
 
-func (x *exchange) putEmptyFolder(t target, contents *body) error {
+func (x *exchange) putEmptyFolder(t target, contents *body, h headers, tags map[string]string) error {
 	if contents.size != 0 {
 		return s3err.GetAPIError(s3err.ErrDirectoryObjectContainsData)
 	}
 	if _, err := io.Copy(io.Discard, contents); err != nil {
 		return err
 	}
-	return x.putFolder(t)
+	return x.putFolder(t, record{headers: h}, tags)
 }
 
 // openSource opens what a copy is of.
@@ -253,7 +253,7 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 		return nil, err
 	}
 	if isFolderKey(t.key) {
-		return &s3response.CopyObjectResult{ETag: new(emptyETag), LastModified: new(source.info.ModTime())}, x.putEmptyFolder(t, contents)
+		return &s3response.CopyObjectResult{ETag: new(emptyETag), LastModified: new(source.info.ModTime())}, x.putEmptyFolder(t, contents, h, tags)
 	}
 	save := x.put
 	if ontoItself { // it only changes the metadata, so it must not bring back contents that have been replaced

@@ -91,7 +91,7 @@ func Run(ctx context.Context, o Options) error {
 	requests, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
 	s := &server{requests: requests, pool: newPool(front.Dialer, o.MaxClients), log: o.Log}
-	defer s.pool.close()
+	defer s.pool.Close()
 	web, err := s.webServer()
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func Run(ctx context.Context, o Options) error {
 	defer tasks.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	tasks.Go(func() { s.pool.tidy(ctx) })
+	tasks.Go(func() { s.pool.Tidy(ctx) })
 	tasks.Go(func() {
 		<-ctx.Done()
 		defer abandon()

@@ -69,7 +69,7 @@ func (c *call) checkXattr(n *inode, name, value []byte) error {
 		return err
 	}
 	x, err := c.loadXattrs(n)
-	if i, found := x.find(name); err == nil && (!found || !bytes.Equal(x[i].value, value)) {
+	if i, found := x.find(name); err == nil && (found && !bytes.Equal(x[i].value, value) || !found && len(value) > 0) {
 		return wire.Changed
 	}
 	return err

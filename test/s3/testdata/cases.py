@@ -162,6 +162,60 @@ class Objects(Case):
             self.assertIn(signed("DELETE", self.bucket + "/f", None, headers)[0], (400, 501), headers)
         self.assertEqual(self.get("f"), b"old")
 
+    def test_no_setting_or_condition_is_passed_over(self):
+        self.put("f", b"old")
+        copy = {"X-Amz-Copy-Source": self.bucket + "/f"}
+        for method, path, headers in (
+            ("PUT", "/g", {"X-Amz-Storage-Class": "GLACIER"}),
+            ("PUT", "/g", {"X-Amz-Website-Redirect-Location": "/f"}),
+            ("PUT", "/g", {"X-Amz-Not-Invented-Yet": "1"}),
+            ("PUT", "/g", {"Twinfs-Stale": "refused"}),
+            ("PUT", "/g", {**copy, "X-Amz-Copy-Source-Range": "bytes=0-0"}),
+            ("PUT", "/g", {**copy, "X-Amz-Copy-Source-If-Unmodified-Since": "junk"}),
+            ("PUT", "/g", {**copy, "X-Amz-Source-Expected-Bucket-Owner": "bob"}),
+            ("PUT", "/f", {"X-Amz-If-Match-Size": "9"}),
+            ("POST", "/f?uploads", {"If-None-Match": "*"}),
+            ("DELETE", "/f?tagging", {"If-Match": '"other"'}),
+            ("PUT", "-new?abac", {}),
+            ("PUT", "-new", {"X-Amz-Object-Ownership": "ObjectWriter"}),
+        ):
+            self.assertIn(signed(method, self.bucket + path, b"", headers)[0], (400, 501), (path, headers))
+        self.assertEqual((self.get("f"), self.names()), (b"old", ["f"]))
+        self.refused("404", north.head_bucket, Bucket=self.bucket + "-new")
+        self.put("g", StorageClass="STANDARD")
+
+    def test_a_quiet_deletion_lists_only_failures(self):
+        self.put("f")
+        answer = north.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": "f"}, {"Key": "g", "VersionId": "1"}], "Quiet": True})
+        self.assertEqual((answer.get("Deleted"), [e["Key"] for e in answer["Errors"]], self.names()), (None, ["g"], []))
+
+    def test_a_folder_has_metadata_as_a_file_does(self):
+        twinfs("mkdir", "--credential", "ada", self.path + "/plain")
+        self.put("implied/f")
+
+        def described(key):
+            return south.head_object(**self.at(key))["Metadata"], south.get_object_tagging(**self.at(key))["TagSet"]
+
+        for key in ("file", "new/", "plain/", "implied/"):
+            self.put(key, Metadata={"mode": "448"}, Tagging="a=b")
+            self.assertEqual(described(key), ({"mode": "448"}, [{"Key": "a", "Value": "b"}]), key)
+            north.copy_object(**self.at(key), CopySource=self.at(key), MetadataDirective="REPLACE", Metadata={"uid": "7"})
+            self.assertEqual(described(key), ({"uid": "7"}, [{"Key": "a", "Value": "b"}]), key)
+            self.put(key)
+            self.assertEqual(described(key), ({}, []), key)
+
+    def test_directories_from_elsewhere_go_with_their_keys_too(self):
+        self.bucket, self.path = "mixed", "/ada/mixed"
+        for name in ("z/c/0", "z/c/1", "empty", "full"):
+            twinfs("mkdir", "-p", "--credential", "ada", self.path + "/" + name)
+        keys = ["z/c/0/0", "z/c/0/1", "z/c/1/0", "shut/f"]
+        for key in keys + ["full/f"]:
+            self.put(key)
+        north.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": k} for k in keys + ["empty/none", "full/"]]})
+        self.assertEqual([o["Key"] for o in south.list_objects_v2(Bucket=self.bucket)["Contents"]], ["empty/", "full/f", "shut/"])
+        self.refused("404", south.head_object, **self.at("full/"))
+        self.put("z/c/0")
+
     def test_a_trailer_is_not_kept_whatever_its_length(self):
         headers = {"X-Amz-Decoded-Content-Length": "0", "X-Amz-Trailer": "x-amz-checksum-crc32", "Content-Encoding": "aws-chunked"}
         for spaces, status in ((0, 200), (MIB, 400)):
@@ -176,6 +230,7 @@ class Objects(Case):
 
     def test_directories_go_with_their_keys_unless_asked_for(self):
         twinfs("mkdir", "--credential", "ada", self.path + "/mine")
+        self.put("mine/")
         for key in ("implied/deep/f", "mine/f", "asked/", "asked/f"):
             self.put(key)
         north.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": k} for k in ("implied/deep/f", "mine/f", "asked/f", "none")]})
@@ -247,6 +302,9 @@ class Multipart(Case):
 class Rights(Case):
     def test_a_key_acts_as_its_user(self):
         bob = connect("southmere", os.environ["BOB_ID"], os.environ["BOB_SECRET"])
+        self.put("f", b"hers")
+        self.refused("AccessDenied", self.get, "f", bob)
+        self.bucket = "shared"
         self.put("f", b"hers")
         self.assertEqual(self.get("f", bob), b"hers")
         self.refused("AccessDenied", self.put, "g", bytes(6 * MIB), bob)

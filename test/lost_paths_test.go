@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -62,6 +63,33 @@ func TestX1640AnUploadIsToppedUpAtASiteThatItsClientCannotReach(t *testing.T) {
 	g.must(f.Close())
 	g.WaitFor("the file to be at both sites", func(r *status.Report) bool { return r.SingleSiteFiles == 0 })
 	g.readFromOnly(lost)
+}
+
+func TestX1641AnEditWithNoRoomForItsCopyLeavesTheRoomAsItWas(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2", "--set=store_capacity=32MiB")
+	g.files["image"] = nil
+	for range 6 { // in six blobs, most of which would fit
+		part := noise(6 << 20)
+		g.files["image"] = append(g.files["image"], part...)
+		f, err := g.north.OpenFile(g.ctx, "image", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		g.must(err)
+		_, err = f.Write(part)
+		g.must(errors.Join(err, f.Close()))
+	}
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	used := func() int64 {
+		return sBytesOfLargeCopies(g, "northgate-store1") + sBytesOfLargeCopies(g, "northgate-store2")
+	}
+	before := used()
+	f, err := g.north.OpenFile(g.ctx, "image", os.O_WRONLY, 0)
+	g.must(err)
+	_, err = f.Write([]byte("edit"))
+	if err = errors.Join(err, f.Close()); !errors.Is(err, syscall.ENOSPC) || used() != before {
+		t.Errorf("the edit took %d bytes, and gave %v", used()-before, err)
+	}
+	g.must(g.north.WriteFile(g.ctx, "later", noise(1<<20), 0o644))
 }
 
 func TestX1642SavesWaitUntilASiteWhoseStoresAreAllDeadIsDropped(t *testing.T) {

@@ -156,6 +156,9 @@ func (p *Primary) submit(c Call, repairs int) {
 				c.refuse(err)
 			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && repairs > 0 && !c.GetSave().GetBackground():
 				p.spawn(func() { p.repairFirst(c, reply.Attr.GetIno(), repairs-1) })
+			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && errors.Is(c.unrepaired, wire.NoSpace):
+				reply.Failure = wire.FailureOf(c.unrepaired)
+				c.answer(reply)
 			case namespace.Overtaken(c.Request, reply, now), namespace.Stranded(c.Request, reply, sites, now):
 				p.spawn(func() { p.copyFirst(c, reply, sites) })
 			case c.GetOpenSession() != nil && reply.Failure == nil:
@@ -207,12 +210,15 @@ func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	if reverts {
 		ino = file
 	}
-	if p.repairer.ExpediteVersion(ctx, ino, uint64(version)) != nil {
+	unrepaired := p.repairer.ExpediteVersion(ctx, ino, uint64(version))
+	if unrepaired != nil {
 		// Another attempt at the same change may have worked meanwhile. The rules
 		// know, so they have the last word.
 		repairs = 0
 	}
-	p.submit(c, repairs)
+	again := c // the task above still uses c
+	again.unrepaired = unrepaired
+	p.submit(again, repairs)
 }
 
 // A client gives a change up after ten minutes without news, and a large file can take far longer to copy.

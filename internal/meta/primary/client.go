@@ -96,6 +96,7 @@ type Call struct {
 	Arrived time.Time
 
 	awaitedReceipts time.Duration
+	unrepaired      error // why the copy that it waited for could not be made
 }
 
 // Person returns whom the call counts against.

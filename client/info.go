@@ -58,6 +58,9 @@ func (i *Info) Info() (fs.FileInfo, error) { return i, nil }
 // Inode returns the file's number, which is never used again.
 func (i *Info) Inode() uint64 { return i.attr.GetIno() }
 
+// ShownInode returns the number that mounts and commands show for the file, as st_ino. It is another than Inode's.
+func (i *Info) ShownInode() uint64 { return wire.ShownIno(i.Inode()) }
+
 // Links returns how many names the file has.
 func (i *Info) Links() int { return int(i.attr.GetNlink()) }
 

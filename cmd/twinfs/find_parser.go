@@ -150,7 +150,7 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 		return numberTest(operand(), func(info *client.Info) int64 { return int64(info.Links()) })
 	case "inum":
 		inode, err := strconv.ParseUint(operand(), 10, 64)
-		return func(_ string, info *client.Info) bool { return info.Inode() == inode }, err
+		return func(_ string, info *client.Info) bool { return info.ShownInode() == inode }, err
 	case "user", "group":
 		return p.ownerTest(name, operand()), nil
 	case "single-site":

@@ -82,6 +82,9 @@ command is stopped. A mount that was killed is cleared away first.`,
 	// should be changed, or run. Nothing was measured, and no journal entry is about them.
 	flags.BoolVar(&f.options.ReadOnly, "ro", false, "refuse every change")
 	flags.BoolVar(&f.options.NoExec, "noexec", false, "refuse to run programs from the mount")
+	// This serves 32-bit programs built without large-file support, whose stat and readdir fail with EOVERFLOW. It is off
+	// because two files can then have one number. Turn it on in a mount for such programs. See journal/159-inode-numbers.md.
+	flags.BoolVar(&f.options.Ino32, "ino32", false, "show only the low 32 bits of inode numbers, for programs that cannot take more")
 	// The kernel's checks close three gaps that the mount's guards leave, such as a watch on a directory that may only be
 	// searched. They are off because a stat took 2,490 µs instead of 443 to 541 (before names were cached), and they refuse
 	// a centre's users their grid groups. Turn them on where users distrust one another and the machine's groups are the

@@ -159,7 +159,7 @@ type fileDescription struct {
 func describeFile(ctx context.Context, c *client.Client, name string, info *client.Info) (d fileDescription, err error) {
 	d = fileDescription{
 		Path: name, Name: info.Name(), Type: "special", Size: info.Size(), Mode: unixMode(info.Mode()),
-		UID: info.UID(), GID: info.GID(), Links: info.Links(), Inode: info.Inode(), Modified: info.ModTime(),
+		UID: info.UID(), GID: info.GID(), Links: info.Links(), Inode: info.ShownInode(), Modified: info.ModTime(),
 		Generation: info.Generation(), Sites: info.Sites(), Stale: info.Stale(),
 	}
 	switch info.Type() {

@@ -27,7 +27,7 @@ func (fs *fileSystem) fillAttr(out *fuse.Attr, n *node, a *wire.Attr) {
 
 func (fs *fileSystem) convertAttr(out *fuse.Attr, a *wire.Attr) {
 	*out = fuse.Attr{
-		Ino:     a.Ino,
+		Ino:     fs.stIno(a.Ino),
 		Size:    a.Size,
 		Blocks:  (a.Stored + 511) / 512,
 		Mode:    a.Mode,

@@ -94,10 +94,10 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	defer stream.mu.Unlock()
 
 	if in.Offset == 0 {
-		out.AddDirEntry(fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR, Ino: c.ino})
+		out.AddDirEntry(fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR, Ino: fs.stIno(c.ino)})
 	}
 	if in.Offset < dots {
-		out.AddDirEntry(fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR, Ino: cmp.Or(stream.node.parent.Load(), stream.node).ino})
+		out.AddDirEntry(fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR, Ino: fs.stIno(cmp.Or(stream.node.parent.Load(), stream.node).ino)})
 		stream.cursor.rewind()
 	}
 	var shown []*wire.Entry
@@ -112,7 +112,7 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 			if stream.stale.Load() {
 				shown = append(shown, e)
 			}
-			return out.AddDirEntry(fuse.DirEntry{Name: string(e.Name), Mode: e.Attr.GetMode(), Ino: e.Attr.GetIno()})
+			return out.AddDirEntry(fuse.DirEntry{Name: string(e.Name), Mode: e.Attr.GetMode(), Ino: fs.stIno(e.Attr.GetIno())})
 		})
 	if stream.stale.Load() {
 		c.noteFlaggedListing(stream.node, shown)

@@ -19,7 +19,7 @@ import (
 func (c *call) refuseIfLockedApart(n *node) fuse.Status {
 	sisters := c.fs.sistersOf(n)
 	i := slices.IndexFunc(sisters, func(other *node) bool { return other.streams.Load() > 0 && !other.dead.Load() })
-	if i < 0 || n.streams.Load() > 0 || !kernelHasLockOn(n.ino) {
+	if i < 0 || n.streams.Load() > 0 || !kernelHasLockOn(c.fs.stIno(n.ino)) {
 		return fuse.OK
 	}
 	c.fs.places.giveWay(n, sisters[i])
@@ -34,7 +34,7 @@ func (c *call) preferLockedNode(at place, a *wire.Attr) {
 		return
 	}
 	t := &c.fs.places
-	if open := c.fs.openElsewhere(a.Ino, at); open != nil && c.systemCall().number == unix.SYS_CHDIR && kernelHasLockOn(a.Ino) {
+	if open := c.fs.openElsewhere(a.Ino, at); open != nil && c.systemCall().number == unix.SYS_CHDIR && kernelHasLockOn(c.fs.stIno(a.Ino)) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if c.fs.nodes.get(open.id) == open { // or it has been forgotten meanwhile
@@ -61,7 +61,7 @@ func (fs *fileSystem) openElsewhere(ino uint64, at place) (open *node) {
 }
 
 // kernelHasLockOn sees only the locks of programs in the mount's process namespace. It may be of another file system.
-func kernelHasLockOn(ino uint64) bool {
+func kernelHasLockOn(stIno uint64) bool {
 	locks, _ := os.ReadFile("/proc/locks")
-	return bytes.Contains(locks, fmt.Appendf(nil, ":%d ", ino))
+	return bytes.Contains(locks, fmt.Appendf(nil, ":%d ", stIno))
 }

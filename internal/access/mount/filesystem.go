@@ -21,6 +21,7 @@ import (
 // fileSystem answers the kernel's requests.
 type fileSystem struct {
 	fuse.RawFileSystem // refuses what is not implemented here
+	numbering
 
 	router  *metaclient.Router
 	engine  *files.Engine
@@ -84,6 +85,7 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		doubts:        doubtTable{byReader: map[reader]*doubts{}},
 		nodes:         nodeTable{grown: wait.NewNotifier()},
 	}
+	fs.only32Bits, fs.mapped.only32Bits = o.Ino32, o.Ino32
 	fs.nodes.remember(wire.RootIno, cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}), nil)
 	return fs
 }

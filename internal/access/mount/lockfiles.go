@@ -26,7 +26,7 @@ type lockFile struct {
 	*files.Guard
 	owner uint64
 	flock bool
-	ino   uint64
+	stIno uint64
 	uid   uint32
 	taker uint32 // the process; zero if it could not be seen
 
@@ -61,7 +61,7 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 	}
 	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
 		taker, _ := c.fs.processOf(c.from.Pid)
-		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, ino: f.node.ino, uid: c.from.Uid, taker: taker})
+		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, stIno: c.fs.stIno(f.node.ino), uid: c.from.Uid, taker: taker})
 		c.fs.lockFilesTaken.Add(1)
 	}
 }
@@ -172,7 +172,7 @@ func (l *lockFile) isOpenIn(p *ancestor) bool {
 	if known {
 		return open
 	}
-	open = p.open()[l.ino]
+	open = p.open()[l.stIno]
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.searched == nil || len(l.searched) == maxSearched {

@@ -58,7 +58,7 @@ func (fs *fileSystem) timeSave(f *openFile, began time.Time) {
 			stageObservers[s].Observe(took.Seconds())
 		}
 	}
-	fs.saves.Note(stages.Save{Ino: f.node.ino, Size: f.Attr().Size, Ended: now, Times: times})
+	fs.saves.Note(stages.Save{Ino: fs.stIno(f.node.ino), Size: f.Attr().Size, Ended: now, Times: times})
 }
 
 // watched is the mount as its operator sees it.

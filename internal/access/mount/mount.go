@@ -94,6 +94,8 @@ type Options struct {
 	DefaultPermissions bool
 	// AllowUnseen admits callers that are outside the mount's PID namespace.
 	AllowUnseen bool
+	// Ino32 shows only the low 32 bits of inode numbers.
+	Ino32 bool
 	// OldKernel is for tests. It sends all writes but appends through the kernel's page cache, as they
 	// must go on kernels before 6.6.
 	OldKernel bool

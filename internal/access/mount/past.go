@@ -78,7 +78,7 @@ func (p *past) enter(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.EntryO
 		return found{File: history.File{Attr: dir.attr.Load()}}, d.Stale, nil
 	})
 	if err == nil {
-		p.fillEntry(out, history.DirName, &pastNode{parent: dir.id, found: f}, stale || flagged)
+		p.fillEntry(out, history.DirName, &pastNode{parent: dir.id, parentNumber: wire.ShownIno(dir.ino), found: f}, stale || flagged)
 	}
 	return p.fs.dirStatus(err)
 }
@@ -92,7 +92,7 @@ func (p *past) fillEntry(out *fuse.EntryOut, name string, n *pastNode, stale boo
 
 func (p *past) fillAttr(out *fuse.Attr, n *pastNode) {
 	p.fs.convertAttr(out, n.Attr)
-	out.Ino, out.Nlink = n.id, 1 // which tells find not to count on a directory's
+	out.Ino, out.Nlink = p.fs.narrow(n.number), 1 // which tells find not to count on a directory's
 }
 
 func (p *past) lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -100,7 +100,7 @@ func (p *past) lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, ou
 	defer c.end()
 	f, stale, err := p.recent.find(c.foundKey(dir.id, dir.Attr.Ino, name), func() (found, bool, error) { return c.searchPast(dir, name) })
 	if err == nil {
-		p.fillEntry(out, name, &pastNode{parent: dir.id, found: f}, stale || dir.stale.Load())
+		p.fillEntry(out, name, &pastNode{parent: dir.id, parentNumber: dir.number, found: f}, stale || dir.stale.Load())
 	}
 	return p.fs.dirStatus(err)
 }
@@ -182,12 +182,10 @@ func (p *past) openDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOu
 	if stale {
 		dir.stale.Store(true)
 	}
-	entries := []fuse.DirEntry{{Name: ".", Mode: fuse.S_IFDIR, Ino: dir.id}, {Name: "..", Mode: fuse.S_IFDIR, Ino: dir.parent}}
+	entries := []fuse.DirEntry{{Name: ".", Mode: fuse.S_IFDIR, Ino: p.fs.narrow(dir.number)}, {Name: "..", Mode: fuse.S_IFDIR, Ino: p.fs.narrow(dir.parentNumber)}}
 	for i, f := range listed {
-		entry := fuse.DirEntry{Name: names[i], Mode: f.Attr.GetMode(), Ino: pastBit}
-		if f.Attr != nil {
-			entry.Ino = keyOfPast(dir.id, names[i], f).id()
-		}
+		number := keyOfPast(dir.number, names[i], f).hash()
+		entry := fuse.DirEntry{Name: names[i], Mode: f.Attr.GetMode(), Ino: p.fs.narrow(number)}
 		if f.Attr != nil && !stale {
 			p.recent.put(c.foundKey(dir.id, dir.Attr.Ino, names[i]), dir.child(f), asked)
 		}

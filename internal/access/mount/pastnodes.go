@@ -1,8 +1,9 @@
 package mount
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"hash/fnv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,6 +28,8 @@ const (
 // A pastNode is something of the past that the kernel knows. What it shows never changes.
 type pastNode struct {
 	id, parent uint64
+	// The st_ino of it and of its parent. Unlike the node ids, they are the same on every mount.
+	number, parentNumber uint64
 	found
 
 	stale      atomic.Bool // the last look-up of it possibly was
@@ -53,18 +56,18 @@ type pastKey struct {
 }
 
 func keyOfPast(parent uint64, name string, f history.File) pastKey {
-	key := pastKey{parent: parent, ino: f.Attr.Ino, generation: f.Attr.Generation, version: f.Version, name: name}
-	if f.Attr.Mode&syscall.S_IFMT == syscall.S_IFREG {
+	key := pastKey{parent: parent, ino: f.Attr.GetIno(), generation: f.Attr.GetGeneration(), version: f.Version, name: name}
+	if f.Attr.GetMode()&syscall.S_IFMT == syscall.S_IFREG {
 		key.size = f.Attr.Size
 	}
 	return key
 }
 
-// id is also the st_ino, so it is the same every time, and cp does not take a version for its file.
-func (k pastKey) id() uint64 {
-	sum := fnv.New64a()
-	fmt.Fprint(sum, k)
-	return sum.Sum64() | pastBit
+// hash is the same every time, and is no inode's number, so cp does not take a version for its file.
+// Tools narrow an st_ino, so all of its bits must be as good as random.
+func (k pastKey) hash() uint64 {
+	sum := sha256.Sum256(fmt.Append(nil, k))
+	return binary.BigEndian.Uint64(sum[:]) | pastBit
 }
 
 // pastTable holds a pastNode from its first look-up until the kernel forgets it.
@@ -92,9 +95,10 @@ func (t *pastTable) remember(name string, n *pastNode) *pastNode {
 	if t.byKey == nil {
 		t.byKey, t.keys = map[pastKey]*pastNode{}, map[uint64]pastKey{}
 	}
-	for n.id = key.id(); t.keys[n.id] != (pastKey{}); {
+	for n.id = key.hash(); t.keys[n.id] != (pastKey{}); {
 		n.id = (n.id + 1) | pastBit
 	}
+	n.number = keyOfPast(n.parentNumber, name, n.File).hash()
 	n.lookups, t.byKey[key], t.keys[n.id] = 1, n, key
 	return n
 }

@@ -24,8 +24,9 @@ import (
 
 // mappedNodes is the nodes that have pages which could be stored to.
 type mappedNodes struct {
-	device string // the mount's, as /proc/TID/maps shows it; empty if the kernel is not this machine's
-	nodes  sync.Map
+	numbering
+	device string   // the mount's, as /proc/TID/maps shows it; empty if the kernel is not this machine's
+	nodes  sync.Map // by stIno
 	count  atomic.Int32
 }
 
@@ -44,13 +45,13 @@ func (m *mappedNodes) add(n *node) {
 	if n.mappers == 0 || m.device == "" {
 		return
 	}
-	if _, replaced := m.nodes.Swap(n.ino, n); !replaced {
+	if _, replaced := m.nodes.Swap(m.stIno(n.ino), n); !replaced {
 		m.count.Add(1)
 	}
 }
 
 func (m *mappedNodes) remove(n *node) {
-	if m.nodes.CompareAndDelete(n.ino, n) {
+	if m.nodes.CompareAndDelete(m.stIno(n.ino), n) {
 		m.count.Add(-1)
 	}
 }
@@ -137,7 +138,7 @@ func (c *call) storeIfMapped(source *node, data []byte, offset uint64) error {
 	if len(mappings) == 0 {
 		return nil
 	}
-	at, ok := in.readsFrom(t, source.ino)
+	at, ok := in.readsFrom(t, c.fs.stIno(source.ino))
 	if !ok {
 		return nil
 	}

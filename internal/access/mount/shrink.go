@@ -153,7 +153,7 @@ func (fs *fileSystem) reopen(link string, n *node) *os.File {
 	}
 	var stat unix.Statx_t
 	err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-	if err == nil && stat.Ino == n.ino && deviceName(&stat) == fs.mapped.device && !isOtherNode(fd, n) {
+	if err == nil && stat.Ino == fs.stIno(n.ino) && deviceName(&stat) == fs.mapped.device && !isOtherNode(fd, n) {
 		return os.NewFile(uintptr(fd), link)
 	}
 	unix.Close(fd)

@@ -73,7 +73,7 @@ func (c *call) getXattr(n *node, name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.fs.ids.XattrToLocal(name, reply.Data), nil
+	return c.fs.ids.XattrToLocal(name, reply.Data)
 }
 
 func (c *call) getState(n *node, name string) ([]byte, error) {

@@ -92,7 +92,6 @@ func (s LDAP) connect(ctx context.Context) (*ldap.Conn, error) {
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	conn := ldap.NewConn(socket, isTLS)
-	conn.SetTimeout(timeout)
 	conn.Start()
 	if !isTLS && !s.NoTLS {
 		stalled := time.AfterFunc(timeout, func() { _ = socket.Close() })
@@ -104,6 +103,7 @@ func (s LDAP) connect(ctx context.Context) (*ldap.Conn, error) {
 			return nil, fmt.Errorf("starting TLS with %s: %w", s.URL, err)
 		}
 	}
+	conn.SetTimeout(timeout) // not earlier: one that ran out in the handshake would block the library for as long again
 	if s.BindDN != "" {
 		if err := conn.Bind(s.BindDN, s.Password); err != nil {
 			conn.Close()

@@ -196,7 +196,7 @@ func (s *subject) check(o Options) *Report {
 		Verified: o.Verify, Counts: map[Kind]uint64{}, Findings: []Finding{}, Skipped: []string{},
 	}
 	totals := s.ask(&wire.ExamineStep{Action: wire.ExamineStep_CHECK, Verify: o.Verify, Limit: o.Limit}, func(f *wire.Finding) {
-		r.Findings = append(r.Findings, Finding{Kind(f.Kind), string(f.Path), f.Ino, string(f.Detail)})
+		r.Findings = append(r.Findings, Finding{Kind(f.Kind), string(f.Path), wire.ShownIno(f.Ino), string(f.Detail)})
 	})
 	if totals == nil {
 		return nil

@@ -237,10 +237,15 @@ func (m *Map) XattrToGrid(name string, value []byte) ([]byte, error) {
 	return m.translateACL(name, value, table.grid)
 }
 
-// XattrToLocal translates the numbers in an ACL that is being read.
-func (m *Map) XattrToLocal(name string, value []byte) []byte {
-	value, _ = m.translateACL(name, value, func(t table, grid uint32) (uint32, error) { return t.local(grid), nil })
-	return value
+// XattrToLocal translates the numbers in an ACL that is being read. It fails if an entry cannot be
+// given one. The error must not be EINVAL or ENOTSUP, which tools take to mean that the file has no ACL.
+func (m *Map) XattrToLocal(name string, value []byte) ([]byte, error) {
+	return m.translateACL(name, value, func(t table, grid uint32) (uint32, error) {
+		if local := t.local(grid); local != unnamed || t.toLocal.open {
+			return local, nil
+		}
+		return 0, wire.Errorf(wire.NotPermitted, "the ACL names the grid's number %d, which needs a number at this centre", grid)
+	})
 }
 
 func (m *Map) translateACL(name string, value []byte, translate func(table, uint32) (uint32, error)) ([]byte, error) {

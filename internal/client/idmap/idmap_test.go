@@ -92,14 +92,17 @@ func TestACLsAreTranslatedAndNeverMisdirected(t *testing.T) {
 	if got, err := m.XattrToGrid(acl.AccessXattr, naming(500)); err != nil || !slices.Equal(got, naming(adaUID)) {
 		t.Errorf("got %x, %v", got, err)
 	}
-	if got := m.XattrToLocal(acl.DefaultXattr, naming(adaUID)); !slices.Equal(got, naming(500)) {
+	if got, _ := m.XattrToLocal(acl.DefaultXattr, naming(adaUID)); !slices.Equal(got, naming(500)) {
 		t.Errorf("got %x", got)
 	}
 	for _, stranger := range []uint32{500, 1_000_002, firstStandIn - 3} {
-		shown := m.XattrToLocal(acl.AccessXattr, naming(stranger))
-		if back, err := m.XattrToGrid(acl.AccessXattr, shown); err != nil || !slices.Equal(back, naming(stranger)) {
+		shown, err := m.XattrToLocal(acl.AccessXattr, naming(stranger))
+		if back, _ := m.XattrToGrid(acl.AccessXattr, shown); err != nil || !slices.Equal(back, naming(stranger)) {
 			t.Errorf("an entry for %d was written back as %x: %v", stranger, back, err)
 		}
+	}
+	if _, err := m.XattrToLocal(acl.AccessXattr, naming(3_000_000_000)); !errors.Is(err, wire.NotPermitted) {
+		t.Errorf("reading an entry that has no stand-in: %v", err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -97,13 +98,15 @@ func TestAPromotionThatWasGivenUpDoesNotHappenLater(t *testing.T) {
 	g.Start(gridtest.North)
 	d := g.Dialer(gridtest.North)
 	router := metaclient.New(metaclient.Options{Dialer: d})
+	signed, err := revocations.Signed(d.Grid)
+	succeed(t, err)
 	var plan *status.Promotion
 	gridtest.Eventually(t, "a plan", func() (err error) {
 		plan, err = status.PlanPromotion(ctx, d.Grid, router, gridtest.North, gridtest.South)
 		return err
 	})
 	g.Pause(plan.Server)
-	_, err := plan.Force(ctx, router)
+	_, err = plan.Force(ctx, router, signed)
 	if router.Close(); err == nil {
 		t.Fatal("a server that hangs was promoted")
 	}

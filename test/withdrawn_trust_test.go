@@ -17,7 +17,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -253,7 +252,6 @@ func TestX1061AnAdministratorsRevocationFromAnotherFolderOutlastsAForcedPromotio
 }
 
 func TestX1240TheFirstAdministratorsRevocationFromAnotherFolderOutlastsARestore(t *testing.T) {
-	knownbug.Open(t, "X1240")
 	g, dir := startGridWithAda(t), t.TempDir()
 	g.Run("credential", "issue", "admin/admin", "--out", dir+"/stolen.pem")
 	g.Run("backup", dir+"/backup")
@@ -265,6 +263,76 @@ func TestX1240TheFirstAdministratorsRevocationFromAnotherFolderOutlastsARestore(
 	if _, err := g.Try("--credential="+dir+"/stolen.pem", "mkdir", "/after"); err == nil {
 		t.Error("the credential works again")
 	}
+}
+
+// folderWithoutAuthority returns the flag for a folder that has only the configuration and the credentials.
+func (g *copyGrid) folderWithoutAuthority(t *testing.T) (dir, flag string) {
+	dir = t.TempDir()
+	runShell(t, g.Dir, `cp -r cluster.toml credentials $1; ln -s $PWD/nodes $1`, dir)
+	return dir, "--config=" + dir + "/cluster.toml"
+}
+
+// secondAdminCredential returns the flag and the serial of one that a restore or a promotion would spare.
+func (g *copyGrid) secondAdminCredential(dir string) (flag, serial string) {
+	g.Run("credential", "issue", "admin/admin", "--out", dir+"/second.pem")
+	id, err := auth.Inspect(dir + "/second.pem")
+	g.must(err)
+	return "--credential=" + dir + "/second.pem", id.Serial
+}
+
+func TestX1240ARestoreElsewhereNeedsTheAuthoritysList(t *testing.T) {
+	gridtest.Long(t)
+	g := startGridWithAda(t)
+	dir, elsewhere := g.folderWithoutAuthority(t)
+	stolen, serial := g.secondAdminCredential(dir)
+	g.Run("backup", dir+"/backup")
+	wantRefusal(t, g.Grid, "nothing was revoked", elsewhere, "credential", "revoke", "admin/admin", serial)
+	g.Run(stolen, "ls", "/")
+	g.Run("credential", "revoke", "admin/admin", serial)
+
+	voters := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2", "witness"}
+	g.Wipe(voters...)
+	wantRefusal(t, g.Grid, "sign-revocations", elsewhere, "restore", dir+"/backup", "northgate-meta1")
+	g.Run("credential", "sign-revocations")
+	runShell(t, g.Dir, `cp $1 $2`, revocations.SignedName, dir)
+	g.Run(elsewhere, "restore", dir+"/backup", "northgate-meta1")
+	g.Start(voters...)
+	g.WaitHealthy()
+	wantRefusal(t, g.Grid, "revoked", stolen, "ls", "/")
+}
+
+// The command runs in a folder that has no list of its own, so it makes no revocation afterwards.
+func TestX1240APromotionsFirstRecordRevokesAndARevokedAdministratorCannotOrderOne(t *testing.T) {
+	gridtest.Long(t)
+	g := startGridWithAda(t)
+	g.Run("credential", "issue", "admin/bob")
+	dir, elsewhere := g.folderWithoutAuthority(t)
+	stolen, serial := g.secondAdminCredential(dir)
+	g.WaitHealthy()
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.Run("credential", "revoke", "admin/bob")
+	g.Run("credential", "revoke", "admin/admin", serial)
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	promote := func(credential, want string) {
+		gridtest.Eventually(t, credential+"'s order", func() error {
+			_, err := g.Try(elsewhere, "--credential="+credential, "promote", gridtest.North, "--lose", gridtest.South)
+			if want != "" && err == nil {
+				t.Fatalf("%s promoted the site", credential)
+			} else if want != "" && strings.Contains(err.Error(), want) {
+				return nil
+			}
+			return err
+		})
+	}
+	promote("admin", "sign-revocations")
+	g.Run("credential", "sign-revocations")
+	runShell(t, g.Dir, `cp $1 $2`, revocations.SignedName, dir)
+	promote("bob", "is revoked")
+	promote("admin", "")
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	wantRefusal(t, g.Grid, "revoked", stolen, "ls", "/")
 }
 
 func (g *copyGrid) startAgainFrom(backup string) {

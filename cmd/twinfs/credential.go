@@ -50,7 +50,7 @@ func credentialCommand(a *app) *cobra.Command {
 		Args:    argCount(0, 0),
 	}, "HOLDER\tSERIAL\tEXPIRES\tSTATE", listCredentials)
 	return registryFamily("credential", "Issue, renew, revoke and list credentials",
-		"  twinfs credential issue user/ada\n  twinfs credential revoke user/ada", issue, renew, revoke, list, sealKeyCommand(a))
+		"  twinfs credential issue user/ada\n  twinfs credential revoke user/ada", issue, renew, revoke, signRevocationsCommand(a), list, sealKeyCommand(a))
 }
 
 // issuance is the making of one credential.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -15,6 +17,9 @@ import (
 
 // revoke makes a change that revokes one of a holder's credentials, or with no serial all, and lists it outside the grid.
 func (r *registry) revoke(change *wire.AccountChange, holder, serial string) error {
+	if err := revocations.CheckFolder(r.grid, holder); err != nil {
+		return err
+	}
 	err := r.change(change)
 	if err != nil {
 		return err
@@ -117,7 +122,29 @@ func (r *registry) revokeMissing(list []revocations.Entry) error {
 func whatIsRevoked(grid *config.Grid) string {
 	return "Every access key is revoked, and every credential of a user or a centre: `twinfs credential renew` those that are still trusted. " +
 		"So are administrators', but for admin/admin's and one that ordered the promotion; if none is left, issue one with --offline. " +
-		"Other credentials that were revoked in the changes that are given up work again if " + revocations.Path(grid) + " does not list them; revoke them again."
+		"Users and centres that were removed in the changes that are given up are back if " + revocations.Path(grid) + " does not list them; remove them again."
+}
+
+func signRevocationsCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "sign-revocations",
+		Short: "Write the list that a restore or a forced promotion needs in a folder without authority.pem",
+		Long: "Write the list that a restore or a forced promotion needs in a folder without authority.pem.\n" +
+			"It has the revoked credentials of administrators, gateways, guests and nodes, and is good for an hour.",
+		Example: "  twinfs credential sign-revocations",
+		Args:    argCount(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			grid, err := a.grid()
+			if err != nil {
+				return err
+			}
+			path, err := revocations.Export(grid)
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "wrote %s; within an hour, copy it to beside cluster.toml where you restore or promote\n", path)
+			}
+			return err
+		},
+	}
 }
 
 func holderIn(table *wire.AccountReply, name string) *wire.Holder {

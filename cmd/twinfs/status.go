@@ -108,6 +108,7 @@ Without --lose, it only says what would be lost.`,
 		if err != nil {
 			return err
 		}
+		signed, unsigned := revocations.Signed(grid)
 		accounts := &registry{ctx: ctx, grid: grid, router: router, out: cmd.OutOrStdout()}
 		plan, err := status.PlanPromotion(ctx, grid, router, args[0], *lose)
 		if errors.Is(err, status.ErrHoldsLease) && *lose != "" { // an earlier run may have been stopped before it had revoked
@@ -119,7 +120,10 @@ Without --lose, it only says what would be lost.`,
 		if *lose == "" {
 			return fmt.Errorf("nothing was done, as the loss is not confirmed; to accept it, add --lose %s", plan.Lose)
 		}
-		report, err := plan.Force(ctx, router)
+		if unsigned != nil {
+			return fmt.Errorf("nothing was done: %w", unsigned)
+		}
+		report, err := plan.Force(ctx, router, signed)
 		for errors.Is(err, status.ErrNotYet) && len(revoked) > 0 && ctx.Err() == nil {
 			cmd.PrintErrf("%v. Revocations have yet to be made again, so this goes on waiting; if you stop it, run it again.\n", err)
 			report, err = status.AwaitTakeover(ctx, grid, router, args[0])

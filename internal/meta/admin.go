@@ -59,6 +59,9 @@ func (s *server) promote(from *caller, req *wire.Promote) error {
 	if lost := s.grid.Sites[1-s.holder.ID.Site()]; req.GetLoseSite() != lost {
 		return wire.Errorf(wire.Invalid, "promoting this server gives up changes at %s, which must be named", lost)
 	}
+	if err := s.takeRevocations(from.Peer, req.Revocations); err != nil {
+		return err
+	}
 	err := s.driver.request(func(r *replication.Replica, now time.Duration) error {
 		if told := time.Duration(from.toldStatus.Load()); told == 0 || now-told >= planLasts {
 			return wire.Errorf(wire.Invalid, "the order is older than %v, so it may lose more than was shown; give it again", planLasts)

@@ -40,6 +40,7 @@ type driver struct {
 	news         wait.Notifier                   // rings when the availability's edition rises
 	primary      atomic.Pointer[primary.Primary] // nil unless the server is primary
 	commits      commitWatch
+	revocations  promotionList
 
 	mu          sync.Mutex
 	replica     *replication.Replica // nil before it starts and after it stops

@@ -33,6 +33,9 @@ func (h *host) Send(to membership.ID, m *wire.PeerMessage) {
 		steady := h.clocks.Steady()
 		m.Append.GrantClock, m.Append.GrantTime = steady.Clock, steady.Now
 	}
+	if m.Gossip.GetForcing() {
+		m.Revocations = h.driver.revocations.last()
+	}
 	h.driver.outbox = append(h.driver.outbox, outgoing{to, m})
 }
 
@@ -67,13 +70,15 @@ func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	namespace.Format(tx, time.Now().UnixNano(), mode)
 	last, _ := h.database.Last()
 	promotions := replication.ForcedSince(r, last)
+	var revoking error
 	if promotions > 0 {
 		accounts.Distrust(tx, time.Now().UnixNano(), h.driver.promoter)
+		revoking = revokeAgain(h.holder, tx)
 	} else {
 		h.driver.promoter = ""
 	}
 	err := namespace.RecoverFromForce(tx, promotions, r.ForcedEpoch)
-	err = errors.Join(err, reconcile(h.holder.Dialer.Cred.Gate(), tx))
+	err = errors.Join(err, revoking, reconcile(h.holder.Dialer.Cred.Gate(), tx))
 	return tx.Changes(), errors.Join(err, view.Close())
 }
 

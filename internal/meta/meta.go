@@ -226,6 +226,9 @@ func (s *server) startUpkeep() {
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
+	if len(m.Revocations) > 0 && s.driver.revocations.keep(s.holder, m.Revocations) != nil {
+		return // without the list, this server must not take the order over
+	}
 	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.driver.Availability().Epoch {
 		s.rules.Clocks.Grid.Follow(gridclock.Reading{Clock: m.Append.GrantClock, Now: at})
 	}

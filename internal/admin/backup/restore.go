@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/admin/revocations"
-	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/gate"
@@ -55,11 +53,20 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 	if err != nil {
 		return nil, err
 	}
+	signed, err := revocations.Signed(grid)
+	if err != nil {
+		return nil, err
+	}
 	holder, err := voter.Open(grid, name, config.RoleMeta, vfs.Default, log)
 	if err != nil {
 		return nil, err
 	}
 	defer holder.Close()
+	vouched, err := revocations.OpenNew(holder.Dialer.Cred, signed, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	revoked = append(revoked, vouched.Entries...)
 	final := filepath.Join(holder.Node.Data, databaseDir)
 	if _, err := os.Lstat(final); err == nil {
 		return nil, fmt.Errorf("%s has a database already, which is never overwritten; if it is of no use, move %s aside", name, final)
@@ -171,33 +178,12 @@ func markRestored(dir string, latch *gate.Latch, epoch, seq uint64, age time.Dur
 	catalog.KeepOrphans(tx, 0)
 	catalog.KeepOrphans(tx, 1)
 	accounts.Distrust(tx, time.Now().UnixNano(), "")
-	if err = errors.Join(err, namespace.EndAllSessions(tx), accounts.RevokeAllKeys(tx), revokeAgain(tx, revoked), view.Close()); err == nil {
+	err = errors.Join(err, namespace.EndAllSessions(tx), accounts.RevokeAllKeys(tx), revocations.Apply(tx, revoked, time.Now().UnixNano()), view.Close())
+	if err == nil {
 		l.Append([]*wire.Record{{Epoch: epoch, Seq: seq + 1, Changes: tx.Changes()}})
 		l.Commit(seq + 1)
 	}
 	return errors.Join(err, l.Close())
-}
-
-// revokeAgain makes the revocations that came after the backup.
-func revokeAgain(tx kv.Txn, revoked []revocations.Entry) error {
-	var failure error
-	holder := func(name string) *wire.Holder {
-		h, err := accounts.LoadHolder(tx, name)
-		failure = cmp.Or(failure, err)
-		return h
-	}
-	user := func(name string) *wire.User {
-		u, err := accounts.LoadUser(tx, name)
-		failure = cmp.Or(failure, err)
-		return u
-	}
-	for _, step := range revocations.Lost(revoked, holder, user) {
-		err := accounts.Change(tx, auth.Identity{Role: auth.RoleAdmin}, max(step.Time, time.Now().UnixNano()), step.Change)
-		if err != nil {
-			return fmt.Errorf("revoking %s again: %w", step.Holder, err)
-		}
-	}
-	return failure
 }
 
 func skipNumbers(tx kv.Txn, age time.Duration) {

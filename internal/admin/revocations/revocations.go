@@ -18,8 +18,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -37,8 +39,13 @@ type Entry struct {
 // Path returns where a grid's list is.
 func Path(grid *config.Grid) string { return filepath.Join(grid.Dir, "revocations") }
 
-// Add puts revocations on the list.
+// Add puts revocations on the list, and those of credentials that run the grid on the authority's too.
 func Add(grid *config.Grid, entries ...Entry) error {
+	running := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return !RunsTheGrid(e.Holder) })
+	return cmp.Or(appendTo(authorityPath(grid), running), appendTo(Path(grid), entries))
+}
+
+func appendTo(path string, entries []Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -48,24 +55,26 @@ func Add(grid *config.Grid, entries ...Entry) error {
 			return err
 		}
 	}
-	file, err := os.OpenFile(Path(grid), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	_, err = lines.WriteTo(file)
-	return cmp.Or(err, file.Sync(), file.Close(), durable.SyncDir(grid.Dir))
+	return cmp.Or(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
 }
 
 // Load returns the list, which is empty if there is none.
-func Load(grid *config.Grid) (list []Entry, err error) {
-	text, err := os.ReadFile(Path(grid))
+func Load(grid *config.Grid) ([]Entry, error) { return read(Path(grid)) }
+
+func read(path string) (list []Entry, err error) {
+	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for line := range bytes.Lines(text) {
 		var e Entry
 		if json.Unmarshal(line, &e) != nil {
-			return nil, fmt.Errorf("line %d of %s is damaged; mend or remove it", len(list)+1, Path(grid))
+			return nil, fmt.Errorf("line %d of %s is damaged; mend or remove it", len(list)+1, path)
 		}
 		list = append(list, e)
 	}
@@ -130,4 +139,25 @@ func Lost(list []Entry, holders func(name string) *wire.Holder, users Users) []S
 		credentials = append(credentials, Step{e, &wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: revoke}}})
 	}
 	return append(names, credentials...)
+}
+
+// Apply makes the revocations that a state lacks. It is for the first record after a restore or a forced promotion.
+func Apply(tx kv.Txn, list []Entry, now int64) error {
+	var failure error
+	holder := func(name string) *wire.Holder {
+		h, err := accounts.LoadHolder(tx, name)
+		failure = cmp.Or(failure, err)
+		return h
+	}
+	user := func(name string) *wire.User {
+		u, err := accounts.LoadUser(tx, name)
+		failure = cmp.Or(failure, err)
+		return u
+	}
+	for _, step := range Lost(list, holder, user) {
+		if err := accounts.Change(tx, auth.Identity{Role: auth.RoleAdmin}, max(step.Time, now), step.Change); err != nil {
+			return fmt.Errorf("revoking %s again: %w", step.Holder, err)
+		}
+	}
+	return failure
 }

@@ -153,11 +153,12 @@ func (p *Promotion) Loss() string {
 	return b.String()
 }
 
-// Force carries out the promotion, and returns once the site takes writes.
-func (p *Promotion) Force(ctx context.Context, asker Asker) (*Report, error) {
+// Force carries out the promotion, and returns once the site takes writes. It needs the authority's signed list of revocations.
+func (p *Promotion) Force(ctx context.Context, asker Asker, revocations []byte) (*Report, error) {
 	asking, stop := context.WithTimeout(ctx, takeoverPatience)
 	defer stop()
-	if _, err := asker.Ask(asking, p.Server, &wire.Request{Op: &wire.Request_Promote{Promote: &wire.Promote{LoseSite: p.Lose}}}); err != nil {
+	order := &wire.Promote{LoseSite: p.Lose, Revocations: revocations}
+	if _, err := asker.Ask(asking, p.Server, &wire.Request{Op: &wire.Request_Promote{Promote: order}}); err != nil {
 		return nil, fmt.Errorf("cannot promote %s: %w; see `twinfs status`", p.Server, err)
 	}
 	return AwaitTakeover(ctx, p.grid, asker, p.Site)

@@ -268,7 +268,7 @@ func TestX1062AnOrdinaryElectionIsNotTakenForTheForcedOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.primary = north1
-	r, err := p.Force(t.Context(), s)
+	r, err := p.Force(t.Context(), s, nil)
 	if err != nil || p.WasForced(r) {
 		t.Fatalf("it counts as forced, or gave %v", err)
 	}

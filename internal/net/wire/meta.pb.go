@@ -5058,6 +5058,7 @@ func (*GetStatus) Descriptor() ([]byte, []int) {
 type Promote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LoseSite      string                 `protobuf:"bytes,1,opt,name=lose_site,json=loseSite,proto3" json:"lose_site,omitempty"` // the site whose unshared changes the operator gives up
+	Revocations   []byte                 `protobuf:"bytes,2,opt,name=revocations,proto3" json:"revocations,omitempty"`           // the authority's list, newly signed; see package revocations
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5097,6 +5098,13 @@ func (x *Promote) GetLoseSite() string {
 		return x.LoseSite
 	}
 	return ""
+}
+
+func (x *Promote) GetRevocations() []byte {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 type Join_Range struct {
@@ -5663,9 +5671,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x05force\x18\x01 \x01(\bR\x05force\".\n" +
 	"\x0fForceSingleSite\x12\x1b\n" +
 	"\tonly_site\x18\x01 \x01(\rR\bonlySite\"\v\n" +
-	"\tGetStatus\"&\n" +
+	"\tGetStatus\"H\n" +
 	"\aPromote\x12\x1b\n" +
-	"\tlose_site\x18\x01 \x01(\tR\bloseSite2<\n" +
+	"\tlose_site\x18\x01 \x01(\tR\bloseSite\x12 \n" +
+	"\vrevocations\x18\x02 \x01(\fR\vrevocations2<\n" +
 	"\x04Meta\x124\n" +
 	"\x05Calls\x12\x13.twinfs.v1.Requests\x1a\x12.twinfs.v1.Replies(\x010\x012B\n" +
 	"\aReports\x127\n" +

@@ -1846,6 +1846,11 @@ func (m *Promote) CloneVT() *Promote {
 	}
 	r := new(Promote)
 	r.LoseSite = m.LoseSite
+	if rhs := m.Revocations; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Revocations = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5068,6 +5073,9 @@ func (this *Promote) EqualVT(that *Promote) bool {
 		return false
 	}
 	if this.LoseSite != that.LoseSite {
+		return false
+	}
+	if string(this.Revocations) != string(that.Revocations) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -10538,6 +10546,13 @@ func (m *Promote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Revocations) > 0 {
+		i -= len(m.Revocations)
+		copy(dAtA[i:], m.Revocations)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Revocations)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if len(m.LoseSite) > 0 {
 		i -= len(m.LoseSite)
 		copy(dAtA[i:], m.LoseSite)
@@ -12746,6 +12761,10 @@ func (m *Promote) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.LoseSite)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Revocations)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -24668,6 +24687,40 @@ func (m *Promote) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LoseSite = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revocations = append(m.Revocations[:0], dAtA[iNdEx:postIndex]...)
+			if m.Revocations == nil {
+				m.Revocations = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

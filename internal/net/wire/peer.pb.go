@@ -70,6 +70,7 @@ type PeerMessage struct {
 	Tail           *Tail                  `protobuf:"bytes,8,opt,name=tail,proto3" json:"tail,omitempty"`
 	Successors     [][]byte               `protobuf:"bytes,9,rep,name=successors,proto3" json:"successors,omitempty"`                                  // as in Replies
 	OldestProtocol uint32                 `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that the sender still speaks; see package gate
+	Revocations    []byte                 `protobuf:"bytes,159,opt,name=revocations,proto3" json:"revocations,omitempty"`                              // those of a Promote, while the gossip tells of it
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *PeerMessage) GetOldestProtocol() uint32 {
 		return x.OldestProtocol
 	}
 	return 0
+}
+
+func (x *PeerMessage) GetRevocations() []byte {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 // Tail gives a neighbour that lacks them some records which the sender does not know
@@ -1598,7 +1606,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fstatus.proto\x1a\vstate.proto\"\f\n" +
 	"\n" +
-	"PeerClosed\"\xdd\x02\n" +
+	"PeerClosed\"\x80\x03\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x17\n" +
@@ -1611,7 +1619,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18\t \x03(\fR\n" +
 	"successors\x12(\n" +
-	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\"\\\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\x12!\n" +
+	"\vrevocations\x18\x9f\x01 \x01(\fR\vrevocations\"\\\n" +
 	"\x04Tail\x12'\n" +
 	"\x04prev\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04prev\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.twinfs.v1.RecordR\arecords\"\x85\x01\n" +

@@ -59,6 +59,11 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 		}
 		r.Successors = tmpContainer
 	}
+	if rhs := m.Revocations; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Revocations = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -545,6 +550,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 		}
 	}
 	if this.OldestProtocol != that.OldestProtocol {
+		return false
+	}
+	if string(this.Revocations) != string(that.Revocations) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1332,6 +1340,15 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Revocations) > 0 {
+		i -= len(m.Revocations)
+		copy(dAtA[i:], m.Revocations)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Revocations)))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.OldestProtocol != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestProtocol))
@@ -2824,6 +2841,10 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.OldestProtocol != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestProtocol))
 	}
+	l = len(m.Revocations)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3699,6 +3720,40 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 159:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revocations = append(m.Revocations[:0], dAtA[iNdEx:postIndex]...)
+			if m.Revocations == nil {
+				m.Revocations = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/admin/revocations"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -271,9 +272,13 @@ func soleSitePromoted(n *Injector) {
 
 func (n *Injector) promote(site string) {
 	n.Step("promote "+site, func() error {
+		signed, err := revocations.Signed(n.grid)
+		if err != nil {
+			return err
+		}
 		plan, err := status.PlanPromotion(n.ctx, n.grid, n.router, site, n.other(site))
 		if err == nil {
-			_, err = plan.Force(n.ctx, n.router)
+			_, err = plan.Force(n.ctx, n.router, signed)
 		}
 		return err
 	})

@@ -14,7 +14,8 @@ import (
 
 // A history that goes on without its newest changes cannot know what they revoked. So it trusts no credential that a user,
 // a centre or an administrator had before. Spared are those that the grid was made with, which are needed to run it and to issue new ones,
-// and the one that ordered a promotion. See X840, X1061 and X1240 in journal/bugs.
+// and the one that ordered a promotion. Their revocations come from the authority's list (admin/revocations).
+// See X840, X1061 and X1240 in journal/bugs.
 
 const (
 	distrustTable = 'r'

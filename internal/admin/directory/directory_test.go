@@ -181,6 +181,7 @@ func TestBadFilesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"ada:x:501:501:::\nbob:x:502\n":          "passwd:2: the line is not",
 		"ada:x:501:501:::/bin/s":                 "cut short",
+		"# a comment\rada:x:501:501:::\r":        "carriage return",
 		"ada:x:-1:501:::\n":                      "not a uid",
 		"a da:x:501:501:::\n":                    "cannot be a user's name",
 		"ada:x:501:501:::\nada:x:502:501:::\n":   "also at passwd:1",

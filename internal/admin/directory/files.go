@@ -33,11 +33,13 @@ func (f *faults) parse(file File, form string, fourth func(*Entry, string)) (ent
 		where, line := fmt.Sprintf("%s:%d", file.Name, count), strings.TrimSpace(whole)
 		fields := strings.Split(line, ":")
 		switch {
+		case strings.Contains(line, "\r"):
+			f.add(where, "lines end in a carriage return alone; save the file with Unix line ends")
 		case line == "", line[0] == '#', seen[line]:
 		case len(fields) != strings.Count(form, ":")+1:
 			f.add(where, "the line is not %s", form)
 		case !strings.HasSuffix(whole, "\n"):
-			f.add(where, "the line has no end, so the file may have been cut short")
+			f.add(where, "the line has no end, so the file may have been cut short; if it is whole, add a newline")
 		default:
 			e := Entry{Name: fields[0], Number: f.number(where, fields[2]), Where: where}
 			e.ID = fmt.Sprintf("%s:%d", e.Name, e.Number)

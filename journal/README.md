@@ -93,6 +93,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [154. The page cache returns](154-the-page-cache-returns.md). Which descriptors use it, and what that costs those that write.
 - [155. Callers that cannot be seen](155-callers-that-cannot-be-seen.md). They are refused by default, and a FIFO is kept from a call that could open it.
 - [157. What FUSE withholds](157-what-fuse-withholds.md). Why each remaining caveat is not the mount's to cure.
+- [159. Inode numbers that survive narrowing](159-inode-numbers.md). Ranges are spread by the golden ratio; why numbers are not handed out densely.
 - [23. Which flush is the close](023-which-flush-is-the-close.md) (superseded). A shell's `>` must not publish an empty file.
 - [22. Permissions in the mount: what the servers check, and what the kernel skips](022-permissions-in-the-mount.md). Servers check permissions, and the kernel does not. Watches on closed directories, and what is planted in sticky ones.
 - [91. One cache of contents, and the kernel's pages](091-content-cache.md). Contents in memory, on a local disk and in the kernel's pages.
@@ -121,6 +122,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [35. Tokens are exchanged for short-lived certificates](035-short-lived-certificates.md). A token is exchanged for a short-lived certificate.
 - [78. Commands go through the mount](078-commands-through-the-mount.md). A deployment starts closed, and a centre's users need no credential.
 - [107. Following a directory](107-following-a-directory.md). 40,000 accounts follow LDAP by their entries' ids, one small change each.
+- [161. Part of a directory must not pass for the whole](161-part-of-a-directory.md). Referrals, ranges and stalls, and why LDAP's unknown members are only named.
+- [160. Identities that one side lacks](160-stand-ins-and-imports.md). Stand-ins at a centre, and which numbers a copy carries.
 - [110. Default and soft quotas](110-default-and-soft-quotas.md). Defaults are read and not copied, and a grace time starts in the transaction that passes the limit.
 - [43. One account cannot exhaust a server](043-per-account-limits.md). One account cannot exhaust a server.
 - [49. Space outside quotas](049-space-outside-quotas.md). Unsaved uploads, old generations of open files and a mount's spool count against a user.

@@ -65,7 +65,7 @@ func literal(e ast.Expr) string {
 const configurationHeading = `# cluster.toml
 
 Every machine of a grid reads the same file. ` + "`twinfs init`" + ` writes it, and [deployment.md](deployment.md) says what to do with it.
-Relative paths start at the file's folder. An unknown key is an error. A time is written like "30s", and a size like 4096 or "512MiB".
+Relative paths start at the file's folder. An unknown key is an error. A time is written like "30s", "10min" or "14d", and a size like 4096 or "512MiB".
 
 This page is made from the comments in [the code](../internal/base/config), by ` + regenerate + ".\n"
 

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -85,16 +84,20 @@ func unsavedLog(t *testing.T) (g *gridtest.Grid, job, tail *os.File) {
 func TestX1098AReadAsACutBeginsDropsNoAppends(t *testing.T) {
 	g, job, tail := unsavedLog(t)
 	g.Cut(gridtest.North, gridtest.South)
-	if got, err := io.ReadAll(tail); string(got) != "start\nmine\n" {
-		t.Errorf("it read %q, %v", got, err)
+	if got, err := io.ReadAll(tail); !errors.Is(err, unix.EIO) || !strings.HasPrefix("start\n", string(got)) {
+		t.Errorf("it read %q, %v", got, err) // the append has no place yet, and must not be hidden either
 	}
 	g.Heal()
 	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(g.Mount(gridtest.South)+"/back", 0o755) })
 	succeed(t, job.Close())
+	_, err := tail.Seek(0, io.SeekStart)
+	succeed(t, err)
+	if got, err := io.ReadAll(tail); string(got) != "start\nmine\n" {
+		t.Errorf("after the cut it read %q, %v", got, err)
+	}
 }
 
 func TestX1099AnAppendThatWasReadKeepsItsPlaceThroughACut(t *testing.T) {
-	knownbug.Open(t, "X1099")
 	g, job, tail := unsavedLog(t)
 	seen, err := io.ReadAll(tail)
 	succeed(t, err)
@@ -149,7 +152,6 @@ func TestX1163AReadThroughThePageCacheShowsItsMountsAppendInItsPlace(t *testing.
 }
 
 func TestX1164SendfileReachesItsMountsAppendBehindAnothersUnsavedOne(t *testing.T) {
-	knownbug.Open(t, "X1164")
 	g, _, tail := unsavedLog(t)
 	_, err := openUntilTheEnd(t, g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND).WriteString("a longer line\n")
 	succeed(t, err)
@@ -158,6 +160,29 @@ func TestX1164SendfileReachesItsMountsAppendBehindAnothersUnsavedOne(t *testing.
 	succeed(t, err)
 	if sent := fileText(t, out.Name()); !strings.HasSuffix(sent, "mine\n") {
 		t.Errorf("it sent %q", sent)
+	}
+}
+
+// The kernel takes its size without asking, and the other machine's append has moved the end since.
+func TestX1164SendfileSendsATruePrefixBehindAnothersSavedAppend(t *testing.T) {
+	g, _, tail := unsavedLog(t)
+	other := openUntilTheEnd(t, g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND)
+	_, err := other.WriteString("a longer line\n")
+	succeed(t, errors.Join(err, other.Sync()))
+	out := openUntilTheEnd(t, t.TempDir()+"/out", os.O_WRONLY|os.O_CREATE)
+	send := func() string {
+		_, err := unix.Sendfile(int(out.Fd()), int(tail.Fd()), nil, 100)
+		succeed(t, err)
+		return fileText(t, out.Name())
+	}
+	const whole = "start\na longer line\nmine\n"
+	if sent := send(); !strings.HasPrefix(whole, sent) || len(sent) < len("start\nmine\n") {
+		t.Errorf("it sent %q", sent)
+	}
+	_, err = tail.Stat()
+	succeed(t, err)
+	if sent := send(); sent != whole {
+		t.Errorf("after an fstat it has sent %q", sent)
 	}
 }
 
@@ -176,7 +201,6 @@ func TestX1363TheSizeOfAnOpenLogEndsWithAWholeLine(t *testing.T) {
 }
 
 func TestX1432TheSizeOfALogThatTwoMachinesKeepAppendingToEndsWithAWholeLine(t *testing.T) {
-	knownbug.Open(t, "X1432")
 	gridtest.Long(t)
 	g := gridtest.Start(t, "--stores=2")
 	succeed(t, os.WriteFile(g.Mount(gridtest.North)+"/log", []byte("start\n"), 0o644))

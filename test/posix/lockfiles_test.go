@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -301,7 +300,6 @@ func TestX1400AnUnlockAtTheStartOfACutDropsNothingFromOtherFiles(t *testing.T) {
 }
 
 func TestX1401AnUnlockDropsNothingFromOtherFilesIfACutBeginsDuringTheirSave(t *testing.T) {
-	knownbug.Open(t, "X1401")
 	gridtest.Long(t) // not parallel, as above
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	dir := g.Mount(gridtest.South)
@@ -322,23 +320,26 @@ func TestX1401AnUnlockDropsNothingFromOtherFilesIfACutBeginsDuringTheirSave(t *t
 	g.WaitHealthy()
 	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(dir+"/healed", 0o755) })
 	must(t, log.Close())
+	wantContents(t, g.Mount(gridtest.North)+"/log", strings.Repeat("a line\n", 100_000))
 }
 
-func TestX1284UnlockingARangeSavesWhatWasWrittenUnderItToOtherFiles(t *testing.T) {
-	knownbug.Open(t, "X1284") // not parallel, as above
+// Written bytes may stay unseen until their own file's close, fsync or unlock. These two are not parallel, as above.
+func TestX1284UnlockingARangeLeavesOtherFilesToTheirOwnFsync(t *testing.T) {
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	ours, theirs := openBoth(t, dir.join("lock"))
 	result := dir.join("result")
 	save(t, result.here, "old")
 	must(t, lockRange(ours, unix.F_WRLCK, 0, 1))
-	write(t, open(t, result.here, os.O_WRONLY), "new")
+	f := open(t, result.here, os.O_WRONLY)
+	write(t, f, "new")
 	must(t, errors.Join(lockRange(ours, unix.F_UNLCK, 0, 1), lockRange(theirs, unix.F_WRLCK, 0, 1)))
+	wantContents(t, result.there, "old")
+	must(t, f.Sync())
 	wantContents(t, result.there, "new")
 }
 
-func TestX1284AnUnlockSavesWhatWasStoredUnderItToAnotherFilesMapping(t *testing.T) {
-	knownbug.Open(t, "X1284") // not parallel, as above
+func TestX1284AnUnlockLeavesAnotherFilesMappingToItsOwnMsync(t *testing.T) {
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	ours, theirs := openBoth(t, dir.join("lock"))
@@ -348,5 +349,7 @@ func TestX1284AnUnlockSavesWhatWasStoredUnderItToAnotherFilesMapping(t *testing.
 	must(t, flock(ours, unix.LOCK_EX))
 	copy(mapped, "new")
 	must(t, errors.Join(flock(ours, unix.LOCK_UN), flock(theirs, unix.LOCK_EX)))
+	wantContents(t, result.there, "old")
+	must(t, unix.Msync(mapped, unix.MS_SYNC))
 	wantContents(t, result.there, "new")
 }

@@ -66,26 +66,32 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if status, own := c.answerOwnStat(n, &out.Attr); own {
 		return status
 	}
-	if expected := fs.engine.Unseen(n.ino); expected != nil {
-		fs.fillAttr(&out.Attr, n, expected)
-		return fuse.OK
+	// A read through the page cache asks this first, with its descriptor. A program's fstat names none.
+	kernelAsks, question := in.Flags()&fuse.FUSE_GETATTR_FH != 0, files.SizeAndTimes
+	if kernelAsks {
+		question = files.SizeOnly
 	}
-	// A read through the page cache asks this first. Its pages would be too late, as the kernel has the size by then.
-	// So does a program that will read as much as fstat says, and the kernel does not tell which descriptor it has.
-	for _, f := range n.open.list() {
-		if err := f.PlaceAppends(c); err != nil {
-			return fs.status(err)
+	if expected := fs.engine.Unseen(n.ino); expected != nil {
+		stat, err := fs.engine.Stat(c, expected, question)
+		if err == nil {
+			fs.convertAttr(&out.Attr, n.cache.asOf(stat, n.cache.show(fs.engine, expected)))
 		}
+		return fs.status(err)
 	}
 	reply, err := c.getAttr(n, false)
 	if status := c.revalidateToShow(n); !status.Ok() {
 		return status
 	}
+	var stat *wire.Attr
 	if err == nil {
-		err = fs.engine.AwaitSave(c, reply.Attr)
+		stat, err = fs.engine.Stat(c, reply.Attr, question)
+	}
+	newest := reply.GetAttr()
+	if !stat.GetUnsaved() { // it may be the answer to a save
+		newest = stat
 	}
 	if err == nil {
-		err = c.catchUpToShow(n, reply.Attr, in.Flags()&fuse.FUSE_GETATTR_FH != 0)
+		err = c.catchUpToShow(n, newest, kernelAsks)
 	}
 	if err == nil { // last, as a resize may have begun meanwhile; the kernel then keeps the newer size
 		err = c.awaitResize(n)
@@ -98,9 +104,21 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	case err != nil:
 		return fs.status(err)
 	default:
-		fs.convertAttr(&out.Attr, c.showSafely(n, reply.Attr))
+		fs.convertAttr(&out.Attr, n.cache.asOf(stat, c.showSafely(n, newest)))
 	}
 	return fuse.OK
+}
+
+// asOf returns a stat's own answer, and not the one that has the writes made since, whose size and times
+// may yet change. If the file has shrunk since, it returns the latter, for which the kernel has been prepared.
+func (k *kernelCache) asOf(stat, now *wire.Attr) *wire.Attr {
+	if stat.Size > now.Size {
+		return now
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.toldLocked(stat.Size)
+	return stat
 }
 
 // getAttr needs no permission beyond the node's handle signature, and so no groups.

@@ -115,11 +115,6 @@ func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
 
 // readPages fills the kernel's page cache.
 func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (n int, err error) {
-	// Sendfile and mappings have not asked for the size. Two mounts that do this at once can each
-	// wait for the other's locked page, until a mapping lease lapses.
-	if err := f.PlaceAppends(c); err != nil {
-		return 0, err
-	}
 	f.node.cache.filling(f.View(), &f.node.paged)
 	for round := 0; ; round++ {
 		if pages := f.node.pages.Load(); pages != nil {

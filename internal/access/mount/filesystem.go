@@ -64,6 +64,7 @@ type fileSystem struct {
 	dropping sync.WaitGroup // see dropWritten and startStat
 	statters children       // see startStat
 	finders  children       // see findByChild
+	fences   fences
 	leaving  atomic.Pointer[leavingName]
 	drops    chan struct{} // has one for each of maxDrops that is under way
 }

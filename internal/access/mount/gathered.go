@@ -14,9 +14,13 @@ import (
 // The kernel cuts a write after 256 pages, and each part of a writev takes at least one. Through the page cache
 // it may cut one at any page. A save between two requests would tear an appended record. So the mount takes the
 // whole record from the caller's memory at the first request, and the others find their work done.
+// If the record cannot be had, other machines' appends are kept out until the call has ended: see fence.go.
 
 // gatherWithin bounds that for a write through the page cache, whose source may be a mapping of the page that it has locked.
 const gatherWithin = 10 * time.Second
+
+// longestWrite is more than the kernel takes in one call.
+const longestWrite = 1 << 31
 
 // A gatheredRecord is what is still to come of an append that the kernel has cut.
 type gatheredRecord struct {
@@ -27,13 +31,16 @@ type gatheredRecord struct {
 }
 
 // append is one request of an append. The kernel sends one at a time for a file.
-func (f *openFile) append(c *call, in *fuse.WriteIn, data []byte) error {
-	length, record := uint64(len(data)), data
+func (f *openFile) append(c *call, in *fuse.WriteIn, data []byte) (err error) {
+	length, record, seen := uint64(len(data)), data, true
 	next := gatheredRecord{thread: in.Pid, offset: in.Offset + length}
 	switch last := f.gathered.Swap(nil); {
 	case last == nil || last.thread != in.Pid || last.offset != in.Offset || last.left < length:
+		cached := in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
+		var parts []ranges.Range
+		parts, seen = c.cutParts(data, cached)
 		var whole []byte
-		if whole, next.left = c.gather(in.Offset, data, in.WriteFlags&fuse.WRITE_LOCKOWNER == 0); whole != nil {
+		if whole, next.left = c.gather(in.Offset, data, parts, cached); whole != nil {
 			record, next.rest = whole, whole[length:]
 		}
 	case bytes.HasPrefix(last.rest, data):
@@ -41,37 +48,47 @@ func (f *openFile) append(c *call, in *fuse.WriteIn, data []byte) error {
 	default:
 		next.left = last.left - length
 	}
-	err := f.Append(c, record)
+	// A simulated kernel has no device, and cuts nothing.
+	if unfinished := !seen || next.left > 0 && next.rest == nil; unfinished && c.fs.mapped.device != "" {
+		err = f.AppendPart(c, record, c.fs.fenceOf(f.node))
+	} else {
+		err = f.Append(c, record)
+	}
 	if err == nil && next.left > 0 {
 		f.gathered.Store(new(next))
 	}
 	return err
 }
 
-// cutParts returns the memory of the caller's write, if the kernel may have cut that.
-func (c *call) cutParts(first []byte, cached bool) []ranges.Range {
-	switch in, page := c.systemCall(), uint64(os.Getpagesize()); in.number {
-	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		if cached {
-			return []ranges.Range{ranges.Of(in.args[1], min(in.args[2], maxTransfer+1))}
-		}
-	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		if mostPages := uint64(len(first))/page + 2*in.args[2]; cached || mostPages >= maxTransfer/page {
-			c.stepAside() // the memory may have to be paged in
-			return c.thread().vector(in.args[1], in.args[2])
-		}
+// cutParts returns the memory of the caller's write, if the kernel may have cut that. It reports false
+// if the kernel may have, and the call cannot be seen.
+func (c *call) cutParts(first []byte, cached bool) (parts []ranges.Range, seen bool) {
+	page := uint64(os.Getpagesize())
+	if !cached && uint64(len(first)) < maxTransfer/page { // each page holds at least a byte
+		return nil, true
 	}
-	return nil
+	switch in := c.systemCall(); in.number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return []ranges.Range{ranges.Of(in.args[1], min(in.args[2], longestWrite))}, true
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		if mostPages := uint64(len(first))/page + 2*in.args[2]; !cached && mostPages < maxTransfer/page {
+			return nil, true
+		}
+		c.stepAside() // the memory may have to be paged in
+		parts = c.thread().vector(in.args[1], in.args[2])
+		return parts, parts != nil
+	}
+	return nil, false
 }
 
 // gather returns how many bytes of the caller's write follow its first request, and if it can, the whole record.
-func (c *call) gather(offset uint64, first []byte, cached bool) (record []byte, left uint64) {
-	t, parts, length := c.thread(), c.cutParts(first, cached), uint64(0)
+func (c *call) gather(offset uint64, first []byte, parts []ranges.Range, cached bool) (record []byte, left uint64) {
+	t, length := c.thread(), uint64(0)
 	for _, part := range parts {
-		length += min(part.To-part.From, maxTransfer+1)
+		length += min(part.To-part.From, longestWrite)
 	}
-	if length <= uint64(len(first)) || length > maxTransfer {
-		return nil, 0
+	if left = length - min(length, uint64(len(first))); left == 0 || length > maxTransfer {
+		return nil, left
 	}
 	c.stepAside()
 	var limit unix.Rlimit // at which the kernel cuts a write for good
@@ -81,5 +98,5 @@ func (c *call) gather(offset uint64, first []byte, cached bool) (record []byte, 
 	if !limited && (cached && inTime(gatherWithin, take) || !cached && take()) && bytes.HasPrefix(whole, first) {
 		record = whole
 	}
-	return record, length - uint64(len(first))
+	return record, left
 }

@@ -209,6 +209,10 @@ func lockPast(in *fuse.LkIn) fuse.Status {
 // The rest are changes. Those that need a file open for writing cannot come.
 
 func (h handlers) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if h.finders.has(in.Pid) {
+		h.fences.touched(in.NodeId)
+		return fuse.EPERM
+	}
 	if isPast(in.NodeId) {
 		return fuse.EROFS
 	}

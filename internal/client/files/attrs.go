@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -18,11 +19,16 @@ func (e *Engine) AwaitSave(ctx context.Context, a *wire.Attr) error {
 	v.mu.Lock()
 	d := v.saving
 	unsure := d != nil && d.state == dirtySent && !d.truncates() && (unchecked || a.Generation > v.base.generation())
-	v.mu.Unlock()
 	if !unsure {
+		v.mu.Unlock()
 		return nil
 	}
-	return await(ctx, d.done)
+	pending := v.watch(d)
+	v.mu.Unlock()
+	if err := pending.waitFor(ctx, d.done); !isSetback(err) {
+		return err
+	}
+	return nil // there will be no answer for now, and a listing must not fail for that
 }
 
 // Overlay returns a server's attributes as this client must show them: with its
@@ -37,7 +43,15 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	unchecked := v.hasUncheckedBase()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.base.attr == nil || a.Unsaved && a.Generation > v.base.generation() {
+	if a.Unsaved && a.Generation > v.base.generation() {
+		return a
+	}
+	return v.show(v.committed(a, unchecked))
+}
+
+// committed returns the newer of a server's attributes and the base's. Unchecked is the vnode's hasUncheckedBase.
+func (v *vnode) committed(a *wire.Attr, unchecked bool) *wire.Attr {
+	if v.base.attr == nil {
 		return a
 	}
 	if b := &v.base; b.unsure && !a.Unsaved && b.isRival(a, false) && a.Ctime > b.attr.Ctime {
@@ -47,15 +61,15 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 		if a.Generation > v.base.generation() {
 			v.newest = max(v.newest, a.Generation)
 		}
-		return v.show(a)
+		return a
 	}
 	if !a.Unsaved {
 		v.adoptAttr(a)
 	}
 	if a.Generation <= v.base.generation() {
-		a = v.base.attr
+		return v.base.attr
 	}
-	return v.show(a)
+	return a
 }
 
 // OpenGeneration returns the generation of the inode's shared vnode, if it has one.
@@ -101,9 +115,10 @@ func (d *dirtySet) show(a *wire.Attr) {
 		a.Ctime = max(a.Ctime, d.written.UnixNano())
 	}
 	if !d.written.IsZero() && !d.keepsMtime {
-		a.Mtime = d.written.UnixNano()
+		a.Mtime = cmp.Or(d.shown.mtime, d.written.UnixNano())
 	}
 	if d.attrs != nil {
 		d.attrs.show(a)
 	}
+	a.Ctime = cmp.Or(d.shown.ctime, a.Ctime)
 }

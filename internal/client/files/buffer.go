@@ -197,23 +197,32 @@ func (buf *writeBuffer) length() (size int64, sealed bool) {
 	return buf.size, buf.state != bufferGrowing
 }
 
-// offer returns a sealed buffer as an inline upload, or nil if it is over the limit or
-// on its way to the stores.
-func (buf *writeBuffer) offer(session *metaclient.Session, limit int64) *wire.Upload {
+// unsent returns the size of a sealed buffer, or zero if it is on its way to the stores.
+func (buf *writeBuffer) unsent() int64 {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if buf.upload != nil || buf.state == bufferFreed || buf.size == 0 || buf.size > limit {
-		return nil
+	if buf.upload != nil || buf.state == bufferFreed {
+		return 0
+	}
+	return buf.size
+}
+
+// offer returns a small, unsent buffer as an inline upload.
+func (buf *writeBuffer) offer(session *metaclient.Session) (*wire.Upload, error) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.upload != nil || buf.state == bufferFreed { // a writer that waits for the stores has sent it since the plan was made
+		return nil, wire.NeedsCopy
 	}
 	data := buf.memory
 	if buf.spool != nil { // others' files had taken all the memory, which should not slow this save
 		data = make([]byte, buf.size)
-		if buf.spool.ReadAt(data, 0) != nil {
-			return nil
+		if err := buf.spool.ReadAt(data, 0); err != nil {
+			return nil, spoolError(err)
 		}
 	}
 	buf.offered = session.NewBlob()
-	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: wire.Checksum(0, data), Inline: data}
+	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: wire.Checksum(0, data), Inline: data}, nil
 }
 
 // postpone notes that none of the buffer will be sent until it is sealed, which a write that

@@ -90,7 +90,7 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 }
 
 func (c *Creation) expect(like *wire.Attr) {
-	now := time.Now().UnixNano()
+	now, _ := c.engine.primaryClock.at(time.Now())
 	c.attr = &wire.Attr{
 		Ino: c.create.Ino, Mode: like.Mode, Uid: like.Uid, Gid: like.Gid, HasXattrs: like.HasXattrs,
 		Nlink: 1, Atime: now, Mtime: now, Ctime: now,
@@ -107,6 +107,7 @@ func (c *Creation) tryDeferring(f Flags) {
 		return
 	}
 	c.expect(example)
+	c.create.ShownTime = c.attr.Ctime
 	v := e.vnodes.acquire(c.create.Ino, false)
 	e.vnodes.retain(v)                   // for the creation itself
 	_ = e.vnodes.open(v, c.caller, true) // which cannot fail
@@ -165,6 +166,7 @@ func (c *Creation) joinSave(body *wire.Save) *wire.Create {
 	c.state = sentWithSave
 	made := c.create
 	both := &wire.Create{Dir: made.Dir, Name: made.Name, Ino: made.Ino, Mode: made.Mode, Umask: made.Umask, Exclusive: true, Save: body}
+	both.ShownTime = made.ShownTime
 	if !body.Lease.GetLast() {
 		both.RangeLease = made.RangeLease
 	}
@@ -180,6 +182,7 @@ func (c *Creation) leaveSave() {
 }
 
 func (c *Creation) decide(reply *wire.Reply, err error) {
+	c.engine.primaryClock.note(reply, c.asked, time.Now())
 	c.mu.Lock()
 	withSave := c.state == sentWithSave
 	c.state, c.reply, c.err = decided, reply, err

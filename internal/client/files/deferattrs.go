@@ -69,7 +69,7 @@ func (h *Handle) DeferAttrs(ctx context.Context, caller *wire.Caller, change *wi
 	a.change = &wire.AttrChange{
 		Mode: cmp.Or(change.Mode, a.change.Mode), Atime: cmp.Or(change.Atime, a.change.Atime), Mtime: cmp.Or(change.Mtime, a.change.Mtime),
 	}
-	a.changed = time.Now()
+	a.changed, d.shown.ctime = time.Now(), 0
 	return v.show(v.base.attr)
 }
 

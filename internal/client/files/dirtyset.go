@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -36,6 +38,12 @@ type dirtySet struct {
 	written    time.Time      // of the last edit
 	keepsMtime bool           // that has been set since
 	attrs      *deferredAttrs // nil unless some have been put off
+	shown      shownTimes
+
+	demand     atomic.Int32 // a saveplan.Demand; the router reads it without the lock
+	background *time.Timer  // see saveSoon
+	retry      *time.Timer  // nil unless its save has had a setback, and waits for the next attempt
+	refusal    error        // the cause of the last setback
 
 	lease       *lease // under which it was written; nil in a private vnode
 	beginsLease bool   // its save does
@@ -81,12 +89,17 @@ func (v *vnode) dirtySetFor(h *Handle) *dirtySet {
 	return v.open
 }
 
+func (d *dirtySet) demanded() saveplan.Demand { return saveplan.Demand(d.demand.Load()) }
+
+func (d *dirtySet) raise(demand saveplan.Demand) { d.demand.Store(int32(max(demand, d.demanded()))) }
+
 // top returns the layer that takes the next edit.
 func (d *dirtySet) top(appending bool) *layer {
 	if n := len(d.layers); n == 0 || !appending && len(d.layers[n-1].appends) > 0 {
 		d.layers = append(d.layers, newLayer())
 	}
 	d.written, d.keepsMtime = time.Now(), false
+	d.shown.mtime, d.shown.ctime = 0, 0
 	if d.attrs != nil {
 		d.attrs.change.Mtime = nil // the edit is later
 	}
@@ -133,6 +146,11 @@ func (d *dirtySet) finish(err error) {
 	}
 	if d.attrs != nil {
 		d.attrs.timer.Stop()
+	}
+	for _, timer := range [...]*time.Timer{d.background, d.shown.timer} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	d.layers, d.buffers, d.writers, d.lease, d.attrs, d.err = nil, nil, nil, nil, nil, err
 	d.state = dirtyFinished

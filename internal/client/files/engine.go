@@ -21,7 +21,8 @@
 //     still stacked on it.
 //   - One write call lands in one dirty set, and a dirty set commits whole or not at all.
 //   - A vnode's dirty sets commit in order. When one fails, the next is dropped too,
-//     and every handle that wrote to either stays failed. The inode remembers the loss (losses.go).
+//     and every handle that wrote to either stays failed. One fails only for good, or for its own writer (saver.go).
+//     The inode remembers the loss (losses.go).
 //   - Only written bytes wait for a save, and under a hold a new file's creation (create.go)
 //     and attributes (deferattrs.go). Every other change is committed before
 //     it returns, and saves the file's written bytes first, so nothing is reordered.
@@ -92,7 +93,9 @@ type Engine struct {
 	// unawaited has the dirty sets whose saves go on without their callers, each with its caller's uid.
 	unawaited sync.Map
 
-	rootIsOpen bool
+	rootIsOpen        bool
+	savesInBackground func() bool // once protocol 5 is retired
+	primaryClock      primaryClock
 
 	workers    *workers
 	vnodes     *vnodeTable
@@ -109,6 +112,7 @@ func New(o Options) *Engine {
 		o.Spool = spool.In("")
 	}
 	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: newWorkers()}
+	e.savesInBackground = o.Dialer.Retired
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
 	})

@@ -85,6 +85,13 @@ func (g *grid) engine(t *testing.T) *Engine {
 	return e
 }
 
+// patientEngine returns a client that saves nothing in the background, for tests of what stays unsaved for long.
+func (g *grid) patientEngine(t *testing.T) *Engine {
+	e := g.engine(t)
+	e.savesInBackground = func() bool { return false }
+	return e
+}
+
 func (g *grid) newName() NewFile {
 	return NewFile{Dir: root, Name: fmt.Appendf(nil, "file%d", g.names.Add(1)), Mode: 0o644}
 }

@@ -2,6 +2,7 @@ package files
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/tidwall/btree"
@@ -138,6 +139,10 @@ func (s stack) size(below int64) int64 {
 		below = l.appendsAt(below) + l.appended()
 	}
 	return below
+}
+
+func (s stack) hasAppends() bool {
+	return slices.ContainsFunc(s, func(l *layer) bool { return len(l.appends) > 0 })
 }
 
 // locator appends the pieces between two offsets to a list, in order and without holes.

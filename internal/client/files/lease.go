@@ -53,6 +53,9 @@ type lease struct {
 	state   leaseState
 	// found is the file as it was when the lease last grew. A change that adds a set-ID bit recalls the lease.
 	found *wire.Attr
+
+	fence  Fence         // nil unless the last edit was an append that may have more to come
+	fenced chan struct{} // nil until handOver; closed when the lease has then ended
 }
 
 func (e *Engine) newLease(ino uint64) *lease {
@@ -186,14 +189,17 @@ func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
 func (h *Handle) extendLease(ctx context.Context, l *lease, first bool, n need) error {
 	v, router := h.vnode, h.vnode.engine.router
 	ask := &wire.RangeLease{Id: l.ID(), First: first}
-	if !n.appends && n != everything { // appenders are in nobody's way unless they have more than they need
-		v.mu.Lock()
+	v.mu.Lock()
+	if n.appends { // appenders are in nobody's way unless they have more than they need
+		ask.Whole = v.statted && v.seemsAlone()
+	} else {
 		ask.Whole, ask.Ahead = v.seemsAlone(), h.pattern.after(n.Range).ahead().Bounds()
-		v.mu.Unlock()
 	}
+	v.mu.Unlock()
 	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: ask, Offset: n.From, Length: n.To - n.From, Append: n.appends}
-	term := router.BeginTerm()
+	term, asked := router.BeginTerm(), time.Now()
 	reply, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
+	v.engine.primaryClock.note(reply, asked, time.Now())
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -256,22 +262,18 @@ func (v *vnode) waitingCall() (write, resize bool) {
 
 func (v *vnode) seemsAlone() bool { return v.recalled.IsZero() || time.Since(v.recalled) > sharedFor }
 
-// endLease saves what was written under a lease, and gives it back. Whoever wrote hears if the save fails.
+// endLease saves what was written under a lease, and gives it back. Whoever wrote hears if the bytes are dropped.
+// After a setback the lease takes no more edits, but has not been given back.
 func (v *vnode) endLease(ctx context.Context, l *lease) error {
 	v.mu.Lock()
 	l.state = leaseEnded
-	d := v.open
-	if d == nil {
-		d = v.saving
-	}
-	if d != nil && d.lease == l {
-		v.want(d)
-	} else {
-		d = nil
+	var pending pendingSave
+	if d := v.latest(); d != nil && d.lease == l {
+		pending = v.ask(d)
 	}
 	v.mu.Unlock()
-	if d != nil {
-		if err := await(ctx, d.done); err != nil {
+	if d := pending.dirty; d != nil {
+		if err := pending.waitFor(ctx, d.done); err != nil {
 			return err
 		}
 	}
@@ -288,9 +290,28 @@ func (v *vnode) endLease(ctx context.Context, l *lease) error {
 }
 
 func (e *Engine) answerRecall(l *lease) {
-	if v := l.vnode.Load(); v == nil {
+	ctx, v := e.workers.ctx, l.vnode.Load()
+	if v == nil {
 		l.End()
-	} else if await(e.workers.ctx, l.begun) == nil {
-		_ = v.endLease(e.workers.ctx, l) // it fails only when the Engine is closing
+		return
+	}
+	if await(ctx, l.begun) != nil || v.awaitRecordsEnd(ctx, l) != nil {
+		return // the Engine is closing
+	}
+	for isSetback(v.endLease(ctx, l)) {
+		l.Lapse() // the other machine goes ahead, and the kept bytes can be saved where it changes nothing
+		v.mu.Lock()
+		d := v.latest()
+		v.mu.Unlock()
+		if d != nil {
+			select {
+			case <-d.done:
+			case <-ctx.Done():
+			case <-time.After(lapseAgainAfter):
+			}
+		}
 	}
 }
+
+// lapseAgainAfter is how often the primary is told of a lease whose bytes are kept, since a message may be lost.
+const lapseAgainAfter = 10 * time.Second

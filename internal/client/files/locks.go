@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -116,6 +117,7 @@ func (v *vnode) forfeitLocks() {
 	}
 	if v.saving != nil {
 		v.saving.lost = true
+		v.want(v.saving) // so that it is dropped, and not kept
 	}
 }
 
@@ -389,17 +391,16 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 	result := make(chan error, 1)
 	e.workers.spawn(func() {
 		defer e.vnodes.release(v)
-		var saveErr, guardedErr error
+		var saveErr error
 		if saveFirst {
-			guardedErr = h.saveGuarded(e.workers.ctx, held)
-			saveErr = cmp.Or(h.saveOwnAndLeftBehind(e.workers.ctx), guardedErr)
+			saveErr = h.publish(e.workers.ctx, held)
 		} else {
 			v.awaitSaving(e.workers.ctx)
 		}
 		e.router.AwaitAbandoned(e.workers.ctx, h.access.caller)
 		send := func(late bool) error {
-			if retryable(guardedErr) { // the lock stays until those saves can be begun
-				return guardedErr
+			if kept, ok := errors.AsType[*setback](saveErr); ok && retryable(kept) { // the lock stays until those bytes are saved
+				return kept
 			}
 			return h.sendUnlock(held, l, late)
 		}
@@ -409,8 +410,8 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 			if !wait.Sleep(e.workers.ctx, time.Second) {
 				return
 			}
-			if saveFirst {
-				guardedErr = h.saveGuarded(e.workers.ctx, held) // their writers hear of a failure
+			if isSetback(saveErr) {
+				saveErr = h.publish(e.workers.ctx, held) // their writers hear of a failure
 			}
 			err = send(true)
 		}
@@ -430,11 +431,12 @@ func isLockGone(err error) bool {
 func (v *vnode) awaitSaving(ctx context.Context) {
 	v.mu.Lock()
 	d := v.saving
-	if v.open != nil && v.open.state == dirtyWanted {
+	if v.open != nil && v.open.demanded() > saveplan.Background {
 		d = v.open
 	}
+	pending := v.watch(d)
 	v.mu.Unlock()
-	_ = d.outcome(ctx) // whoever asked has been told
+	_ = pending.wait(ctx) // whoever asked has been told
 }
 
 // sendUnlock makes one attempt. A late one is dropped if the owner has asked

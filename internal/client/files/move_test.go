@@ -12,7 +12,7 @@ import (
 // The writer is idle throughout, and must not hold the removals up.
 func TestX1121AnUnsavedUploadOutlastsTheRemovalOfItsStores(t *testing.T) {
 	g := startGrid(t)
-	ctx, writer, operator := t.Context(), g.engine(t), g.engine(t)
+	ctx, writer, operator := t.Context(), g.patientEngine(t), g.engine(t)
 	h, want := g.create(t, writer, nil), noise(1, 3<<20)
 	check(t, h.WriteAt(ctx, want, 0))
 	check(t, h.emptySpool(ctx))
@@ -24,7 +24,7 @@ func TestX1121AnUnsavedUploadOutlastsTheRemovalOfItsStores(t *testing.T) {
 // The save waits for its second upload while the stores of the first are removed.
 func TestX1123ASaveThatIsWaitingFollowsAMovedUpload(t *testing.T) {
 	g := startGrid(t)
-	ctx, writer := t.Context(), g.engine(t)
+	ctx, writer := t.Context(), g.patientEngine(t)
 	h, want := g.create(t, writer, nil), noise(1, 3<<20)
 	check(t, h.WriteAt(ctx, want, 0))
 	check(t, h.emptySpool(ctx))
@@ -76,7 +76,7 @@ func removeStoresOf(t *testing.T, operator *Engine, buf *writeBuffer) {
 // The second site has no store left to take a copy, so only the first site's can move.
 func TestX1127AMoveThatIsHalfMadeIsKept(t *testing.T) {
 	g := startGrid(t)
-	ctx, writer, operator := t.Context(), g.engine(t), g.engine(t)
+	ctx, writer, operator := t.Context(), g.patientEngine(t), g.engine(t)
 	h, want := g.create(t, writer, nil), noise(1, 3<<20)
 	check(t, h.WriteAt(ctx, want, 0))
 	check(t, h.emptySpool(ctx))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,10 +21,16 @@ const (
 // ReadAt fills p from the vnode at an offset. It returns fewer bytes only at the
 // end of the file, and that is no error. All come from one state of the vnode.
 func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
-	return h.readAt(ctx, p, off, h.locate)
+	return h.readAt(ctx, p, off, false)
 }
 
-func (h *Handle) readAt(ctx context.Context, p []byte, off int64, locate func(context.Context, int64, int64) ([]piece, int64, error)) (int, error) {
+// ReadPlaced is ReadAt for a program, which may go on reading where this ends. The file ends
+// before any append that was made during the call, so a busy appender cannot keep it waiting.
+func (h *Handle) ReadPlaced(ctx context.Context, p []byte, off int64) (int, error) {
+	return h.readAt(ctx, p, off, true)
+}
+
+func (h *Handle) readAt(ctx context.Context, p []byte, off int64, mayStop bool) (int, error) {
 	if off < 0 {
 		return 0, wire.Errorf(wire.Invalid, "a negative offset")
 	}
@@ -32,7 +39,7 @@ func (h *Handle) readAt(ctx context.Context, p []byte, off int64, locate func(co
 	}
 	relocations := map[int64]int{}
 	for range maxChases {
-		pieces, end, err := locate(ctx, off, int64(len(p)))
+		pieces, end, err := h.locateSaved(ctx, off, int64(len(p)), mayStop)
 		if err == nil {
 			err = h.checkStandIns()
 		}
@@ -124,6 +131,32 @@ func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece,
 	return nil, 0, errChangingTooFast
 }
 
+// locateSaved is locate, but first saves a shared vnode's appends if the range reaches them. Until then they have no place:
+//  1. An unsaved append is shown at the end of the file, and a reader takes it.
+//  2. Another machine's append is saved first. Not even a lease prevents that, as it lapses in a cut.
+//  3. The reader goes on from its offset, and gets some bytes twice and others never.
+//
+// With mayStop, the range ends before the appends that are made during the save.
+func (h *Handle) locateSaved(ctx context.Context, off, length int64, mayStop bool) ([]piece, int64, error) {
+	for saves := range maxChases {
+		// Only now is it known what is in the range: locating may move the vnode to another generation.
+		pieces, end, err := h.locate(ctx, off, length)
+		i := slices.IndexFunc(pieces, func(p piece) bool { return p.appended })
+		switch {
+		case i < 0 || h.vnode.private:
+			return pieces, end, err
+		case mayStop && saves > 0:
+			return pieces[:i], pieces[i].off, nil
+		}
+		if err := h.vnode.sync(ctx); ctx.Err() != nil {
+			return nil, 0, interrupted(ctx)
+		} else if isSetback(err) { // to stop short would hide a program's own writes
+			return nil, 0, wire.Errorf(wire.Unreachable, "appended bytes cannot be read until they are saved: %v", err)
+		}
+	}
+	return nil, 0, errChangingTooFast
+}
+
 // gather fills p, which is the file from off on, from the pieces.
 func (h *Handle) gather(ctx context.Context, p []byte, off int64, pieces []piece) error {
 	var remote []piece
@@ -188,7 +221,7 @@ func (v *vnode) isBehind() bool {
 func (h *Handle) outline(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
 	v := h.vnode
 	if h.access.read || v.private {
-		return h.locate(ctx, off, length)
+		return h.locateSaved(ctx, off, length, true)
 	}
 	for range maxChases {
 		if pieces, end, gap := v.locate(off, length); gap < 0 && !v.isBehind() {

@@ -7,15 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
-	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
-
-// maxRounds bounds how often one save is amended and sent again.
-const maxRounds = 8
 
 // flush returns nil once all that this handle has written has been saved, whoever's save took
 // it along. If the file's only writer is closing, its save also ends the lease.
@@ -29,7 +25,7 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 	h.flushed = h.flushed || closing
 	d, err := h.last, h.failed
 	if err == nil && d != nil {
-		if closing && d == v.open && d.lease != nil && len(v.writers) <= 1 {
+		if closing && d == v.open && d.lease != nil && len(v.writers) <= 1 && !d.lease.isInRecord() {
 			d.lease.state = leaseEnded
 		}
 		v.want(d)
@@ -44,10 +40,12 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 		_, made := deferred.Wait(ctx)
 		err = cmp.Or(err, made)
 	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	if err != nil {
-		v.mu.Lock()
 		h.reported = h.failed != nil
-		v.mu.Unlock()
+	} else if d != nil {
+		v.unfinished = false
 	}
 	return err
 }
@@ -57,10 +55,12 @@ func (h *Handle) Save(ctx context.Context) error {
 	if err := h.joinGathered(ctx); err != nil {
 		return err
 	}
-	if err := h.vnode.sync(ctx); err != nil {
-		return cmp.Or(h.flush(ctx, false), err)
-	}
-	return h.flush(ctx, false)
+	v := h.vnode
+	v.mu.Lock()
+	v.want(h.last)
+	all := v.ask(v.latest())
+	v.mu.Unlock()
+	return cmp.Or(h.flush(ctx, false), all.wait(ctx))
 }
 
 func (h *Handle) hasUnreportedFailure() bool { return h.failed != nil && !h.reported }
@@ -86,19 +86,6 @@ func (e *Engine) SaveBeforeChange(ctx context.Context, ino uint64) error {
 	return nil
 }
 
-func (v *vnode) sync(ctx context.Context) error {
-	v.mu.Lock()
-	d := cmp.Or(v.open, v.saving) // if the earlier one fails, so does the later
-	if d != nil {
-		v.want(d)
-	}
-	v.mu.Unlock()
-	if err := d.outcome(ctx); err != nil {
-		return err
-	}
-	return v.commitCreation(ctx)
-}
-
 func (d *dirtySet) outcome(ctx context.Context) error {
 	if d == nil {
 		return nil
@@ -114,31 +101,6 @@ func (d *dirtySet) outcome(ctx context.Context) error {
 	return d.err
 }
 
-// want asks for a dirty set to be saved, if it is still open.
-func (v *vnode) want(d *dirtySet) {
-	if d != v.open {
-		return
-	}
-	d.state = dirtyWanted
-	if v.saverRuns {
-		return
-	}
-	v.saverRuns = v.engine.vnodes.retain(v) // unless its last user has left
-	if v.saverRuns {
-		v.engine.workers.spawn(v.saveWanted)
-	}
-}
-
-// saveWanted saves dirty sets in turn for as long as they are wanted. Callers that
-// arrive during one save share the next.
-func (v *vnode) saveWanted() {
-	defer v.engine.vnodes.release(v)
-	for s := v.freeze(); s != nil; s = v.freeze() {
-		reply, err := s.commit(stages.With(s.ctx, &s.dirty.clock))
-		v.conclude(s, reply, err)
-	}
-}
-
 // save is a dirty set on its way to being committed.
 type save struct {
 	ctx     context.Context // ends if it is withdrawn
@@ -150,76 +112,37 @@ type save struct {
 	// deferred is the file's creation, if that was undecided when the save began.
 	deferred *Creation
 	lease    *wire.RangeLease // nil for a private vnode's, unless that merges pages
-	term     metaclient.Term  // of the last request
 
-	hurried bool // the last request did not wait for the stores
-	refused bool // the primary had no room for its bytes, or no receipts for them in time
+	demand saveplan.Demand // when the present attempt began
+	term   metaclient.Term // of the last request
+	asked  time.Time       // likewise
+	doubt  metaclient.Doubt
 }
 
-// freeze takes the open dirty set for saving, or returns nil if it is not wanted.
-func (v *vnode) freeze() *save {
-	v.writing.Lock()
-	defer v.writing.Unlock()
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	d := v.open
-	if d == nil || d.state != dirtyWanted {
-		v.saverRuns = false
-		return nil
+// takeReply moves the vnode to what the save has made. The caller holds vnode.mu.
+func (s *save) takeReply(reply *wire.Reply) {
+	v, d := s.vnode, s.dirty
+	d.made = reply.Made
+	for _, writer := range d.writers {
+		writer.noteSaved()
 	}
-	v.saving, v.open, v.everSaved, d.state = d, nil, true, dirtyPreparing
-	close(d.frozen)
-	for _, buf := range d.buffers {
-		buf.seal(bufferSealed)
+	v.unfinished, v.queued = d.demanded() < saveplan.Writer, time.Duration(reply.SequencedIn-reply.AwaitedReceipts)
+	v.engine.primaryClock.note(reply, s.asked, time.Now())
+	if len(s.buffers) > 0 { // any other save may have changed nothing, and so checked nothing
+		v.confirmed, v.copiesInDoubt = confirmationIn(reply), false
 	}
-	s := &save{vnode: v, dirty: d, author: d.writers[len(d.writers)-1], deferred: v.deferred, lease: d.mapping}
-	s.ctx = d.context(v.engine.workers.ctx)
-	s.edits, s.buffers = d.layers.edits()
-	if l := d.lease; l != nil {
-		s.lease = &wire.RangeLease{Id: l.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: l.state == leaseEnded}
+	if !v.private && reply.Attr.GetSize() == 0 && d.truncates() {
+		v.engine.losses.supersede(v.ino)
 	}
-	if d.guarded {
-		v.base.guard(s.edits)
-	}
-	return s
-}
-
-// conclude replaces the dirty set that was being saved with its outcome.
-func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.saving = nil
-	s.concludeLease(reply, err)
-	if err != nil {
-		if !errors.Is(err, wire.Changed) && !s.dirty.withdrawn {
-			v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
-		}
+	// Only a save of bytes is sure to make a generation. After any other, the next one may be another's.
+	if reply.Attr.GetGeneration() != v.base.generation()+1 || v.base.unsure || reply.Made != nil || len(s.buffers) == 0 {
 		v.moves++
-		v.noteLoss(s.dirty, err)
-		v.failOpen(err)
-	} else {
-		s.dirty.made = reply.Made
-		for _, writer := range s.dirty.writers {
-			writer.noteSaved()
-		}
-		if len(s.buffers) > 0 { // any other save may have changed nothing, and so checked nothing
-			v.confirmed, v.copiesInDoubt = confirmationIn(reply), false
-		}
-		if !v.private && reply.Attr.GetSize() == 0 && s.dirty.truncates() {
-			v.engine.losses.supersede(v.ino)
-		}
-		// Only a save of bytes is sure to make a generation. After any other, the next one may be another's.
-		if reply.Attr.GetGeneration() != v.base.generation()+1 || v.base.unsure || reply.Made != nil || len(s.buffers) == 0 {
-			v.moves++
-		}
-		if v.creation != nil {
-			v.creation = nil
-			s.author.access.bind(reply)
-		}
-		v.adopt(s.author.access.amend(reply).askedAt(time.Now())) // the base cannot be newer
 	}
-	s.dirty.finish(err)
-	v.forgetUnseen()
+	if v.creation != nil {
+		v.creation = nil
+		s.author.access.bind(reply)
+	}
+	v.adopt(s.author.access.amend(reply).askedAt(time.Now())) // the base cannot be newer
 }
 
 func (s *save) concludeLease(reply *wire.Reply, err error) {
@@ -240,35 +163,42 @@ func (s *save) concludeLease(reply *wire.Reply, err error) {
 	}
 }
 
-// commit brings the buffers to the stores and the edits to the primary. A round
-// that ends in one of the errors handled here has changed nothing.
-func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
-	var doubt metaclient.Doubt
-	defer func() { err = doubt.Outcome(err) }()
-	for round := range maxRounds {
-		var uploads []*upload
-		reply, uploads, err = s.round(ctx)
-		doubt.Note(err)
-		switch {
-		case errors.Is(err, wire.SessionExpired), errors.Is(err, wire.LocksExpired):
-		case errors.Is(err, wire.NeedsCopy) && s.hurried:
-			s.refused = true
-		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
-			// The pause also lets news of a change of mode arrive.
-			if !wait.Sleep(ctx, 10*time.Millisecond<<round) {
-				return nil, interrupted(ctx)
-			}
-			if errors.Is(err, wire.NeedsCopy) {
-				s.topUp(uploads)
-			}
-		default:
-			return reply, err
+// attempt brings the buffers to the stores and the edits to the primary, in as many rounds as saveplan asks for.
+func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
+	s.demand = s.dirty.demanded()
+	var history saveplan.History
+	for {
+		plan := saveplan.Make(s.facts(), history)
+		reply, uploads, err := s.round(ctx, plan)
+		s.doubt.Note(err)
+		var step saveplan.Step
+		if step, history = saveplan.Next(plan, history, s.demand, err); !step.Again {
+			return reply, s.doubt.Outcome(err)
+		}
+		if step.Pause > 0 && !wait.Sleep(ctx, step.Pause) {
+			return nil, s.doubt.Outcome(interrupted(ctx))
+		}
+		if step.TopUp {
+			s.topUp(uploads)
 		}
 	}
-	return nil, err
 }
 
-func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
+func (s *save) facts() saveplan.Facts {
+	router := s.vnode.engine.router
+	f := saveplan.Facts{
+		Buffers: len(s.buffers), Attrs: s.dirty.attrs != nil, Pinned: s.vnode.private,
+		InlineLimit: router.InlineLimit(), BothSites: router.Sites() == wire.BothSites,
+	}
+	if len(s.buffers) == 1 {
+		f.Unsent = s.buffers[0].unsent()
+	}
+	f.PrimaryFar = f.Unsent > f.InlineLimit && router.PrimaryIsFar() // asking takes the router's lock
+	return f
+}
+
+// round carries out one plan.
+func (s *save) round(ctx context.Context, plan saveplan.Plan) (*wire.Reply, []*upload, error) {
 	v, e := s.vnode, s.vnode.engine
 	if err := e.router.Writable(); err != nil {
 		return nil, nil, err
@@ -277,7 +207,7 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	uploads, err := s.prepareUploads(ctx, session)
+	uploads, err := s.prepareUploads(ctx, session, plan)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -285,28 +215,13 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	reply, err := s.send(ctx, req)
+	reply, err := s.sendTogether(ctx, req)
 	if err != nil {
 		v.mu.Lock()
 		s.dirty.state = dirtyPreparing
 		v.mu.Unlock()
 	}
 	return reply, uploads, err
-}
-
-// send commits the save. What has been answered already goes with it, or else ahead of it.
-func (s *save) send(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
-	body := req.GetSave()
-	reply, err := s.sendTogether(ctx, req)
-	if !errors.Is(err, metaclient.ErrBacklog) {
-		return reply, err
-	}
-	if err := s.commitAttrsFirst(ctx); err != nil {
-		return nil, err
-	}
-	req.Op, body.IfCtime = &wire.Request_Save{Save: body}, nil
-	s.dirty.attrs.addTo(body, true)
-	return s.sendTogether(ctx, req)
 }
 
 // sendTogether commits the save, and with it the file's creation if that has waited for this.
@@ -338,23 +253,31 @@ func (s *save) sendTogether(ctx context.Context, req *wire.Request) (*wire.Reply
 	return router.Do(ctx, req)
 }
 
-// prepareUploads makes the buffers ready to be committed under the given session. Unless the
-// save can be hurried, it waits until they are on the stores.
-func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session) ([]*upload, error) {
+// prepareUploads makes the buffers ready to be committed under the given session.
+func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session, plan saveplan.Plan) ([]*upload, error) {
 	v, e := s.vnode, s.vnode.engine
 	v.mu.Lock()
 	v.numberFor(session)
 	t := v.target(s.author)
 	v.mu.Unlock()
 
-	small := s.hurry(session, t)
-	s.hurried = small != nil
-	if small.GetInline() == nil {
+	var small *wire.Upload
+	if plan.Route != saveplan.Uploaded {
+		var err error
+		if small, err = s.buffers[0].offer(session); err != nil {
+			return nil, err
+		}
+	}
+	if plan.Route == saveplan.BesideRequest {
+		small.Inline, small.ReceiptsFollow = nil, true
+		e.uploads.uploadBesideSave(s.buffers[0], t)
+	}
+	if plan.AttrsFirst {
 		if err := s.commitAttrsFirst(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if s.hurried {
+	if small != nil {
 		return []*upload{{result: small}}, nil
 	}
 	uploads := make([]*upload, len(s.buffers))
@@ -375,30 +298,6 @@ func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session) 
 	return uploads, nil
 }
 
-// hurry returns an upload that can be named in a request at once, or nil. Its bytes either go inline
-// in the request, or are on their way to the stores, which send the primary their receipts.
-func (s *save) hurry(session *metaclient.Session, t target) *wire.Upload {
-	if len(s.buffers) != 1 || s.refused {
-		return nil
-	}
-	e, buf := s.vnode.engine, s.buffers[0]
-	if small := buf.offer(session, e.router.InlineLimit()); small != nil {
-		return small
-	}
-	// Later changes may pass a save that waits for receipts. A shared vnode holds those back
-	// by itself, but the caller of a private one may give up, and save something newer.
-	// Beside the primary there is no time to gain: the receipts pass the client on their way.
-	if s.vnode.private || e.router.Sites() != wire.BothSites || !e.router.PrimaryIsFar() {
-		return nil
-	}
-	small := buf.offer(session, storeclient.SmallBlob)
-	if small != nil {
-		small.Inline, small.ReceiptsFollow = nil, true
-		e.uploads.uploadBesideSave(buf, t)
-	}
-	return small
-}
-
 // request builds the commit. It is bound to the lock epoch, so that the primary
 // refuses it if locks have been lost that the client does not yet know of.
 func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Request, error) {
@@ -414,8 +313,10 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	// Any other vnode can fetch the layout when it comes to read.
 	pinned := v.private && s.author.flags.Read
 	body := &wire.Save{Edits: s.edits, Brief: !pinned, Lease: s.lease, KeepMtime: d.keepsMtime}
+	body.Background, body.Continues = s.demand == saveplan.Background, v.unfinished
+	body.ShownMtime, body.ShownCtime = d.shown.mtime, d.shown.ctime
 	d.attrs.addTo(body, s.deferred == nil)
-	s.term = v.engine.router.BeginTerm()
+	s.term, s.asked = v.engine.router.BeginTerm(), time.Now()
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}

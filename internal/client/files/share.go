@@ -103,12 +103,13 @@ func (h *Handle) awaitShare(ctx context.Context) error {
 			return nil
 		}
 		var uploads []*upload
+		var failure error
 		for _, buf := range buffers {
-			if u := buf.writer.evict(buf); u != nil {
+			u, err := buf.writer.evict(buf)
+			if failure = cmp.Or(failure, err); u != nil {
 				uploads = append(uploads, u)
 			}
 		}
-		var failure error
 		for _, u := range uploads {
 			failure = cmp.Or(failure, e.uploads.finished(ctx, u))
 		}
@@ -125,18 +126,21 @@ func (h *Handle) awaitShare(ctx context.Context) error {
 }
 
 // evict ends a buffer that the handle began, and returns the upload that will free it. It returns
-// nil if a save has taken the buffer, and will free it anyway.
-func (h *Handle) evict(buf *writeBuffer) *upload {
+// nil if a save has taken the buffer, and will free it anyway. It fails if that save has had a setback.
+func (h *Handle) evict(buf *writeBuffer) (*upload, error) {
 	v := h.vnode
 	v.writing.Lock()
 	defer v.writing.Unlock()
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if d := v.saving; d != nil && slices.Contains(d.buffers, buf) {
+		return nil, d.refusal
+	}
 	if size, _ := buf.length(); size == 0 || v.open == nil || !slices.Contains(v.open.buffers, buf) {
-		return nil
+		return nil, nil
 	}
 	buf.seal(bufferEvicting)
-	return v.engine.uploads.uploading(buf, v.target(h))
+	return v.engine.uploads.uploading(buf, v.target(h)), nil
 }
 
 func (buf *writeBuffer) isFreed() bool {

@@ -31,7 +31,7 @@ func copyAt(t *testing.T, e *Engine, buf *writeBuffer, site uint32) (*wire.Copy,
 
 func TestX1323AnUnsavedUploadReachesASiteThatReturns(t *testing.T) {
 	g := startGrid(t)
-	ctx, writer := t.Context(), g.engine(t)
+	ctx, writer := t.Context(), g.patientEngine(t)
 	for _, node := range g.Nodes {
 		if node.Site == g.Sites[1] {
 			g.stop[node.Name]()
@@ -56,7 +56,7 @@ func TestX1323AnUnsavedUploadReachesASiteThatReturns(t *testing.T) {
 
 func TestX1323AnUnsavedUploadGetsBackACopyThatWasLostWithItsDisk(t *testing.T) {
 	g := startGrid(t)
-	ctx, writer := t.Context(), g.engine(t)
+	ctx, writer := t.Context(), g.patientEngine(t)
 	waitUntil(t, "both sites", func() bool { return writer.router.Sites() == wire.BothSites })
 	h, want := g.create(t, writer, nil), noise(1, 3<<20)
 	check(t, h.WriteAt(ctx, want, 0))

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,11 @@ type vnode struct {
 	writers   []*Handle
 	users     []user
 	locks     lockTable
+	setbacks  setbacks
+
+	unfinished bool          // no writer asked for its last save, nor has closed or synced since
+	queued     time.Duration // how long that save waited at the primary
+	statted    bool          // a stat has had to save its appends
 
 	onlyWrites bool // it is private, and its handle reads nothing of the base
 
@@ -84,8 +90,10 @@ func (v *vnode) catchUp(ctx context.Context, s openReply) error {
 	mayBeNewer := s.attr.GetGeneration() > v.base.generation() || v.base.unsure && !s.stale
 	if d := v.saving; d != nil && d.state == dirtySent && mayBeNewer {
 		// The reply may include the dirty set, and only the dirty set's own reply can tell.
+		pending := v.watch(d)
 		v.mu.Unlock()
-		if err := await(ctx, d.done); err != nil {
+		// A setback other than Unknown says that nothing was saved.
+		if err := pending.waitFor(ctx, d.done); err != nil && (!isSetback(err) || errors.Is(err, wire.Unknown)) {
 			return err
 		}
 		v.mu.Lock()

@@ -39,16 +39,18 @@ func (c confirmation) serves(generation uint64, began time.Time) bool {
 func (h *Handle) Flush(ctx context.Context) error {
 	v, began := h.vnode, time.Now()
 	v.mu.Lock()
-	latest := cmp.Or(v.open, v.saving)
+	latest := v.latest()
 	v.mu.Unlock()
 	if err := h.flush(ctx, true); err != nil || !h.flags.writes() {
 		return err
 	}
 	if latest != nil && !isClosed(latest.done) { // it is other handles' work, and its failure is a loss
 		v.mu.Lock()
-		v.want(latest)
+		pending := v.ask(latest)
 		v.mu.Unlock()
-		if err := await(ctx, latest.done); err != nil {
+		if err := pending.waitFor(ctx, latest.done); isSetback(err) {
+			return wire.Errorf(wire.Unknown, "other work on the file could not be saved: %v", err)
+		} else if err != nil {
 			return err
 		}
 	}

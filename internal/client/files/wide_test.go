@@ -11,7 +11,7 @@ import (
 // A wide job pauses in more large files than there is room to stream, and then goes on with some.
 func TestAWideJobWaitsAndNeverFails(t *testing.T) {
 	g := startGrid(t)
-	here, there := g.engine(t), g.engine(t)
+	here, there := g.patientEngine(t), g.engine(t)
 	here.limits.lead, here.space.memoryLimit = 1<<20, 1<<20
 	start := noise(1, storeclient.SmallBlob+1)
 	var open []*Handle
@@ -39,7 +39,7 @@ func TestAWideJobWaitsAndNeverFails(t *testing.T) {
 func TestAUserWhoFillsTheSpoolWaitsAndOthersDoNot(t *testing.T) {
 	const limit, size = 1 << 20, 100_000
 	g := startGrid(t)
-	here, there := g.engine(t), g.engine(t)
+	here, there := g.patientEngine(t), g.engine(t)
 	here.space.memoryLimit, here.space.shares.limit = 1, limit
 	write := func(who *wire.Caller) *Handle {
 		h, err := here.Create(t.Context(), who, g.newName(), readWrite)

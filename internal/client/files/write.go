@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -35,13 +36,17 @@ func (h *Handle) write(p []byte, off int64) edit {
 
 // Append writes p at the end of the file as it will be when the write is saved.
 func (h *Handle) Append(ctx context.Context, p []byte) error {
+	return h.append(ctx, p, need{appends: true}, nil)
+}
+
+func (h *Handle) append(ctx context.Context, p []byte, n need, fence Fence) error {
 	h.vnode.mu.Lock()
 	size := h.vnode.size()
 	h.vnode.mu.Unlock()
 	if err := checkRange(size, int64(len(p))); err != nil || len(p) == 0 {
 		return err
 	}
-	return h.editInOrder(ctx, edit{need: need{appends: true}, data: p, record: func(d *dirtySet, pieces []piece) {
+	return h.editInOrder(ctx, edit{need: n, fence: fence, data: p, record: func(d *dirtySet, pieces []piece) {
 		for _, p := range pieces {
 			d.top(true).append(p)
 		}
@@ -88,6 +93,9 @@ func truncation(size int64) func(*dirtySet, []piece) {
 }
 
 func (h *Handle) editAndSave(ctx context.Context, record func(*dirtySet, []piece)) error {
+	if err := h.clearForResize(ctx); err != nil {
+		return err
+	}
 	var dirty *dirtySet
 	err := h.editInOrder(ctx, edit{need: everything, record: func(d *dirtySet, pieces []piece) {
 		dirty = d
@@ -100,6 +108,28 @@ func (h *Handle) editAndSave(ctx context.Context, record func(*dirtySet, []piece
 		h.vnode.withdrawResize(dirty)
 	}
 	return err
+}
+
+// clearForResize saves the bytes that a change of size could not take along, or that another handle wrote: a failure
+// of the change must not drop those. But bytes that have no room are dropped, since the change may be meant to make some.
+func (h *Handle) clearForResize(ctx context.Context) error {
+	v := h.vnode
+	v.mu.Lock()
+	d := v.latest()
+	if v.private || d == nil || v.saving == nil && v.lease.allows(everything) && slices.Equal(d.writers, []*Handle{h}) {
+		v.mu.Unlock()
+		return nil
+	}
+	pending := v.ask(d)
+	v.mu.Unlock()
+	err := pending.waitFor(ctx, d.done)
+	if !errors.Is(err, wire.OverQuota) && !errors.Is(err, wire.NoSpace) {
+		return err
+	}
+	v.mu.Lock()
+	v.want(d)
+	v.mu.Unlock()
+	return await(ctx, d.done)
 }
 
 func checkRange(off, length int64) error {
@@ -120,6 +150,7 @@ type edit struct {
 	// granted is a lease that covered the edit at some moment of this very call. The edit
 	// counts as made then, however long ago that was.
 	granted *lease
+	fence   Fence // of an append that may have more to come
 }
 
 // edit makes an edit, or returns errNotLeased.
@@ -168,7 +199,11 @@ func (h *Handle) tryEdit(e edit) error {
 	if err := h.refusal(); err != nil {
 		return err
 	}
-	if granted := e.granted != nil && e.granted.state != leaseEnded; !v.private && !granted && !v.lease.allows(e.need) {
+	switch {
+	case v.private, e.granted != nil && e.granted.state != leaseEnded, v.lease.allows(e.need):
+	case e.appends && v.lease.isInRecord():
+		v.handOver(v.lease)
+	default:
 		return errNotLeased
 	}
 	d := v.dirtySetFor(h)
@@ -193,6 +228,10 @@ func (h *Handle) tryEdit(e edit) error {
 		pieces, data = append(pieces, p), data[n:]
 	}
 	e.record(d, pieces)
+	if !v.private {
+		v.lease.fence = e.fence
+		v.saveSoon(d)
+	}
 	return nil
 }
 
@@ -247,9 +286,9 @@ func (h *Handle) awaitRoom(ctx context.Context) error {
 			}
 			return errTooScattered
 		}
-		v.want(d)
+		pending := v.ask(d)
 		v.mu.Unlock()
-		return await(ctx, d.frozen)
+		return pending.waitFor(ctx, d.frozen)
 	}
 	buffers, t := d.buffers, v.target(h)
 	v.mu.Unlock()

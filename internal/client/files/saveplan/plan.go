@@ -1,0 +1,103 @@
+// Package saveplan decides how a save is made, and what follows when it fails. It does no I/O and reads no clock.
+//
+// A save is one or more attempts, and an attempt is one or more rounds. Make plans a round. Next says whether
+// a round's error calls for another round. Judge says what becomes of the bytes when an attempt has failed.
+package saveplan
+
+import (
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A Route is how a save's bytes reach both sites.
+type Route int
+
+const (
+	// Uploaded bytes are on the stores before the request is sent, and the request has their receipts.
+	Uploaded Route = iota
+	// Inline bytes are in the request.
+	Inline
+	// BesideRequest bytes travel while the request does, and the stores send their receipts to the primary.
+	BesideRequest
+)
+
+// Facts are what a plan depends on.
+type Facts struct {
+	Buffers int   // that the edits use
+	Unsent  int64 // the size of the only buffer, or zero if its upload has begun
+	Attrs   bool  // a change of attributes has been answered, and waits for this save
+	Pinned  bool  // the file is a Go client's, and not a mount's
+
+	InlineLimit int64 // the most that the primary takes inline
+	BothSites   bool  // both are in sync
+	PrimaryFar  bool  // the primary is at the site that this client does not prefer
+}
+
+// A History is what the earlier rounds of an attempt have shown. The first round's is the zero History.
+type History struct {
+	Rounds  int
+	Refused bool // the primary had no room for inline bytes, or no receipts in time
+	Backlog bool // the router would not queue answered work behind other changes
+}
+
+// A Plan is one round.
+type Plan struct {
+	Route Route
+	// AttrsFirst commits the answered change of attributes by itself, ahead of the bytes. Another client
+	// may be waiting to see that change, and must not have to wait for the stores or a queue.
+	AttrsFirst bool
+}
+
+// Make plans a round.
+func Make(f Facts, h History) Plan {
+	route := Uploaded
+	switch {
+	case f.Buffers != 1 || f.Unsent == 0 || h.Refused:
+	case f.Unsent <= f.InlineLimit:
+		route = Inline
+	// Later changes may pass a request that waits for receipts. A mount holds those back by itself,
+	// but a Go client's caller may give up, and save something newer.
+	// Beside the primary there is no time to gain: the receipts pass the client on their way.
+	case f.Unsent <= storeclient.SmallBlob && !f.Pinned && f.BothSites && f.PrimaryFar:
+		route = BesideRequest
+	}
+	return Plan{Route: route, AttrsFirst: f.Attrs && f.Buffers > 0 && (route != Inline || h.Backlog)}
+}
+
+// maxRounds bounds how often one attempt is amended and sent again.
+const maxRounds = 8
+
+// A Step follows a round. The zero Step ends the attempt.
+type Step struct {
+	Again bool
+	Pause time.Duration // before the next round; it also lets news of a change of mode arrive
+	TopUp bool          // after the pause, the uploads get more copies
+}
+
+// Next takes the outcome of a round. Every error that leads to another round has changed nothing.
+func Next(p Plan, h History, demand Demand, err error) (Step, History) {
+	step := Step{Again: true}
+	pause := 10 * time.Millisecond << h.Rounds
+	switch {
+	case errors.Is(err, metaclient.ErrBacklog) && !h.Backlog:
+		h.Backlog = true
+		return step, h // nothing was sent, so it was no round
+	case errors.Is(err, wire.SessionExpired), errors.Is(err, wire.LocksExpired):
+	case errors.Is(err, wire.NeedsCopy) && p.Route != Uploaded:
+		h.Refused = true
+	case errors.Is(err, wire.NeedsCopy):
+		step.Pause, step.TopUp = pause, true
+	case errors.Is(err, wire.NeedsRepair) && demand != Background:
+		step.Pause = pause
+	default:
+		return Step{}, h
+	}
+	if h.Rounds++; h.Rounds == maxRounds {
+		return Step{}, h
+	}
+	return step, h
+}

@@ -1,0 +1,86 @@
+package posix
+
+import (
+	"bufio"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// The writers here are processes of their own, as any fork of this one would close a copy of the descriptor, and so save.
+
+func TestX1580ACloseLeavesTheTimesThatFstatShowed(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2")
+	for _, here := range []string{g.Mount(gridtest.South), g.AddMount(gridtest.South, "--write-behind")} {
+		dir := twins{here, g.Mount(gridtest.North)}.fresh(t)
+		shell(t, `exec python3 -c "$1" "$2" "$3"`, `import os, sys, time
+here, there = sys.argv[1:]
+times = lambda s: (s.st_size, s.st_mtime_ns, s.st_ctime_ns)
+def nothing(fd): pass
+def pause(fd): time.sleep(0.3)
+def chmod(fd): os.fchmod(fd, 0o600)
+def touch(fd): os.utime(fd, (1, 2))
+shown = {}
+for flags in os.O_EXCL, os.O_TRUNC, os.O_APPEND:
+    for size in 0, 100, 200_000:
+        for before, after in (nothing, nothing), (nothing, pause), (pause, nothing), (chmod, nothing), (touch, nothing):
+            name = f"/{flags}-{size}-{before.__name__}-{after.__name__}"
+            for again in range(1 if flags == os.O_EXCL else 2):
+                fd = os.open(here + name, os.O_WRONLY | os.O_CREAT | flags)
+                os.write(fd, b"x" * size)
+                before(fd)
+                shown[name] = times(os.fstat(fd))
+                after(fd)
+                os.close(fd)
+                assert times(os.stat(here + name)) == shown[name], (name, again, shown[name], times(os.stat(here + name)))
+for name in shown:
+    assert times(os.stat(there + name)) == shown[name], name`, dir.here, dir.there)
+	}
+}
+
+func TestX1581AnOpenLogIsSavedInTheBackgroundAndMakesNoVersion(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2")
+	must(t, os.Mkdir(g.Mount(gridtest.South)+"/project", 0o777))
+	g.Run("versions", "on", "/project")
+	log := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("project/log")
+	job := script(`exec python3 -c "$1" "$2"`, `import sys
+with open(sys.argv[1], "w", buffering=1) as log:
+    for line in sys.stdin:
+        log.write(line)
+        print(flush=True)`, log.here)
+	input, err := job.StdinPipe()
+	must(t, err)
+	output, err := job.StdoutPipe()
+	must(t, err)
+	must(t, job.Start())
+	written, want := bufio.NewScanner(output), ""
+	add := func(line string) {
+		_, err := input.Write([]byte(line))
+		must(t, err)
+		written.Scan()
+		want += line
+	}
+	for _, line := range []string{"one\n", "two\n"} {
+		add(line)
+		gridtest.Eventually(t, "the line to be saved", func() error {
+			got, _ := os.ReadFile(log.there) // a failure shows as nothing
+			return expect(string(got), want)
+		})
+	}
+	add("three\n")
+	must(t, input.Close())
+	must(t, job.Wait())
+	wantContents(t, log.there, want)
+	versions := func() int { return strings.Count(g.Run("versions", "list", "/project/log"), "log@") }
+	must(t, expect(versions(), 0))
+	shell(t, `echo more >>"$1"`, log.here)
+	must(t, expect(versions(), 1))
+}

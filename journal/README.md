@@ -90,6 +90,10 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [72. Only the changed bytes of a mapped page are saved](072-mapped-pages.md). Only the bytes of a page that a program changed are saved, merged at the client.
 - [71. A lock must not outlive the close that freed it](071-lock-release-on-close.md). A lock outlived the `close` that freed it.
 - [21. Reads and writes bypass the page cache](021-direct-io.md) (superseded). Reads and writes bypass the page cache.
+- [149. Only a writer's own call drops its bytes](149-only-a-writer-drops-its-bytes.md). Any other save that fails is kept, and sent again under the same number.
+- [150. What a stat showed is what is saved](150-shown-times.md). A stat dates unsaved work by the primary's clock.
+- [151. Background saves](151-background-saves.md). Bytes that extend a file, with no version and no repair.
+- [152. An append is shown once it is saved](152-appends-are-shown-once-saved.md). And its lease changes hands only between two calls.
 - [154. The page cache returns](154-the-page-cache-returns.md). Which descriptors use it, and what that costs those that write.
 - [155. Callers that cannot be seen](155-callers-that-cannot-be-seen.md). They are refused by default, and a FIFO is kept from a call that could open it.
 - [157. What FUSE withholds](157-what-fuse-withholds.md). Why each remaining caveat is not the mount's to cure.

@@ -67,7 +67,6 @@ func TestX1087AReaderWhoFollowsALogOfTwoMachinesGetsWhatItEndsUpHolding(t *testi
 
 // unsavedLog has a line that the far site's mount has yet to save. Starting any program would save it.
 func unsavedLog(t *testing.T) (g *gridtest.Grid, job, tail *os.File) {
-	gridtest.Long(t)
 	g = gridtest.Start(t, "--stores=2")
 	succeed(t, os.WriteFile(g.Mount(gridtest.North)+"/log", []byte("start\n"), 0o644))
 	path := g.Mount(gridtest.South) + "/log"
@@ -82,6 +81,7 @@ func unsavedLog(t *testing.T) (g *gridtest.Grid, job, tail *os.File) {
 }
 
 func TestX1098AReadAsACutBeginsDropsNoAppends(t *testing.T) {
+	gridtest.Long(t)
 	g, job, tail := unsavedLog(t)
 	g.Cut(gridtest.North, gridtest.South)
 	if got, err := io.ReadAll(tail); !errors.Is(err, unix.EIO) || !strings.HasPrefix("start\n", string(got)) {
@@ -98,6 +98,7 @@ func TestX1098AReadAsACutBeginsDropsNoAppends(t *testing.T) {
 }
 
 func TestX1099AnAppendThatWasReadKeepsItsPlaceThroughACut(t *testing.T) {
+	gridtest.Long(t)
 	g, job, tail := unsavedLog(t)
 	seen, err := io.ReadAll(tail)
 	succeed(t, err)
@@ -115,6 +116,7 @@ func TestX1099AnAppendThatWasReadKeepsItsPlaceThroughACut(t *testing.T) {
 }
 
 func TestX1162SendfileHoldsThePlaceOfAppends(t *testing.T) {
+	gridtest.Long(t)
 	g, job, tail := unsavedLog(t)
 	both, err := os.OpenFile(job.Name(), os.O_RDWR, 0)
 	succeed(t, err)
@@ -152,6 +154,7 @@ func TestX1163AReadThroughThePageCacheShowsItsMountsAppendInItsPlace(t *testing.
 }
 
 func TestX1164SendfileReachesItsMountsAppendBehindAnothersUnsavedOne(t *testing.T) {
+	gridtest.Long(t)
 	g, _, tail := unsavedLog(t)
 	_, err := openUntilTheEnd(t, g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND).WriteString("a longer line\n")
 	succeed(t, err)
@@ -165,6 +168,7 @@ func TestX1164SendfileReachesItsMountsAppendBehindAnothersUnsavedOne(t *testing.
 
 // The kernel takes its size without asking, and the other machine's append has moved the end since.
 func TestX1164SendfileSendsATruePrefixBehindAnothersSavedAppend(t *testing.T) {
+	gridtest.Long(t)
 	g, _, tail := unsavedLog(t)
 	other := openUntilTheEnd(t, g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND)
 	_, err := other.WriteString("a longer line\n")
@@ -187,6 +191,7 @@ func TestX1164SendfileSendsATruePrefixBehindAnothersSavedAppend(t *testing.T) {
 }
 
 func TestX1363TheSizeOfAnOpenLogEndsWithAWholeLine(t *testing.T) {
+	gridtest.Long(t)
 	g, _, tail := unsavedLog(t)
 	_, err := openUntilTheEnd(t, g.Mount(gridtest.North)+"/log", os.O_WRONLY|os.O_APPEND).WriteString("a longer line\n")
 	succeed(t, err)

@@ -325,6 +325,7 @@ func TestX1401AnUnlockDropsNothingFromOtherFilesIfACutBeginsDuringTheirSave(t *t
 
 // Written bytes may stay unseen until their own file's close, fsync or unlock. These two are not parallel, as above.
 func TestX1284UnlockingARangeLeavesOtherFilesToTheirOwnFsync(t *testing.T) {
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	ours, theirs := openBoth(t, dir.join("lock"))
@@ -340,6 +341,7 @@ func TestX1284UnlockingARangeLeavesOtherFilesToTheirOwnFsync(t *testing.T) {
 }
 
 func TestX1284AnUnlockLeavesAnotherFilesMappingToItsOwnMsync(t *testing.T) {
+	gridtest.Long(t)
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	ours, theirs := openBoth(t, dir.join("lock"))

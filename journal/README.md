@@ -51,6 +51,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [83. Exclusive leases on directories](083-directory-leases.md). A mount that is alone in filling a directory commits each file with its first save.
 - [124. Listing a held directory](124-listing-a-held-directory.md). Why mounts at a dead site stayed slow, and how a holder learns the names of a large directory.
 - [125. Measuring the goals for saves](125-measuring-the-goals-for-saves.md). Where the slowest saves wait, and what is slower than it was.
+- [144. The waiter pays](144-the-waiter-pays.md). A live holder's answered work is never dropped; whoever waits gets `EBUSY`, and an administrator can evict.
 - [105. Write-behind](105-write-behind.md). A mount that asks for it answers `mkdir`, `rename` and `unlink` at once, under a delegation.
 - [121. Unmounting as a barrier](121-unmounting.md). The kernel does not wait, so a helper of `umount` does.
 - [87. A review and an audit of the leases](087-audit-of-leases.md). What a second reading of leases, holds and creates found. Warm mounts recorded through faults, four bugs that only reading found, and what is still open.

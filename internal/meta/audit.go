@@ -99,7 +99,8 @@ func (c call) act() fmt.Stringer {
 	case *wire.Request_Promote:
 		return op.Promote
 	case *wire.Request_Upkeep:
-		if op.Upkeep.GetChangeStore().GetAction() != wire.ChangeStore_SHOW || op.Upkeep.GetReleaseOrphans() != nil || op.Upkeep.GetSetLinkPolicy() != nil {
+		if op.Upkeep.GetChangeStore().GetAction() != wire.ChangeStore_SHOW || op.Upkeep.GetReleaseOrphans() != nil || op.Upkeep.GetSetLinkPolicy() != nil ||
+			op.Upkeep.GetEvict().GetHolder() != "" {
 			return op.Upkeep
 		}
 	}

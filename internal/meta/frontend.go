@@ -258,7 +258,7 @@ func (f *frontend) paceLease(c *caller, req *wire.LeaseRequest) error {
 		surrenderWork = 1 << 6  // it looks at every recall
 		step          = 1 << 16 // which is within any burst
 	)
-	work := len(req.Released)
+	work := len(req.Released) + len(req.Unfinished) + len(req.Finished)
 	for _, want := range req.Wanted {
 		work += 1 + len(want.On.GetSubjects())
 	}

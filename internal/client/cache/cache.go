@@ -20,6 +20,8 @@ package cache
 
 import (
 	"container/list"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,6 +90,11 @@ func (c *Cache) Reset(epoch uint64) (surrender *wire.LeaseRequest) {
 	}
 	c.clear()
 	c.epoch = epoch
+	for _, s := range slices.Sorted(maps.Keys(c.claimed)) {
+		if s.Drains() && epoch != 0 { // the next primary is to wait for what has been answered
+			c.owed[s], c.say().Unfinished = true, append(c.say().Unfinished, uint64(s))
+		}
+	}
 	return surrender
 }
 
@@ -127,9 +134,10 @@ func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
 	c.lease.answered(reply)
 	if reply.Revoked {
 		// A surrender does not answer the recall of an account.
-		owed, released := c.owed, c.outbox.GetReleased()
+		owed, unsent := c.owed, c.say()
 		c.clear()
-		c.owed, c.say().Released, c.say().Surrender = owed, released, true
+		c.owed = owed
+		c.outbox = &wire.LeaseRequest{Epoch: c.epoch, Surrender: true, Released: unsent.Released, Unfinished: unsent.Unfinished, Finished: unsent.Finished}
 	}
 }
 

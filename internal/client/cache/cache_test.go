@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,26 @@ func TestX400ARevokedCacheStillAnswersTheRecallOfAnAccountOnceItHasDrained(t *te
 	claim.Release()
 	if said := c.Outbox(); len(said.GetReleased()) != 1 {
 		t.Errorf("once it had drained it said %v", said)
+	}
+}
+
+func TestX162AClaimIsReportedToEachPrimaryUntilItsWorkIsDone(t *testing.T) {
+	c, now := New(Options{Bytes: 1 << 20, Send: func() {}}), time.Now()
+	c.Reset(1)
+	hold := []uint64{uint64(wire.HoldSubject(10))}
+	claim := c.Claim(now, &wire.Dependencies{AsOf: &wire.Position{Epoch: 1}, Subjects: hold, Common: 1}, func() {})
+	c.Reset(0)
+	c.Reset(2)
+	c.Receive(now, &wire.LeaseReply{Epoch: 2, Recalled: hold})
+	if said := c.Outbox(); !slices.Equal(said.Unfinished, hold) || len(said.Finished) > 0 {
+		t.Errorf("before it had drained it said %v", said)
+	}
+	claim.Release()
+	if said := c.Outbox(); !slices.Equal(said.GetFinished(), hold) {
+		t.Errorf("once it had drained it said %v", said)
+	}
+	c.Receive(now, &wire.LeaseReply{Epoch: 2, Recalled: hold})
+	if said := c.Outbox(); !slices.Equal(said.GetFinished(), hold) {
+		t.Errorf("to the recall of what it does not have it said %v", said)
 	}
 }

@@ -41,8 +41,8 @@ type callbacks struct {
 	lastAsked uint64
 	unsettled map[wire.Subject]backoff
 	claims    int
-	// claimed counts the claims that rest on each account, or on the quotas. What was answered under those must
-	// be committed before the account changes, so the primary is told of the callback's end only after theirs.
+	// claimed counts the claims that rest on each directory lease, each account, and the quotas. What was answered under a claim
+	// should be committed before any of those changes, so the primary is told of such a callback's end only after the claim's.
 	claimed map[wire.Subject]int
 	owed    map[wire.Subject]bool // those whose callbacks have ended
 }
@@ -165,7 +165,11 @@ func (c *Cache) giveUp(s wire.Subject) {
 		return
 	}
 	delete(c.owed, s)
-	c.say().Released = append(c.say().Released, uint64(s))
+	if s.IsHold() {
+		c.say().Finished = append(c.say().Finished, uint64(s))
+	} else {
+		c.say().Released = append(c.say().Released, uint64(s))
+	}
 }
 
 func (c *Cache) stopUsing(cb *callback) {
@@ -208,7 +212,7 @@ func (c *Cache) Claim(now time.Time, d *wire.Dependencies, lost func()) *Claim {
 			cb.claims = map[*Claim]bool{}
 		}
 		cb.claims[claim] = true
-		if cb.subject.IsAccount() {
+		if isClaimable(cb.subject) {
 			c.claimed[cb.subject]++
 		}
 	}
@@ -235,14 +239,14 @@ func (cl *Claim) Lost() bool {
 	return cl.on == nil || anyGone(cl.on)
 }
 
-// Release gives the right up.
+// Release gives the right up, once all that was answered under it has its outcome.
 func (cl *Claim) Release() {
 	c := cl.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, cb := range cl.on {
 		delete(cb.claims, cl)
-		if cb.subject.IsAccount() {
+		if isClaimable(cb.subject) {
 			c.unclaim(cb.subject)
 		}
 		c.stopUsing(cb)
@@ -253,6 +257,8 @@ func (cl *Claim) Release() {
 	cl.on = nil
 	cl.settle()
 }
+
+func isClaimable(s wire.Subject) bool { return s.IsAccount() || s.IsHold() }
 
 func (c *Cache) unclaim(s wire.Subject) {
 	if c.claimed[s]--; c.claimed[s] > 0 {

@@ -108,6 +108,7 @@ func (c *Creation) tryDeferring(f Flags) {
 	}
 	c.expect(example)
 	c.create.ShownTime = c.attr.Ctime
+	c.create.Answered = true
 	v := e.vnodes.acquire(c.create.Ino, false)
 	e.vnodes.retain(v)                   // for the creation itself
 	_ = e.vnodes.open(v, c.caller, true) // which cannot fail
@@ -166,7 +167,7 @@ func (c *Creation) joinSave(body *wire.Save) *wire.Create {
 	c.state = sentWithSave
 	made := c.create
 	both := &wire.Create{Dir: made.Dir, Name: made.Name, Ino: made.Ino, Mode: made.Mode, Umask: made.Umask, Exclusive: true, Save: body}
-	both.ShownTime = made.ShownTime
+	both.ShownTime, both.Answered = made.ShownTime, true
 	if !body.Lease.GetLast() {
 		both.RangeLease = made.RangeLease
 	}

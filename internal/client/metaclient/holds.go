@@ -479,7 +479,6 @@ func (t *Holds) watch(ctx context.Context) {
 // fails, whoever next needs the directory has the primary take it. It needs the table's lock.
 func (t *Holds) startEnding(h *hold) {
 	h.state = holdEnding
-	h.claim.Release()
 	files := append(h.deferredAttrs(), t.deferredIn(h.dir.Ino)...)
 	end := &wire.Request{Caller: h.caller, Op: &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: h.dir, Vacate: true}}}
 	t.spawn(func(ctx context.Context) {
@@ -492,6 +491,7 @@ func (t *Holds) startEnding(h *hold) {
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		h.claim.Release()
 		for _, f := range h.unseen {
 			t.forgetUnseen(f)
 		}

@@ -17,6 +17,10 @@ const (
 	// arrives. A larger request travels alone.
 	batchBytes = 128 << 10
 
+	// headStart lets word of answered work leave ahead of that work. In one TLS record with the work, on a narrow
+	// path, the word would be unreadable for longer than a new primary waits to hear of it.
+	headStart = 10 * time.Millisecond
+
 	// surrenderTime is how long a stream is left open for the surrender of its lease to be read.
 	surrenderTime = 50 * time.Millisecond
 
@@ -139,6 +143,9 @@ func (d *dispatcher) transmit(ctx context.Context, s stream, out *outbox) {
 		for _, lease := range leases {
 			if !send(&wire.Requests{Lease: lease}) {
 				return
+			}
+			if len(lease.Unfinished) > 0 {
+				wait.Sleep(ctx, headStart)
 			}
 		}
 		if ping && !send(&wire.Requests{AtWork: atWork}) {

@@ -55,9 +55,9 @@ type Holder struct {
 	stream   uint64   // rises with each that the server accepts
 	silence  silence
 
-	hasHeld      bool // it has had a hold or a delegation
-	backlog      backlog
-	noHoldsUntil time.Duration // see chargeBacklog
+	hasHeld bool // it has had a hold or a delegation
+	backlog backlog
+	evicted bool // see Evict
 
 	outbox  *wire.LeaseReply
 	unread  int         // see maxUnread
@@ -72,7 +72,6 @@ type account struct {
 	personal           bool
 	holders, callbacks int
 	barredUntil        time.Duration
-	noHoldsUntil       time.Duration
 }
 
 func (h *Holder) barred(now time.Duration) bool {
@@ -134,7 +133,7 @@ func (t *Table[C]) surrender(now time.Duration, h *Holder) {
 	}
 	h.leaseEnd = 0
 	// What it has answered may still be on its way, and rests on its accounts. Those it must release by name.
-	draining := h.hasHeld && !t.closed && now < max(h.lastLeaseEnd+holdGrace, h.backlogEnds())
+	draining := h.hasHeld && !t.closed && now < h.liveUntil()
 	kept := func(s wire.Subject) bool { return s.IsHold() || draining && s.IsAccount() }
 	for s := range h.subjects {
 		if !kept(s) {
@@ -175,7 +174,7 @@ func (t *Table[C]) makeRoom(now time.Duration) {
 		return
 	}
 	t.sweepAt = now + time.Second
-	maps.DeleteFunc(t.accounts, func(_ string, a *account) bool { return a.holders == 0 && now >= max(a.barredUntil, a.noHoldsUntil) })
+	maps.DeleteFunc(t.accounts, func(_ string, a *account) bool { return a.holders == 0 && now >= a.barredUntil })
 	scarce := func(used, limit int) bool { return used > limit-limit/8 }
 	for _, h := range t.holders {
 		needed := scarce(t.stats.Callbacks, t.Limits.Total) || scarce(h.account.callbacks, t.Limits.Account)

@@ -205,9 +205,12 @@ type gate struct {
 
 func (g gate) AdmitTargets([]namespace.Target) bool { return true }
 
-func (g gate) Admit(touched []wire.Subject) bool {
+func (g gate) Admit(touched []wire.Subject) error {
 	record := g.w.env.Committed.Seq + 1
-	return g.w.table.Admit(g.w.now, leases.Change[*change]{Job: g.c, Touched: touched, Record: record, By: g.c.by.number, Resumed: g.c.resumed})
+	if !g.w.table.Admit(g.w.now, leases.Change[*change]{Job: g.c, Touched: touched, Record: record, By: g.c.by.number, Resumed: g.c.resumed}) {
+		return wire.Recalling
+	}
+	return nil
 }
 
 func (w *world) run(c *change) {

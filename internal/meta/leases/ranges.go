@@ -39,7 +39,18 @@ type rangeRecall struct {
 
 // A Wait remembers, over all runs of one change, when it first recalled from each session. A holder's
 // longestSave counts from then, or it could begin again by stalling, or by exchanging its lease for another.
-type Wait struct{ began map[uint64]time.Duration }
+type Wait struct {
+	began   map[uint64]time.Duration
+	refusal error
+}
+
+// Refusal returns the error with which a resumed change is to fail, if it has waited too long for a live holder.
+func (w *Wait) Refusal() error {
+	if w == nil {
+		return nil
+	}
+	return w.refusal
+}
 
 // begin returns when the wait for a session began, which may be now.
 func (w *Wait) begin(now time.Duration, session uint64) time.Duration {

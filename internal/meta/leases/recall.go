@@ -14,9 +14,6 @@ const (
 	// promptAnswer is how soon a recall must be answered. A client that always took nearly a
 	// lease would otherwise cost as much as one that never answers.
 	promptAnswer = wire.CacheLease * 3 / 4
-	// longestDrain is how long a delegation's holder that keeps renewing its lease has to send what it has
-	// answered. On a full link that may be queued behind its saves, and it cannot be taken back.
-	longestDrain = 5 * time.Second
 	// maxDisturbed is how many other clients at work a delegation may cost their cached paths.
 	maxDisturbed = 2
 	// maxLateAccounts bounds Stats.Late.
@@ -28,22 +25,33 @@ type recall struct {
 	subject        wire.Subject
 	holder         *Holder // nil for a hold that an earlier primary may have granted
 	sent, deadline time.Duration
-	drains         bool         // it is of a delegation
-	lapsed         bool         // its holder's session has ended, so no backlog of that can be committed
-	ranges         *rangeRecall // if set, it stands for the times and the kind
+	repeated       time.Duration // when it was last sent again
+	account        string        // see Ending
+	dir            uint64        // likewise
+	lapsed         bool          // its holder's session has ended, so no backlog of that can be committed
+	ranges         *rangeRecall  // if set, it stands for the times and the kind
 }
 
 // A Change is a transaction that is about to be numbered.
 type Change[C any] struct {
-	Job        C
-	Touched    []wire.Subject
-	Record     uint64       // that it would be part of
-	By         uint64       // tells its client from others
-	Resumed    bool         // it has been returned by Resume, and has had its turn
-	Delegation wire.Subject // of the one that it ends, if any
-	Lapsed     wire.Subject // of the hold that it ends, if that was an ended session's
+	Job     C
+	Touched []wire.Subject
+	Record  uint64 // that it would be part of
+	By      uint64 // tells its client from others
+	Resumed bool   // it has been returned by Resume, and has had its turn
+	Ends    Ending
+	Wait    *Wait // if set, it may be resumed only to be refused; see Wait.Refusal
 
 	awaits []*rangeRecall // for one that takes no turn
+}
+
+// An Ending is the hold or the delegation that a change takes from its holder, as the journal has it.
+type Ending struct {
+	Subject    wire.Subject
+	Dir        uint64 // that is wanted
+	Account    string // whose session has the lease; no other account's client is waited for
+	Delegation bool
+	Lapsed     bool // that session has ended
 }
 
 // queue is the changes that have been put aside.
@@ -60,9 +68,9 @@ func (t *Table[C]) Admit(now time.Duration, c Change[C]) bool {
 	defer t.mu.Unlock()
 	admitted := true
 	for _, s := range c.Touched {
-		t.recall(now, s, s == c.Delegation)
+		t.recall(now, s, c.Ends)
 		for _, r := range t.recalls[s] {
-			r.lapsed = r.lapsed || s == c.Lapsed
+			r.lapsed = r.lapsed || c.Ends.Lapsed && s == c.Ends.Subject
 		}
 		recalling := len(t.recalls[s]) > 0
 		t.history.note(now, s, c.Record, c.By, recalling)
@@ -85,28 +93,37 @@ func (t *Table[C]) putAside(c Change[C]) {
 
 // recall takes back every callback on a subject. A client whose lease has ended is not
 // waited for: it will hear of this before it hears of a renewal.
-func (t *Table[C]) recall(now time.Duration, s wire.Subject, drains bool) {
+func (t *Table[C]) recall(now time.Duration, s wire.Subject, ends Ending) {
+	await := func(h *Holder, deadline time.Duration) {
+		t.await(now, &recall{subject: s, holder: h, sent: now, deadline: deadline, account: ends.Account, dir: ends.Dir})
+	}
 	for _, id := range t.callbacks.holdersOf(s) {
 		h := t.holders[id]
 		t.forget(h, s)
 		t.stats.Recalled++
-		if h.state != departed {
-			h.say().Recalled = append(h.say().Recalled, uint64(s))
+		h.tellOfRecall(s)
+		switch {
+		case s.IsHold() && !h.isOf(ends.Account):
+		case s.IsHold(), s.IsAccount() && h.hasHeld:
+			await(h, h.lastLeaseEnd+holdGrace)
+		default:
+			await(h, h.leaseEnd)
 		}
-		deadline := h.leaseEnd
-		if s.IsHold() {
-			deadline = h.lastLeaseEnd + holdGrace
-		}
-		t.await(now, &recall{subject: s, holder: h, sent: now, deadline: deadline, drains: drains})
 	}
 	switch _, known := t.history.last(s); {
 	case known:
-	case drains:
+	case ends.Delegation && s == ends.Subject:
 		// Its holder may have been waiting for a primary that takes changes for just as long as this client has.
-		t.await(now, &recall{subject: s, sent: now, deadline: now + wire.CacheLease + holdGrace})
+		await(nil, now+wire.CacheLease+holdGrace)
 	case s.IsHold():
 		// Whoever held the directory under the last primary must first find this one.
-		t.await(now, &recall{subject: s, sent: now, deadline: t.began + wire.CacheLease + holdGrace})
+		await(nil, t.began+wire.CacheLease+holdGrace)
+	}
+}
+
+func (h *Holder) tellOfRecall(s wire.Subject) {
+	if h.state != departed && !(h.outbox != nil && s.Drains() && slices.Contains(h.outbox.Recalled, uint64(s))) {
+		h.say().Recalled = append(h.say().Recalled, uint64(s))
 	}
 }
 
@@ -123,17 +140,14 @@ func (t *Table[C]) expired(now time.Duration, r *recall) bool {
 	if r.subject.IsHold() && t.queued[r.subject.HeldEntries()] > 0 {
 		deadline += wire.CacheLease
 	}
-	if r.drains {
-		deadline = max(deadline, min(r.holder.lastLeaseEnd+holdGrace, r.sent+longestDrain))
-	}
-	if limit := r.patience(); limit > 0 {
-		deadline = max(deadline, min(r.holder.backlogEnds(), r.sent+limit))
+	if r.drains() {
+		deadline = max(deadline, r.holder.liveUntil())
 	}
 	return now >= deadline
 }
 
 // release is a client's word that it has stopped using a callback. A hold is ended by a
-// change instead, which follows the files that were made under it.
+// change instead, which follows the files that were made under it, or by LeaseRequest.Finished.
 func (t *Table[C]) release(now time.Duration, h *Holder, s wire.Subject) {
 	if s.IsHold() {
 		return
@@ -146,7 +160,7 @@ func (t *Table[C]) release(now time.Duration, h *Holder, s wire.Subject) {
 func (t *Table[C]) answeredBy(now time.Duration, h *Holder) func(*recall) bool {
 	return func(r *recall) bool {
 		answered := r.holder == h && !r.subject.IsHold()
-		if answered && now-r.sent > promptAnswer {
+		if answered && now-r.sent > promptAnswer && !r.drains() {
 			t.late(now, h)
 		}
 		return answered
@@ -168,7 +182,10 @@ func (t *Table[C]) Vacate(dir uint64) {
 func (t *Table[C]) LetGo(h *Holder, dir uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := wire.HoldSubject(dir)
+	t.letGo(h, wire.HoldSubject(dir))
+}
+
+func (t *Table[C]) letGo(h *Holder, s wire.Subject) {
 	t.forget(h, s)
 	t.endRecallsOf(s, func(r *recall) bool { return r.holder == h })
 }
@@ -178,7 +195,7 @@ func (t *Table[C]) LetGo(h *Holder, dir uint64) {
 func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if h == nil || h.barred(now) || now < max(h.noHoldsUntil, h.account.noHoldsUntil) || !t.history.alone(now, dir, by) {
+	if h == nil || h.barred(now) || h.evicted || !t.history.alone(now, dir, by) {
 		return false
 	}
 	// The hold needs this callback, and unzip sets a directory's mode just before it fills it.
@@ -193,6 +210,10 @@ func (t *Table[C]) MayDelegate(now time.Duration, h *Holder, dir, by uint64) boo
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	// The holder cannot let go while it asks, so it must not queue behind a change that may be waiting for it.
+	if t.queued[wire.InodeSubject(dir)]+t.queued[wire.EntriesSubject(dir)] > 0 && t.queued[wire.ProjectsSubject] > 0 {
+		return false
+	}
 	users := 0
 	for _, id := range t.callbacks.holdersOf(wire.InodeSubject(dir)) {
 		if other := t.holders[id]; other != h && now < other.leaseEnd {
@@ -204,7 +225,6 @@ func (t *Table[C]) MayDelegate(now time.Duration, h *Holder, dir, by uint64) boo
 
 func (t *Table[C]) expireRecalls(now time.Duration) {
 	t.endRecalls(func(r *recall) bool {
-		r.chargeBacklog(now)
 		expired := t.expired(now, r)
 		// A lease that was nearly over gave its holder no time to answer.
 		if expired && r.holder != nil && r.deadline-r.sent >= wire.CacheLease/2 {
@@ -255,6 +275,7 @@ func (t *Table[C]) Resume() (ready []C) {
 	t.waiting = slices.DeleteFunc(t.waiting, func(c Change[C]) bool {
 		waits := slices.ContainsFunc(c.Touched, func(s wire.Subject) bool { return ahead[s] || len(t.recalls[s]) > 0 }) ||
 			slices.ContainsFunc(c.awaits, func(r *rangeRecall) bool { return r.awaited })
+		waits = waits && c.Wait.Refusal() == nil
 		for _, s := range c.Touched {
 			if waits {
 				ahead[s] = true

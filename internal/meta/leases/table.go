@@ -14,6 +14,7 @@
 //   - A renewal never reaches a client ahead of an earlier recall: both leave by Outbox.
 //   - No cache lease outlasts the write lease under which it was granted.
 //   - Changes that share a subject are admitted in the order in which they came.
+//   - The recall of a directory never runs out while its holder is live, unless that is evicted (drain.go).
 //   - A range lease lapses only when its holder can be buffering no more under it (ranges.go).
 //
 // A table lasts for one epoch. Under its locks it calls only the functions that wake a goroutine.
@@ -116,6 +117,12 @@ func (t *Table[C]) Handle(now, writeLeaseEnd time.Duration, h *Holder, req *wire
 	for _, s := range req.Released {
 		step(func() { t.release(now, h, wire.Subject(s)) })
 	}
+	for _, s := range req.Unfinished {
+		step(func() { t.reclaim(now, h, wire.Subject(s)) })
+	}
+	for _, s := range req.Finished {
+		step(func() { t.letGo(h, wire.Subject(s)) })
+	}
 	for _, want := range req.Wanted {
 		bulkStep(func() { t.judge(now, h, want) })
 	}
@@ -151,12 +158,16 @@ func (t *Table[C]) mayGrant(now time.Duration, h *Holder, s wire.Subject, asOf *
 	case !t.history.quietSince(now, s, asOf.GetSeq()), t.queued[s] > 0, len(t.recalls[s]) > 0:
 		return false
 	}
+	return t.hasRoom(h)
+}
+
+func (t *Table[C]) hasRoom(h *Holder) bool {
 	return len(h.subjects) < t.Limits.Holder && h.account.callbacks < t.Limits.Account && t.stats.Callbacks < t.Limits.Total
 }
 
 func (t *Table[C]) grant(h *Holder, s wire.Subject) {
 	t.stats.Granted++
-	h.hasHeld = h.hasHeld || s.IsHold()
+	h.hasHeld = h.hasHeld || s.Drains()
 	if _, has := h.subjects[s]; !has {
 		h.subjects[s] = struct{}{}
 		t.callbacks.add(s, h.id)
@@ -219,6 +230,7 @@ func (t *Table[C]) Tick(now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.expireRecalls(now)
+	t.tendDrains(now)
 	t.expireRangeRecalls(now)
 	t.history.age(now)
 	t.clearDeparted(now)

@@ -255,7 +255,7 @@ func BenchmarkTenThousandMounts(b *testing.B) {
 
 func (s *story) admitsEndOfDelegation() bool {
 	s.record++
-	return s.table.Admit(s.now, Change[string]{Job: "end", Touched: []wire.Subject{holdA}, Record: s.record, Delegation: holdA})
+	return s.table.Admit(s.now, Change[string]{Job: "end", Touched: []wire.Subject{holdA}, Record: s.record, Ends: Ending{Subject: holdA, Delegation: true}})
 }
 
 func TestADelegationOutlastsABacklogWhileItsHolderSpeaks(t *testing.T) {
@@ -263,12 +263,12 @@ func TestADelegationOutlastsABacklogWhileItsHolderSpeaks(t *testing.T) {
 	ada := s.mount("ada")
 	s.caches(ada, holdA)
 	s.want("another's look", s.admitsEndOfDelegation(), false)
-	for range longestDrain/(wire.CacheLease/2) - 1 {
+	for range 2 * longestWait / wire.CacheLease {
 		s.wait(wire.CacheLease / 2)
 		s.say(ada, &wire.LeaseRequest{Renewal: 2})
 		s.resumes()
 	}
-	s.wait(wire.CacheLease / 2)
+	s.wait(wire.CacheLease + holdGrace)
 	s.resumes("end")
 }
 
@@ -283,22 +283,18 @@ func TestADelegationIsHonouredForATermAfterItsRecall(t *testing.T) {
 	s.want("the same change, resumed", s.admitsEndOfDelegation(), true)
 }
 
-func TestL2ARecallOutlastsItsHoldersBacklogButNotForEver(t *testing.T) {
-	for name, c := range map[string]struct {
-		subject wire.Subject
-		limit   time.Duration
-	}{"a hold": {holdA, longestBacklog}, "an account": {wire.AccountSubject([]byte("ada")), longestDrain}} {
-		t.Run(name, func(t *testing.T) {
-			s := newStory(t)
-			ada := s.mount("ada")
-			s.want("granted", s.caches(ada, holdA) && s.caches(ada, c.subject), true)
-			ada.BeginDelay()
-			s.want("admitted", s.admits("rival", c.subject), false)
-			s.wait(c.limit - time.Second)
-			s.resumes()
-			s.wait(time.Second)
-			s.resumes("rival")
-		})
+func TestL2ARecallOutlastsThePrimarysOwnDelays(t *testing.T) {
+	for _, subject := range []wire.Subject{holdA, wire.ProjectsSubject} {
+		s := newStory(t)
+		ada := s.mount("ada")
+		s.want("granted", s.caches(ada, subject), true)
+		ada.BeginDelay()
+		s.want("admitted", s.admits("rival", subject), false)
+		s.wait(2 * longestWait)
+		ada.EndDelay(s.now)
+		s.resumes()
+		s.wait(wire.CacheLease + holdGrace)
+		s.resumes("rival")
 	}
 }
 
@@ -314,24 +310,6 @@ func TestO10ARecallRunsFromItsHoldersLastProgress(t *testing.T) {
 	}
 	s.wait(holdGrace)
 	s.resumes("rival")
-}
-
-func TestL2AHolderThatKeptOthersWaitingLongGetsNoHoldForAWhile(t *testing.T) {
-	s := newStory(t)
-	ada := s.mount("ada")
-	s.caches(ada, holdA)
-	ada.BeginDelay()
-	s.admits("rival", holdA)
-	s.wait(30 * time.Second)
-	s.table.Vacate(10)
-	s.resumes("rival")
-	s.table.Leave(s.now, ada)
-	s.wait(4 * time.Minute)
-	again := s.mount("ada")
-	s.want("a hold", s.table.MayHold(s.now, again, 11, 2), false)
-	s.want("a callback", s.caches(again, dirB), true)
-	s.wait(time.Minute)
-	s.want("a hold, later", s.table.MayHold(s.now, again, 11, 2), true)
 }
 
 func TestX400ASurrenderDoesNotLetAnAccountChangeBeforeAnsweredWork(t *testing.T) {

@@ -16,10 +16,10 @@ import (
 
 // Callbacks is the primary's record of what its clients have cached.
 type Callbacks interface {
-	// Admit reports whether a change to the subjects may be made now. If not, it is
-	// run again once their callbacks have been recalled.
-	Admit(touched []wire.Subject) bool
-	// AdmitTargets follows Admit, and is like it. It refuses a change whose client may have died before another changed them.
+	// Admit fails unless a change to the subjects may be made now. After wire.Recalling, the
+	// change is run again once their callbacks have been recalled.
+	Admit(touched []wire.Subject) error
+	// AdmitTargets follows Admit, and reports the same. It refuses a change whose client may have died before another changed them.
 	AdmitTargets([]Target) bool
 	// MayHold reports whether the client seems to be alone in filling a directory.
 	MayHold(dir uint64) bool
@@ -27,8 +27,8 @@ type Callbacks interface {
 	MayDelegate(dir uint64) bool
 	// Vacate says that the holder of a directory, or of a delegation, has ended that.
 	Vacate(dir uint64)
-	// Lapse comes before Admit, and says that the session that held a directory can commit nothing more.
-	Lapse(dir uint64)
+	// Recall comes before Admit, and says whose hold or delegation the change takes away.
+	Recall(RecalledLease)
 
 	// Bind says that the client hears the recalls of a session's range leases.
 	Bind(session uint64)
@@ -40,6 +40,15 @@ type Callbacks interface {
 	Waited() bool
 	// EndRanges says that the change ends a range lease.
 	EndRanges(ino, lease uint64)
+}
+
+// A RecalledLease is a hold or a delegation that a change takes from its holder.
+type RecalledLease struct {
+	Subject    wire.Subject
+	Dir        uint64 // that is wanted
+	Account    string // of the holder's session
+	Delegation bool
+	Lapsed     bool // that session can commit nothing more
 }
 
 // subject returns what covers the inode as it is. One with no name has none.
@@ -157,8 +166,10 @@ func (c *call) recallFirst(before kv.Reader, req *wire.Request) error {
 	}
 	slices.Sort(touched)
 	touched = slices.Compact(touched)
-	if len(touched) > 0 && !c.env.Callbacks.Admit(touched) {
-		return wire.Recalling
+	if len(touched) > 0 {
+		if err := c.env.Callbacks.Admit(touched); err != nil {
+			return err
+		}
 	}
 	if !c.env.Callbacks.AdmitTargets(c.targets(before, req)) {
 		return wire.Recalling

@@ -106,7 +106,7 @@ func (c *call) passDelegated(n *inode) {
 func (c *call) changeInOrder(req *wire.Request) (result, error) {
 	under := req.Delegated
 	if under == nil {
-		return c.change(req)
+		return c.changeOnTerms(req)
 	}
 	made, err := loadNumber(c.r, madeKey(c.session, c.delegation))
 	switch {
@@ -123,7 +123,7 @@ func (c *call) changeInOrder(req *wire.Request) (result, error) {
 		c.now = min(max(under.AnsweredAt, c.env.Now-int64(answeredBefore)), c.env.Now+int64(answeredAfter))
 		storeNumber(c.tx, madeKey(c.session, c.delegation), made+1)
 	}
-	res, err := c.change(req)
+	res, err := c.changeOnTerms(req)
 	if err == nil && res.file != nil && req.GetSave() == nil {
 		c.reply.Vacate = c.reply.Vacate || !c.hasRoom(res.file.charge())
 	}
@@ -183,6 +183,9 @@ func (c *call) delegate(op *wire.Delegate) error {
 	if !c.hasRoom(quota.Charge{UID: c.who.UID, GID: c.who.GID}) { // the directories may have been given for another group
 		return nil
 	}
+	if !begins && !c.termsStand(op.Id) {
+		return nil
+	}
 	stored, _ := c.r.Get(delegationKey(c.session, op.Id))
 	projects := decodeDelegatedProjects(stored)
 	room, some, had := uint64(entriesWithDelegation), false, len(projects)
@@ -198,12 +201,16 @@ func (c *call) delegate(op *wire.Delegate) error {
 	}
 	if begins {
 		storeNumber(c.tx, key(delegationTable, c.session, nil), count+1)
+		if err := c.storeTerms(op.Id); err != nil {
+			return err
+		}
 	}
 	if begins || len(projects) > had {
 		c.tx.Put(delegationKey(c.session, op.Id), projects.encode())
 	}
 	c.rests.on(wire.HoldSubject(op.Id))
 	c.rests.on(limitsSubject)
+	c.rests.on(wire.ProjectsSubject)
 	c.reply.Dependencies = c.sealDependencies()
 	return nil
 }
@@ -215,7 +222,7 @@ func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64, projec
 		return d, nil
 	}
 	dir, err := loadInode(c.r, ref.Ino)
-	if err != nil || !dir.isDir() || dir.links == 0 || !c.surelyPermits(dir, mayRead|mayWrite|mayExec) {
+	if err != nil || !dir.isDir() || dir.links == 0 || !c.surelyPermits(dir, mayRead|mayWrite|mayExec) || !c.mayShut(dir) {
 		return d, nil
 	}
 	a, err := loadActivity(c.r.Get, dir.ino)
@@ -320,10 +327,14 @@ func (c *call) endDelegation(op *wire.EndDelegation) error {
 	switch {
 	case !op.Vacate || session != c.session || isInode:
 		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Id))
+		if err := c.recallLease(session, RecalledLease{Subject: wire.HoldSubject(op.Id), Dir: op.Dir, Delegation: true}); err != nil {
+			return err
+		}
 	case c.env.Callbacks != nil:
 		c.env.Callbacks.Vacate(op.Id)
 	}
 	c.tx.Delete(delegationKey(session, op.Id))
+	c.tx.Delete(termsKey(session, op.Id))
 	c.tx.Delete(madeKey(session, op.Id))
 	c.tx.Delete(warningsKey(session, op.Id))
 	storeNumber(c.tx, key(delegationTable, session, nil), max(count, 1)-1)

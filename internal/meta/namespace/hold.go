@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -49,7 +50,7 @@ func (c *call) seeFile(n *inode) error {
 
 // hold gives the session a directory in which it has just made a file, if that is wise.
 func (c *call) hold(dir *inode) error {
-	if c.rests == nil || c.env.Callbacks == nil || c.checkNotHeld(dir) != nil || !c.env.Callbacks.MayHold(dir.ino) {
+	if c.rests == nil || c.env.Callbacks == nil || c.checkNotHeld(dir) != nil || !c.mayShut(dir) || !c.env.Callbacks.MayHold(dir.ino) {
 		return nil
 	}
 	a, err := loadActivity(c.r.Get, dir.ino)
@@ -59,6 +60,9 @@ func (c *call) hold(dir *inode) error {
 	if dir.heldBy == 0 {
 		dir.heldBy = c.session
 		dir.store(c.tx)
+	}
+	if err := c.storeTerms(dir.ino); err != nil {
+		return err
 	}
 	c.reply.More = a.entries > maxHeldNames || !c.surelyPermits(dir, mayRead)
 	if !c.reply.More {
@@ -71,6 +75,20 @@ func (c *call) hold(dir *inode) error {
 	c.rests.on(wire.HoldSubject(dir.ino))
 	c.reply.Dependencies = c.sealDependencies()
 	return nil
+}
+
+// mayShut reports whether a caller who can write in a directory may keep others waiting for it. Such a caller
+// could rename all its entries away anyway, unless it is sticky and another's.
+func (c *call) mayShut(dir *inode) bool { return dir.mode&sticky == 0 || c.owns(dir) }
+
+// recallLease tells the primary whose lease a change takes away.
+func (c *call) recallLease(session uint64, l RecalledLease) error {
+	holder, found, err := loadSession(c.r, session)
+	if err == nil && c.env.Callbacks != nil {
+		l.Account, l.Lapsed = auth.AccountOf(string(holder.holder)), !found || holder.state == SessionEnded
+		c.env.Callbacks.Recall(l)
+	}
+	return err
 }
 
 func deleteSubject(subjects []uint64, s wire.Subject) []uint64 {
@@ -87,17 +105,13 @@ func (c *call) endHold(op *wire.EndHold) error {
 	}
 	// The session may have got the hold after it set out to end another's, and be using it.
 	c.vacating = op.Vacate && dir.heldBy == c.session
-	holder, found, err := loadSession(c.r, dir.heldBy)
-	switch {
-	case err != nil:
-		return err
-	case c.env.Callbacks == nil:
-	case c.vacating:
+	if !c.vacating {
+		err = c.recallLease(dir.heldBy, RecalledLease{Subject: wire.HoldSubject(dir.ino), Dir: dir.ino})
+	} else if c.env.Callbacks != nil {
 		c.env.Callbacks.Vacate(dir.ino)
-	case !found || holder.state == SessionEnded:
-		c.env.Callbacks.Lapse(dir.ino)
 	}
+	c.tx.Delete(termsKey(dir.heldBy, dir.ino))
 	dir.heldBy = 0
 	dir.store(c.tx)
-	return nil
+	return err
 }

@@ -15,12 +15,12 @@ type willingTable struct {
 	vacated bool
 }
 
-func (w *willingTable) Admit(touched []wire.Subject) bool { w.touched = touched; return true }
-func (w *willingTable) AdmitTargets([]Target) bool        { return true }
-func (w *willingTable) MayHold(uint64) bool               { return true }
-func (w *willingTable) Bind(uint64)                       {}
-func (w *willingTable) Vacate(uint64)                     { w.vacated = true }
-func (w *willingTable) Lapse(uint64)                      {}
+func (w *willingTable) Admit(touched []wire.Subject) error { w.touched = touched; return nil }
+func (w *willingTable) AdmitTargets([]Target) bool         { return true }
+func (w *willingTable) MayHold(uint64) bool                { return true }
+func (w *willingTable) Bind(uint64)                        {}
+func (w *willingTable) Vacate(uint64)                      { w.vacated = true }
+func (w *willingTable) Recall(RecalledLease)               {}
 
 func newHoldingGrid(t *testing.T) (*grid, *willingTable) {
 	g, table := newGrid(t), new(willingTable)

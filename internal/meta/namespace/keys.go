@@ -32,7 +32,7 @@ const (
 	pinTable        = '^' // session: 1 if it has a handle that reads, and stays at its generation
 	outcomeTable    = 'o' // session, bucket: outcomes of changes
 	retiredTable    = 'r' // session, ino of the first bit: which of a live session's inodes and delegations are over
-	delegationTable = 'e' // session: how many delegations it has; session, id: its projects; session, id, 0 or 1: its counts
+	delegationTable = 'e' // session: how many delegations it has; session, id: its projects; session, id, 0 or 1: its counts; session, id, 2: see terms.go
 )
 
 func key(table byte, id uint64, tail []byte) []byte {

@@ -267,8 +267,7 @@ func (c *call) change(req *wire.Request) (result, error) {
 	case *wire.Request_SetLock:
 		return c.setLock(op.SetLock)
 	case *wire.Request_QuotaChange:
-		c.alsoTouched = append(c.alsoTouched, limitsSubject)
-		return result{}, c.quotaChange(op.QuotaChange)
+		return result{}, c.changeQuota(op.QuotaChange)
 	case *wire.Request_TrashChange:
 		return c.trashChange(op.TrashChange)
 	case *wire.Request_AbortMultipart:

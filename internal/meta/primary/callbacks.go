@@ -101,17 +101,19 @@ type jobCallbacks struct {
 	now       func() time.Duration
 	job       *job
 	record    uint64
-	lapsed    wire.Subject
+	ends      leases.Ending
 }
 
-func (c *jobCallbacks) Admit(touched []wire.Subject) bool {
+func (c *jobCallbacks) Admit(touched []wire.Subject) error {
 	j := c.job
-	change := leases.Change[*job]{Job: j, Touched: touched, Record: c.record, By: j.from.Number, Resumed: j.resumed, Lapsed: c.lapsed}
-	if j.endsDelegation != 0 {
-		change.Delegation = wire.HoldSubject(j.endsDelegation)
+	if err := j.wait.Refusal(); err != nil {
+		return err
 	}
-	j.putAside = !c.leases.Admit(c.now(), change)
-	return !j.putAside
+	change := leases.Change[*job]{Job: j, Touched: touched, Record: c.record, By: j.from.Number, Resumed: j.resumed, Ends: c.ends, Wait: &j.wait}
+	if j.putAside = !c.leases.Admit(c.now(), change); j.putAside {
+		return wire.Recalling
+	}
+	return nil
 }
 
 func (c *jobCallbacks) AdmitTargets(targets []namespace.Target) bool {
@@ -136,7 +138,7 @@ func (c *jobCallbacks) MayDelegate(dir uint64) bool {
 
 func (c *jobCallbacks) Vacate(dir uint64) { c.leases.Vacate(dir) }
 
-func (c *jobCallbacks) Lapse(dir uint64) { c.lapsed = wire.HoldSubject(dir) }
+func (c *jobCallbacks) Recall(l namespace.RecalledLease) { c.ends = leases.Ending(l) }
 
 func (c *jobCallbacks) Bind(session uint64) {
 	if h := c.job.from.leaseholder.Load(); h != nil && h.table == c.leases {

@@ -124,7 +124,7 @@ func (p *Primary) submit(c Call, repairs int) {
 	}
 	began := time.Now()
 	p.sequencer.submit(&job{
-		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional, endsDelegation: c.GetEndDelegation().GetId(),
+		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional,
 		answered: mayBeAnswered(c.Request), delegated: c.Delegated != nil, leased: isLeased(c.GetSave()),
 		takesRangesOf: c.GetTakeRanges().GetFile().GetIno(),
 		run: func(tx kv.Txn, env namespace.Env) {

@@ -73,11 +73,10 @@ func (s *sequencer) inFlight() bool { return len(s.announced) > 0 }
 
 // A job is one transaction.
 type job struct {
-	from           *Client       // nil for the server's own
-	who            limits.Person // fairqueue.Server for the server's own
-	save           *wire.Save    // if it has one
-	endsDelegation uint64        // the one that it is to end, if any
-	answered       bool          // it is cheap, and of a kind that a holder may have answered already
+	from     *Client       // nil for the server's own
+	who      limits.Person // fairqueue.Server for the server's own
+	save     *wire.Save    // if it has one
+	answered bool          // it is cheap, and of a kind that a holder may have answered already
 	// These are in order with others' changes already, by a delegation or by a range lease.
 	delegated, leased bool
 	takesRangesOf     uint64 // the inode, if it asks for a range lease

@@ -77,6 +77,9 @@ func (p *Primary) KeepPassed(who limits.Person, session uint64, holds []*wire.Ho
 func (p *Primary) Upkeep(c Call) (*wire.Reply, error) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
+	if op := c.GetUpkeep().GetEvict(); op != nil {
+		return p.evict(ctx, c.From.Peer, op)
+	}
 	answer, err := p.repairer.Handle(ctx, c.From.Peer, c.GetUpkeep())
 	if !p.lease.holds() || errors.Is(err, wire.Deposed) {
 		return nil, wire.WrongServer

@@ -57,6 +57,7 @@ const (
 	Overwritten    // the save's range lease has lapsed, and another client has changed the range since
 	OutOfOrder     // a change that this one follows has not been made, and nothing was changed
 	TooManyOpen    // never leaves a client: it has as many files open as a primary keeps for it
+	Busy           // a live client has been too long in giving back a directory, and nothing was changed
 )
 
 var kinds = [...]struct {
@@ -103,6 +104,7 @@ var kinds = [...]struct {
 	Held:           {"another client holds the directory", syscall.EBUSY},
 	Overwritten:    {"another client changed the same bytes while this one was out of reach", syscall.EIO},
 	OutOfOrder:     {"an earlier change has not been made", syscall.EIO},
+	Busy:           {"another client is slow to give the directory back", syscall.EBUSY},
 	TooManyOpen:    {"too many open files", syscall.ENFILE},
 	Recalling:      {"the change waits for a recall", syscall.EIO},
 }

@@ -95,12 +95,15 @@ func (x *Dependencies) GetSeal() uint64 {
 // LeaseRequest is a client's word to the primary about its cache. Its parts take effect
 // in the order of their fields, and before the requests of the same batch.
 type LeaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Surrender     bool                   `protobuf:"varint,2,opt,name=surrender,proto3" json:"surrender,omitempty"`       // the client has given up its lease, and all its callbacks
-	Released      []uint64               `protobuf:"fixed64,3,rep,packed,name=released,proto3" json:"released,omitempty"` // callbacks given up, whether or not they were recalled
-	Wanted        []*CallbackRequest     `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
-	Renewal       uint64                 `protobuf:"varint,5,opt,name=renewal,proto3" json:"renewal,omitempty"` // if not zero, it asks for the lease under this number
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Surrender bool                   `protobuf:"varint,2,opt,name=surrender,proto3" json:"surrender,omitempty"`       // the client has given up its lease, and all its callbacks
+	Released  []uint64               `protobuf:"fixed64,3,rep,packed,name=released,proto3" json:"released,omitempty"` // callbacks given up, whether or not they were recalled
+	// Subjects under which the client still has answered work, though this primary or stream did not grant them.
+	Unfinished    []uint64           `protobuf:"fixed64,6,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Finished      []uint64           `protobuf:"fixed64,7,rep,packed,name=finished,proto3" json:"finished,omitempty"` // like released, for the subjects of holds and delegations: nothing is left to commit
+	Wanted        []*CallbackRequest `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	Renewal       uint64             `protobuf:"varint,5,opt,name=renewal,proto3" json:"renewal,omitempty"` // if not zero, it asks for the lease under this number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +155,20 @@ func (x *LeaseRequest) GetSurrender() bool {
 func (x *LeaseRequest) GetReleased() []uint64 {
 	if x != nil {
 		return x.Released
+	}
+	return nil
+}
+
+func (x *LeaseRequest) GetUnfinished() []uint64 {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+func (x *LeaseRequest) GetFinished() []uint64 {
+	if x != nil {
+		return x.Finished
 	}
 	return nil
 }
@@ -586,6 +603,119 @@ func (x *LeasedRanges) GetNow() int64 {
 	return 0
 }
 
+// Evict lists the live clients that are keeping others from directories, or ends the turn of one of them.
+type Evict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"` // a SlowHolder's name; with none, nobody is evicted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evict) Reset() {
+	*x = Evict{}
+	mi := &file_leases_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evict) ProtoMessage() {}
+
+func (x *Evict) ProtoReflect() protoreflect.Message {
+	mi := &file_leases_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evict.ProtoReflect.Descriptor instead.
+func (*Evict) Descriptor() ([]byte, []int) {
+	return file_leases_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Evict) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+type SlowHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // good until the primary changes
+	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Waited        int64                  `protobuf:"varint,3,opt,name=waited,proto3" json:"waited,omitempty"` // nanoseconds since its oldest recall
+	Path          []byte                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`      // of the directory that this is for; none if a change of projects waits
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowHolder) Reset() {
+	*x = SlowHolder{}
+	mi := &file_leases_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowHolder) ProtoMessage() {}
+
+func (x *SlowHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_leases_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowHolder.ProtoReflect.Descriptor instead.
+func (*SlowHolder) Descriptor() ([]byte, []int) {
+	return file_leases_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SlowHolder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SlowHolder) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *SlowHolder) GetWaited() int64 {
+	if x != nil {
+		return x.Waited
+	}
+	return 0
+}
+
+func (x *SlowHolder) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 var File_leases_proto protoreflect.FileDescriptor
 
 const file_leases_proto_rawDesc = "" +
@@ -595,11 +725,15 @@ const file_leases_proto_rawDesc = "" +
 	"\x05as_of\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04asOf\x12\x1a\n" +
 	"\bsubjects\x18\x02 \x03(\x06R\bsubjects\x12\x16\n" +
 	"\x06common\x18\x03 \x01(\rR\x06common\x12\x12\n" +
-	"\x04seal\x18\x04 \x01(\x06R\x04seal\"\xac\x01\n" +
+	"\x04seal\x18\x04 \x01(\x06R\x04seal\"\xe8\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tsurrender\x18\x02 \x01(\bR\tsurrender\x12\x1a\n" +
-	"\breleased\x18\x03 \x03(\x06R\breleased\x122\n" +
+	"\breleased\x18\x03 \x03(\x06R\breleased\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x06 \x03(\x06R\n" +
+	"unfinished\x12\x1a\n" +
+	"\bfinished\x18\a \x03(\x06R\bfinished\x122\n" +
 	"\x06wanted\x18\x04 \x03(\v2\x1a.twinfs.v1.CallbackRequestR\x06wanted\x12\x18\n" +
 	"\arenewal\x18\x05 \x01(\x04R\arenewal\"J\n" +
 	"\x0fCallbackRequest\x12\x0e\n" +
@@ -633,7 +767,15 @@ const file_leases_proto_rawDesc = "" +
 	"\fLeasedRanges\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x18\n" +
 	"\aappends\x18\x02 \x01(\bR\aappends\x12\x10\n" +
-	"\x03now\x18\x03 \x01(\x03R\x03nowB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\x03now\x18\x03 \x01(\x03R\x03now\"\x1f\n" +
+	"\x05Evict\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\"f\n" +
+	"\n" +
+	"SlowHolder\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06waited\x18\x03 \x01(\x03R\x06waited\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\fR\x04pathB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_leases_proto_rawDescOnce sync.Once
@@ -647,7 +789,7 @@ func file_leases_proto_rawDescGZIP() []byte {
 	return file_leases_proto_rawDescData
 }
 
-var file_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_leases_proto_goTypes = []any{
 	(*Dependencies)(nil),    // 0: twinfs.v1.Dependencies
 	(*LeaseRequest)(nil),    // 1: twinfs.v1.LeaseRequest
@@ -657,19 +799,21 @@ var file_leases_proto_goTypes = []any{
 	(*RangeLease)(nil),      // 5: twinfs.v1.RangeLease
 	(*RangeLeaseName)(nil),  // 6: twinfs.v1.RangeLeaseName
 	(*LeasedRanges)(nil),    // 7: twinfs.v1.LeasedRanges
-	(*Position)(nil),        // 8: twinfs.v1.Position
+	(*Evict)(nil),           // 8: twinfs.v1.Evict
+	(*SlowHolder)(nil),      // 9: twinfs.v1.SlowHolder
+	(*Position)(nil),        // 10: twinfs.v1.Position
 }
 var file_leases_proto_depIdxs = []int32{
-	8, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
-	2, // 1: twinfs.v1.LeaseRequest.wanted:type_name -> twinfs.v1.CallbackRequest
-	0, // 2: twinfs.v1.CallbackRequest.on:type_name -> twinfs.v1.Dependencies
-	4, // 3: twinfs.v1.LeaseReply.verdicts:type_name -> twinfs.v1.CallbackReply
-	6, // 4: twinfs.v1.LeaseReply.recalled_ranges:type_name -> twinfs.v1.RangeLeaseName
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	10, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
+	2,  // 1: twinfs.v1.LeaseRequest.wanted:type_name -> twinfs.v1.CallbackRequest
+	0,  // 2: twinfs.v1.CallbackRequest.on:type_name -> twinfs.v1.Dependencies
+	4,  // 3: twinfs.v1.LeaseReply.verdicts:type_name -> twinfs.v1.CallbackReply
+	6,  // 4: twinfs.v1.LeaseReply.recalled_ranges:type_name -> twinfs.v1.RangeLeaseName
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_leases_proto_init() }
@@ -684,7 +828,7 @@ func file_leases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leases_proto_rawDesc), len(file_leases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

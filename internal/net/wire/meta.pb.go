@@ -3145,6 +3145,8 @@ type Create struct {
 	// It asks for a hold on the directory. If that is given, the reply has dependencies, and
 	// the directory's names unless it says more.
 	Hold bool `protobuf:"varint,100,opt,name=hold,proto3" json:"hold,omitempty"`
+	// The client has answered it under a hold, so it is judged by the groups that the caller had when that began.
+	Answered bool `protobuf:"varint,144,opt,name=answered,proto3" json:"answered,omitempty"`
 	// If not zero, a new regular file is leased whole to the session, under this number.
 	RangeLease uint64 `protobuf:"fixed64,120,opt,name=range_lease,json=rangeLease,proto3" json:"range_lease,omitempty"`
 	// If not empty, it begins a Multipart with this label, and takes no name. The name is the
@@ -3294,6 +3296,13 @@ func (x *Create) GetDigests() []*Digest {
 func (x *Create) GetHold() bool {
 	if x != nil {
 		return x.Hold
+	}
+	return false
+}
+
+func (x *Create) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
 	}
 	return false
 }
@@ -5478,7 +5487,7 @@ const file_meta_proto_rawDesc = "" +
 	"only_reads\x18< \x01(\bR\tonlyReads\x12\x16\n" +
 	"\x06pinned\x18= \x01(\bR\x06pinned\x12#\n" +
 	"\rupload_stores\x18> \x03(\rR\fuploadStores\x12'\n" +
-	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\x83\x05\n" +
+	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\xa0\x05\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -5496,7 +5505,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
 	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12,\n" +
 	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x12\n" +
-	"\x04hold\x18d \x01(\bR\x04hold\x12\x1f\n" +
+	"\x04hold\x18d \x01(\bR\x04hold\x12\x1b\n" +
+	"\banswered\x18\x90\x01 \x01(\bR\banswered\x12\x1f\n" +
 	"\vrange_lease\x18x \x01(\x06R\n" +
 	"rangeLease\x12\x1d\n" +
 	"\tmultipart\x18\x84\x02 \x01(\fR\tmultipart\x12\x1e\n" +

@@ -1168,6 +1168,7 @@ func (m *Create) CloneVT() *Create {
 	r.Replace = m.Replace
 	r.Change = m.Change.CloneVT()
 	r.Hold = m.Hold
+	r.Answered = m.Answered
 	r.RangeLease = m.RangeLease
 	r.ShownTime = m.ShownTime
 	if rhs := m.Name; rhs != nil {
@@ -4212,6 +4213,9 @@ func (this *Create) EqualVT(that *Create) bool {
 		return false
 	}
 	if this.RangeLease != that.RangeLease {
+		return false
+	}
+	if this.Answered != that.Answered {
 		return false
 	}
 	if len(this.Digests) != len(that.Digests) {
@@ -8635,6 +8639,18 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.Answered {
+		i--
+		if m.Answered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RangeLease != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RangeLease))
@@ -12106,6 +12122,9 @@ func (m *Create) SizeVT() (n int) {
 	}
 	if m.RangeLease != 0 {
 		n += 10
+	}
+	if m.Answered {
+		n += 3
 	}
 	if len(m.Digests) > 0 {
 		for _, e := range m.Digests {
@@ -20488,6 +20507,26 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RangeLease = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Answered = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)

@@ -52,6 +52,12 @@ func (s Subject) IsAccount() bool {
 	return s&(1<<kindBits-1) == inodeSubject && s > InodeSubject(RootIno) && s <= InodeSubject(math.MaxUint32)
 }
 
+// ProjectsSubject covers where projects begin. A rename that has been answered rests on that.
+var ProjectsSubject = AccountSubject([]byte("projects"))
+
+// Drains reports whether the work that was answered under a callback must be committed before the subject changes.
+func (s Subject) Drains() bool { return s.IsHold() || s == ProjectsSubject }
+
 // IsHold reports whether the subject is a HoldSubject.
 func (s Subject) IsHold() bool { return s&(1<<kindBits-1) == holdSubject }
 

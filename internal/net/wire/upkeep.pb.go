@@ -89,6 +89,7 @@ type Upkeep struct {
 	//	*Upkeep_ReleaseOrphans
 	//	*Upkeep_SetLinkPolicy
 	//	*Upkeep_NoteBackup
+	//	*Upkeep_Evict
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -203,6 +204,15 @@ func (x *Upkeep) GetNoteBackup() *NoteBackup {
 	return nil
 }
 
+func (x *Upkeep) GetEvict() *Evict {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Evict); ok {
+			return x.Evict
+		}
+	}
+	return nil
+}
+
 type isUpkeep_Op interface {
 	isUpkeep_Op()
 }
@@ -240,6 +250,10 @@ type Upkeep_NoteBackup struct {
 	NoteBackup *NoteBackup `protobuf:"bytes,26,opt,name=note_backup,json=noteBackup,proto3,oneof"`
 }
 
+type Upkeep_Evict struct {
+	Evict *Evict `protobuf:"bytes,144,opt,name=evict,proto3,oneof"`
+}
+
 func (*Upkeep_Register) isUpkeep_Op() {}
 
 func (*Upkeep_Heartbeat) isUpkeep_Op() {}
@@ -255,6 +269,8 @@ func (*Upkeep_ReleaseOrphans) isUpkeep_Op() {}
 func (*Upkeep_SetLinkPolicy) isUpkeep_Op() {}
 
 func (*Upkeep_NoteBackup) isUpkeep_Op() {}
+
+func (*Upkeep_Evict) isUpkeep_Op() {}
 
 // RegisterStore begins a store's next incarnation. It takes no upload before the
 // reply, which has store, incarnation, epoch and now. Sent again with the same boot,
@@ -975,6 +991,7 @@ type UpkeepReply struct {
 	Backlog       *Backlog               `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Record        uint64                 `protobuf:"varint,26,opt,name=record,proto3" json:"record,omitempty"` // that has the change
 	Revoked       []*ClientCredential    `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	SlowHolders   []*SlowHolder          `protobuf:"bytes,144,rep,name=slow_holders,json=slowHolders,proto3" json:"slow_holders,omitempty"` // for an Evict: all, or the one that was evicted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1099,13 @@ func (x *UpkeepReply) GetRecord() uint64 {
 func (x *UpkeepReply) GetRevoked() []*ClientCredential {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *UpkeepReply) GetSlowHolders() []*SlowHolder {
+	if x != nil {
+		return x.SlowHolders
 	}
 	return nil
 }
@@ -1223,8 +1247,8 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\"\xf0\x03\n" +
+	"\fupkeep.proto\x12\ttwinfs.v1\x1a\fleases.proto\x1a\n" +
+	"link.proto\x1a\vtypes.proto\"\x9b\x04\n" +
 	"\x06Upkeep\x126\n" +
 	"\bregister\x18\x01 \x01(\v2\x18.twinfs.v1.RegisterStoreH\x00R\bregister\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.twinfs.v1.StoreHeartbeatH\x00R\theartbeat\x12/\n" +
@@ -1235,7 +1259,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x0frelease_orphans\x18\f \x01(\v2\x19.twinfs.v1.ReleaseOrphansH\x00R\x0ereleaseOrphans\x12?\n" +
 	"\x0fset_link_policy\x18\x14 \x01(\v2\x15.twinfs.v1.LinkPolicyH\x00R\rsetLinkPolicy\x128\n" +
 	"\vnote_backup\x18\x1a \x01(\v2\x15.twinfs.v1.NoteBackupH\x00R\n" +
-	"noteBackupB\x04\n" +
+	"noteBackup\x12)\n" +
+	"\x05evict\x18\x90\x01 \x01(\v2\x10.twinfs.v1.EvictH\x00R\x05evictB\x04\n" +
 	"\x02op\"\xf2\x01\n" +
 	"\rRegisterStore\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x18\n" +
@@ -1300,7 +1325,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\x80\x03\n" +
+	"moreCopies\"\xbb\x03\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1313,7 +1338,8 @@ const file_upkeep_proto_rawDesc = "" +
 	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12,\n" +
 	"\abacklog\x18\v \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x12\x16\n" +
 	"\x06record\x18\x1a \x01(\x04R\x06record\x125\n" +
-	"\arevoked\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\arevoked\"\xb5\x03\n" +
+	"\arevoked\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\arevoked\x129\n" +
+	"\fslow_holders\x18\x90\x01 \x03(\v2\x15.twinfs.v1.SlowHolderR\vslowHolders\"\xb5\x03\n" +
 	"\aBacklog\x12*\n" +
 	"\x11single_site_files\x18\x01 \x01(\x04R\x0fsingleSiteFiles\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x14\n" +
@@ -1361,11 +1387,13 @@ var file_upkeep_proto_goTypes = []any{
 	(*UpkeepReply)(nil),      // 12: twinfs.v1.UpkeepReply
 	(*Backlog)(nil),          // 13: twinfs.v1.Backlog
 	(*LinkPolicy)(nil),       // 14: twinfs.v1.LinkPolicy
-	(*Milestone)(nil),        // 15: twinfs.v1.Milestone
-	(*DiskFault)(nil),        // 16: twinfs.v1.DiskFault
-	(*BlobID)(nil),           // 17: twinfs.v1.BlobID
-	(*Copy)(nil),             // 18: twinfs.v1.Copy
-	(*StoreInfo)(nil),        // 19: twinfs.v1.StoreInfo
+	(*Evict)(nil),            // 15: twinfs.v1.Evict
+	(*Milestone)(nil),        // 16: twinfs.v1.Milestone
+	(*DiskFault)(nil),        // 17: twinfs.v1.DiskFault
+	(*BlobID)(nil),           // 18: twinfs.v1.BlobID
+	(*Copy)(nil),             // 19: twinfs.v1.Copy
+	(*StoreInfo)(nil),        // 20: twinfs.v1.StoreInfo
+	(*SlowHolder)(nil),       // 21: twinfs.v1.SlowHolder
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
@@ -1376,24 +1404,26 @@ var file_upkeep_proto_depIdxs = []int32{
 	10, // 5: twinfs.v1.Upkeep.release_orphans:type_name -> twinfs.v1.ReleaseOrphans
 	14, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
 	9,  // 7: twinfs.v1.Upkeep.note_backup:type_name -> twinfs.v1.NoteBackup
-	15, // 8: twinfs.v1.RegisterStore.milestone:type_name -> twinfs.v1.Milestone
-	5,  // 9: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
-	16, // 10: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
-	4,  // 11: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
-	15, // 12: twinfs.v1.StoreHeartbeat.milestone:type_name -> twinfs.v1.Milestone
-	17, // 13: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	18, // 14: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 15: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	19, // 16: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	15, // 17: twinfs.v1.UpkeepReply.milestone:type_name -> twinfs.v1.Milestone
-	11, // 18: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	13, // 19: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
-	5,  // 20: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 8: twinfs.v1.Upkeep.evict:type_name -> twinfs.v1.Evict
+	16, // 9: twinfs.v1.RegisterStore.milestone:type_name -> twinfs.v1.Milestone
+	5,  // 10: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
+	17, // 11: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
+	4,  // 12: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
+	16, // 13: twinfs.v1.StoreHeartbeat.milestone:type_name -> twinfs.v1.Milestone
+	18, // 14: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	19, // 15: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 16: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	20, // 17: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	16, // 18: twinfs.v1.UpkeepReply.milestone:type_name -> twinfs.v1.Milestone
+	11, // 19: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	13, // 20: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
+	5,  // 21: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
+	21, // 22: twinfs.v1.UpkeepReply.slow_holders:type_name -> twinfs.v1.SlowHolder
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -1401,6 +1431,7 @@ func file_upkeep_proto_init() {
 	if File_upkeep_proto != nil {
 		return
 	}
+	file_leases_proto_init()
 	file_link_proto_init()
 	file_types_proto_init()
 	file_upkeep_proto_msgTypes[0].OneofWrappers = []any{
@@ -1412,6 +1443,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_ReleaseOrphans)(nil),
 		(*Upkeep_SetLinkPolicy)(nil),
 		(*Upkeep_NoteBackup)(nil),
+		(*Upkeep_Evict)(nil),
 	}
 	file_upkeep_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

@@ -112,6 +112,15 @@ func (m *Upkeep_NoteBackup) CloneVT() isUpkeep_Op {
 	return r
 }
 
+func (m *Upkeep_Evict) CloneVT() isUpkeep_Op {
+	if m == nil {
+		return (*Upkeep_Evict)(nil)
+	}
+	r := new(Upkeep_Evict)
+	r.Evict = m.Evict.CloneVT()
+	return r
+}
+
 func (m *RegisterStore) CloneVT() *RegisterStore {
 	if m == nil {
 		return (*RegisterStore)(nil)
@@ -349,6 +358,13 @@ func (m *UpkeepReply) CloneVT() *UpkeepReply {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Revoked = tmpContainer
+	}
+	if rhs := m.SlowHolders; rhs != nil {
+		tmpContainer := make([]*SlowHolder, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SlowHolders = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -607,6 +623,31 @@ func (this *Upkeep_NoteBackup) EqualVT(thatIface isUpkeep_Op) bool {
 		}
 		if q == nil {
 			q = &NoteBackup{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Upkeep_Evict) EqualVT(thatIface isUpkeep_Op) bool {
+	that, ok := thatIface.(*Upkeep_Evict)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Evict, that.Evict; p != q {
+		if p == nil {
+			p = &Evict{}
+		}
+		if q == nil {
+			q = &Evict{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -979,6 +1020,23 @@ func (this *UpkeepReply) EqualVT(that *UpkeepReply) bool {
 	if this.Record != that.Record {
 		return false
 	}
+	if len(this.SlowHolders) != len(that.SlowHolders) {
+		return false
+	}
+	for i, vx := range this.SlowHolders {
+		vy := that.SlowHolders[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SlowHolder{}
+			}
+			if q == nil {
+				q = &SlowHolder{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1272,6 +1330,33 @@ func (m *Upkeep_NoteBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Upkeep_Evict) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Upkeep_Evict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Evict != nil {
+		size, err := m.Evict.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x82
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -1940,6 +2025,20 @@ func (m *UpkeepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlowHolders) > 0 {
+		for iNdEx := len(m.SlowHolders) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SlowHolders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.Record != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Record))
 		i--
@@ -2252,6 +2351,20 @@ func (m *Upkeep_NoteBackup) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Upkeep_Evict) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Evict != nil {
+		l = m.Evict.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *RegisterStore) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2536,6 +2649,12 @@ func (m *UpkeepReply) SizeVT() (n int) {
 	}
 	if m.Record != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Record))
+	}
+	if len(m.SlowHolders) > 0 {
+		for _, e := range m.SlowHolders {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2942,6 +3061,47 @@ func (m *Upkeep) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Op = &Upkeep_NoteBackup{NoteBackup: v}
+			}
+			iNdEx = postIndex
+		case 144:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evict", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Upkeep_Evict); ok {
+				if err := oneof.Evict.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Evict{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Upkeep_Evict{Evict: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -4737,6 +4897,40 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 144:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowHolders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowHolders = append(m.SlowHolders, &SlowHolder{})
+			if err := m.SlowHolders[len(m.SlowHolders)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

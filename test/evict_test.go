@@ -1,0 +1,121 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/monitor/audit"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// A collapsedHolder is a mount that has answered changes which its path will take many seconds to carry.
+type collapsedHolder struct {
+	dir, near string // through that mount, and through another
+	answered  int
+	collapsed atomic.Bool
+}
+
+func collapseAHolder(t *testing.T, g *gridtest.Grid) *collapsedHolder {
+	h := &collapsedHolder{near: filepath.Join(g.Mount(gridtest.South), "job")}
+	rate := func() float64 {
+		if h.collapsed.Load() {
+			return 10 << 10
+		}
+		return 1 << 30
+	}
+	h.dir = filepath.Join(pacedMount(t, g, rate, "--write-behind"), "job")
+	t.Cleanup(func() { h.collapsed.Store(false) })
+	succeed(t, os.Mkdir(h.dir, 0o755))
+	target := strings.Repeat("x", 4000)
+	for began := time.Now(); time.Since(began) < time.Second; { // which makes room for a backlog
+		succeed(t, errors.Join(os.Symlink(target, h.dir+"/first"), unix.Unlink(h.dir+"/first")))
+	}
+	h.collapsed.Store(true)
+	for ; h.answered < 40; h.answered++ {
+		succeed(t, os.Symlink(target, fmt.Sprint(h.dir, "/", h.answered)))
+	}
+	return h
+}
+
+// look counts the directory's entries from the other mount, in the background.
+func (h *collapsedHolder) look(t *testing.T) <-chan int {
+	seen := make(chan int, 1)
+	go func() {
+		entries, err := os.ReadDir(h.near)
+		if err != nil {
+			t.Errorf("the other mount's listing: %v", err)
+		}
+		seen <- len(entries)
+	}()
+	return seen
+}
+
+func (h *collapsedHolder) sync() error {
+	d, err := os.Open(h.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+func awaitSlowHolder(t *testing.T, g *gridtest.Grid) (client string) {
+	gridtest.Eventually(t, "a holder to be listed", func() error {
+		var listed []struct{ Client, Directory string }
+		succeed(t, json.Unmarshal([]byte(g.Run("evict", "--json")), &listed))
+		if len(listed) != 1 || listed[0].Directory != "/job" {
+			return fmt.Errorf("it lists %v", listed)
+		}
+		client = listed[0].Client
+		return nil
+	})
+	return client
+}
+
+func TestX162AHolderOnACollapsedPathLosesNothingInASwitchover(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	h := collapseAHolder(t, g)
+	seen := h.look(t)
+	awaitSlowHolder(t, g)
+	g.Run("switchover", gridtest.South)
+	if n := <-seen; n != h.answered {
+		t.Errorf("the other mount saw %d of %d answered changes", n, h.answered)
+	}
+	h.collapsed.Store(false)
+	succeed(t, h.sync())
+}
+
+func TestX164AnAdministratorEvictsAHolder(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	primary := g.Status().Primary
+	h := collapseAHolder(t, g)
+	seen := h.look(t)
+	client := awaitSlowHolder(t, g)
+	if out, err := g.Try("evict", "1.999"); err == nil {
+		t.Errorf("a client that does not exist was evicted: %s", out)
+	}
+	g.Run("evict", client)
+	n := <-seen
+	h.collapsed.Store(false)
+	if err := h.sync(); n == h.answered || !errors.Is(err, unix.EIO) {
+		t.Errorf("the other mount saw %d of %d answered changes, and the holder's fsync gave %v", n, h.answered, err)
+	}
+	if now := <-h.look(t); now != n {
+		t.Errorf("it saw %d entries at the eviction, and %d later", n, now)
+	}
+	if log := fileText(t, filepath.Join(g.Disk(primary), audit.ActsFile)); !strings.Contains(log, "evict:") || !strings.Contains(log, client) {
+		t.Error("the primary's audit log has no record of the eviction")
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strconv"
 	"strings"
 	"time"
 
@@ -65,16 +64,14 @@ func existingProject(ctx context.Context, c *client.Client, name string) (string
 	return dir.Path(), err
 }
 
-// parseAge is time.ParseDuration with days.
+// parseAge reads a flag's time, which must be above zero.
 func parseAge(flag, text string) (time.Duration, error) {
-	age, err := time.ParseDuration(text)
-	if days, ok := strings.CutSuffix(text, "d"); ok {
-		var n uint64
-		n, err = strconv.ParseUint(days, 10, 16)
-		age = time.Duration(n) * 24 * time.Hour
+	age, err := human.ParseDuration(text)
+	if err == nil && age == 0 {
+		err = errors.New("give a time above zero, such as 90m, 12h or 7d")
 	}
-	if err != nil || age <= 0 {
-		return 0, fmt.Errorf("--%s cannot be %q; give a time such as 90m, 12h or 7d", flag, text)
+	if err != nil {
+		return 0, fmt.Errorf("--%s cannot be %q: %w", flag, text, err)
 	}
 	return age, nil
 }

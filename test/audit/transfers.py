@@ -173,8 +173,8 @@ def a_sync_keeps_every_attribute_or_says_that_it_cannot(grid, t):
     for user, command in [(user, command) for user in ("admin", "ada") for command in (["sync"], ["cp", "-a"])]:
         name = f"{user}-{command[0]}"
         back = f"{grid.scratch}/{name}"
-        done = grid.cli(*command, "-v", source, f"twinfs:/{TOP}/{name}", "--credential", user)
-        grid.must("sync", f"twinfs:/{TOP}/{name}", back, "--credential", user)
+        done = grid.cli(*command, "-v", "--numeric-ids", source, f"twinfs:/{TOP}/{name}", "--credential", user)
+        grid.must("sync", "--numeric-ids", f"twinfs:/{TOP}/{name}", back, "--credential", user)
         seen, said = describe(back), (done.stdout + done.stderr).decode()
         changed, missing = {k: (v, wanted.get(k)) for k, v in seen.items() if v != wanted.get(k)}, sorted({*wanted} - {*seen})
         t.calls += 2 * len(wanted)

@@ -120,6 +120,7 @@ func TestADeploymentIsClosedAndItsUsersNeedNoCredential(t *testing.T) {
 		m.expect(localAda, part, "echo echo ran >job; chmod +x job; ./job; echo x >gone; rm gone; ls; twinfs trash list .", ok, "ran", "diary", part+"/gone")
 		m.expect(localAda, top, "cat home/ada/job; test $(stat -c %i home/ada) = $(stat -c %i "+part+")", ok)
 		m.expect(localBob, "/", "ls "+part, denied)
+		m.expect(localAda, g.AddMount(gridtest.North, "--credential=harwell", "--subdir=/home/ada", "--ino32"), "twinfs trash list .", ok, "gone")
 		shut := g.AddMount(gridtest.North, "--credential=harwell", "--subdir=/home", "--ro", "--noexec")
 		m.expect(localAda, shut, "cat ada/diary; touch ada/new", "precious", "Read-only")
 		m.expect(localAda, shut, "ada/job", denied)

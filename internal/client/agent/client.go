@@ -141,7 +141,7 @@ func (c *Client) CheckTop(ctx context.Context) error {
 	}
 	reply, err := c.Do(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
 	switch {
-	case err == nil && reply.Attr.GetIno() == shown.Ino:
+	case err == nil && isShownAs(reply.Attr.GetIno(), shown.Ino):
 		return nil
 	case err == nil, errors.Is(err, wire.NotFound), errors.Is(err, wire.NotDirectory):
 		return fmt.Errorf("the directory that is mounted on %s is no longer the grid's %s; mount it again, or write twinfs:PATH", c.Mount.Dir, c.top())
@@ -173,4 +173,11 @@ func With(ctx context.Context, c *Client) context.Context {
 func From(ctx context.Context) *Client {
 	c, _ := ctx.Value(clientKey{}).(*Client)
 	return c
+}
+
+// isShownAs reports whether a mount could show an inode by a number: in full, with --ino32, or as a mount that
+// has been running since release 0.2.0 does.
+func isShownAs(ino, stIno uint64) bool {
+	shown := wire.ShownIno(ino)
+	return stIno == shown || stIno == uint64(uint32(shown)) || stIno == ino
 }

@@ -307,7 +307,7 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 	defer readBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], int(size))
 	data = (*buffer)[:size]
-	n, err := f.ReadAt(data, 0)
+	n, err := readAll(c, f, data)
 	if err != nil && err != io.EOF {
 		clear(data)
 		return nil, err
@@ -316,6 +316,27 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 	clear((*buffer)[:n]) // so that no later read can pass with bytes that it did not bring
 	c.Stale, err = f.Stale()
 	return data, err
+}
+
+// readAll reads a file that has just been opened. The call that finds its end brings a mount's reader up to
+// date, and so may find the end of a longer save instead. So it notes which saves the first call saw.
+func readAll(c *Call, f adapter.File, into []byte) (int, error) {
+	oneCall, ok := f.(io.Reader)
+	if !ok || !c.InPlace {
+		return f.ReadAt(into, 0)
+	}
+	first, err := oneCall.Read(into)
+	if err != nil {
+		return first, err
+	}
+	rest, err := f.ReadAt(into[first:], int64(first))
+	if rest > 0 {
+		_, before, torn := identifyLayers(into[:first])
+		if _, after, _ := identifyLayers(into[:first+rest]); torn == "" {
+			c.ReadOn = max(len(after)-len(before), 0)
+		}
+	}
+	return first + rest, err
 }
 
 func (k caller) read(name string, meanwhile func()) *Call {

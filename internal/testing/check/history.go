@@ -73,6 +73,8 @@ type Call struct {
 	Value   uint64   `json:"value,omitempty"`   // written or seen
 	Records []uint64 `json:"records,omitempty"` // of a log; or the longer saves whose ends a read of a file saw
 	Size    int      `json:"size,omitempty"`    // of a save
+	// ReadOn is how many of a read's Records, the last ones, came by later system calls than the rest.
+	ReadOn int `json:"read_on,omitempty"`
 	// Partial marks a read that found only the first part of a save.
 	Partial bool `json:"partial,omitempty"`
 	// Absent marks a read that found no file, as opposed to an empty one.

@@ -104,6 +104,14 @@ func (j *judge) withoutReadingOn(calls []*Call, saves map[uint64]*Call) []*Call 
 		if c.Op != Read || !c.InPlace || len(c.Records) == 0 {
 			continue
 		}
+		// The later calls are another read. Nothing that they saw can have been refused, or be from after this one.
+		impossible := func(value uint64) bool { s := saves[value]; return s == nil || s.refused() || j.before(c, s) }
+		if seen := len(c.Records) - c.ReadOn; c.ReadOn > 0 && seen >= 0 && !slices.ContainsFunc(c.Records[seen:], impossible) && j.changedDuring(c, calls) {
+			first := *c
+			first.Records = c.Records[:seen]
+			calls[i] = &first
+			continue
+		}
 		last := len(c.Records) - 1
 		head, tail := saves[c.Value], saves[c.Records[last]]
 		// Only where the head cannot have been written over the tail, which explainsTails judges.
@@ -115,6 +123,13 @@ func (j *judge) withoutReadingOn(calls []*Call, saves map[uint64]*Call) []*Call 
 		}
 	}
 	return calls
+}
+
+// changedDuring reports whether some save may have been made while a read was under way.
+func (j *judge) changedDuring(read *Call, calls []*Call) bool {
+	return slices.ContainsFunc(calls, func(c *Call) bool {
+		return c.Op == Save && !c.refused() && !j.before(read, c) && j.orderedBy(c) >= read.Start
+	})
 }
 
 // shownToFollow reports whether one save was begun, or read, after another had been confirmed or read.

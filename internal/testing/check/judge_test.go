@@ -30,11 +30,12 @@ func audited(c *Call)  { c.Audit = true }
 func south(c *Call)    { c.Site = "south" }
 func torn(c *Call)     { c.Torn = "wrong from byte 9" }
 
-func rival(c *Call)  { c.Client = "d" }
-func absent(c *Call) { c.Absent = true }
-func unsent(c *Call) { c.Unsent = true }
-func partly(c *Call) { c.Partial = true }
-func unique(c *Call) { c.Path = "new/f" }
+func rival(c *Call)   { c.Client = "d" }
+func absent(c *Call)  { c.Absent = true }
+func unsent(c *Call)  { c.Unsent = true }
+func readsOn(c *Call) { c.ReadOn = 1 }
+func partly(c *Call)  { c.Partial = true }
+func unique(c *Call)  { c.Path = "new/f" }
 
 func since(start int64) func(*Call)  { return func(c *Call) { c.Since = ms(start) } }
 func inPlace(size int) func(*Call)   { return func(c *Call) { c.Size, c.InPlace = size, true } }
@@ -98,6 +99,9 @@ var histories = []struct {
 	{"a mount does, but the shorter save began later", Whole, calls(at(1, 4, Save, 8, replacing(32)), at(5, 7, Save, 7, replacing(16)), at(3, 8, Read, 7, holds(8), inPlace(0)))},
 	{"a mount does, but the shorter save lasted", Whole, calls(at(1, 5, Save, 7, replacing(16)), at(4, 7, Save, 8, replacing(32)), at(3, 8, Read, 7, holds(8), inPlace(0)), at(9, 10, Read, 7))},
 	{"a mount does, but the longer save was read first", Whole, calls(at(1, 9, Save, 7, replacing(16)), at(1, 9, Save, 8, replacing(32)), at(2, 3, Read, 8), at(4, 8, Read, 7, holds(8), inPlace(0)))},
+	{"a mount does by a second call, and saves in place overlap", sound, calls(at(1, 5, Save, 7, inPlace(16)), at(4, 7, Save, 8, inPlace(32)), at(3, 8, Read, 7, holds(8), inPlace(0), readsOn), at(9, 10, Read, 8))},
+	{"one call shows the same", Current, calls(at(1, 5, Save, 7, inPlace(16)), at(4, 7, Save, 8, inPlace(32)), at(3, 8, Read, 7, holds(8), inPlace(0)), at(9, 10, Read, 8))},
+	{"a second call shows more, though nothing has changed", Whole, calls(at(1, 2, Save, 8, replacing(32)), at(3, 4, Save, 7, replacing(16)), at(5, 6, Read, 7, holds(8), inPlace(0), readsOn))},
 	{"a mount does, after that save", Whole, calls(at(1, 2, Save, 7, replacing(16)), at(3, 4, Save, 8, replacing(32)), at(5, 6, Read, 7, holds(8), inPlace(0)))},
 	{"a truncation leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
 	{"a replacement leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Save, 8, replacing(16)), at(105, 106, Read, 8, holds(7), stale)).in(refusals)},

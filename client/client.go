@@ -120,6 +120,7 @@ type Client struct {
 	refuseStale  bool
 	engine       *files.Engine
 	caller       *wire.Caller
+	uid          uint32 // the grid's number for whom it acts
 	ids          *idmap.Map
 	umask        uint32
 	staleAnswers atomic.Uint64
@@ -138,7 +139,7 @@ type requester interface {
 // context covers only the dialling.
 func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 	if through := agent.From(ctx); through != nil {
-		c := &Client{meta: through, refuseStale: o.RefuseStale}
+		c := &Client{meta: through, uid: through.UID, refuseStale: o.RefuseStale}
 		c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}
 		return c, nil
 	}
@@ -158,7 +159,7 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 		caller:         ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
 		recordsDigests: dialer.Cred.Identity().MayRecordDigests(),
 	}
-	c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}
+	c.Dir, c.uid = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}, c.caller.Uid
 	return c, nil
 }
 

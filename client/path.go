@@ -167,6 +167,9 @@ func (d *Dir) walk(ctx context.Context, name string, followLast bool) (*place, e
 		if d.plain {
 			return nil, flagged(errNotFollowed, at.stale)
 		}
+		if err := from.refusePlanted(ctx, between, at.attr); err != nil {
+			return nil, flagged(err, at.stale)
+		}
 		links++
 		if links > maxSymlinks {
 			return nil, wire.SymlinkLoop
@@ -262,6 +265,9 @@ func (d *Dir) fileEntry(ctx context.Context, name string, follow bool) (*Dir, []
 		}
 		if d.plain {
 			return nil, nil, errNotFollowed
+		}
+		if err := dir.refusePlanted(ctx, nil, at.attr); err != nil {
+			return nil, nil, err
 		}
 		if name, err = at.readlink(ctx); err != nil {
 			return nil, nil, err

@@ -265,8 +265,11 @@ func (x *exchange) makeFolder(dir *client.Dir, name string, t target, xattrs map
 	if t.ifAbsent && !implied {
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 	}
-	// The kind is set first, and only if it is still as it was, so that the directory is not pruned under the rest.
-	version := entry.Info().Version().WithXattr(folderXattr, had[folderXattr])
+	// The kind is set first, so that the directory is not pruned under the rest.
+	version := entry.Info().Version()
+	if implied {
+		version = impliedFolder.of(entry.Info())
+	}
 	for _, attribute := range []string{folderXattr, folderRecordXattr, tagsXattr} {
 		value := xattrs[attribute]
 		if value == nil && had[attribute] != nil {

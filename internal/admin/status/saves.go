@@ -93,6 +93,7 @@ func (s *survey) explainSaves(r *Report) {
 		}
 		r.Summary = fmt.Sprintf("Saves fail: they must reach %s, and no store there can take them.", site)
 		if wire.SiteSet(1 - i).CoveredBy(usable) {
+			r.Summary = fmt.Sprintf("Saves fail or wait: they must reach %s, and no store there can take them. If its stores are dead, it is dropped within 45 s.", site)
 			r.todo("To go on without %s meanwhile, with saves at one site only, run `twinfs mode single-site %s`.", site, s.otherSite(site))
 		}
 	}

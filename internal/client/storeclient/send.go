@@ -224,7 +224,12 @@ func (c *Client) ForwardPut(ctx context.Context, put *wire.PutBlob) (*wire.Recei
 }
 
 // ForwardTopUp is for a store: it passes on the request of a client that has no path to the other site.
-func (c *Client) ForwardTopUp(ctx context.Context, req *wire.TopUpRequest) (*wire.Placed, error) {
+func (c *Client) ForwardTopUp(ctx context.Context, req *wire.TopUpRequest) (_ *wire.Placed, err error) {
+	defer func() {
+		if errors.Is(err, wire.Unreachable) { // which the client would take to be said of this store
+			err = wire.Errorf(wire.NeedsCopy, "%s", wire.FailureOf(err).Detail)
+		}
+	}()
 	to, err := c.forwardee(ctx, req.GetForward())
 	if err != nil {
 		return nil, err

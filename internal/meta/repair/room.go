@@ -129,11 +129,13 @@ func (p *planner) fit(short []catalog.QueueEntry, room map[uint32]uint64) (*book
 				var best uint32
 				var most uint64
 				for id, free := range room {
-					if p.clusterState.stores[id].Site != site || !p.mayTake(d.Blob, site, id, b.stores[d.BlobName]) {
+					left := free - b.bytes[id]
+					better := best == 0 || left > most
+					cramped := free > 0 && free < total // a full store is passed over in any case
+					if !better && (tight || !cramped) || p.clusterState.stores[id].Site != site || !p.mayTake(d.Blob, site, id, b.stores[d.BlobName]) {
 						continue
 					}
-					tight = tight || free < total
-					if left := free - b.bytes[id]; best == 0 || left > most {
+					if tight = tight || cramped; better {
 						best, most = id, left
 					}
 				}

@@ -47,7 +47,6 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
@@ -89,33 +88,7 @@ type Router struct {
 	ranges     *rangeLeases
 	keeper     *sessionKeeper
 	questions  *lockQuestions
-	workers    *workers
-}
-
-// workers owns a Router's goroutines.
-type workers struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	mu     sync.Mutex // keeps spawn and stop apart
-	group  sync.WaitGroup
-}
-
-// spawn runs work until stop. After that it runs none, and reports false.
-func (w *workers) spawn(work func(context.Context)) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.ctx.Err() != nil {
-		return false
-	}
-	w.group.Go(func() { work(w.ctx) })
-	return true
-}
-
-func (w *workers) stop() {
-	w.mu.Lock()
-	w.cancel()
-	w.mu.Unlock()
-	w.group.Wait()
+	workers    *wait.Workers
 }
 
 // New returns a Router, which connects in the background.
@@ -137,8 +110,7 @@ func New(o Options) *Router {
 
 func start(o Options, conns []*conn) *Router {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	w, leases := new(workers), new(leaseChannel)
-	w.ctx, w.cancel = context.WithCancel(context.Background())
+	w, leases := wait.NewWorkers(), new(leaseChannel)
 	d := newDispatcher(o, conns, leases)
 	r := &Router{dispatcher: d, workers: w, cache: cache.New(cache.Options{Bytes: o.CacheBytes, Send: leases.ring})}
 	caches := o.CacheBytes > 0
@@ -149,15 +121,15 @@ func start(o Options, conns []*conn) *Router {
 		if caches && !o.WriteBehind && leases.grantor.Load() != nil {
 			d.whileQueued(f)
 		}
-	}, d.backlog.hasRoom, w.spawn, o.Log)
+	}, d.backlog.hasRoom, w.Spawn, o.Log)
 	if o.WriteBehind && caches {
 		r.behind = &writeBehind{
-			start: d.start, query: d.query, session: d.session, sites: r.Sites, hasRoom: d.backlog.hasRoom, cache: r.cache, spawn: w.spawn, log: o.Log,
+			start: d.start, query: d.query, session: d.session, sites: r.Sites, hasRoom: d.backlog.hasRoom, cache: r.cache, spawn: w.Spawn, log: o.Log,
 			users: map[uint32]*user{}, atWork: map[*user]bool{},
 		}
 	}
 	r.reader = &reader{holds: r.holds, behind: r.behind, followed: &d.followed, makeWay: r.MakeWay,
-		refuseStale: o.RefuseStale, ask: d.query, spawn: w.spawn, listings: make(chan struct{}, maxListings)}
+		refuseStale: o.RefuseStale, ask: d.query, spawn: w.Spawn, listings: make(chan struct{}, maxListings)}
 	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.behind.lostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
 	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) {}
@@ -170,13 +142,13 @@ func start(o Options, conns []*conn) *Router {
 		}
 	}
 
-	w.spawn(d.run)
-	w.spawn(r.keeper.refill)
-	w.spawn(r.holds.watch)
-	w.spawn(func(ctx context.Context) { r.ranges.reportEnds(ctx, d.start) })
-	w.spawn(r.ranges.speakWhileSaving)
-	w.spawn(r.questions.answer)
-	w.spawn(func(ctx context.Context) { r.keeper.keepAlive(ctx, o.idleRenewal) })
+	w.Spawn(d.run)
+	w.Spawn(r.keeper.refill)
+	w.Spawn(r.holds.watch)
+	w.Spawn(func(ctx context.Context) { r.ranges.reportEnds(ctx, d.start) })
+	w.Spawn(r.ranges.speakWhileSaving)
+	w.Spawn(r.questions.answer)
+	w.Spawn(func(ctx context.Context) { r.keeper.keepAlive(ctx, o.idleRenewal) })
 	return r
 }
 
@@ -192,7 +164,7 @@ func (r *Router) Close() error {
 	r.dispatcher.surrenderLease()
 	r.keeper.closeSession()
 	r.dispatcher.close()
-	r.workers.stop()
+	r.workers.Stop()
 	return nil
 }
 
@@ -366,7 +338,7 @@ func (r *Router) AwaitAbandoned(ctx context.Context, caller *wire.Caller) {
 // until then, since no withdrawal overtakes what is on its way, and that could undo what they do next, from anywhere.
 func (r *Router) OutlastAbandoned(caller *wire.Caller) {
 	const margin = wire.EchoLasts / 8 // for a save in the background to hear that it is withdrawn
-	ctx, cancel := context.WithTimeout(r.workers.ctx, wire.EchoLasts+margin)
+	ctx, cancel := context.WithTimeout(r.workers.Context(), wire.EchoLasts+margin)
 	defer cancel()
 	r.AwaitAbandoned(ctx, caller)
 }

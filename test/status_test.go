@@ -27,7 +27,7 @@ func TestTheStatusSaysWhatSavesAndReadsMeet(t *testing.T) {
 			})
 		})
 		err := north.WriteFile(ctx, story, noise(300<<10), 0o644)
-		if r.Saves != saves || (err == nil) != (saves == status.SavesGoOn) {
+		if r.Saves != saves || (err == nil) != (saves != status.SavesFail) {
 			t.Fatalf("when %s, a save gives %v, and the status says %s: %s", story, err, r.Saves, r.Summary)
 		}
 		return r
@@ -44,7 +44,7 @@ func TestTheStatusSaysWhatSavesAndReadsMeet(t *testing.T) {
 	g.Kill("southmere-store1")
 	expect("a store is dead", status.TwoSite, status.SavesGoOn, "southmere-store1")
 	g.Kill("southmere-store2")
-	expect("a site has no store", status.TwoSite, status.SavesFail, "southmere-store1", "southmere-store2")
+	expect("a site has no store", status.TwoSite, status.SavesWait, "southmere-store1", "southmere-store2")
 	g.Kill(gridtest.South)
 	expect("a site is dead", status.SingleSite, status.SavesGoOn, gridtest.South)
 	g.Kill("northgate-store1")

@@ -12,6 +12,7 @@ type Saves string
 // What saves do.
 const (
 	SavesGoOn    Saves = "go-on"
+	SavesWait    Saves = "wait" // until a site with no stores is dropped. If their disks only hang, it stays, and saves then fail
 	SavesFail    Saves = "fail"
 	SavesUnknown Saves = "unknown"
 )
@@ -49,8 +50,20 @@ func (s *survey) saves(r *Report) Saves {
 		return SavesGoOn
 	case sites.CoveredBy(s.storesWithRoom(r, Up, Unknown)):
 		return SavesUnknown
+	case sites == wire.BothSites && s.awaitsDrop(r):
+		return SavesWait
 	}
 	return SavesFail
+}
+
+// awaitsDrop reports whether one site has no store that answers, and the other could take saves alone.
+func (s *survey) awaitsDrop(r *Report) bool {
+	for i, site := range s.grid.Sites {
+		if len(r.names("store", site, Up, Unknown, Draining)) == 0 && wire.SiteSet(1-i).CoveredBy(s.storesWithRoom(r, Up)) {
+			return true
+		}
+	}
+	return false
 }
 
 // explainSaves writes the summary of a grid that has a primary which takes changes.
@@ -92,8 +105,10 @@ func (s *survey) explainSaves(r *Report) {
 			continue
 		}
 		r.Summary = fmt.Sprintf("Saves fail: they must reach %s, and no store there can take them.", site)
-		if wire.SiteSet(1 - i).CoveredBy(usable) {
+		if r.Saves == SavesWait {
 			r.Summary = fmt.Sprintf("Saves fail or wait: they must reach %s, and no store there can take them. If its stores are dead, it is dropped within 45 s.", site)
+		}
+		if wire.SiteSet(1 - i).CoveredBy(usable) {
 			r.todo("To go on without %s meanwhile, with saves at one site only, run `twinfs mode single-site %s`.", site, s.otherSite(site))
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Earlier is what a name had until it was overwritten, replaced or removed, in a project that keeps that.
+// Earlier is what a name had until it was overwritten, replaced or removed, in a project that keeps that or in the safety net.
 type Earlier struct {
 	Name string
 	// Label is unique in the directory, as "notes.txt@2027-01-05T09.12.33.123Z". It stands in
@@ -140,7 +140,7 @@ func (d *Dir) RestoreEarlier(ctx context.Context, labelled string) (err error) {
 	case now.attr.GetIno() == file.Ino:
 		return d.client.revert(ctx, file, found.Version)
 	case found.Deleted():
-		return dir.undelete(ctx, file, found.Version, found.Name(), now.attr)
+		return dir.undelete(ctx, found.File, now.attr)
 	}
 	return wire.Errorf(wire.Invalid, "that file has another name now; rename it back, or copy this version")
 }
@@ -154,7 +154,8 @@ func (c *Client) revert(ctx context.Context, file *wire.Attr, version int64) (er
 }
 
 // undelete takes a version of a file out of the trash, in the place of another if that is not nil.
-func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name string, replaced *wire.Attr) error {
+func (d *Dir) undelete(ctx context.Context, f history.File, replaced *wire.Attr) error {
+	file, version, name := f.Entry.Attr, f.Version, f.Name()
 	if replaced == nil && version == 0 {
 		_, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: file.Ino, Dir: d.ref, Name: []byte(name)})
 		return err
@@ -163,7 +164,7 @@ func (d *Dir) undelete(ctx context.Context, file *wire.Attr, version int64, name
 		switch past, err := history.ReadAt(ctx, d.read, d.ref, name, time.Now().UnixNano()); {
 		case err != nil:
 			return err
-		case past.Since == 0 || replaced.Mode&syscall.S_IFMT == syscall.S_IFDIR:
+		case past.Since == 0 && !f.Entry.InSafetyNet || replaced.Mode&syscall.S_IFMT == syscall.S_IFDIR:
 			return wire.Errorf(wire.Exists, "what has the name now would not be kept; move that away first")
 		}
 	}

@@ -154,7 +154,11 @@ func (d *Dir) RemoveDir(ctx context.Context, name string) (err error) {
 }
 
 func (d *Dir) remove(ctx context.Context, name string, directory bool) error {
-	remove := &wire.Remove{Dir: d.ref, Name: []byte(name), Directory: directory}
-	_, err := d.client.do(ctx, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
+	return d.removeIf(ctx, nil, name, directory)
+}
+
+func (d *Dir) removeIf(ctx context.Context, expect *wire.Expect, name string, directory bool) error {
+	remove := &wire.Remove{Dir: d.ref, Name: []byte(name), Directory: directory, Recoverable: d.recoverable}
+	_, err := d.client.do(ctx, &wire.Request{Expect: expect, Op: &wire.Request_Remove{Remove: remove}})
 	return err
 }

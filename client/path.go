@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -31,8 +32,9 @@ type Dir struct {
 	names  []string // from the root, with no symbolic links
 	stale  bool     // some step on the way was possibly stale
 
-	changing bool // what is found from here is to be changed, so no stale answer will do
-	plain    bool // no symbolic link is followed from here
+	changing    bool // what is found from here is to be changed, so no stale answer will do
+	plain       bool // no symbolic link is followed from here
+	recoverable bool // what is removed from here goes to the safety net
 }
 
 var errNotFollowed = wire.Errorf(wire.AccessDenied, "a symbolic link is not followed here")
@@ -43,6 +45,15 @@ func (d *Dir) WithoutSymlinks() *Dir {
 	plain := *d
 	plain.plain = true
 	return &plain
+}
+
+// Recoverable returns a handle on the same directory, whose removals can be undone with [Dir.Restore] even
+// where there is no trash: the files go to their owners' safety nets, for seven days. That goes for the
+// directories that are opened from it too.
+func (d *Dir) Recoverable() *Dir {
+	recoverable := *d
+	recoverable.recoverable = true
+	return &recoverable
 }
 
 // toChange returns d, for look-ups that lead to a change.
@@ -215,7 +226,9 @@ func (at *place) descend(ctx context.Context, names []string) (int, error) {
 		lookup.Names = append(lookup.Names, []byte(name))
 	}
 	reply, err := at.read(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
-	if err != nil {
+	if errors.Is(err, wire.NotFound) && slices.Contains(names, history.DirName) {
+		return 0, fmt.Errorf("%w; only a mount shows %s, so use a path on one, or `twinfs versions`", err, history.DirName)
+	} else if err != nil {
 		return 0, err
 	}
 	used := int(reply.Resolved)

@@ -25,6 +25,9 @@ type Quota struct {
 	BytesGraceEnds, FilesGraceEnds time.Time // zero unless that soft limit is passed
 	DefaultBytes, DefaultFiles     bool      // those limits are the defaults
 
+	// Only for a user: what the safety net has of theirs. It is no part of Bytes and Files.
+	SafetyNetBytes, SafetyNetFiles int64
+
 	// Only for a project.
 	Path     string
 	Trash    time.Duration // how long deleted files are kept; zero if they are not
@@ -114,6 +117,7 @@ func (c *Client) quotas(ctx context.Context, question wire.QuotaQuery_Question, 
 				DeletedBytes: q.DeletedBytes, DeletedFiles: q.DeletedFiles, MaxBytes: q.MaxBytes, MaxFiles: q.MaxFiles,
 				SoftBytes: q.SoftBytes, SoftFiles: q.SoftFiles, Grace: time.Duration(q.GraceNanos), DefaultBytes: q.DefaultBytes, DefaultFiles: q.DefaultFiles,
 				BytesGraceEnds: timeOrZero(q.BytesGraceEnds), FilesGraceEnds: timeOrZero(q.FilesGraceEnds),
+				SafetyNetBytes: q.SafetyNetBytes, SafetyNetFiles: q.SafetyNetFiles,
 				Path: string(q.Path), Trash: time.Duration(q.TrashNanos), Versions: q.Versions, Counting: q.Counting,
 			})
 		}

@@ -96,9 +96,7 @@ type removal struct {
 }
 
 func (r *removal) remove(ctx context.Context, dir *Dir, name string, directory bool) error {
-	remove := &wire.Remove{Dir: dir.ref, Name: []byte(name), Directory: directory}
-	_, err := dir.client.do(ctx, &wire.Request{Expect: r.while, Op: &wire.Request_Remove{Remove: remove}})
-	return err
+	return dir.removeIf(ctx, r.while, name, directory)
 }
 
 func (r *removal) check(ctx context.Context, dir *Dir, name string, err error) {

@@ -22,7 +22,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Trashed is a file of any type in a project's trash.
+// Trashed is a file of any type in a project's trash, or in its owner's safety net.
 type Trashed struct {
 	// Path is where it was, if its directory has not moved since. It starts with "?"
 	// if a directory on the way has been deleted for good.
@@ -37,6 +37,7 @@ type Trashed struct {
 	gid        int
 	hasXattrs  bool
 	superseded bool // a hard link had its name later, and was removed
+	partial    bool // some of a directory's files may not have been kept
 	withheld   bool // it is another's to restore, and only its parent and Deleted are known
 }
 
@@ -181,7 +182,7 @@ func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 			t := Trashed{
 				Path: string(f.Path), Inode: f.Attr.GetIno(), Mode: fileMode(f.Attr.GetMode()), Size: int64(f.Attr.GetSize()),
 				UID: int(f.Attr.GetUid()), DeletedBy: int(f.DeletedBy), Deleted: time.Unix(0, f.Deleted), Expires: time.Unix(0, f.Expires),
-				parent: f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(), superseded: f.Superseded,
+				parent: f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(), superseded: f.Superseded, partial: f.Partial,
 			}
 			if !visit(t) {
 				return nil
@@ -245,6 +246,8 @@ type RestoreOptions struct {
 type Restored struct {
 	Files int64
 	Left  int64 // in the trash, because their names or their directories' have been taken
+	// Partial means that a directory may have had more files, which were never in the trash. The safety net keeps only some.
+	Partial bool
 }
 
 // Restore takes a path and all that was below it out of the trash: of each name, the
@@ -293,7 +296,7 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	if why := r.incomplete.Load(); why != nil {
 		fail(*why)
 	}
-	return Restored{r.files.Load(), r.left.Load()}, cmp.Or(err, context.Cause(ctx))
+	return Restored{r.files.Load(), r.left.Load(), r.partial.Load()}, cmp.Or(err, context.Cause(ctx))
 }
 
 // A restoration is one call of Restore.
@@ -306,6 +309,7 @@ type restoration struct {
 	withheld map[uint64]int64              // by deleted directory, how many of its files are others' to restore
 
 	files, left atomic.Int64
+	partial     atomic.Bool
 	incomplete  atomic.Pointer[error] // why some were left whose names may be free
 
 	mu       sync.Mutex
@@ -475,14 +479,17 @@ func (r *restoration) tree(ctx context.Context, dir *Dir, name string, t Trashed
 	}
 	r.files.Add(1)
 	if t.Mode.IsDir() {
-		r.leaveWithheld(t)
+		r.noteMissing(t)
 		r.contents(ctx, &dir.Entry(&Info{name: name, attr: reply.Attr}).at.Dir, t.Inode)
 	}
 	return nil
 }
 
-// leaveWithheld accounts for other users' files in a directory whose contents are being put back.
-func (r *restoration) leaveWithheld(dir Trashed) {
+// noteMissing accounts for what will be missing from a directory whose contents are being put back.
+func (r *restoration) noteMissing(dir Trashed) {
+	if dir.partial {
+		r.partial.Store(true)
+	}
 	if n := r.withheld[dir.Inode]; n > 0 {
 		r.left.Add(n)
 		r.incomplete.Store(new(wire.Errorf(wire.NotPermitted, "%s lacks %s that only their owners, those who deleted them or root may restore",
@@ -496,7 +503,7 @@ func (r *restoration) leaveSuperseded(ctx context.Context, dir *Dir, name string
 		return cmp.Or(err, error(wire.Exists))
 	}
 	r.left.Add(1 + r.countBelow(t.Inode))
-	r.incomplete.Store(new(wire.Errorf(wire.NotFound, "%s was last a hard link, whose file is to be found under its other name; "+
+	r.incomplete.Store(new(wire.Errorf(wire.NotFound, "%s was last a hard link, whose file is to be found under its other name, or may have been a file that was not kept; "+
 		"an older one stays in the trash, and can be restored by its inode, %d", t.Path, t.Inode)))
 	return nil
 }
@@ -518,7 +525,7 @@ func (r *restoration) merge(ctx context.Context, dir *Dir, name string, t Trashe
 		return err
 	}
 	if t.mayGiveWayTo(at.attr) {
-		r.leaveWithheld(t)
+		r.noteMissing(t)
 		r.contents(ctx, &at.Dir, t.Inode)
 	} else {
 		r.left.Add(r.countBelow(t.Inode))

@@ -67,9 +67,7 @@ func (d *Dir) removeVersion(ctx context.Context, name string, v Version, directo
 	if err != nil {
 		return err
 	}
-	remove := &wire.Request_Remove{Remove: &wire.Remove{Dir: dir.ref, Name: last, Directory: directory}}
-	_, err = d.client.do(ctx, &wire.Request{Expect: v.expectedAt(dir, last), Op: remove})
-	return err
+	return dir.removeIf(ctx, v.expectedAt(dir, last), string(last), directory)
 }
 
 // SetXattrVersion sets an extended attribute, or fails with ErrChanged if the name does

@@ -65,6 +65,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [25. Extents: pages, compaction by tiers, and a B+tree](025-extents.md). Extents in pages, and compaction by tiers. A truncation of any size reads a few pages, and the rest is released in steps.
 - [40. Counting usage, and keeping deleted files](040-quotas-and-trash.md). Usage is counted in each change's own transaction.
 - [113. Earlier versions](113-earlier-versions.md). A version is a copy of the root of a file's extents, and only what ends is recorded.
+- [140. The safety net](140-the-safety-net.md). A removal that follows a stale read cannot be refused, so the bytes are kept: which, for how long, and at whose cost.
 - [15. Cheap syncs, and telling a torn tail from damage](015-journal-segments.md). Cheap syncs, and telling a torn tail from damage.
 - [55. Batched look-ups, from all four servers](055-batched-look-ups.md). What limited the rate of look-ups, with four servers on one machine.
 - [16. A multi-version overlay for records that Pebble does not have yet](016-multi-version-overlay.md). Reading records that are in memory, and not yet in the key-value store.

@@ -151,6 +151,15 @@ func (g *copyGrid) census(absent ...string) (copies []storedCopy, err error) {
 	return copies, nil
 }
 
+// emptySafetyNet discards what was kept for having been replaced or removed around an outage.
+func (g *copyGrid) emptySafetyNet() {
+	g.t.Helper()
+	_, err := g.north.EmptyTrash(g.ctx, "/")
+	g.must(err)
+	_, err = g.north.DiscardVersions(g.ctx, "/")
+	g.must(err)
+}
+
 // waitForOneCopyAtEachSite waits until the stores hold each file's bytes once at
 // each site, and nothing else, and the primary knows of nothing left to do.
 func (g *copyGrid) waitForOneCopyAtEachSite(absent ...string) {

@@ -2,7 +2,6 @@ package test
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -152,16 +151,4 @@ func TestX1107AProgramMayRemoveAFileThatWasMadeAfterTheCut(t *testing.T) {
 	dir := listedWhileCutOff(t)
 	shell(t, dir, "echo later > job")
 	succeed(t, os.Remove(dir+"/job"))
-}
-
-func TestX1102ACopyAndARemovalByTwoProcessesLoseNothing(t *testing.T) {
-	knownbug.Open(t, "X1102")
-	gridtest.Long(t)
-	t.Parallel()
-	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
-	south, local := g.Mount(gridtest.South), t.TempDir()
-	cutOffAfterChanges(t, g)
-	shell(t, south, "cp single "+local)
-	healUntilCurrent(t, g, south)
-	shell(t, south, fmt.Sprintf("rm single || true; grep -qs new single %s/single", local))
 }

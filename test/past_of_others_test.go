@@ -83,6 +83,10 @@ func TestX1540WhatPutsATreeBackSaysWhatOthersFilesItLeft(t *testing.T) {
 		}
 	}
 
+	if _, err := g.Try("cp", "-r", "twinfs:/p/.twinfs-versions/@"+then, t.TempDir()); err == nil || !strings.Contains(err.Error(), "only a mount shows") {
+		t.Errorf("copying the past with no mount: %v", err)
+	}
+
 	succeed(t, bob.RemoveAll(ctx, "/p/run"))
 	if done, err := ada.Restore(ctx, "/p/run", client.RestoreOptions{}); err == nil || done != (client.Restored{Files: 1, Left: 1}) {
 		t.Errorf("restoring a directory without Bob's file: %+v, %v", done, err)

@@ -57,6 +57,7 @@ func (g *copyGrid) outlastTheSweep(site string) {
 	data := noise(1 << 20)
 	g.save("canary", data)
 	g.remove("canary")
+	g.emptySafetyNet()
 	gridtest.Eventually(g.t, "deletion at "+site, func() error {
 		if g.intactAt(site, data) {
 			return errors.New("the deleted file is still there")
@@ -145,6 +146,7 @@ func promoteAndSalvage(g *copyGrid, newFiles int) {
 	g.Run("node", "release", gridtest.South)
 	g.readAll(gridtest.South)
 	g.remove("salvaged/run/sparse") // its hole is on no store
+	g.emptySafetyNet()
 	g.waitForOneCopyAtEachSite()
 	g.wantSound()
 	output, err := g.Try("salvage", filepath.Join(t.TempDir(), "late"))

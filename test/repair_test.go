@@ -103,6 +103,7 @@ func TestSingleSiteFilesAreCopiedWhenTheSiteReturns(t *testing.T) {
 
 	g.Start(gridtest.South)
 	g.WaitHealthy()
+	g.emptySafetyNet()
 	g.waitForOneCopyAtEachSite()
 	after, err := g.census()
 	g.must(err)

@@ -212,6 +212,7 @@ func TestScenario7TrimmingDrainingAndCopyingTogetherKeepTheNeededCopy(t *testing
 	})
 	g.Run("node", "drain", "northgate-store1")
 	g.Run("node", "drain", "northgate-store2")
+	g.emptySafetyNet()
 	g.waitForOneCopyAtEachSite()
 	g.Kill("northgate-store1", "northgate-store2")
 	g.readFromOnly(gridtest.North)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -85,7 +84,6 @@ func TestX1481RestoreGivesAHardLinksNameNoOlderDirectory(t *testing.T) {
 }
 
 func TestX1482RestoreGivesAHardLinksNameNoFileOfAnEarlierDirectory(t *testing.T) {
-	knownbug.Open(t, "X1482")
 	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--rtt=2ms")
 	c, ctx := g.Client(gridtest.North), t.Context()

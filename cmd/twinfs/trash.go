@@ -46,6 +46,8 @@ func trashCommand(a *app) *cobra.Command {
 		"  twinfs trash on /projects/lhc --keep 7d\n  twinfs trash list /projects/lhc\n  twinfs trash restore /projects/lhc/run7",
 		trashOnCommand(a), off, trashListCommand(a), trashRestoreCommand(a), empty)
 	cmd.Long = "List and restore files that were deleted or renamed over, in projects whose trash is on.\n" +
+		"Elsewhere, the safety net keeps for seven days what is deleted through WebDAV, and files that changed while\n" +
+		"a site or a server was cut off, if they are deleted or overwritten within a day of that. These commands show it too.\n" +
 		"Paths are the grid's, or those on a mount, whose users need no credential.\n" +
 		"For the old contents of a file that is overwritten or truncated in place, see `twinfs versions`."
 	return cmd
@@ -185,6 +187,9 @@ func trashRestoreCommand(a *app) *cobra.Command {
 		done, err := c.Restore(ctx, gridPath(args[0]), o)
 		if err == nil || done.Files > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "restored %s\n", human.Count(done.Files, "file"))
+		}
+		if done.Partial {
+			fmt.Fprintln(cmd.OutOrStdout(), "the tree may have had more files, which were not kept; the safety net takes only those that changed during an outage")
 		}
 		if done.Left > 0 {
 			why := ", as other files have their paths"

@@ -66,6 +66,7 @@ func versionsCommand(a *app) *cobra.Command {
 			"  twinfs versions rollback /projects/lhc/run7 --to 2h --dry-run",
 		versionsOnCommand(a), off, versionsListCommand(a), restore, rollbackCommand(a), discard)
 	cmd.Long = "List and restore what was overwritten, truncated, replaced or deleted, in projects that keep versions.\n" +
+		"Elsewhere, list and restore what the safety net has kept; see `twinfs trash --help`.\n" +
 		"Paths are the grid's, or those on a mount, whose users need no credential.\n" +
 		"On a mount, ls, cat and cp do as much: see the hidden " + history.DirName + " in every directory."
 	return cmd

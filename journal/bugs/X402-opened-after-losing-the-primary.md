@@ -1,4 +1,4 @@
-# X402: a full site can take a new file from a client that cannot report it (open)
+# X402: a full site can take a new file from a client that cannot report it (no fault of ours)
 
 - **Found by** a developer, while working on related bugs.
 - **Seen:** what is left of X401. A client loses the primary, and over 15 s later opens a newer file through another server. That file is deleted or replaced while a site is short of room, and reads then fail. So they do if one owner's files that are kept for silent clients pass that owner's quota by 512 MiB.
@@ -10,6 +10,11 @@
 - **Tried last:** failing an open that cannot be reported. That breaks the brief's fifth promise (PR8), that closed files can be read while writes are refused.
   With flagged opens failing too, a cut-off site served nothing from its stores, and three tests of cuts failed, `TestTheLeaseHoldersSiteIsCutOffFromEverything` among them.
   With only current opens failing, `TestX978...` did: a command could not read while commits stood still, as it can then get no session. Both were dropped.
-- **Nothing is left to try** for an open that cannot be reported. It must be refused (against PR8), or all that it may be of must be kept (O9, against PR32), or the file may go. The third harms least: the read fails with an error, and only of a file that was deleted or replaced.
-  Long lists could be passed on in parts, which would only narrow it further.
-- **Test:** `TestX402AFullSiteKeepsWhatAClientOpenedAfterItLostThePrimary`, expected to fail.
+- **Why no system can do better.** Take two runs. In one, a client that is cut off from the primary opens a file. In the other, that client is dead.
+  1. The fifth promise requires that open to succeed, and no message of it can arrive. So the primary sees the same in both runs, and must act the same.
+  2. The open could be of any file that the client's server knows, and that server may go on learning of new ones. So keeping the open file means keeping every file that is deleted while any client is silent.
+  3. In the second run, users can make and delete files within their quotas without end. The room that this takes has no bound, and a full site refuses everyone's saves.
+
+  So some deleted file has to go, and in the first run it may be the open one. What the reader gets is an error, never other bytes. No promise is broken: the fifth is about files that exist, and this one
+  was deleted or replaced by someone who had the right to. NFS gives `ESTALE` in the same case even with no cut.
+- **Test:** `TestX402...` in `internal/meta/sessions` pins that the deleted file stays while there is room, that it goes at a full site, and that a file with a name stays.

@@ -185,6 +185,33 @@ func TestAResearcherInABrowser(t *testing.T) {
 	p.sees("Sign in through")
 }
 
+func TestThePageBringsBackADeletedFileWhereThereIsNoTrash(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.Need(t, "chromium")
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	grid := w.Config()
+	grid.Issuers[0].Scopes = []string{"storage.read:/", "storage.modify:/"}
+	succeed(t, grid.Save())
+	north, south, p := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada"), newPerson(t)
+	north.want(201, "MKCOL /run7", "")
+	north.want(201, "PUT /run7/result.dat", "precious")
+	north.want(204, "DELETE /run7", "")
+	p.signsIn(w, south.url)
+	p.click("Deleted files")
+	p.sees("run7", "Folder · deleted", "kept for seven days")
+	p.click("Restore")
+	p.seesNo("Restore")
+	p.click("run7")
+	p.sees("This folder is empty")
+	p.click("Deleted files")
+	p.sees("result.dat", "8 B · deleted")
+	p.looks("safety-net")
+	p.click("Restore")
+	p.sees("1 file, 8 B")
+	north.holds("/run7/result.dat", "precious")
+}
+
 // holdAnswer has the page load again, and keeps the answer to one action from it until window.answer is called.
 const holdAnswer = `((action, plain) => {
 	window.answer = null;

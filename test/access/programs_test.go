@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -109,15 +108,19 @@ func TestX1082ARefusedUploadByRcloneLeavesTheOldFile(t *testing.T) {
 	ada.want(204, "DELETE /p/f", "", "User-Agent: rclone/v1")
 }
 
-func TestX1085RclonesCleaningUpThroughAnotherGatewayLeavesTheOldFile(t *testing.T) {
-	knownbug.Open(t, "X1085")
+func TestX1085WhatRcloneCleansUpThroughAnotherGatewayCanBeRestored(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t, time.Hour)
 	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
 	north.want(201, "PUT /f", "precious")
 	north.want(412, "PUT /f", "new", "User-Agent: rclone/v1", "If-None-Match: *")
-	south.want(412, "DELETE /f", "", "User-Agent: rclone/v1")
+	south.want(204, "DELETE /f", "", "User-Agent: rclone/v1")
+	if list := w.Run("--credential=ada", "trash", "list"); !strings.Contains(list, " /f\n") {
+		t.Errorf("the trash has:\n%s", list)
+	}
+	w.Run("--credential=ada", "trash", "restore", "/f")
+	north.holds("/f", "precious")
 }
 
 // A listing shows a link as what it leads to, so rclone finds the file to be there already, and only deletes the source.

@@ -7,12 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // linkedTree makes /p/run7/f, with the links /p/latest to its directory and /p/farm/f to itself. It returns a way to run rclone.
-func linkedTree(t *testing.T) (rclone func(...string) error, exists func(string) bool) {
+func linkedTree(t *testing.T) (rclone func(...string) error, exists func(string) bool, grid *client.Client) {
 	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "rclone")
@@ -36,11 +37,11 @@ func linkedTree(t *testing.T) (rclone func(...string) error, exists func(string)
 	return rclone, func(p string) bool {
 		_, err := grid.Stat(t.Context(), p)
 		return err == nil
-	}
+	}, grid
 }
 
 func TestX1425RcloneStillDeletesWhatIsMeant(t *testing.T) {
-	rclone, exists := linkedTree(t)
+	rclone, exists, _ := linkedTree(t)
 	for _, args := range [][]string{
 		{"move", ":webdav:p/run7/", ":webdav:p/latest/"},
 		{"moveto", ":webdav:p/run7/f", ":webdav:p/latest/f"},
@@ -64,16 +65,22 @@ func TestX1425RcloneStillDeletesWhatIsMeant(t *testing.T) {
 	equal(t, "g's being there", exists("/p/run7/g"), true)
 }
 
-func TestX1470RclonesDeletionByAnotherConnectionLosesNoFile(t *testing.T) {
-	knownbug.Open(t, "X1470")
-	rclone, exists := linkedTree(t)
-	_ = rclone("move", ":webdav:p/run7", ":webdav:p/latest", "--disable-http2", "--disable-http-keep-alives") // it may refuse
-	equal(t, "the file's being there", exists("/p/run7/f"), true)
+func TestX1470WhatRcloneDeletesByAnotherConnectionCanBeRestored(t *testing.T) {
+	rclone, exists, grid := linkedTree(t)
+	_ = rclone("move", ":webdav:p/run7", ":webdav:p/latest", "--disable-http2", "--disable-http-keep-alives") // what it does is checked next
+	equal(t, "the file's being there", exists("/p/run7/f"), false)
+	_, err := grid.Restore(t.Context(), "/p/run7", client.RestoreOptions{})
+	succeed(t, err)
+	for _, name := range []string{"f", "g", "h"} {
+		contents, err := grid.ReadFile(t.Context(), "/p/run7/"+name)
+		succeed(t, err)
+		equal(t, name, string(contents), "precious")
+	}
 }
 
 func TestX1454RcloneDeletesAFileBesideALinkToIt(t *testing.T) {
 	knownbug.Open(t, "X1454")
-	rclone, exists := linkedTree(t)
+	rclone, exists, _ := linkedTree(t)
 	if err := rclone("delete", ":webdav:p", "--include=/run7/f", "--include=/farm/other"); err != nil || exists("/p/run7/f") {
 		t.Error("a deletion that was meant is refused")
 	}

@@ -215,7 +215,8 @@ func (x *exchange) source(stat statFunc) (*client.Info, client.Version, error) {
 	return info, pin.version, err
 }
 
-// remove takes a directory with all that is in it, but never follows a link.
+// remove takes a directory with all that is in it, but never follows a link. What it takes can be
+// restored, since the refusals here cannot catch every deletion that a tool sends by mistake.
 func (x *exchange) remove() error {
 	info, version, err := x.source(x.grid.Lstat)
 	if err == nil {
@@ -230,7 +231,7 @@ func (x *exchange) remove() error {
 		if err := x.refuseIfFalselyEmpty(); err != nil {
 			return err
 		}
-		if err = x.onTree(func() error { return x.grid.RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {
+		if err = x.onTree(func() error { return x.grid.Recoverable().RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {
 			return refuse(http.StatusConflict, "someone else moved or replaced that directory meanwhile, so no more of it was deleted")
 		}
 	default:
@@ -273,7 +274,7 @@ func (x *exchange) removeFile(info *client.Info, version client.Version) error {
 		}
 		version = info.Version()
 	}
-	err := x.grid.RemoveVersion(x.ctx, x.path, version)
+	err := x.grid.Recoverable().RemoveVersion(x.ctx, x.path, version)
 	if err == nil {
 		x.staleReads.Forget(x.account.name, x.path)
 	}

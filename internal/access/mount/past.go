@@ -128,7 +128,7 @@ func (c *call) searchPast(dir *pastNode, name string) (f found, stale bool, err 
 	switch {
 	case err != nil:
 		return f, false, err
-	case len(listed) == 0 && !strings.HasPrefix(name, history.WithheldName):
+	case len(listed) == 0 && !history.IsStandIn(name):
 		return f, false, wire.NotFound
 	case len(listed) == 0 || listed[0].Attr == nil: // it is listed, so that a copy of the tree does not leave it out in silence
 		return f, false, wire.AccessDenied
@@ -160,15 +160,11 @@ func (c *call) listPast(dir *pastNode, name string) (listed []history.File, stal
 	case err != nil:
 		return nil, false, err
 	case dir.view == viewDeleted:
-		return history.MarkWithheld(d.LastRemoved()), d.Stale, nil
+		return d.LastRemoved(), d.Stale, nil
 	case d.Covers(dir.at) != nil: // an empty listing would be a wrong answer
 		return nil, false, wire.Errorf(wire.Gone, "%v", d.Covers(dir.at))
 	}
-	then, withheld := d.At(dir.at)
-	for _, t := range then {
-		listed = append(listed, t.File)
-	}
-	return history.MarkWithheld(listed, withheld), d.Stale, nil
+	return d.FilesAt(dir.at), d.Stale, nil
 }
 
 func (p *past) openDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

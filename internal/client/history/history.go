@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - What it shows for a time never has bytes that were saved after that time.
-//   - What it cannot show of a time is listed all the same, or else stood in for by WithheldName.
+//   - What it cannot show of a time is listed all the same, or else has a stand-in.
 //   - A label leads to the same bytes for as long as they are kept.
 //   - It has no rights of its own: the servers judge every request.
 package history
@@ -35,6 +35,7 @@ type Directory struct {
 	Entries []*wire.HistoryEntry // the present ones, and then the former ones by name and time
 	Since   int64                // as in wire.HistoryPage
 	Trash   bool
+	Partial bool // it is deleted, and some of its files may not have been kept
 	Stale   bool
 }
 
@@ -52,6 +53,7 @@ func readUntil(ctx context.Context, ask Ask, query *wire.HistoryQuery, enough fu
 		}
 		page := reply.History
 		d.Entries, d.Since, d.Trash, d.Stale = append(d.Entries, page.GetEntries()...), page.GetSince(), page.GetTrash(), d.Stale || reply.Stale
+		d.Partial = page.GetPartial()
 		if len(page.GetNext()) == 0 || enough(d) {
 			return d, nil
 		}
@@ -216,15 +218,15 @@ func Find(ctx context.Context, ask Ask, dir *wire.Ref, label string) (found Earl
 	return found, d.Stale, nil
 }
 
-// LastRemoved returns, of each name, the file that was deleted last, and how many more are not the caller's to see.
-// A file that has been deleted for good has no Attr.
-func (d *Directory) LastRemoved() (files []File, withheld int) {
+// LastRemoved returns, of each name, the file that was deleted last. One that has been deleted for good has no Attr.
+func (d *Directory) LastRemoved() (files []File) {
+	withheld := false
 	for _, e := range d.Entries {
 		switch n := len(files); {
 		case !e.Removed:
 			continue
 		case len(e.Name) == 0:
-			withheld++
+			withheld = true
 			continue
 		case n > 0 && files[n-1].Name() == string(e.Name):
 			files = files[:n-1]
@@ -235,19 +237,41 @@ func (d *Directory) LastRemoved() (files []File, withheld int) {
 			files = append(files, File{e, e.Attr, 0})
 		}
 	}
-	return files, withheld
+	if d.Partial {
+		files = standIn(files, notKeptName)
+	}
+	if withheld {
+		files = standIn(files, WithheldName)
+	}
+	return files
 }
 
-// WithheldName begins the name that stands in a listing for all the files whose names are not the caller's to see.
-const WithheldName = "WITHHELD-files-of-other-users"
-
-// MarkWithheld adds that name to a listing, if the listing lacks any files. Like every file that cannot be
-// had, the name has no Attr. So a program that copies the directory copies the rest, and fails.
-func MarkWithheld(files []File, withheld int) []File {
-	if withheld == 0 {
-		return files
+// FilesAt is At, as a listing.
+func (d *Directory) FilesAt(t int64) (files []File) {
+	then, withheld := d.At(t)
+	for _, one := range then {
+		files = append(files, one.File)
 	}
-	name := WithheldName
+	if withheld > 0 {
+		files = standIn(files, WithheldName)
+	}
+	return files
+}
+
+// These names stand in a listing for files whose own names cannot be shown. Like every file that cannot be had,
+// they have no Attr. So a program that copies the directory copies the rest, and fails.
+const (
+	WithheldName = "WITHHELD-files-of-other-users"
+	notKeptName  = "NOT-KEPT-any-other-files"
+)
+
+// IsStandIn reports whether a name may be one of those.
+func IsStandIn(name string) bool {
+	name = strings.TrimRight(name, "+")
+	return name == WithheldName || name == notKeptName
+}
+
+func standIn(files []File, name string) []File {
 	for slices.ContainsFunc(files, func(f File) bool { return f.Name() == name }) {
 		name += "+"
 	}

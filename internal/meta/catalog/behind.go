@@ -35,3 +35,9 @@ func (f *file) noteReached(site int) {
 		f.savedAt |= wire.SiteSet(site)
 	}
 }
+
+// IsLost reports whether some of a file's contents have no sound copy on record. Stores that are merely down do not count.
+func IsLost(r kv.Reader, ino uint64, c Contents) (bool, error) {
+	f := reading(peekingStores{r}).openContents(ino, c)
+	return f.short.lost > 0, f.close()
+}

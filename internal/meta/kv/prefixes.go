@@ -17,6 +17,8 @@ const prefixMark = '~'
 const (
 	ProtocolTable  Prefix = 'p' // the oldest protocol that the grid still speaks; see package gate
 	StorelessTable Prefix = 'z' // site: its stores have all been dead for long enough to go on without it
+	AbsenceTable   Prefix = 'a' // when metadata servers have lately been out of sync; see namespace/absence.go
+	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go
 )
 
 // Key returns the prefix, and then each number in eight bytes, big-endian. The caller may append to the result.

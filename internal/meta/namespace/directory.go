@@ -153,9 +153,9 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 		}
 	}
 	if n.links == 1 {
-		n.parent, n.name, n.stamps.named = dir.ino, name, c.stamp(n)
+		n.parent, n.name, n.stamps.named = dir.ino, name, c.now
 	} else {
-		c.tx.Put(aliasKey(n.ino, dir.ino, name), encodeNamed(c.stamp(n)))
+		c.tx.Put(aliasKey(n.ino, dir.ino, name), encodeNamed(c.now))
 	}
 	return c.count(place{dir, name, n}, +1)
 }

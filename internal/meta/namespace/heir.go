@@ -25,6 +25,9 @@ type legacy struct {
 // only if a split or a dissolution could have brought it there, and if it is known to have been
 // brought from another project, only within its limit.
 func heirOf(r kv.Reader, l legacy, now int64) (uint64, error) {
+	if quota.IsSafetyNet(l.project) {
+		return 0, nil
+	}
 	heir, born, err := projectAbove(r, l.dir)
 	if heir == 0 {
 		return 0, err
@@ -140,7 +143,7 @@ func (r *record) passTo(tx *quota.Txn, key []byte, project uint64) {
 // project's keeping time, its directory's would otherwise vouch for a time that it lacks.
 func noteExpired(tx *quota.Txn, ino uint64, e former) error {
 	dir, err := loadInode(tx, ino)
-	if err == wire.Gone {
+	if err == wire.Gone || quota.IsSafetyNet(e.project) {
 		return nil
 	} else if err == nil && dir.project != e.project && dir.stamps.filled < e.until {
 		dir.stamps.filled = e.until

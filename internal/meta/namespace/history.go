@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -17,7 +16,7 @@ import (
 // and when. Only what ends is recorded: when the present name and contents began is stamped in the
 // inode, so making a file writes no more keys than it would without. See journal/113-earlier-versions.md.
 
-// stamps are an inode's times that no program can set. Zero is before it was in a project, in one of release 0.1.0.
+// stamps are an inode's times that no program can set. Zero is unknown, in one that release 0.1.0 made.
 type stamps struct {
 	born   int64 // when it was made, or last came out of the trash
 	named  int64 // when it got the name that it has in the inode
@@ -36,14 +35,6 @@ func readStamps(r *codec.Reader, ctime int64) (s stamps) {
 	s.born = s.filled - r.Int()
 	s.named = s.born + r.Int()
 	return s
-}
-
-// stamp returns the time, unless the inode has no stamps and is in no project.
-func (c *call) stamp(n *inode) int64 {
-	if n.project == 0 && n.stamps == (stamps{}) {
-		return 0
-	}
-	return c.now
 }
 
 // newStamps are for every new inode, since any may be moved into a project that is then rolled back.
@@ -186,10 +177,9 @@ func (c *call) keepEntry(p place, why ending) error {
 		return err
 	}
 	n, from := p.file, namedAt(c.r, p)
-	until := n.endOfContents(max(c.now, from))
-	n.stamps.born = max(n.stamps.born, 1) // so that it goes on being stamped if it leaves the project
-	if why == removed && n.links > 1 && c.hasFormerEntries(p) {
+	if why == removed && n.links > 1 {
 		why = superseding
+		c.markLostLink(p.dir.ino, 0)
 	}
 	switch {
 	case why == removed && n.links == 1: // it goes to the trash, and this is how it is found
@@ -197,11 +187,12 @@ func (c *call) keepEntry(p place, why ending) error {
 		// No removal is refused for this, so links that come and go must not fill the quota.
 		// Only the first after a file that went to the trash is needed.
 		if (quota.Charge{UID: n.uid, GID: n.gid, Project: p.dir.project}).HasSpareRecords(c.r.Get) != nil && c.lastEnding(p) != removed {
+			c.markLostLink(p.dir.ino, c.keptFrom())
 			return nil
 		}
 	case project.VersionsSince == 0:
 		return nil
-	case until-from < spacing(project):
+	case n.endOfContents(max(c.now, from))-from < spacing(project):
 		// Versions spend from the same bucket, so one that was kept under this name has paid for it too.
 		depth := int64(quickReplacements)
 		if c.conditional {
@@ -213,23 +204,18 @@ func (c *call) keepEntry(p place, why ending) error {
 			}
 		}
 	}
-	key := formerKey(p.dir.ino, p.name, until, n.ino)
-	if _, twice := c.r.Get(key); !twice {
-		e := former{record: c.newRecord(n, p.dir.project, from, until), why: why}
-		e.add(c.tx, key, e.encode())
-	}
+	c.addFormer(n, p.dir.ino, p.name, p.dir.project, from, why)
 	return nil
 }
 
-// hasFormerEntries reports whether a name has a past. A Shadow knows none, but the server decides again.
-func (c *call) hasFormerEntries(p place) (has bool) {
-	if prefix := formerPrefix(p.dir.ino, p.name); c.shadow == nil {
-		c.r.Scan(prefix, kv.PrefixEnd(prefix), func(_, _ []byte) bool {
-			has = true
-			return false
-		})
+// addFormer records in a project that a name, which a file has had since a time, ends now.
+func (c *call) addFormer(n *inode, dir uint64, name []byte, project uint64, from int64, why ending) {
+	until := n.endOfContents(max(c.now, from))
+	key := formerKey(dir, name, until, n.ino)
+	if _, twice := c.r.Get(key); !twice {
+		e := former{record: c.newRecord(n, project, from, until), why: why}
+		e.add(c.tx, key, e.encode())
 	}
-	return has
 }
 
 // lastEnding returns how a name was last removed, or moved if it never was.
@@ -242,22 +228,6 @@ func (c *call) lastEnding(p place) (why ending) {
 		return true
 	})
 	return why
-}
-
-// superseded reports whether the next file to be removed under a trashed one's name was a hard link. That
-// is not in the trash under the name, so the older would pass for the last. It says how many entries it read.
-func (c *call) superseded(n *inode) (is bool, read int) {
-	prefix, named := formerPrefix(n.parent, n.name), cmp.Or(n.stamps.named, n.ctime)
-	c.r.Scan(appendTime(bytes.Clone(prefix), named), kv.PrefixEnd(prefix), func(key, value []byte) bool {
-		read++
-		e, err := decodeFormer(key, value)
-		if err != nil || e.ino == n.ino || e.from < named || e.why == moved {
-			return true
-		}
-		is = e.why == superseding
-		return false
-	})
-	return is, read
 }
 
 // admitQuickName bounds the former entries of a file that loses names faster than its bucket allows. They cannot
@@ -293,16 +263,20 @@ func ExpiredHistory(r kv.Reader, now int64, visit func(Due) bool) error {
 
 // ExpireHistory is Expire for former entries and versions.
 func ExpireHistory(tx kv.Txn, env catalog.Env, due Due) (done bool, err error) {
+	return true, endRecord(tx, env, due, func(r record) (bool, error) {
+		project, err := quota.Load(tx.Get, quota.Project(r.project))
+		return err == nil && r.keptFrom < env.Now-project.Retention, err
+	})
+}
+
+// endRecord ends a former entry or a version, if it is still there and isDue, unless it has an heir.
+func endRecord(tx kv.Txn, env catalog.Env, due Due, isDue func(record) (bool, error)) error {
 	key := []byte(due)
 	value, ok := tx.Get(key)
 	if !ok {
-		return true, nil
+		return nil
 	}
-	isDue := func(r record) (bool, error) {
-		project, err := quota.Load(tx.Get, quota.Project(r.project))
-		return err == nil && r.keptFrom < env.Now-project.Retention, err
-	}
-	return true, quota.Transact(tx, func(tx *quota.Txn) error {
+	return quota.Transact(tx, func(tx *quota.Txn) error {
 		if key[0] == versionTable {
 			return expireVersion(tx, key, value, env.Now, isDue)
 		}

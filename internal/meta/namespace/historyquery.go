@@ -41,7 +41,13 @@ func (c *call) historyQuery(op *wire.HistoryQuery) error {
 	if err != nil {
 		return err
 	}
-	c.reply.History = &wire.HistoryPage{Since: dir.historySince(project, c.env.Now), Trash: project.Trash || project.Records > 0}
+	keeps := project.Trash || project.Records > 0
+	if !keeps {
+		if keeps, err = c.mayHaveCaught(dir); err != nil {
+			return err
+		}
+	}
+	c.reply.History = &wire.HistoryPage{Since: dir.historySince(project, c.env.Now), Trash: keeps, Partial: isPartial(c.r, dir)}
 	l := historyListing{c, op, dir, c.reply.History, c.newPathCache(0)}
 
 	// The present comes first, so that an entry which ends meanwhile is not missed.
@@ -161,7 +167,7 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 	if entry.Attr, err = l.attr(n, l.r.Peek); err != nil {
 		return err
 	}
-	entry.Target, entry.Restored = n.target, n.kept.restored
+	entry.Target, entry.Restored, entry.InSafetyNet = n.target, n.kept.restored, quota.IsSafetyNet(n.project)
 	entry.Born, entry.Filled, entry.Saved = n.stamps.born, n.stamps.filled, n.stamps.saved
 	versions, err := oldestVersions(l.r, n, maxVersions)
 	l.places.work += len(versions)

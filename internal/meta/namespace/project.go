@@ -266,6 +266,9 @@ func (c *call) isBeingCounted(project uint64) (adopting bool) {
 func (c *call) listProjects(below *inode, from uint64) error {
 	page, places := c.reply.Quotas, c.newPathCache(below.ino)
 	return quota.Each(c.r, wire.Quota_PROJECT, from, func(s quota.Subject, a quota.Account) bool {
+		if quota.IsSafetyNet(s.ID) { // which come last
+			return false
+		}
 		if places.spent() {
 			page.Next = s.ID
 			return false

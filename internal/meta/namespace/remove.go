@@ -24,7 +24,7 @@ func (c *call) remove(op *wire.Remove) error {
 		return err
 	}
 	c.tx.Lenient = true
-	return c.unlink(p)
+	return c.unlink(p, op.Recoverable)
 }
 
 // mayDetach checks that the caller may take a name away, and that it names a
@@ -43,8 +43,8 @@ func (c *call) mayDetach(p place, directory bool) error {
 	return nil
 }
 
-// unlink removes a name for good.
-func (c *call) unlink(p place) error {
+// unlink removes a name for good. With recoverable, the safety net takes a file that no trash does.
+func (c *call) unlink(p place, recoverable bool) error {
 	if p.file.isDir() {
 		a, err := loadActivity(c.r.Get, p.file.ino)
 		if err != nil {
@@ -57,14 +57,15 @@ func (c *call) unlink(p place) error {
 			return c.refuseAsHeld(p.file)
 		}
 	}
+	before, named := *p.file, namedAt(c.r, p)
 	err := c.detach(p, removed)
 	if err == nil && p.file.links > 0 { // another of its names could give it this one back
-		err = c.dropLinks(p.file)
+		err = cmp.Or(c.dropLinks(p.file), c.catchLink(p, &before, named, recoverable))
 	}
 	switch {
 	case err != nil:
 	case p.file.links == 0:
-		err = c.dispose(p.file)
+		err = c.dispose(p.file, &before, recoverable)
 	case p.file.links == 1:
 		err = c.followLastName(p.file)
 	}
@@ -111,7 +112,7 @@ func (c *call) rename(op *wire.Rename) error {
 	case op.Aside != nil:
 		err = c.displace(to, to.dir, op.Aside.Name)
 	case to.file != nil:
-		err = c.unlink(to)
+		err = c.unlink(to, false)
 	}
 	if err != nil {
 		return err

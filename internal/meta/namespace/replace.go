@@ -50,7 +50,7 @@ func (c *call) replace(p place, n *inode, how wire.Create_Replace) error {
 			c.tx.Put(copiedKey(old.ino), nil)
 		}
 	}
-	return c.unlink(p)
+	return c.unlink(p, false)
 }
 
 var errNameless = wire.Errorf(wire.Gone, "the file has just been replaced or removed")

@@ -24,16 +24,21 @@ func (n *inode) joinTrail(tx kv.Txn) {
 
 // leadsToTrash reports whether anything in the trash needs a directory. A primary
 // of release 0.1.0 removes none of these keys, so each is checked.
-func leadsToTrash(r kv.Reader, dir uint64) (needed bool) {
+func leadsToTrash(r kv.Reader, dir uint64) bool { return firstOnTrail(r, dir) != nil }
+
+// firstOnTrail returns one inode that needs a directory, or nil.
+func firstOnTrail(r kv.Reader, dir uint64) (first *inode) {
 	if _, marked := r.Get(trailMark(dir)); !marked {
-		return false
+		return nil
 	}
 	r.Scan(append(trailMark(dir), 0), trailMark(dir+1), func(k, _ []byte) bool {
 		n, err := loadInode(r, binary.BigEndian.Uint64(k[keyHead:]))
-		needed = err == nil && n.links == 0 && n.parent == dir
-		return !needed
+		if err == nil && n.links == 0 && n.parent == dir {
+			first = n
+		}
+		return first == nil
 	})
-	return needed
+	return first
 }
 
 // abandon makes an orphan of an inode that the trash does not keep. One that
@@ -65,5 +70,8 @@ func (n *inode) leaveTrail(tx kv.Txn) {
 	if _, marked := tx.Get(trailMark(n.ino)); marked {
 		tx.Delete(trailMark(n.ino))
 		tx.Delete(n.trailKey())
+	}
+	if _, marked := tx.Get(lostLinksKey(n.ino)); marked {
+		tx.Delete(lostLinksKey(n.ino))
 	}
 }

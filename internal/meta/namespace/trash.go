@@ -37,20 +37,30 @@ func trashedIno(key []byte) uint64 {
 	return binary.BigEndian.Uint64(key[keyHead+8:])
 }
 
-// dispose files an inode that has lost its last name. The caller stores it.
-func (c *call) dispose(n *inode) error {
+// dispose files an inode that has lost its last name, and is also given as it was before. The caller stores it.
+func (c *call) dispose(n, before *inode, recoverable bool) error {
 	project, err := c.trashFor(n)
+	caught := quota.IsSafetyNet(project)
+	if project == 0 && err == nil {
+		caught, err = c.catchesRemoval(before, recoverable)
+	}
 	switch {
 	case err != nil:
 		return err
+	case caught:
+		n.project = quota.SafetyNet(n.uid)
+		c.addFormer(n, n.parent, n.name, n.project, n.stamps.named, removed)
+		if n.isDir() && !recoverable { // the net has only those of its files that may have been missed
+			c.markLostLink(n.ino, c.keptFrom())
+		}
 	case project == 0 && c.shadow != nil: // which cannot see the trash
 		n.setOrphan(c.tx, false)
 		return nil
 	case project == 0:
 		n.abandon(c.tx)
 		return nil
-	case project != n.project:
-		n.project, c.tx.Lenient = project, true
+	default: // a removal passes any limit, but a replacement must not, or its own bytes would too
+		n.project = project
 	}
 	n.deleted, n.deletedBy = c.keptFrom(), c.who.UID
 	c.tx.Put(n.trashKey(), nil)
@@ -58,11 +68,11 @@ func (c *call) dispose(n *inode) error {
 	return nil
 }
 
-// trashFor returns the project whose trash takes an inode, or zero. Only its owner may destroy a file's
-// versions, so another's that has left their project, as by a second name, goes back there.
+// trashFor returns the project whose trash takes an inode, or zero. Versions end with their file, and only
+// a discard, which is audited, may destroy them. So a file that has left its versions' project goes back there.
 func (c *call) trashFor(n *inode) (uint64, error) {
 	candidates := []uint64{n.project}
-	if n.kept.count > 0 && !c.owns(n) {
+	if n.kept.count > 0 {
 		if v, err := loadVersion(c.r, n.ino, n.kept.newest); err == nil {
 			candidates = append(candidates, v.project)
 		} else if err != errNoVersion {
@@ -150,7 +160,7 @@ func (c *call) mayTakeOut(n *inode, from location) bool {
 // escapesTrash reports whether the caller would be taking another's file to a directory that keeps
 // less of it than its project does, and where it could then be destroyed with all its versions.
 func (c *call) escapesTrash(n, to *inode) (bool, error) {
-	if c.owns(n) || n.project == 0 || !n.misplacedIn(to) {
+	if c.owns(n) || n.project == 0 || quota.IsSafetyNet(n.project) || !n.misplacedIn(to) {
 		return false, nil
 	}
 	here, hereErr := quota.Load(c.r.Get, quota.Project(n.project))
@@ -184,7 +194,7 @@ func (c *call) restore(n *inode, op *wire.TrashChange) (res result, err error) {
 		if err != nil || p.file == nil || p.file.ino != op.Restore.Replaces {
 			return err
 		}
-		return c.remove(&wire.Remove{Dir: op.Dir, Name: op.Name, Directory: n.isDir()})
+		return c.remove(&wire.Remove{Dir: op.Dir, Name: op.Name, Directory: n.isDir(), Recoverable: quota.IsSafetyNet(n.project)})
 	})
 	if err != nil {
 		return result{}, err
@@ -235,7 +245,7 @@ func (c *call) takeOut(n *inode, op *wire.TrashChange) (result, error) {
 	}
 	n.leaveTrash(c.tx)
 	releaseTrail(c.tx, n.parent)
-	n.stamps.born = c.stamp(n)
+	n.stamps.born = c.now
 	if err := cmp.Or(c.touch(n), c.dropLinks(n), c.reattach(n, to.dir, to.name)); err != nil {
 		return result{}, err
 	}
@@ -251,6 +261,7 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 	c.reply.Trash = new(wire.TrashPage)
 	places := c.newPathCache(dir.ino)
 	places.includeNamesakes()
+	namesakes := newNamesakes(places)
 	above, err := c.ancestors(dir)
 	if err != nil {
 		return err
@@ -276,7 +287,7 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 		if places.spent() {
 			c.reply.Trash.Next = first[1:]
 		} else {
-			err = c.listTrash(places, project, first)
+			err = c.listTrash(places, namesakes, project, first)
 		}
 	}
 	return err
@@ -322,7 +333,7 @@ func (c *call) inheritTrash(dir *inode, dissolving bool) error {
 }
 
 // listTrash adds to the page from one project's trash.
-func (c *call) listTrash(places *pathCache, project uint64, from []byte) error {
+func (c *call) listTrash(places *pathCache, namesakes *namesakes, project uint64, from []byte) error {
 	account, err := quota.Load(c.r.Get, quota.Project(project))
 	if err != nil {
 		return err
@@ -344,14 +355,12 @@ func (c *call) listTrash(places *pathCache, project uint64, from []byte) error {
 				page.Withheld = append(page.Withheld, &wire.Trashed{Parent: n.parent, Deleted: n.deleted})
 			}
 		default:
-			superseded, read := c.superseded(n)
-			places.work += max(read-2, 0) // its own entry and the next are part of any file's cost
 			page.Files = append(page.Files, &wire.Trashed{
 				Attr: &wire.Attr{
 					Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Size: n.contents.Size, Stored: n.contents.Stored, Mtime: n.mtime,
 					HasXattrs: n.hasXattrs || n.access != nil,
 				},
-				Parent: n.parent, Path: []byte(at.join(n.name)), Superseded: superseded,
+				Parent: n.parent, Path: []byte(at.join(n.name)), Superseded: namesakes.superseded(n), Partial: isPartial(c.r, n),
 				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + account.Retention,
 			})
 		}

@@ -68,7 +68,7 @@ func (c *call) quotaQuery(op *wire.QuotaQuery) error {
 		return c.checkRoom(n, op.Bytes)
 	case op.Question != wire.QuotaQuery_PROJECT_OF:
 		return wire.Errorf(wire.Invalid, "unknown question about quotas")
-	case n.project == 0:
+	case n.project == 0, quota.IsSafetyNet(n.project):
 		return nil
 	}
 	a, err := quota.Load(c.r.Peek, quota.Project(n.project))
@@ -78,6 +78,11 @@ func (c *call) quotaQuery(op *wire.QuotaQuery) error {
 func (c *call) showQuota(s quota.Subject, a quota.Account) error {
 	q, err := a.Describe(c.r.Get, s)
 	c.reply.Quotas.Quotas = append(c.reply.Quotas.Quotas, q)
+	if err != nil || s.Kind != wire.Quota_USER || s.ID == wire.DefaultQuota {
+		return err
+	}
+	net, err := quota.Load(c.r.Get, quota.Project(quota.SafetyNet(uint32(s.ID))))
+	q.SafetyNetBytes, q.SafetyNetFiles = net.Bytes, net.Files
 	return err
 }
 

@@ -165,7 +165,7 @@ func (v *version) narrow(n *inode) uint32 {
 	return mode
 }
 
-// saveContents edits a file's contents, and keeps what they were if its project wants that.
+// saveContents edits a file's contents, and keeps what they were if its project or the safety net wants that.
 func (c *call) saveContents(n *inode, op *wire.Save) error {
 	var written uint64
 	for _, e := range op.Edits {
@@ -183,7 +183,13 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 		if err := c.checkKeepersRoom(n, k, written); err != nil {
 			return err
 		}
-		if !unfinished && c.wantsVersion(n, &kept, k, op.Edits) {
+		caught, always, err := c.catchesContents(n, op.Edits)
+		if err != nil {
+			return err
+		} else if caught && k.project == 0 {
+			k = keeper{quota.SafetyNet(n.uid), spacing(quota.Account{Retention: quota.SafetyNetTime})}
+		}
+		if always || !unfinished && c.wantsVersion(n, &kept, k, op.Edits) {
 			project = k.project
 		} else {
 			sampled = k.project != 0
@@ -253,7 +259,7 @@ func (c *call) wantsVersion(n *inode, kept *keptVersions, k keeper, edits []*wir
 func (c *call) nextGeneration(n *inode, kept keptVersions, project, written uint64, change func(catalog.Env) error) (err error) {
 	var waste uint64
 	env, before := c.env.Env, n.contents
-	now := max(c.stamp(n), n.stamps.saved)
+	now := max(c.now, n.stamps.saved)
 	if project != 0 {
 		now = n.endOfContents(now)
 		env.KeepAs = uint64(now)

@@ -136,6 +136,7 @@ func (p *Primary) Run() {
 	duties.Go(p.sequencer.confirm)
 	duties.Go(p.regulate)
 	duties.Go(p.excuseSilence)
+	duties.Go(p.noteAbsences)
 	duties.Go(func() { p.sessions.Run(p.ctx) })
 	duties.Go(func() { p.repairer.Run(p.ctx) })
 	for member := range membership.Witness {

@@ -368,6 +368,7 @@ func (m *Manager) Run(ctx context.Context) {
 	orphans := &orphanReaper{Manager: m}
 	chores.Go(func() { m.every(ctx, m.tuning.Grace/4, "reclaiming deleted files", orphans.reclaim) })
 	chores.Go(func() { m.every(ctx, m.tuning.Grace/4, "emptying the trash", m.expireTrash) })
+	chores.Go(func() { m.every(ctx, m.tuning.Grace/4, "trimming the safety nets", m.trimSafetyNets) })
 	chores.Go(func() { m.every(ctx, multipartPoll, "deleting abandoned uploads", m.expireMultiparts) })
 	chores.Go(func() { m.every(ctx, adoptionPoll, "counting new projects", m.adopt) })
 	chores.Go(func() { m.every(ctx, m.askedEvery(), "counting retained copies", m.reviewRetained) })

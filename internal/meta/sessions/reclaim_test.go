@@ -177,18 +177,26 @@ func TestAReportThatIsPassedOnLateOnlyAddsAndOnlyUntilTheNext(t *testing.T) {
 }
 
 // The client cannot reach the primary, opens the file through another server, and loses that too before it can report.
-func TestX402AFullSiteKeepsWhatAClientOpenedAfterItLostThePrimary(t *testing.T) {
-	knownbug.Open(t, "X402")
-	synctest.Test(t, func(t *testing.T) {
-		r := newReclaimRig(t)
-		_, others := r.cutOff()
-		r.pass(time.Minute, others)
-		opened := r.makeAndRemove()
-		r.pass(5*time.Minute, others)
-		if _, exists := namespace.Owner(&r.keys, opened); !exists {
-			t.Error("the file is gone")
-		}
-	})
+// Such a client looks like a dead one, so the file waits for it only while that costs no one else their room.
+func TestX402AnOpenThatWasNeverReportedKeepsADeletedFileOnlyWhileThereIsRoom(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReclaimRig(t)
+			_, others := r.cutOff()
+			if !full {
+				others = func() { r.report(wire.RootIno) }
+			}
+			r.pass(time.Minute, others)
+			opened := r.makeAndRemove()
+			r.pass(5*time.Minute, others)
+			if _, exists := namespace.Owner(&r.keys, opened); exists == full {
+				t.Errorf("the site is full: %v, and the deleted file exists: %v", full, exists)
+			}
+			if _, exists := namespace.Owner(&r.keys, r.mallorys); !exists {
+				t.Error("a file that has a name is gone")
+			}
+		})
+	}
 }
 
 // Each has reported a file as open, so it could as well be frozen.

@@ -54,6 +54,7 @@ func (m *HistoryPage) CloneVT() *HistoryPage {
 	r := new(HistoryPage)
 	r.Since = m.Since
 	r.Trash = m.Trash
+	r.Partial = m.Partial
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*HistoryEntry, len(rhs))
 		for k, v := range rhs {
@@ -244,6 +245,9 @@ func (this *HistoryPage) EqualVT(that *HistoryPage) bool {
 		return false
 	}
 	if this.Trash != that.Trash {
+		return false
+	}
+	if this.Partial != that.Partial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -506,6 +510,16 @@ func (m *HistoryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Trash {
 		i--
@@ -916,6 +930,9 @@ func (m *HistoryPage) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
 	}
 	if m.Trash {
+		n += 2
+	}
+	if m.Partial {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1365,6 +1382,26 @@ func (m *HistoryPage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Trash = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

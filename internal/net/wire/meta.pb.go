@@ -3584,6 +3584,7 @@ type Remove struct {
 	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Directory     bool                   `protobuf:"varint,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Recoverable   bool                   `protobuf:"varint,4,opt,name=recoverable,proto3" json:"recoverable,omitempty"` // if no trash takes the file, its owner's safety net does
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3635,6 +3636,13 @@ func (x *Remove) GetName() []byte {
 func (x *Remove) GetDirectory() bool {
 	if x != nil {
 		return x.Directory
+	}
+	return false
+}
+
+func (x *Remove) GetRecoverable() bool {
+	if x != nil {
+		return x.Recoverable
 	}
 	return false
 }
@@ -5537,11 +5545,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x02as\x18\x03 \x01(\v2\x11.twinfs.v1.CreateR\x02as\x1a7\n" +
 	"\x05Range\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"\\\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"~\n" +
 	"\x06Remove\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
-	"\tdirectory\x18\x03 \x01(\bR\tdirectory\"\xa9\x02\n" +
+	"\tdirectory\x18\x03 \x01(\bR\tdirectory\x12 \n" +
+	"\vrecoverable\x18\x04 \x01(\bR\vrecoverable\"\xa9\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\bfrom_dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\afromDir\x12\x1b\n" +
 	"\tfrom_name\x18\x02 \x01(\fR\bfromName\x12%\n" +

@@ -1326,6 +1326,7 @@ func (m *Remove) CloneVT() *Remove {
 	r := new(Remove)
 	r.Dir = m.Dir.CloneVT()
 	r.Directory = m.Directory
+	r.Recoverable = m.Recoverable
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4400,6 +4401,9 @@ func (this *Remove) EqualVT(that *Remove) bool {
 		return false
 	}
 	if this.Directory != that.Directory {
+		return false
+	}
+	if this.Recoverable != that.Recoverable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9109,6 +9113,16 @@ func (m *Remove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recoverable {
+		i--
+		if m.Recoverable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Directory {
 		i--
 		if m.Directory {
@@ -12261,6 +12275,9 @@ func (m *Remove) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Directory {
+		n += 2
+	}
+	if m.Recoverable {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -21425,6 +21442,26 @@ func (m *Remove) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Directory = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recoverable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recoverable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -740,6 +740,7 @@ type Trashed struct {
 	DeletedBy     uint32                 `protobuf:"varint,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`
 	Expires       int64                  `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
 	Superseded    bool                   `protobuf:"varint,7,opt,name=superseded,proto3" json:"superseded,omitempty"` // its name has since been removed from a file that had another, and so is not in the trash under this one
+	Partial       bool                   `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`       // it is a directory, and some of its files may not have been kept
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +820,13 @@ func (x *Trashed) GetExpires() int64 {
 func (x *Trashed) GetSuperseded() bool {
 	if x != nil {
 		return x.Superseded
+	}
+	return false
+}
+
+func (x *Trashed) GetPartial() bool {
+	if x != nil {
+		return x.Partial
 	}
 	return false
 }
@@ -1052,7 +1060,7 @@ const file_quota_proto_rawDesc = "" +
 	"\tTrashPage\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.twinfs.v1.TrashedR\x05files\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12.\n" +
-	"\bwithheld\x18\x03 \x03(\v2\x12.twinfs.v1.TrashedR\bwithheld\"\xcd\x01\n" +
+	"\bwithheld\x18\x03 \x03(\v2\x12.twinfs.v1.TrashedR\bwithheld\"\xe7\x01\n" +
 	"\aTrashed\x12#\n" +
 	"\x04attr\x18\x01 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
@@ -1063,7 +1071,8 @@ const file_quota_proto_rawDesc = "" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\a \x01(\bR\n" +
-	"superseded\"\xfc\x01\n" +
+	"superseded\x12\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xfc\x01\n" +
 	"\vTrashChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +

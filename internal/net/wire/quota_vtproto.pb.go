@@ -224,6 +224,7 @@ func (m *Trashed) CloneVT() *Trashed {
 	r.DeletedBy = m.DeletedBy
 	r.Expires = m.Expires
 	r.Superseded = m.Superseded
+	r.Partial = m.Partial
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -588,6 +589,9 @@ func (this *Trashed) EqualVT(that *Trashed) bool {
 		return false
 	}
 	if this.Superseded != that.Superseded {
+		return false
+	}
+	if this.Partial != that.Partial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1247,6 +1251,16 @@ func (m *Trashed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Partial {
+		i--
+		if m.Partial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Superseded {
 		i--
 		if m.Superseded {
@@ -1663,6 +1677,9 @@ func (m *Trashed) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expires))
 	}
 	if m.Superseded {
+		n += 2
+	}
+	if m.Partial {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3268,6 +3285,26 @@ func (m *Trashed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Superseded = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

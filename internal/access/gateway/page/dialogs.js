@@ -55,7 +55,7 @@ function askToRename(path, row) {
 function askToDelete(path, row) {
   const dialog = new Dialog("Delete ", shownName(row.name), "?");
   dialog.show(
-    el("p", row.dir ? "The folder and everything in it" : "The file", " will be deleted at both sites. It can be brought back only if its project keeps deleted files."),
+    el("p", row.dir ? "The folder and everything in it" : "The file", " will be deleted at both sites. “Deleted files” can bring it back, usually for seven days."),
     dialog.choices(".danger", "Delete", async () => {
       try {
         await send("DELETE", path);
@@ -115,7 +115,10 @@ function showVersions(path, row) {
     const { versions, stale, more } = await ask(path, "versions", { stale: "accept" });
     dialog.show(
       stale && staleNotice(),
-      versions.length === 0 ? el("p.soft", "There are none. They are kept only in projects that have asked for it.") : el("ul.items", versions.map(item)),
+      versions.length === 0 ? el("p.soft", "There are none.") : el("ul.items", versions.map(item)),
+      el("p.hint", row.dir
+        ? "What is deleted here or through WebDAV is kept for seven days while there is room, or for as long as its project’s trash says."
+        : "Unless its project keeps versions, a file has them only if it changed during an outage and was replaced within a day."),
       versions.some(version => version.dir) && el("p.hint", "A folder comes back empty. What it had is then among its own deleted files."),
       more && el("p.soft", "Only the newest are shown."));
   });

@@ -166,7 +166,9 @@ type Charge struct {
 }
 
 func (c Charge) subjects(yield func(Subject) bool) {
-	if yield(Subject{wire.Quota_USER, uint64(c.UID)}) && yield(Subject{wire.Quota_GROUP, uint64(c.GID)}) && c.Project != 0 {
+	if IsSafetyNet(c.Project) {
+		yield(Project(c.Project))
+	} else if yield(Subject{wire.Quota_USER, uint64(c.UID)}) && yield(Subject{wire.Quota_GROUP, uint64(c.GID)}) && c.Project != 0 {
 		yield(Project(c.Project))
 	}
 }

@@ -125,6 +125,8 @@ func (e *entry) balance(r kv.Reader, b *Txn) (err error) {
 	// A project counts its own directory, so with no files it is no more.
 	if e.Kind == wire.Quota_PROJECT && e.after.Usage == (Usage{}) {
 		e.after = Account{}
+	} else if e.Kind == wire.Quota_PROJECT && IsSafetyNet(e.ID) {
+		e.after.Trash, e.after.Retention = true, SafetyNetTime
 	}
 	return err
 }

@@ -1,0 +1,208 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/base/gate"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A program may destroy a file on the strength of an answer that was out of date:
+//
+//  1. Southmere is cut off. Someone at Northgate saves a new f, and is told that it is safe.
+//  2. A program at Southmere reads the old f. The answer is flagged, but the program does not look.
+//  3. The cut heals. The program, or another, removes f as copied, or writes its edited copy back.
+//
+// The request in step 3 is the same as one that is meant, and no word of step 2 could reach the primary.
+// So the request cannot be refused. Instead the owner's safety net keeps what a server may not have shown.
+// The net also takes any removal that asks for that, as WebDAV's do: its tools delete after failed
+// uploads, and take a directory that they reach through a symbolic link for a second copy.
+//
+// A safety net is a trash with earlier versions, in a project that has no directory (quota/safetynet.go).
+// So it is listed, restored and expired as a project's trash is. Only what goes in, and what is given up early, is decided here.
+//
+// See journal/140-the-safety-net.md.
+
+// missedIn returns the oldest absence in which a server may have shown something else in the place of a file,
+// or nil. The part of the file that is at stake has existed since the given time.
+func (c *call) missedIn(n *inode, since int64) (*absence, error) {
+	absences, err := loadAbsences(c.r)
+	absences = slices.DeleteFunc(absences, func(a absence) bool { return a.until < since })
+	if len(absences) == 0 || err != nil {
+		return nil, err
+	}
+	// An old file is also new to a reader if a directory above it has moved.
+	oldest, changed := &absences[0], max(n.ctime, n.stamps.saved)
+	for climbed := 0; changed < oldest.from && climbed < pathCacheDepth; climbed++ {
+		if n.parent == wire.RootIno {
+			return nil, nil
+		}
+		if n, err = loadInode(c.r, n.parent); err != nil {
+			return nil, err
+		}
+		changed = n.stamps.named
+	}
+	return oldest, nil
+}
+
+// catchesRemoval reports whether the safety net takes an inode that is losing a name. It is given the inode as it was before.
+func (c *call) catchesRemoval(n *inode, asked bool) (bool, error) {
+	switch {
+	case c.shadow != nil: // the server decides again
+		return false, nil
+	case asked:
+		return c.mayCatch(n)
+	case n.isDir() && leadsToSafetyNet(c.r, n.ino): // so that the tree can be restored
+		return true, nil
+	}
+	missed, err := c.missedIn(n, n.stamps.born)
+	if missed == nil {
+		return false, err
+	}
+	return c.mayCatch(n)
+}
+
+// mayCatch leaves out a file that cannot be read for want of a sound copy. Removing or replacing such a file is
+// how an operator clears the alarm, which the net would keep up for a week.
+func (c *call) mayCatch(n *inode) (bool, error) {
+	if retired := gate.Retired(c.r); !retired || n.contents.Stored == 0 {
+		return retired, nil
+	}
+	lost, err := catalog.IsLost(c.r, n.ino, n.contents)
+	return !lost && err == nil, err
+}
+
+// catchLink is for a file that has just lost one of several names. If the safety net would have taken the
+// file, it takes a former entry, which leads to the file and keeps an older one from passing for the last.
+func (c *call) catchLink(p place, before *inode, named int64, asked bool) error {
+	caught, err := c.catchesRemoval(before, asked)
+	if caught {
+		c.markLostLink(p.dir.ino, 0)
+		c.addFormer(p.file, p.dir.ino, p.name, quota.SafetyNet(p.file.uid), named, superseding)
+	}
+	return err
+}
+
+// catchesContents reports whether the contents that some edits replace may have been missed, and so need a version.
+// While the absence lasts, a busy file is sampled as a project's would be. The first save after the absence must keep one,
+// even for an append, since the file's time of saving then no longer shows what was missed.
+func (c *call) catchesContents(n *inode, edits []*wire.Edit) (catches, always bool, err error) {
+	if n.links == 0 || n.contents.Size == 0 {
+		return false, false, nil
+	}
+	missed, err := c.missedIn(n, n.stamps.saved)
+	if missed == nil {
+		return false, false, err
+	}
+	destroys := func(e *wire.Edit) bool { return e.GetKind() != wire.Edit_APPEND && e.GetOffset() < n.contents.Size }
+	if always = missed.until != ongoing; always || slices.ContainsFunc(edits, destroys) {
+		catches, err = c.mayCatch(n)
+	}
+	return catches, catches && always, err
+}
+
+func leadsToSafetyNet(r kv.Reader, dir uint64) bool {
+	n := firstOnTrail(r, dir)
+	return n != nil && quota.IsSafetyNet(n.project)
+}
+
+// mayHaveCaught reports whether a safety net may have something of a directory's that the caller could see.
+func (c *call) mayHaveCaught(dir *inode) (may bool, err error) {
+	if c.who.Root() {
+		err = quota.EachSafetyNet(c.r, func(uint32, quota.Usage) bool { may = true; return false })
+		return may, err
+	}
+	own, err := quota.Load(c.r.Peek, quota.Project(quota.SafetyNet(c.who.UID)))
+	return own.Trash || leadsToSafetyNet(c.r, dir.ino), err
+}
+
+// A caught is a deleted file, a former entry or a version in a safety net.
+type caught struct {
+	due      Due // for a deleted file, its key in the trash
+	keptFrom int64
+	usage    quota.Usage
+}
+
+// Surplus returns the oldest things in a user's safety net, up to a number of them, without which the net
+// would be within the user's limits and within maxBytes.
+func Surplus(r kv.Reader, uid uint32, maxBytes int64, most int) (surplus []Due, err error) {
+	user := quota.Subject{Kind: wire.Quota_USER, ID: uint64(uid)}
+	net, netErr := quota.Load(r.Get, quota.Project(quota.SafetyNet(uid)))
+	account, accountErr := quota.Load(r.Peek, user)
+	limits, err := account.Limits(r.Peek, user)
+	left := net.Usage
+	fits := func() bool { return left.Bytes <= maxBytes && !left.Exceeds(limits) }
+	if err := cmp.Or(err, netErr, accountErr); err != nil || fits() {
+		return nil, err
+	}
+	oldest, err := oldestCaught(r, quota.SafetyNet(uid), most)
+	for _, item := range oldest {
+		if fits() {
+			break
+		}
+		surplus, left = append(surplus, item.due), left.Less(item.usage)
+	}
+	return surplus, err
+}
+
+func oldestCaught(r kv.Reader, net uint64, most int) (oldest []caught, err error) {
+	for _, table := range []byte{trashTable, expiryTable} {
+		var read int
+		r.Scan(key(table, net, nil), key(table, net+1, nil), func(key, _ []byte) bool {
+			var item caught
+			if item, err = loadCaught(r, key); err == nil {
+				oldest, read = append(oldest, item), read+1
+			}
+			return err == nil && read < most
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(oldest, func(a, b caught) int { return cmp.Compare(a.keptFrom, b.keptFrom) })
+	return oldest[:min(len(oldest), most)], nil
+}
+
+// loadCaught is given a key of the trash, or of the queue for expiry.
+func loadCaught(r kv.Reader, key []byte) (caught, error) {
+	if len(key) <= keyHead+8 {
+		return caught{}, wire.Errorf(wire.Damaged, "the key %q is not one of a safety net's", key)
+	}
+	keptFrom, of := int64(binary.BigEndian.Uint64(key[keyHead:])), key[keyHead+8:]
+	switch {
+	case key[0] == trashTable:
+		n, err := loadInode(r, trashedIno(key))
+		if err != nil {
+			return caught{}, err
+		}
+		return caught{Due(key), keptFrom, n.charge().Usage}, nil
+	case of[0] == versionTable:
+		value, _ := r.Get(of)
+		v, err := decodeVersion(of, value)
+		if err != nil {
+			return caught{}, err
+		}
+		return caught{Due(of), keptFrom, v.charge().Usage}, nil
+	}
+	return caught{Due(of), keptFrom, record{}.charge().Usage}, nil
+}
+
+// Evict ends something that Surplus returned, unless it has left the safety net since. It is always done in one step.
+func Evict(tx kv.Txn, env catalog.Env, due Due) (done bool, err error) {
+	key := []byte(due)
+	if key[0] != trashTable {
+		return true, endRecord(tx, env, due, func(r record) (bool, error) { return quota.IsSafetyNet(r.project), nil })
+	}
+	return true, amend(tx, trashedIno(key), func(tx *quota.Txn, n *inode) error {
+		if n.trashed() && bytes.Equal(n.trashKey(), key) {
+			n.discard(tx)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,148 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+)
+
+// A restore takes, of each path, the file that was deleted last. But a hard link that is removed puts nothing
+// in the trash, so an older file would pass for the last. Such a file is superseded. The link leaves a former entry,
+// which may be in another directory than the older file's, since a path's directory can be removed and made again.
+
+// lostLinksKey is there for a directory that has lost a hard link that a trash or a safety net would have kept. It has
+// the last time at which a removal may have left no former entry, or zero. That is for want of room, or because
+// a safety net took the directory without all that was in it.
+func lostLinksKey(dir uint64) []byte { return kv.LostLinksTable.Key(dir) }
+
+func (c *call) markLostLink(dir uint64, unrecorded int64) {
+	if _, marked := c.r.Get(lostLinksKey(dir)); !marked || unrecorded != 0 {
+		c.tx.Put(lostLinksKey(dir), codec.NewWriter(10).Int(unrecorded))
+	}
+}
+
+// isPartial reports whether a deleted directory may have had files of which no former entry tells.
+func isPartial(r kv.Reader, n *inode) bool {
+	if !n.isDir() || !n.trashed() {
+		return false
+	}
+	value, _ := r.Get(lostLinksKey(n.ino))
+	fields := codec.NewReader(value)
+	return fields.Int() > n.stamps.born
+}
+
+// maxNamesakeReads bounds what one page of the trash reads to find other directories of the same paths.
+const maxNamesakeReads = 1 << 17
+
+// namesakes finds the directories that have had the same path. It serves one page of the trash.
+type namesakes struct {
+	places *pathCache
+	byPath map[string]*lineage
+	reads  int
+}
+
+// A lineage is all the directories that have had one path.
+type lineage struct {
+	dirs      []uint64         // in order
+	lostLinks map[uint64]int64 // those with a lostLinksKey, and its value
+}
+
+func newNamesakes(places *pathCache) *namesakes {
+	return &namesakes{places: places, byPath: map[string]*lineage{}}
+}
+
+// superseded reports whether a hard link was removed under a trashed file's path, after the file.
+// If finding out would take too long, the answer is yes, so that the user has to choose.
+func (s *namesakes) superseded(n *inode) bool {
+	defer func() {
+		if s.reads > maxNamesakeReads/2 { // the page ends here, so that no file is short of reads for being late in it
+			s.places.work = MaxPage
+		}
+	}()
+	if s.supersededInPlace(n) {
+		return true
+	}
+	lostLinks := s.lineageOf(n.parent).lostLinks
+	for _, dir := range slices.Sorted(maps.Keys(lostLinks)) {
+		if dir == n.parent {
+			continue
+		}
+		is := lostLinks[dir] > n.deleted
+		s.eachFormer(dir, n.name, n.ctime, func(e former) bool {
+			is = is || e.why == superseding
+			return !is
+		})
+		if is {
+			return true
+		}
+	}
+	return s.reads > maxNamesakeReads
+}
+
+// supersededInPlace reports whether the next file to be removed under the name, in the same directory, was a hard link.
+func (s *namesakes) supersededInPlace(n *inode) (is bool) {
+	named := cmp.Or(n.stamps.named, n.ctime)
+	s.eachFormer(n.parent, n.name, named, func(e former) bool {
+		if e.ino == n.ino || e.from < named || e.why == moved {
+			return true
+		}
+		is = e.why == superseding
+		return false
+	})
+	return is
+}
+
+// eachFormer visits the former entries of a name that ended at a time or later.
+func (s *namesakes) eachFormer(dir uint64, name []byte, since int64, visit func(former) bool) {
+	if s.reads++; s.reads > maxNamesakeReads {
+		return
+	}
+	prefix := formerPrefix(dir, name)
+	s.places.c.r.Scan(appendTime(bytes.Clone(prefix), since), kv.PrefixEnd(prefix), func(key, value []byte) bool {
+		s.reads++
+		e, err := decodeFormer(key, value)
+		return (err != nil || visit(e)) && s.reads <= maxNamesakeReads
+	})
+}
+
+// lineageOf returns only the directory itself if that still has its name, or if its path is unknown.
+func (s *namesakes) lineageOf(ino uint64) *lineage {
+	at, r := s.places.find(ino), s.places.c.r
+	if at.dir == nil || at.dir.links > 0 || strings.HasPrefix(at.path, lostPath) {
+		return &lineage{dirs: []uint64{ino}}
+	}
+	if known := s.byPath[at.path]; known != nil {
+		if _, has := slices.BinarySearch(known.dirs, ino); has {
+			return known
+		}
+	}
+	l := &lineage{dirs: []uint64{ino}, lostLinks: map[uint64]int64{}}
+	for _, parent := range s.lineageOf(at.dir.parent).dirs {
+		s.eachFormer(parent, at.dir.name, 0, func(e former) bool {
+			l.dirs = append(l.dirs, e.ino)
+			return true
+		})
+		if s.reads > maxNamesakeReads {
+			break
+		}
+		value, _ := r.Get(entryKey(parent, at.dir.name))
+		if present, _, err := decodeEntry(value); err == nil {
+			l.dirs = append(l.dirs, present)
+		}
+	}
+	slices.Sort(l.dirs)
+	l.dirs = slices.Compact(l.dirs)
+	for _, dir := range l.dirs {
+		if value, marked := r.Get(lostLinksKey(dir)); marked {
+			fields := codec.NewReader(value)
+			l.lostLinks[dir] = fields.Int()
+		}
+	}
+	s.byPath[at.path] = l
+	return l
+}

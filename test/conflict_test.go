@@ -68,9 +68,11 @@ func chooseAHistory(t *testing.T, keep, lose string) {
 	g := startCopyGrid(t)
 	only := map[string]map[string][]byte{gridtest.North: g.restoreFormerSoleSite(), gridtest.South: {"south": noise(1 << 20)}}
 	g.Rollback(theWitness, "old")
-	// Northgate's stores meet the wrong primary well before its metadata servers do.
-	g.Start(append(g.storesAt(gridtest.North), gridtest.South, theWitness)...)
+	// Southmere's stores are as old as its servers. Northgate's would object, so they are
+	// late, but they meet the wrong primary well before their metadata servers do.
+	g.Start(gridtest.South, theWitness)
 	g.WaitFor("a second history", inMode(status.SingleSite))
+	g.Start(g.storesAt(gridtest.North)...)
 	g.north = g.Client(gridtest.South)
 	g.must(g.north.WriteFile(g.ctx, "south", only[gridtest.South]["south"], 0o644))
 	g.outlastTheSweep(gridtest.South)

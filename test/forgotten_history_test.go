@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
@@ -32,6 +33,44 @@ func (g *copyGrid) northgateGoesOnAlone() (since map[string][]byte) {
 	return since
 }
 
+// waitsForTheStores expects the status to come to give a reason, and Southmere to refuse a change.
+func (g *copyGrid) waitsForTheStores(reason string) {
+	g.WaitFor("the stores' objection", func(r *status.Report) bool {
+		return r.Mode != status.ReadOnly || strings.Contains(strings.Join(r.Why, " "), reason)
+	})
+	if err := g.Client(gridtest.South).Mkdir(g.ctx, "refused", 0o755); !errors.Is(err, client.ErrReadOnly) {
+		g.t.Fatalf("a change at the stale site gave %v", err)
+	}
+}
+
+func TestX1000OldDisksWaitForTheStoresAndTheStatusNamesThem(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	since := g.northgateGoesOnAlone()
+	stores := []string{"northgate-store1", "northgate-store2", "northgate-store3"}
+	g.Kill(stores...)
+	for _, voter := range northgatesVoters {
+		g.SaveDisk(voter, "own")
+		g.Rollback(voter, "old")
+	}
+	g.Start(append(northgatesVoters, gridtest.South)...)
+	g.waitsForTheStores("northgate-store1, northgate-store2 and northgate-store3")
+	g.Start(stores...)
+	g.waitsForTheStores("a later history")
+
+	g.Kill(northgatesVoters...)
+	for _, voter := range northgatesVoters {
+		g.Rollback(voter, "own")
+	}
+	g.Start(northgatesVoters...)
+	g.WaitHealthy()
+	for name, want := range since {
+		if got, err := g.Client(gridtest.South).ReadFile(g.ctx, name); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s has %d bytes: %v", name, len(got), err)
+		}
+	}
+}
+
 // The stores never restart, so their incarnations are those that the stale site knows.
 func TestX960StoresKeepTheFilesOfAHistoryThatTheVotersHaveForgotten(t *testing.T) {
 	gridtest.Long(t)
@@ -41,6 +80,8 @@ func TestX960StoresKeepTheFilesOfAHistoryThatTheVotersHaveForgotten(t *testing.T
 		g.Rollback(voter, "old")
 	}
 	g.Start(append(northgatesVoters, gridtest.South)...)
+	g.waitsForTheStores("a later history")
+	g.Run("promote", gridtest.South, "--lose", gridtest.North)
 	g.WaitHealthy()
 	gridtest.Eventually(t, "the files to be kept, or deleted", func() error {
 		if out := g.Run("status"); !strings.Contains(out, "twinfs node release northgate") && g.intactAt(gridtest.North, since["north1"]) {
@@ -48,6 +89,7 @@ func TestX960StoresKeepTheFilesOfAHistoryThatTheVotersHaveForgotten(t *testing.T
 		}
 		return nil
 	})
+	g.Run("node", "release", gridtest.South)
 	g.north = g.Client(gridtest.North)
 	for range 2 {
 		g.outlastTheSweep(gridtest.South)
@@ -66,12 +108,7 @@ func TestX960TwoEmptyDisksAndAnOldOneNeedAnOperator(t *testing.T) {
 	g.Wipe("northgate-meta1", "northgate-meta2")
 	g.Rollback(theWitness, "old")
 	g.Start(append(northgatesVoters, gridtest.South)...)
-	g.WaitFor("the stores' objection", func(r *status.Report) bool {
-		return r.Mode != status.ReadOnly || strings.Contains(strings.Join(r.Why, " "), "a later history")
-	})
-	if err := g.Client(gridtest.South).Mkdir(g.ctx, "refused", 0o755); !errors.Is(err, client.ErrReadOnly) {
-		t.Fatalf("a change at the stale site gave %v", err)
-	}
+	g.waitsForTheStores("a later history")
 	g.Run("promote", gridtest.South, "--lose", gridtest.North)
 	g.WaitHealthy()
 	wantPhrases(t, g.Run("status"), "twinfs node release northgate")

@@ -187,6 +187,12 @@ func (d *driver) Availability() *replication.Availability { return &d.availabili
 // Membership implements primary.Replica.
 func (d *driver) Membership() *wire.Membership { return d.membership.Load() }
 
+// Milestone implements primary.Replica.
+func (d *driver) Milestone(epoch uint64) (milestone *wire.Milestone) {
+	d.step(func(r *replication.Replica, _ time.Duration) { milestone = r.Milestone(epoch) })
+	return milestone
+}
+
 // AwaitStep implements primary.Replica.
 func (d *driver) AwaitStep() {
 	d.mu.Lock()

@@ -60,6 +60,13 @@ func (h *host) Storeless() wire.Sites {
 	return 0
 }
 
+func (h *host) Stores() []replication.Store {
+	if p := h.driver.primary.Load(); p != nil && h.holder.Dialer.Retired() {
+		return p.Keepers()
+	}
+	return nil
+}
+
 func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	view := h.database.View(metadb.Latest)
 	tx := kv.NewDraft(view)

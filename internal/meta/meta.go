@@ -182,7 +182,9 @@ func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) 
 	}
 	wire.RegisterStateServer(holder.Server, h.snapshots)
 	c := replication.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: holder.Log, EndCacheLeases: s.driver.endCacheLeases}
-	c.OneMachine, c.Past, c.Milestones = holder.OneMachine, s.askOfPast(saved), s.askOfMilestones()
+	keepers := s.newKeepers()
+	s.tasks.start(keepers.closeIdle)
+	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
 	if err == nil {
 		s.driver.setReplica(r)

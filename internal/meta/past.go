@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,13 +11,6 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/net/wire"
-)
-
-const (
-	// askOfPastEvery is short, since the stores may be starting at the same time.
-	askOfPastEvery = 250 * time.Millisecond
-	// milestonesWait bounds the wait for stores that hang, and the pause before they are asked again.
-	milestonesWait = 2 * time.Second
 )
 
 // askOfPast has a server whose disk is empty ask the stores whether the grid is new, until it
@@ -44,43 +36,11 @@ func (s *server) askOfPast(saved *wire.MembershipLog) func() membership.Past {
 			if len(unused) == len(replies) {
 				past.Store(int32(membership.NoPast))
 			}
-			if !wait.Sleep(ctx, askOfPastEvery) {
+			if !wait.Sleep(ctx, membership.CallStoresEvery) {
 				return
 			}
 			s.driver.step(func(r *replication.Replica, _ time.Duration) { epoch = r.Membership().Epoch })
 		}
 	})
 	return func() membership.Past { return membership.Past(past.Load()) }
-}
-
-// askOfMilestones returns membership.Config's Milestones. What a store has said stands though it falls silent.
-func (s *server) askOfMilestones() func() ([]*wire.Milestone, bool) {
-	var seen atomic.Pointer[[]*wire.Milestone]
-	wanted := wait.NewNotifier()
-	s.tasks.start(func(ctx context.Context) {
-		byStore := map[int]*wire.Milestone{}
-		for more := true; more; more = wait.Sleep(ctx, milestonesWait) {
-			select {
-			case <-wanted:
-			case <-ctx.Done():
-				return
-			}
-			asking, cancel := context.WithTimeout(ctx, milestonesWait)
-			for i, reply := range backup.AskStores(asking, s.holder.Dialer) {
-				if reply != nil {
-					byStore[i] = reply.Milestone
-				}
-			}
-			if cancel(); ctx.Err() == nil {
-				seen.Store(new(slices.Collect(maps.Values(byStore))))
-			}
-		}
-	})
-	return func() ([]*wire.Milestone, bool) {
-		wanted.Notify()
-		if last := seen.Load(); last != nil {
-			return *last, true
-		}
-		return nil, false
-	}
 }

@@ -64,6 +64,8 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 		reply.Milestone = s.milestones.last()
 	}
 	switch {
+	case cmd.Remember != nil:
+		reply.Milestone, err = s.remember(ctx, cmd.Remember)
 	case len(cmd.Replicate) > 0:
 		reply.Results = s.replicate(ctx, memory, cmd)
 	case len(cmd.Put) > 0:

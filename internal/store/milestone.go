@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,19 +8,23 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// milestoneFile, in the data folder, names the last membership that a primary told the store of. A primary
-// whose voters have all forgotten that one learns from it that the copies which it does not know are not waste.
+// milestoneFile, in the data folder, names the last membership and the last commit that a primary told the
+// store of. Voters that have all gone back in time learn from it that they have. See package membership.
 const milestoneFile = "milestone"
 
 // milestones is what the store remembers of the grid's history.
 type milestones struct {
-	mu     sync.Mutex
-	latest *wire.Milestone // nil if it has been told of none
-	saved  *wire.Milestone // as the file was last read or written
-	news   wait.Notifier   // they differ
+	file sync.Mutex // held from reading or writing the file until saved says what it has
+
+	mu      sync.Mutex
+	latest  *wire.Milestone // nil if it has been told of none
+	saved   *wire.Milestone // as the file was last read or written
+	written chan struct{}   // closed when saved changes; nil if nobody waits for that
+	news    wait.Notifier   // they differ
 }
 
 func (m *milestones) last() *wire.Milestone {
@@ -30,21 +33,80 @@ func (m *milestones) last() *wire.Milestone {
 	return m.latest
 }
 
-// learn takes a primary's answer to a request that showed it the last milestone.
-func (m *milestones) learn(next *wire.Milestone) {
+// update changes the milestone in memory, has it written in the background, and returns it.
+func (m *milestones) update(change func(held *wire.Milestone) *wire.Milestone) *wire.Milestone {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if next != nil {
-		m.latest = next
-	}
-	if !m.latest.EqualVT(m.saved) {
+	if m.latest = change(m.latest); !m.latest.EqualVT(m.saved) {
 		m.news.Notify()
+	}
+	return m.latest
+}
+
+// learn takes a primary's answer to a request that showed it a milestone.
+func (m *milestones) learn(shown, next *wire.Milestone) {
+	m.update(func(held *wire.Milestone) *wire.Milestone { return membership.Learned(held, shown, next) })
+}
+
+// onDisk returns the saved milestone, and a channel that is closed once there is another.
+func (m *milestones) onDisk() (*wire.Milestone, <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.written == nil {
+		m.written = make(chan struct{})
+	}
+	return m.saved, m.written
+}
+
+func (m *milestones) setSaved(saved *wire.Milestone) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.saved = saved; m.written != nil {
+		close(m.written)
+		m.written = nil
 	}
 }
 
+// remember carries out an order, and returns what the disk then has. A store need not
+// be registered for this: after a power cut no primary can register it until it has.
+func (s *server) remember(ctx context.Context, order *wire.Remember) (*wire.Milestone, error) {
+	if !s.fitToRegister() {
+		return nil, wire.Errorf(wire.Unreachable, "the store's disk takes no writes")
+	}
+	latest := s.milestones.update(func(held *wire.Milestone) *wire.Milestone { return membership.Remembered(held, order) })
+	for {
+		saved, changed := s.milestones.onDisk()
+		if membership.Covers(saved, order.Milestone) || !membership.Covers(latest, order.Milestone) {
+			return saved, nil
+		}
+		select {
+		case <-changed:
+			latest = s.milestones.last()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// milestoneText keeps to release 0.2.0's three numbers if they say it all, as they do until protocol 5 is retired.
 func milestoneText(m *wire.Milestone) string {
-	line := fmt.Sprintf("%d %d %d", m.Epoch, m.Version, m.Boot)
+	line := fmt.Sprint(m.Epoch, m.Version, m.Boot)
+	if m.Rejoining || m.Committed != nil {
+		line += fmt.Sprintf(" %d %d %t", m.Committed.GetEpoch(), m.Committed.GetSeq(), m.Rejoining)
+	}
 	return fmt.Sprintf("%s %d\n", line, wire.Checksum(0, []byte(line)))
+}
+
+// parseMilestone returns nil unless the text is a milestone's, with its checksum.
+func parseMilestone(text string) *wire.Milestone {
+	m := &wire.Milestone{Committed: &wire.Position{}}
+	if _, err := fmt.Sscan(text, &m.Epoch, &m.Version, &m.Boot, &m.Committed.Epoch, &m.Committed.Seq, &m.Rejoining); err != nil {
+		m.Committed = nil
+	}
+	if text != milestoneText(m) {
+		return nil
+	}
+	return m
 }
 
 // readMilestone returns nil if the disk has none that can be read.
@@ -54,26 +116,24 @@ func (s *server) readMilestone() *wire.Milestone {
 		return nil
 	}
 	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, 128)) // a short read does not match
-	found := new(wire.Milestone)
-	if _, err := fmt.Sscan(string(text), &found.Epoch, &found.Version, &found.Boot); err != nil || string(text) != milestoneText(found) {
-		return nil
-	}
-	return found
+	text, _ := io.ReadAll(io.LimitReader(file, 256)) // a short read does not match
+	return parseMilestone(string(text))
 }
 
 // loadMilestone takes the disk's word if that is new, as after a start or a change of disks.
 func (s *server) loadMilestone() {
-	m, found := &s.milestones, s.readMilestone()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if !found.EqualVT(m.saved) {
-		m.latest, m.saved = cmp.Or(found, m.latest), found
+	m := &s.milestones
+	m.file.Lock()
+	defer m.file.Unlock()
+	found := s.readMilestone()
+	if saved, _ := m.onDisk(); !found.EqualVT(saved) {
+		m.setSaved(found)
+		m.update(func(held *wire.Milestone) *wire.Milestone { return membership.Learned(held, held, found) })
 	}
 }
 
 // saveMilestones writes in the background, so that a slow disk holds up no heartbeat.
-// What could not be written is tried again after the next.
+// What could not be written is tried again after the next heartbeat or order.
 func (s *server) saveMilestones(ctx context.Context) {
 	for m := &s.milestones; ; {
 		select {
@@ -81,7 +141,7 @@ func (s *server) saveMilestones(ctx context.Context) {
 			return
 		case <-m.news:
 		}
-		if s.disk.Active() {
+		if s.fitToRegister() {
 			s.choreFailed(ctx, "the membership could not be recorded", s.saveMilestone())
 		}
 	}
@@ -89,12 +149,15 @@ func (s *server) saveMilestones(ctx context.Context) {
 
 func (s *server) saveMilestone() error {
 	m := &s.milestones
+	m.file.Lock()
+	defer m.file.Unlock()
 	latest := m.last()
+	if saved, _ := m.onDisk(); latest.EqualVT(saved) {
+		return nil
+	}
 	if err := durable.Replace(s.FS, s.FS.PathJoin(s.Dir, milestoneFile), []byte(milestoneText(latest))); err != nil {
 		return err
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.saved = latest
+	m.setSaved(latest)
 	return nil
 }

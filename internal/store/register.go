@@ -103,7 +103,7 @@ func (s *server) begin(reply *wire.UpkeepReply, req *wire.RegisterStore, describ
 	if err := s.disk.Begin(incarnation); err != nil {
 		return err
 	}
-	s.milestones.learn(reply.GetMilestone())
+	s.milestones.learn(req.Milestone, reply.GetMilestone())
 	s.orders.set(incarnation)
 	s.acknowledged.Store(true)
 	s.Log.Info("registered", "store", reply.GetStore(), "incarnation", incarnation)

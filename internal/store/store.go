@@ -11,7 +11,7 @@
 //     all. A forwarded request never waits for the budget that its first hop holds,
 //     so stores that forward to one another cannot deadlock.
 //
-// No lock is held while another is taken.
+// No lock is held while another is taken, but for the two in milestone.go.
 //
 // Why it is built this way:
 //   - journal/060-many-stores-on-one-machine.md

@@ -88,11 +88,11 @@ func (s *server) awaitHeartbeat(ctx context.Context) bool {
 func (s *server) heartbeat(ctx context.Context) bool {
 	space := s.disk.Space()
 	sent, received := transport.Crossed()
-	credentials, fault := s.revocations.toAsk(), s.disk.Fault()
+	credentials, fault, milestone := s.revocations.toAsk(), s.disk.Fault(), s.milestones.last()
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
 		Incarnation: cmp.Or(s.identity.Load(), new(identity)).incarnation, Findings: s.disk.Findings(), Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Credentials: credentials,
-		Disk: fault, Care: s.care(), Fetched: s.fetched.Swap(0), Milestone: s.milestones.last(),
+		Disk: fault, Care: s.care(), Fetched: s.fetched.Swap(0), Milestone: milestone,
 	}}})
 	s.reported.sent, s.reported.received = sent, received
 	s.acknowledged.Store(err == nil && !reply.GetRegister())
@@ -100,7 +100,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 		s.Log.Debug("a heartbeat failed", "error", err)
 		return false
 	}
-	s.milestones.learn(reply.GetMilestone())
+	s.milestones.learn(milestone, reply.GetMilestone())
 	s.revocations.heard(credentials, reply.GetRevoked())
 	return reply.GetRegister()
 }

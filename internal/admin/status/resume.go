@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -45,7 +46,7 @@ func (s *survey) explainReadOnly(r *Report) {
 		r.Summary = "Writes are refused, and so are reads: no metadata server that answers has a whole namespace."
 	}
 
-	o := s.outlook()
+	o, awaited := s.outlook(), s.storesNamedBy((*wire.Status).GetAwaitedStores)
 	if lost := slices.IndexFunc(s.grid.Sites[:], r.down); lost >= 0 && s.metasShareAMachine(1-lost) {
 		r.why("%s is down or out of reach, and %s's metadata servers share a machine. A change must be put on two.", s.grid.Sites[lost], s.grid.Sites[1-lost])
 		r.todo("Bring %s back, or move one of those servers to another machine.", s.grid.Sites[lost])
@@ -57,8 +58,13 @@ func (s *survey) explainReadOnly(r *Report) {
 	}
 	switch deaf, unheard := s.cutPath(o.Running); {
 	case !s.best.Serving && slices.ContainsFunc(s.answers, (*wire.Status).GetContradicted):
-		r.why("A store has served a later history than any voter remembers. Some voters' disks are empty, and others are old.")
+		// A server of protocol 5 names none.
+		objecting := cmp.Or(human.List(s.storesNamedBy((*wire.Status).GetObjectingStores)), "a store")
+		r.why("Most voters' disks are old or empty: a later history than any voter remembers is known to %s.", objecting)
 		r.todo("Put the voters' own disks back. If those are lost, `twinfs promote` says what going on would lose.")
+	case len(awaited) > 0:
+		r.why("Too few stores answer to vouch for the voters' disks. These are silent, failing or empty: %s.", human.List(awaited))
+		r.todo("Start those stores, on the disks that they had, until most of each site's answer. If they are lost, `twinfs promote` says what going on would risk.")
 	case !o.Writes():
 		s.explainRemedies(r, o)
 	case deaf != "":
@@ -70,6 +76,15 @@ func (s *survey) explainReadOnly(r *Report) {
 	if s.best.WaitingFor != "" {
 		r.why("%s reports: %s.", s.best.Server, s.best.WaitingFor)
 	}
+}
+
+// storesNamedBy returns the stores that any server has in one of its lists.
+func (s *survey) storesNamedBy(list func(*wire.Status) []string) (names []string) {
+	for _, answer := range s.answers {
+		names = append(names, list(answer)...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (s *survey) metasShareAMachine(site int) bool {

@@ -17,7 +17,8 @@
 //     recovering: it neither votes, acknowledges nor grants until it has heard
 //     from voters enough to relearn all that it may have helped to commit. Two that
 //     are both recovering cannot vouch for each other, and three empty disks need an operator.
-//     So do fewer, if the rest have restarted and a store remembers what they do not.
+//   - Voters that have only one another's word catch up only once most of each listed site's
+//     stores have answered, and none remembers a membership that the voters do not.
 //   - While the membership is single-site, the other site has one voice at most. So
 //     every commit is on two of the home site's servers and the witness, and those
 //     three can recover one another with the other site gone, unless the witness's
@@ -31,6 +32,7 @@
 //   - journal/008-membership-on-raft.md
 //   - journal/029-replacing-a-voter.md
 //   - journal/088-elections-on-slow-disks.md
+//   - journal/135-the-stores-remember.md
 package membership
 
 import (

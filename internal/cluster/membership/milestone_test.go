@@ -23,8 +23,8 @@ func TestX960WhichMilestonesAreAnotherHistorys(t *testing.T) {
 		"an earlier epoch that had gone on": {seen: &wire.Milestone{Epoch: 5, Version: 20, Boot: 50}, want: true},
 		"one that an operator has given up": {seen: &wire.Milestone{Epoch: 5, Version: 20, Boot: 50}, forced: 6},
 	} {
-		if m.ForcedEpoch = c.forced; Misses(m, c.seen) != c.want {
-			t.Errorf("%s: Misses is %v", name, !c.want)
+		if m.ForcedEpoch = c.forced; lacks(AncestryOf(m), c.seen) != c.want {
+			t.Errorf("%s: lacks is %v", name, !c.want)
 		}
 	}
 }

@@ -28,14 +28,15 @@ func (v *Voter) recover(now time.Duration) {
 		}
 		forced = forced || g.Forcing
 	}
-	if !v.enough(told, recovering, blank) && !(forced && told.Count() >= majority-1) {
+	storesAgree := func(unsure Set) bool { return v.storesAgree(now, unsure) }
+	if !v.enough(told, recovering, blank, storesAgree) && !(forced && told.Count() >= majority-1) {
 		return
 	}
 	if !forced && v.Latest().Epoch == 0 && !v.gridIsNew() {
 		return
 	}
 	// The others may look caught up only because they have been excused.
-	if forced && (told.With(v.ID) != everyone || v.forgotten(blank) || v.storesObject(blank)) {
+	if forced && (told.With(v.ID) != everyone || v.forgotten(blank) || !storesAgree(v.saidUnsure())) {
 		v.excuse = &excuse{forcedEpoch: v.Latest().ForcedEpoch, blank: v.Blank()}
 	}
 	// It may have voted in this term, and cannot know for whom.
@@ -50,15 +51,15 @@ func (v *Voter) recover(now time.Duration) {
 }
 
 // enough reports whether every commit that this voter took part in must be known
-// to one of those who have told it their state.
-func (v *Voter) enough(told, recovering, blank Set) bool {
+// to one of those who have told it their state. The stores are asked only if it comes down to them.
+func (v *Voter) enough(told, recovering, blank Set, storesAgree func(unsure Set) bool) bool {
 	if v.forgotten(blank) {
 		return false
 	}
 	// A commit is on two other voters, so on one of any three. But one that is recovering too may have
 	// as old a disk. If all four have answered, there is nobody left to ask but the stores.
 	caughtUp := told &^ recovering
-	if caughtUp.IsMajority() || told.With(v.ID) == everyone && !v.storesObject(blank) {
+	if caughtUp.IsMajority() || told.With(v.ID) == everyone && storesAgree(recovering) {
 		return true
 	}
 	trio := v.soleSite()
@@ -69,7 +70,8 @@ func (v *Voter) enough(told, recovering, blank Set) bool {
 	if caughtUp.Has(Witness) && (told &^ blank).IsMajority() {
 		return true
 	}
-	return v.soleSiteSuffices(trio, told.With(v.ID), v.withOwn(blank))
+	// A witness that has restarted may be as old as the sole site's disks.
+	return v.soleSiteSuffices(trio, told.With(v.ID), v.withOwn(blank)) && (caughtUp.Has(Witness) || storesAgree(recovering&trio))
 }
 
 // withOwn adds this voter to those whose disks were empty, if it is one.
@@ -84,8 +86,22 @@ func (v *Voter) withOwn(blank Set) Set {
 // Only an operator can then say to go on from the rest, as one has by making or restoring the grid.
 func (v *Voter) forgotten(blank Set) bool {
 	m := v.log.base.Membership
-	restored := m.Choice.GetEpoch() == m.Epoch && m.ForcedEpoch != m.Epoch && InSync(m).Count() == 1
-	return m.Epoch != 0 && !restored && v.withOwn(blank).IsMajority()
+	return m.Epoch != 0 && !restored(m) && v.withOwn(blank).IsMajority()
+}
+
+// restored reports whether a membership is the one that a restore from a backup begins with.
+func restored(m *wire.Membership) bool {
+	return m.Choice.GetEpoch() == m.Epoch && m.ForcedEpoch != m.Epoch && InSync(m).Count() == 1
+}
+
+// saidUnsure returns the servers that last said that they were recovering, or that may vote only because of an operator's order.
+func (v *Voter) saidUnsure() (unsure Set) {
+	for member := range Servers.All() {
+		if g := v.peers[member].gossip; g.GetRecovering() || g.GetBlank() || g.GetForcing() {
+			unsure = unsure.With(member)
+		}
+	}
+	return unsure
 }
 
 // saidBlank returns the others that last said that their disks were empty.
@@ -146,7 +162,7 @@ func (v *Voter) soleSiteSuffices(trio, present, blank Set) bool {
 }
 
 // Voting returns those of some running voters that vote, or will once they have heard from
-// one another, if all have a membership that lists inSync and no change of it is under way.
+// one another, if all have a membership that lists inSync and no change of it is under way, and the stores agree.
 func Voting(inSync, running, recovering, blank Set) Set {
 	for member := range (running & recovering).All() {
 		v := Voter{Config: Config{ID: member}}
@@ -154,7 +170,8 @@ func Voting(inSync, running, recovering, blank Set) Set {
 			v.trust = recoveringBlank
 		}
 		v.log.base = &wire.MembershipEntry{Membership: &wire.Membership{Epoch: 1, InSync: uint32(inSync)}}
-		if others := running.Without(member); v.enough(others, recovering&others, blank&others) {
+		agree := func(unsure Set) bool { return v.storesAgree(0, unsure) }
+		if others := running.Without(member); v.enough(others, recovering&others, blank&others, agree) {
 			// It has caught up, which may be enough for others.
 			return Voting(inSync, running, recovering.Without(member), blank.Without(member))
 		}
@@ -209,7 +226,7 @@ func (v *Voter) reviewExcuse(now time.Duration) {
 	for member := range everyone.Without(v.ID).All() {
 		heardAll = heardAll && v.Heard(now, member) && v.HasLogOf(member)
 	}
-	if v.Latest().ForcedEpoch > v.excuse.forcedEpoch || v.promise.to != nobody || heardAll && !v.forgotten(blank) && !v.storesObject(blank) {
+	if v.Latest().ForcedEpoch > v.excuse.forcedEpoch || v.promise.to != nobody || heardAll && !v.forgotten(blank) && v.storesAgree(now, v.saidUnsure()) {
 		v.excuse = nil
 		v.save()
 		v.tellAll()

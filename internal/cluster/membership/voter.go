@@ -29,9 +29,9 @@ type Config struct {
 	Journal func() *wire.JournalState
 	// Past returns what the stores say of the grid's past. The witness cannot ask them, and has none.
 	Past func() Past
-	// Milestones, likewise, returns those that the stores remember, and whether they have been asked yet. A call has them asked.
-	Milestones func() (seen []*wire.Milestone, asked bool)
-	Log        *slog.Logger
+	// Stores, likewise, is the way to their milestones.
+	Stores Stores
+	Log    *slog.Logger
 }
 
 // Past is the stores' word on whether the grid has ever had a primary. To the voters, a new
@@ -59,8 +59,7 @@ type Voter struct {
 	forcing  bool           // an operator is promoting this server; see Force
 	excuse   *excuse        // nil unless it has caught up only for the sake of such an order
 	conflict *wire.Conflict // the last that it has heard of, which may have been resolved
-	// contradicted is what the stores last said: see storesObject.
-	contradicted bool
+	inquiry  inquiry
 
 	peers     [Voters]peer   // by ID; of its own, only granted is used
 	highWater *wire.Position // see HighWater
@@ -112,6 +111,7 @@ type peer struct {
 // New returns a voter that is recovering.
 func New(c Config, host Host, now time.Duration) (*Voter, error) {
 	v := &Voter{Config: c, host: host, log: foundingLog(), trust: recovering}
+	v.inquiry.answers = map[string]storeAnswer{}
 	// It may have promised the lease to someone just before it stopped.
 	v.promise = promise{to: nobody, until: now + Lease}
 	if c.Saved == nil || c.Saved.Blank {
@@ -131,6 +131,9 @@ func (v *Voter) Err() error { return v.err }
 
 // Committed returns the newest membership that is known to be committed.
 func (v *Voter) Committed() *wire.Membership { return v.settled().base.Membership }
+
+// Decided is Committed, but this voter may have yet to save that it is.
+func (v *Voter) Decided() *wire.Membership { return v.log.base.Membership }
 
 // Latest returns the newest membership in the log, which may never be committed.
 func (v *Voter) Latest() *wire.Membership { return v.log.latest() }
@@ -250,6 +253,7 @@ func (v *Voter) accept(now time.Duration, from ID, m *wire.PeerMessage) {
 	p, g := &v.peers[from], m.Gossip
 	if m.Boot != p.boot {
 		*p = peer{echoBoot: m.Boot, echoSent: g.Sent, boot: m.Boot, accepted: now, due: true}
+		v.inquiry.began = 0
 	}
 	p.gossip, p.reached = g, max(p.reached, time.Duration(g.Echo))
 	if !g.Saving {
@@ -279,6 +283,7 @@ func (v *Voter) advance(now time.Duration) {
 	if v.hung(now) {
 		return
 	}
+	v.inquiry.awaited, v.inquiry.objecting = nil, nil
 	if v.Recovering() {
 		v.recover(now)
 	}

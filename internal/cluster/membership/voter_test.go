@@ -10,6 +10,8 @@ import (
 
 // Package sim tests the voters together. These tests are of one voter's rules.
 
+func agree(Set) bool { return true }
+
 func TestWhomARestartedVoterMustHear(t *testing.T) {
 	const n1, n2, s1, s2, w = 1, 2, 4, 8, 16
 	for _, c := range []struct {
@@ -38,7 +40,7 @@ func TestWhomARestartedVoterMustHear(t *testing.T) {
 		if c.pending != 0 {
 			v.log.tail = []*wire.MembershipEntry{{Term: 1, Index: 2, Membership: &wire.Membership{InSync: uint32(c.pending)}}}
 		}
-		if got := v.enough(c.told, c.blank, c.blank); got != c.want {
+		if got := v.enough(c.told, c.blank, c.blank, agree); got != c.want {
 			t.Errorf("%s: enough is %v", c.name, got)
 		}
 	}
@@ -61,7 +63,7 @@ func TestX681AVoterThatIsRecoveringVouchesOnlyAtASoleSite(t *testing.T) {
 	} {
 		v := &Voter{Config: Config{ID: c.me}, log: foundingLog()}
 		v.log.base.Membership.InSync = uint32(c.inSync)
-		if got := v.enough(c.told, c.recovering, 0); got != c.want {
+		if got := v.enough(c.told, c.recovering, 0, agree); got != c.want {
 			t.Errorf("%s: enough is %v", c.name, got)
 		}
 	}

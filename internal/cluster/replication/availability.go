@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -105,8 +106,11 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 		Sites: uint32(membership.InSync(committed).Sites()), Events: committed.Events,
 		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, availability),
 		ReadLease: availability.Role == wire.Availability_FOLLOWER, OnlySite: committed.OnlySite, Full: availability.Full,
-		Conflict: r.InConflict(), Contradicted: r.voter.Contradicted(now),
+		Conflict: r.InConflict(),
 	}
+	status.AwaitedStores, status.ObjectingStores = r.voter.StoresInTheWay(now)
+	status.AwaitedStores = slices.Concat(status.AwaitedStores, r.awaitedStores())
+	status.Contradicted = len(status.ObjectingStores) > 0
 	for member := range membership.ID(membership.Voters) {
 		g := r.voter.Gossip(member)
 		if member == r.ID {
@@ -146,9 +150,11 @@ func (r *Replica) waitingFor(now time.Duration, s Availability) string {
 		}
 	}
 	unheard := strings.Join(silent, ", ")
-	switch {
+	switch awaited, objecting := r.voter.StoresInTheWay(now); {
 	case s.Writable || s.Role == wire.Availability_FOLLOWER:
 		return ""
+	case len(awaited)+len(objecting) > 0:
+		return "it has restarted along with other voters, and the stores have yet to vouch for their disks"
 	case r.voter.Recovering() && len(silent) == 0:
 		return "it has restarted, and the other voters have yet to vouch for its disk; if three are empty, they cannot"
 	case r.voter.Recovering():

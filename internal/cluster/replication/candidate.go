@@ -39,6 +39,9 @@ type candidacy struct {
 	restUntil time.Duration
 	hungOn    uint64
 
+	// unrecorded means that it resigned because too few stores answered, and that they have not since.
+	unrecorded bool
+
 	// forceUntil is when an operator's order to promote it lapses, or zero without one.
 	forceUntil time.Duration
 	// forcedBlind means that some voter's disk was empty when the order came, so that the
@@ -131,6 +134,7 @@ func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	next.InSync = uint32(membership.Set(0).With(r.ID))
 	next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
 	next.ForcedEpoch, next.ForcedSite = epoch, uint32(site)
+	next.Keepers, next.FormerKeepers = nil, nil // it may be for want of those that the order was given
 	// As a rule the voters know all the memberships of the site that is given up, and this one
 	// follows from them. If that site is later found to contradict it, the site has gone on
 	// taking changes, which the operator has not given up. There are two exceptions.
@@ -175,10 +179,12 @@ func (r *Replica) unfit(now time.Duration) string {
 	case r.last().Epoch > r.voter.Latest().Epoch:
 		// Its bid would be for an epoch that has been used, and its records would not follow on.
 		return "its journal is of a later epoch than the voters remember"
+	case r.candidacy.unrecorded:
+		return "too few stores answer to remember that it had"
 	case inSync.Count() == 1:
 		return "" // it was forced, and nobody has joined it yet
 	case r.last().Compare(r.voter.HighWater()) < 0:
-		return "its disk is older than a commit that the voters know of"
+		return "its disk is older than a commit that the voters or the stores know of"
 	case r.lastSeq()+1 < r.voter.Latest().Parted:
 		return "its disk is older than a commit that was made before the sites parted"
 	case r.awaited(now) != 0:

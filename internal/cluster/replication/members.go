@@ -22,7 +22,7 @@ const rest = time.Second
 //	steady, ───────▶ joining ───────────────────────▶ steady,
 //	  out   ◀───────────┘ a fault                     listed
 //	   ▲                                      a fault │    ▲ the drop was
-//	   │     the drop is committed,                   ▼    │ not committed
+//	   │     the drop is recorded,                    ▼    │ not committed
 //	   └──── and its read lease is over ───────────── leaving
 type transition int
 
@@ -137,7 +137,8 @@ func (p *primary) reviewMembers(now time.Duration) {
 	if drop := faulty & inSync; drop != 0 && p.mayShrinkTo(now, inSync&^drop) {
 		// One that is frozen again and again must still get round to it.
 		p.faultSince = cmp.Or(p.faultSince, now)
-		if now >= min(p.listenUntil, p.faultSince+membership.Lease) {
+		losesASite := (inSync &^ drop).Sites() != inSync.Sites()
+		if now >= min(p.listenUntil, p.faultSince+membership.Lease) && (!losesASite || p.couldRecordAlone(now)) {
 			p.faultSince = 0
 			p.proposeDrop(now, inSync, drop)
 		}
@@ -151,6 +152,7 @@ func (p *primary) reviewMembers(now time.Duration) {
 	p.onlySite = nil
 	if !p.reviewStores(now) {
 		p.proposeJoin(now, inSync, faulty)
+		p.reviewKeepers(now)
 	}
 }
 
@@ -161,7 +163,7 @@ func (p *primary) reviewTransition(now time.Duration, f *follower, listed, fault
 		f.transition = steady
 	case awaited && (f.transition != joining || faulty):
 		// Unlisted, it cannot be promoted. Once its lease is over, it cannot answer reads either.
-		if now >= f.leaseEnd {
+		if (f.transition == joining || p.isRecorded(now)) && now >= f.leaseEnd {
 			p.waitFor = p.waitFor.Without(f.member)
 			f.syncState = syncState{restUntil: now + rest, leftAt: p.lastSeq()}
 		}
@@ -226,7 +228,7 @@ func (p *primary) proposeJoin(now time.Duration, inSync, faulty membership.Set) 
 			names = append(names, p.Names[member])
 		}
 	}
-	if ready != 0 {
+	if rejoin := (inSync | ready).Sites() != inSync.Sites(); ready != 0 && (!rejoin || p.recordRejoining(now)) {
 		p.proposeInSync(now, inSync|ready, strings.Join(names, " and ")+" caught up")
 	}
 }

@@ -72,6 +72,9 @@ type primary struct {
 	// onlySite is an operator's order for the membership's OnlySite, until that is committed.
 	onlySite  *wire.Sites
 	storeless storeless
+	// unrecordedSince is since when commits have been waiting for the stores, or zero.
+	unrecordedSince   time.Duration
+	nextKeepersReview time.Duration
 	diskWatch
 }
 
@@ -132,6 +135,9 @@ func (p *primary) review(now time.Duration) {
 	p.yieldIfStalled(now)
 	p.yieldIfFull(now)
 	p.yieldIfExcluded(now)
+	if p.primary == p {
+		p.yieldIfUnrecorded(now)
+	}
 	if p.primary != p {
 		return
 	}
@@ -249,6 +255,9 @@ func (p *primary) advanceCommit(now time.Duration) {
 		if saved.GetEpoch() != p.epoch || commit < p.first || commit <= p.journal.Committed() {
 			return
 		}
+	}
+	if !p.epochRecorded() {
+		return
 	}
 	p.journal.Commit(commit)
 	for len(p.window) > 0 && p.window[0].seq <= commit {

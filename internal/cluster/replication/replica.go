@@ -20,10 +20,12 @@
 // To follow a failover, read candidate.go (who bids, and when), primary.go (the phases
 // of an epoch) and members.go (who is dropped, and who may rejoin). Records go out in
 // stream.go, and are taken in by follow.go. neighbour.go is for a site with no primary in reach.
+// record.go has the stores remember the membership.
 //
 // Invariants:
 //   - The primary waits for a joiner from before it proposes the join, and for a
 //     leaver until the drop is committed and its read lease is over.
+//   - No epoch commits, and no commit leaves out a server that was listed, before the stores have recorded that.
 //   - A read lease ends no later than the write lease above it.
 //   - A server that has restarted may have an old disk. It becomes primary only
 //     if its journal is the newest among the in-sync servers that it can reach,
@@ -39,6 +41,7 @@
 //   - journal/038-journal-crosses-twice.md
 //   - journal/042-hung-metadata-disks.md
 //   - journal/047-forced-single-site-mode.md
+//   - journal/135-the-stores-remember.md
 package replication
 
 import (
@@ -89,6 +92,8 @@ type Host interface {
 	// Storeless returns the site whose stores have all been dead for a long while, if the
 	// other could take saves alone, and otherwise zero. Full or slow stores are not dead.
 	Storeless() wire.Sites
+	// Stores returns those that could be keepers. It returns none if that is not known, or protocol 5 is still spoken.
+	Stores() []Store
 	// WallTime dates events for people. Nothing depends on it.
 	WallTime() time.Time
 }
@@ -100,9 +105,9 @@ type Config struct {
 	Saved *wire.MembershipLog       // what the voter's disk holds: nil if it is empty
 	Names [membership.Voters]string // by ID
 	Log   *slog.Logger
-	// Past and Milestones are as in membership.Config.
-	Past       func() membership.Past
-	Milestones func() ([]*wire.Milestone, bool)
+	// Past and Stores are as in membership.Config.
+	Past   func() membership.Past
+	Stores membership.Stores
 	// OneMachine, if set, returns the sites whose two servers share a machine, and so cannot go on alone.
 	OneMachine func() wire.Sites
 	// EndCacheLeases, if set, stops the host from granting its clients any more under the
@@ -135,6 +140,7 @@ type Replica struct {
 	following following // its state under the last primary that it heard
 	candidacy candidacy // its bid to be the next
 	primary   *primary  // nil unless it is one
+	recorder  recorder  // of the last membership that it made
 }
 
 // New returns a replica that follows nobody yet.
@@ -142,7 +148,7 @@ func New(c Config, journal Journal, host Host, now time.Duration) (*Replica, err
 	r := &Replica{Config: c, journal: journal, host: host, adriftSince: now}
 	var err error
 	r.voter, err = membership.New(membership.Config{
-		ID: c.ID, Boot: c.Boot, Saved: c.Saved, Journal: r.journalState, Past: c.Past, Milestones: c.Milestones, Log: c.Log,
+		ID: c.ID, Boot: c.Boot, Saved: c.Saved, Journal: r.journalState, Past: c.Past, Stores: c.Stores, Log: c.Log,
 	}, host, now)
 	return r, err
 }
@@ -225,7 +231,9 @@ func (r *Replica) review(now time.Duration) {
 		return
 	}
 	r.reviewNeighbour(now)
+	r.reviewRecord(now)
 	if r.primary == nil {
+		r.reviewUnrecorded(now)
 		r.considerBidding(now)
 	}
 	if r.primary != nil {

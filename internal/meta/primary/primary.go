@@ -49,6 +49,8 @@ type Replica interface {
 	Availability() *replication.Availability
 	// Membership is the newest that is committed, likewise.
 	Membership() *wire.Membership
+	// Milestone is that of replication.Replica.
+	Milestone(epoch uint64) *wire.Milestone
 	// AwaitStep returns once any step that is under way has published its availability.
 	AwaitStep()
 }
@@ -161,6 +163,9 @@ func (p *Primary) InlineLimit() uint32 { return p.admission.Limit() }
 
 // Storeless implements that method of replication.Host.
 func (p *Primary) Storeless() wire.Sites { return p.repairer.Storeless() }
+
+// Keepers implements replication.Host's Stores.
+func (p *Primary) Keepers() []replication.Store { return p.repairer.Keepers() }
 
 // HasStore reports whether a save could put its contents at a site.
 func (p *Primary) HasStore(site int) bool { return p.repairer.HasStore(site) }

@@ -97,6 +97,8 @@ func (r forRepair) Sites() wire.Sites { return r.lease.sites() }
 
 func (r forRepair) Membership() *wire.Membership { return r.lease.replica.Membership() }
 
+func (r forRepair) Milestone() *wire.Milestone { return r.lease.replica.Milestone(r.lease.epoch) }
+
 func (r forRepair) Uncompared() bool { return r.lease.replica.Availability().Uncompared }
 
 func (r forRepair) Retains(ctx context.Context, store uint32, d catalog.Dead) bool {

@@ -48,6 +48,8 @@ type Primary interface {
 	Sites() wire.Sites
 	// Membership returns the newest that is committed.
 	Membership() *wire.Membership
+	// Milestone returns what the stores should remember, or nil once the epoch is over.
+	Milestone() *wire.Milestone
 	// Uncompared reports whether a voter that is away may hold another history.
 	Uncompared() bool
 	// View reads committed state.

@@ -214,6 +214,7 @@ func (g *rig) Unreported() (d time.Duration) {
 }
 
 func (g *rig) Membership() *wire.Membership { return nil }
+func (g *rig) Milestone() *wire.Milestone   { return nil }
 
 func (g *rig) Uncompared() bool { return g.uncompared.Load() }
 

@@ -139,7 +139,7 @@ func (r *Repairer) register(ctx context.Context, peer auth.Identity, req *wire.R
 		r.heartbeats.hear(peer.Name, site, r.clock.now(), 0, catalog.Room{})
 	}
 	history, register := r.primary.Membership(), catalog.Register
-	foreign := membership.Misses(history, req.GetMilestone())
+	foreign := membership.Foreign(history, req.GetMilestone())
 	if foreign {
 		register = catalog.RegisterForeign
 	}
@@ -151,7 +151,7 @@ func (r *Repairer) register(ctx context.Context, peer auth.Identity, req *wire.R
 		r.log.Error("a store has served a history that the voters have forgotten; its site keeps what it has", "store", s.Name)
 	}
 	r.log.Info("store registered", "store", s.Name, "incarnation", s.Incarnation, "same_disk", req.Stamp+1 == s.Incarnation)
-	reply.Store, reply.Incarnation, reply.Milestone = s.ID, s.Incarnation, membership.MilestoneOf(history)
+	reply.Store, reply.Incarnation, reply.Milestone = s.ID, s.Incarnation, r.primary.Milestone()
 	return nil
 }
 
@@ -180,11 +180,11 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 	}
 	// A store keeps another history's milestone until its registration has recorded what that means.
 	history := r.primary.Membership()
-	if err != nil || s.Incarnation != req.GetIncarnation() || !s.Registered() || s.GivenUp() || membership.Misses(history, req.GetMilestone()) {
+	if err != nil || s.Incarnation != req.GetIncarnation() || !s.Registered() || s.GivenUp() || membership.Foreign(history, req.GetMilestone()) {
 		reply.Register = true
 		return nil
 	}
-	reply.Milestone = membership.MilestoneOf(history)
+	reply.Milestone = r.primary.Milestone()
 	room := catalog.Room{Capacity: req.Capacity, Free: req.Free, Full: req.Full || req.GetDisk() != nil}
 	r.heartbeats.hear(peer.Name, site, r.clock.now(), s.Incarnation, room)
 	r.fetched.Add(req.Fetched)

@@ -1447,7 +1447,7 @@ type Milestone struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`          // of the epoch's primary
 	Rejoining     bool                   `protobuf:"varint,4,opt,name=rejoining,proto3" json:"rejoining,omitempty"` // the membership lists one site, and its primary may have proposed the other's return
-	Committed     uint64                 `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"` // the sequence of a record that was committed in this epoch, or zero
+	Committed     *Position              `protobuf:"bytes,5,opt,name=committed,proto3" json:"committed,omitempty"`  // a record that was committed, at or before that membership's epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,11 +1510,11 @@ func (x *Milestone) GetRejoining() bool {
 	return false
 }
 
-func (x *Milestone) GetCommitted() uint64 {
+func (x *Milestone) GetCommitted() *Position {
 	if x != nil {
 		return x.Committed
 	}
-	return 0
+	return nil
 }
 
 // Ancestry is what a membership follows from. It shows whether a milestone is of the same history.
@@ -1821,13 +1821,13 @@ const file_types_proto_rawDesc = "" +
 	"\x04GONE\x10\x03\"2\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x8b\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa0\x01\n" +
 	"\tMilestone\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x1c\n" +
-	"\trejoining\x18\x04 \x01(\bR\trejoining\x12\x1c\n" +
-	"\tcommitted\x18\x05 \x01(\x04R\tcommitted\"p\n" +
+	"\trejoining\x18\x04 \x01(\bR\trejoining\x121\n" +
+	"\tcommitted\x18\x05 \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\"p\n" +
 	"\bAncestry\x12,\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x14.twinfs.v1.MilestoneR\x06epochs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -1899,13 +1899,14 @@ var file_types_proto_depIdxs = []int32{
 	8,  // 8: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
 	9,  // 9: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
 	1,  // 10: twinfs.v1.StoreInfo.state:type_name -> twinfs.v1.StoreInfo.State
-	18, // 11: twinfs.v1.Ancestry.epochs:type_name -> twinfs.v1.Milestone
-	2,  // 12: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 11: twinfs.v1.Milestone.committed:type_name -> twinfs.v1.Position
+	18, // 12: twinfs.v1.Ancestry.epochs:type_name -> twinfs.v1.Milestone
+	2,  // 13: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }

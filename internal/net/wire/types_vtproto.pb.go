@@ -426,7 +426,7 @@ func (m *Milestone) CloneVT() *Milestone {
 	r.Version = m.Version
 	r.Boot = m.Boot
 	r.Rejoining = m.Rejoining
-	r.Committed = m.Committed
+	r.Committed = m.Committed.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1093,7 +1093,7 @@ func (this *Milestone) EqualVT(that *Milestone) bool {
 	if this.Rejoining != that.Rejoining {
 		return false
 	}
-	if this.Committed != that.Committed {
+	if !this.Committed.EqualVT(that.Committed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2318,10 +2318,15 @@ func (m *Milestone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Committed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Committed))
+	if m.Committed != nil {
+		size, err := m.Committed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x2a
 	}
 	if m.Rejoining {
 		i--
@@ -2959,8 +2964,9 @@ func (m *Milestone) SizeVT() (n int) {
 	if m.Rejoining {
 		n += 2
 	}
-	if m.Committed != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Committed))
+	if m.Committed != nil {
+		l = m.Committed.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5874,10 +5880,10 @@ func (m *Milestone) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Rejoining = bool(v != 0)
 		case 5:
-			if wireType != 0 {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
 			}
-			m.Committed = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5887,11 +5893,28 @@ func (m *Milestone) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Committed |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Committed == nil {
+				m.Committed = &Position{}
+			}
+			if err := m.Committed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

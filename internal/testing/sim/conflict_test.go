@@ -20,6 +20,7 @@ func (s story) soleSiteReturnsFromBackup(afterBackup func()) {
 	s.Kill(N1, N2)
 	s.saves(south, site, southOnly)
 	s.Backup(S1, S2, W)
+	s.BackupStores(allStores...)
 	afterBackup()
 	s.Start(N1, N2)
 	s.recovers()
@@ -43,6 +44,15 @@ func (s story) siteIsGivenUp() {
 	s.Kill(W)
 	s.Heal()
 	s.Cut(Southmere, Northgate|Witness)
+}
+
+// storesForget gives stores the milestones of their backups, as if they had been restored along with the servers.
+// Nothing less lets old disks begin a second history, unless an operator has given the first up.
+func (w *World) storesForget(indexes ...int) {
+	w.eachStore("put back the milestone of", indexes, func(store *store) {
+		store.milestone, store.latest, store.writing, store.waiting = store.backup.milestone, store.backup.milestone, false, nil
+		store.run++
+	})
 }
 
 // oldMajorityGoesOn starts a witness from its backup, and lets the given site take changes with it.
@@ -166,6 +176,7 @@ func TestTwoHistoriesAreKeptUntilAnOperatorChooses(t *testing.T) {
 	for name, part := range map[string]func(story){
 		"a site and the witness from backups": func(s story) {
 			s.soleSiteReturnsFromBackup(func() {})
+			s.storesForget(southStores...)
 			s.oldMajorityGoesOn(south)
 		},
 		// Both histories then have an epoch of one number, which begins at the same record.
@@ -175,6 +186,7 @@ func TestTwoHistoriesAreKeptUntilAnOperatorChooses(t *testing.T) {
 				s.Backup(S1, S2)
 				s.Start(S1, S2)
 			})
+			s.storesForget(southStores...)
 			s.oldMajorityGoesOn(south)
 		},
 		"a site that was given up": func(s story) {
@@ -202,6 +214,7 @@ func TestX950ThePromotedServersNeighbourGivesUpTheOtherHistory(t *testing.T) {
 		s.saves(south, site, southOnly)
 		s.Kill(S1, S2, W)
 		s.Backup(S1, S2, W)
+		s.BackupStores(allStores...)
 		s.Start(all...)
 		s.recovers()
 		s.Run(4 * site)
@@ -209,6 +222,7 @@ func TestX950ThePromotedServersNeighbourGivesUpTheOtherHistory(t *testing.T) {
 		s.referee.amnesia = true
 		s.Wipe(N2)
 		s.RollBack(S1, S2, W)
+		s.storesForget(allStores...)
 		s.Start(S1, S2, W)
 		s.expect(s.writesWithin(site), "a second history")
 		s.Start(N2)
@@ -227,11 +241,13 @@ func TestX953AHistoryThatWasOverruledUnseenIsNotSpliced(t *testing.T) {
 		s.saves(south, site, southOnly)
 		s.Kill(S1, S2, W)
 		s.Backup(S1, S2, W)
+		s.BackupStores(allStores...)
 		s.Start(all...)
 		s.recovers()
 		s.Kill(all...)
 		s.referee.amnesia = true
 		s.RollBack(S1, S2, W)
+		s.storesForget(allStores...)
 		s.Start(S1, S2, W)
 		s.expect(s.writesWithin(site), "a second history")
 		s.expect(s.Until(20*site, func() bool { return s.nodes[S1].disk.end() > s.nodes[N1].disk.end() }), "it to be the longer")
@@ -254,22 +270,25 @@ func TestCommitsThatOnlyAJoinerHasStopTheGrid(t *testing.T) {
 		s.expect(s.Until(2*site, func() bool { return membership.InSync(s.Membership()) == Southmere }), "Southmere alone")
 		s.saves(south, site, southOnly)
 		s.Backup(S1, S2, W)
+		s.BackupStores(allStores...)
 		s.Run(time.Second) // Northgate follows, though it is left out
 		s.Cut(Northgate, Southmere|Witness)
 		s.RollBack(S1, S2)
+		s.storesForget(southStores...)
 		s.oldMajorityGoesOn(south)
 		s.keepsBothHistories()
 		s.chooses(N1)
 	})
 }
 
-// A site and the witness go back to a backup, again and again. Whatever comes of that, no
+// A site, its stores' milestones and the witness go back to a backup, again and again. Whatever comes of that, no
 // server may give up a commit unasked, and one order at most must mend the grid.
 func TestAnyDisksFromBackups(t *testing.T) {
 	eachSeed(t, func(c *chaos) error {
 		c.referee.amnesia = true
 		c.Until(10*time.Second, c.Healthy)
-		c.Backup(all...)
+		backUp := func() { c.Backup(all...); c.BackupStores(allStores...) }
+		backUp()
 		for range 6 + c.random.IntN(20) {
 			lower := membership.ID(2 * c.random.IntN(2))
 			switch dice := c.random.IntN(100); {
@@ -278,12 +297,13 @@ func TestAnyDisksFromBackups(t *testing.T) {
 			case dice < 50:
 				c.Heal()
 			case dice < 65:
-				c.Backup(all...)
+				backUp()
 			case dice < 75:
 				c.Kill(lower, lower+1)
 				c.Start(lower, lower+1)
 			default:
 				c.RollBack(lower, lower+1, W)
+				c.storesForget(allStores[lower.Site()*storesPerSite:][:storesPerSite]...)
 				c.Heal()
 				c.Cut(membership.AtSite(1-lower.Site()), membership.AtSite(lower.Site())|Witness)
 				c.Start(all...)

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // northgateForgets has Northgate go on alone. Then its servers and the witness
@@ -27,7 +27,7 @@ func southmereDies(s story)     { s.Kill(S1, S2) }
 func southmereIsCutOff(s story) { s.Cut(Southmere, Northgate|Witness) }
 
 func TestX960EmptyAndOldDisksElectNobodyAgainstTheStoresWord(t *testing.T) {
-	for empty := membership.Set(1); empty < Northgate|Witness; empty++ {
+	for empty := membership.Set(0); empty < Northgate|Witness; empty++ {
 		for name, away := range map[string]func(story){"down": southmereDies, "cut off": southmereIsCutOff} {
 			if empty&Southmere != 0 {
 				continue
@@ -51,41 +51,60 @@ func TestX960EmptyAndOldDisksElectNobodyAgainstTheStoresWord(t *testing.T) {
 	}
 }
 
-// To the voters this is only a power cut.
+// To the voters this is only a power cut. The one store that has not been put back too is late.
 func TestX960TheStoresKeepWhatThreeOldDisksHaveForgotten(t *testing.T) {
 	tell(t, func(s story) {
+		s.BackupStores(allStores...)
 		s.northgateForgets(southmereDies, 0)
+		s.storesForget(allStores[1:]...)
+		s.KillStores(0)
 		s.referee.amnesia = true
 		s.Start(all...)
 		s.expect(s.writesWithin(2*site), "a primary")
+		s.StartStores(0)
 		s.Run(site)
 		s.expect(catalog.Kept(s.nodes[S1].disk.view(), north), "the stores to keep what it does not know")
 	})
 }
 
 func TestX1000EmptyAndOldDisksElectNobodyWhileTheirStoresAreAway(t *testing.T) {
-	knownbug.Open(t, "X1000")
-	tell(t, func(s story) {
-		s.northgateForgets(southmereIsCutOff, Northgate) // or Southmere's stores would have heard, and would object
-		s.KillStores(allStores[:storesPerSite]...)
-		s.referee.amnesia = true
-		s.Start(all...)
-		s.staysReadOnly()
-	})
+	for _, empty := range []membership.Set{0, Northgate} {
+		t.Run(fmt.Sprintf("%05b empty", empty), func(t *testing.T) {
+			tell(t, func(s story) {
+				s.northgateForgets(southmereIsCutOff, empty) // or Southmere's stores would have heard, and would object
+				s.KillStores(northStores...)
+				s.Start(all...)
+				s.staysReadOnly()
+				s.flagsReads(S1, S2)
+				s.statusSays("store1, store2 and store3")
+				s.StartStores(northStores...)
+				s.staysReadOnly()
+				s.statusSays("a later history")
+			})
+		})
+	}
 }
 
-// Northgate's stores can be reached by its clients, but have not heard from the primary that the site is alone.
-func TestX1001FilesAreKeptThoughNoStoreHeardThatTheSitesHadParted(t *testing.T) {
-	knownbug.Open(t, "X1001")
+// The voters lose their disks at the very moment of the first single-site commit. The stores hear nothing in the background.
+func TestX1001NothingIsSavedBeforeTheStoresHaveHeardThatTheSitesParted(t *testing.T) {
 	tell(t, func(s story) {
-		before := s.stores[0].milestone
-		s.northgateForgets(southmereDies, Northgate)
-		for _, store := range s.stores {
-			store.milestone = before
-		}
-		s.referee.amnesia = true
+		s.deafStores = true
+		s.SlowStores(time.Second, allStores...)
+		s.Backup(N1, N2, W)
+		southmereIsCutOff(s)
+		s.expect(s.Until(2*site, func() bool { return s.committedWithout(Southmere) }), "a single-site commit")
+		s.Wipe(N1, N2)
+		s.RollBack(W)
+		s.powerCutAtTheStores()
+		s.Heal()
 		s.Start(all...)
-		s.expect(!s.writesWithin(2*site) || catalog.Kept(s.nodes[S1].disk.view(), north), "no primary, or the stores to keep what it does not know")
+		s.staysReadOnly()
+
+		// The names were on Northgate's two disks alone. Their contents stay, for an operator to salvage.
+		s.referee.amnesia, s.deafStores = true, false
+		s.expect(s.Force(S1) == nil, "the operator's order to be taken")
+		s.expect(s.writesWithin(2*site), "a primary")
+		s.expect(catalog.Kept(s.nodes[S1].disk.view(), north), "the stores to keep what it does not know")
 	})
 }
 

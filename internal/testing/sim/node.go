@@ -76,7 +76,7 @@ func (n *node) start() {
 		p.voter, err = membership.New(membership.Config{ID: W, Boot: boot, Saved: n.disk.membership, Log: log}, p, n.clock())
 	} else {
 		p.replica, err = replication.New(replication.Config{
-			ID: n.member, Boot: boot, Saved: n.disk.membership, Names: names, Past: w.past, Milestones: w.milestones, Log: log,
+			ID: n.member, Boot: boot, Saved: n.disk.membership, Names: names, Past: w.past, Stores: p, Log: log,
 		}, n.disk, p, n.clock())
 	}
 	if err != nil {

@@ -23,7 +23,9 @@ type store struct {
 	machine membership.ID // it is cut off when this one is
 	shelf
 	backup shelf
+	keeping
 
+	run  uint64 // counts its power cuts
 	boot uint64 // zero while it is down
 	life uint64 // zero until it has registered
 	full bool
@@ -37,7 +39,7 @@ type shelf struct {
 	stamp  uint64       // the incarnation in which it last ran
 	epoch  uint64
 
-	milestone *wire.Milestone // the last that a primary gave it
+	milestone *wire.Milestone // the last that it has synced
 }
 
 type storedCopy struct {
@@ -54,6 +56,7 @@ func (s shelf) image() shelf {
 
 func newStore(w *World, i int) *store {
 	s := &store{world: w, id: uint32(i + 1), machine: membership.ID(i/storesPerSite*2 + i%storesPerSite%2), boot: 1, life: 1}
+	s.member = true
 	w.after(w.between(0, heartbeat), s.beat)
 	return s
 }
@@ -66,7 +69,7 @@ func (s *store) room() catalog.Room {
 }
 
 func (s *store) registration() *wire.RegisterStore {
-	return &wire.RegisterStore{Boot: s.boot, Address: s.name() + ":1", LastSerial: s.last, Stamp: s.stamp, Milestone: s.milestone, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
+	return &wire.RegisterStore{Boot: s.boot, Address: s.name() + ":1", LastSerial: s.last, Stamp: s.stamp, Milestone: s.latest, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
 }
 
 // restart has the store register for a new life.
@@ -138,7 +141,7 @@ func (s *store) beat() {
 		if s.boot == 0 || p == nil || p.upkeep == nil {
 			continue
 		}
-		boot, life, room, seen := s.boot, s.life, s.room(), s.milestone
+		boot, life, room, seen := s.boot, s.life, s.room(), s.latest
 		tell := func(do func(*upkeep)) {
 			w.carry(s.machine, p.member, func() { p.run(func() { p.inOffice(do) }) })
 		}
@@ -153,7 +156,7 @@ func (s *store) beat() {
 			req := s.registration()
 			tell(func(u *upkeep) {
 				u.register(s, req, func(life uint64, next *wire.Milestone) {
-					answer(func() { s.life, s.stamp, s.milestone = life, life, next })
+					answer(func() { s.life, s.stamp = life, life; s.learn(req.Milestone, next) })
 				})
 			})
 			continue
@@ -161,8 +164,8 @@ func (s *store) beat() {
 		tell(func(u *upkeep) {
 			if next := u.heartbeat(s, life, room, seen); next == nil {
 				answer(s.restart)
-			} else if s.boot == boot && s.milestone == seen { // a real store sends one heartbeat at a time
-				s.milestone = next
+			} else {
+				answer(func() { s.learn(seen, next) })
 			}
 		})
 		for _, c := range s.copies {
@@ -206,26 +209,16 @@ func (w *World) past() membership.Past {
 	return past
 }
 
-// milestones are those of the stores that are running.
-func (w *World) milestones() (seen []*wire.Milestone, asked bool) {
-	for _, s := range w.stores {
-		if s != nil && s.boot != 0 {
-			seen = append(seen, s.milestone)
-		}
-	}
-	return seen, true
-}
-
 func (w *World) eachStore(what string, indexes []int, do func(*store)) {
 	for _, i := range indexes {
-		w.notef("%s %s", what, w.stores[i].name())
-		do(w.stores[i])
+		w.notef("%s %s", what, w.keeper(i).name())
+		do(w.keeper(i))
 	}
 }
 
 // KillStores cuts the power of stores, which are numbered from zero, site by site.
 func (w *World) KillStores(indexes ...int) {
-	w.eachStore("kill", indexes, func(s *store) { s.boot, s.life = 0, 0 })
+	w.eachStore("kill", indexes, (*store).powerOff)
 }
 
 // StartStores starts the stores that are not running.
@@ -239,7 +232,7 @@ func (w *World) StartStores(indexes ...int) {
 
 // WipeStores kills the stores and empties their disks.
 func (w *World) WipeStores(indexes ...int) {
-	w.eachStore("wipe", indexes, func(s *store) { s.boot, s.life, s.shelf = 0, 0, shelf{} })
+	w.eachStore("wipe", indexes, func(s *store) { s.shelf = shelf{}; s.powerOff() })
 }
 
 // BackupStores keeps an image of each store's disk, for RollBackStores.
@@ -254,7 +247,8 @@ func (w *World) RollBackStores(indexes ...int) {
 		for _, c := range old.copies {
 			delete(w.referee.deletions, [2]uint64{uint64(s.id), c.serial}) // an inventory may take it back
 		}
-		s.boot, s.life, s.shelf = 0, 0, old
+		s.shelf = old
+		s.powerOff()
 	})
 }
 

@@ -31,7 +31,6 @@ type upkeep struct {
 	*process
 	epoch  uint64
 	since  time.Duration
-	sites  wire.Sites // as the stores were last told
 	heard  [storeCount]time.Duration
 	listed [storeCount]uint64 // each store's last serial at the comparison before
 	ripe   uint64             // the catalog's last place at the round before
@@ -46,22 +45,6 @@ func (p *process) followEpoch() {
 	if p.upkeep == nil && epoch != 0 {
 		p.upkeep = &upkeep{process: p, epoch: epoch, since: p.clock()}
 		p.after(upkeepEvery, p.upkeep.round)
-	}
-	p.inOffice((*upkeep).tellOfSites)
-}
-
-// tellOfSites stands for the heartbeat that a store sends as soon as it hears that the mode has changed.
-// That is the news which clients need before they can save in the new mode, so here it takes no time.
-func (u *upkeep) tellOfSites() {
-	sites, history := u.availability().Sites, u.replica.Membership()
-	if sites == u.sites {
-		return
-	}
-	u.sites = sites
-	for _, s := range u.world.stores {
-		if s.life != 0 && s.reachable(u.member) && !membership.Misses(history, s.milestone) {
-			s.milestone = membership.MilestoneOf(history)
-		}
 	}
 }
 
@@ -114,7 +97,7 @@ func (u *upkeep) command(id uint32, do func(*store) (answer func())) {
 func (u *upkeep) register(s *store, req *wire.RegisterStore, answer func(life uint64, next *wire.Milestone)) {
 	u.heard[s.id-1] = u.clock()
 	history, register := u.replica.Membership(), catalog.Register
-	if membership.Misses(history, req.Milestone) {
+	if membership.Foreign(history, req.Milestone) {
 		register = catalog.RegisterForeign
 	}
 	var row *catalog.Store
@@ -124,23 +107,23 @@ func (u *upkeep) register(s *store, req *wire.RegisterStore, answer func(life ui
 		u.check(err)
 	}, func(uint64, uint64) {
 		// It is committed, so this primary was not merely behind.
-		if membership.Misses(history, req.Milestone) && !u.world.referee.amnesia && !u.world.referee.forced {
+		if membership.Foreign(history, req.Milestone) && !u.world.referee.amnesia && !u.world.referee.forced {
 			u.world.referee.failf("%s takes %s for another history's", names[u.member], s.name())
 		}
-		answer(row.Incarnation, membership.MilestoneOf(history))
+		answer(row.Incarnation, u.replica.Milestone(u.epoch))
 	})
 }
 
 // heartbeat returns the milestone for the store to remember, or nil if it must register again.
 func (u *upkeep) heartbeat(s *store, life uint64, room catalog.Room, seen *wire.Milestone) *wire.Milestone {
 	row, err := catalog.StoreByID(u.state(), s.id)
-	if u.check(err); err != nil || row.Incarnation != life || membership.Misses(u.replica.Membership(), seen) {
+	if u.check(err); err != nil || row.Incarnation != life || membership.Foreign(u.replica.Membership(), seen) {
 		return nil
 	}
 	if u.heard[s.id-1] = u.clock(); row.State != catalog.Up || row.Room != room {
 		u.changeStore(s.id, func(tx kv.Txn, id uint32) (*catalog.Store, error) { return catalog.Heard(tx, id, life, room) })
 	}
-	return membership.MilestoneOf(u.replica.Membership())
+	return u.replica.Milestone(u.epoch)
 }
 
 func (u *upkeep) report(s *store, c storedCopy) {

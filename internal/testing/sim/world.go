@@ -4,7 +4,7 @@
 // Everything happens on one goroutine, in an order fixed by the seed, so a seed
 // replays a run exactly. The clocks drift, the network loses, repeats and reorders,
 // and the disks lose what was not synced and can be emptied or rolled back.
-// The stores also fill up and rot.
+// The stores also fill up, rot, hang, and are added and removed.
 //
 // journal/034-mutation-testing.md lists the broken guards that it was shown to catch.
 package sim
@@ -59,10 +59,17 @@ type World struct {
 	nodes   [membership.Voters]*node
 	cut     [membership.Voters][membership.Voters]bool // from, to
 	stores  [storeCount]*store
+	spares  [2 * sparesPerSite]*store
 	clients []*client
 	quiet   bool // the clients start nothing new
 	referee referee
 	states  map[*wire.Record]*kv.Memory
+
+	// crowded puts the stores on the servers' machines for the servers' calls too. Otherwise
+	// a call reaches a store if the caller reaches either server at the store's site.
+	crowded     bool
+	deafStores  bool // heartbeats teach only a store that has no milestone
+	oldProtocol bool // protocol 5 has not been retired
 }
 
 // New starts a grid with empty disks. If trace is not nil, it gets the nodes' logs.
@@ -74,6 +81,9 @@ func New(seed uint64, trace io.Writer) *World {
 	}
 	for i := range w.stores {
 		w.stores[i] = newStore(w, i)
+	}
+	for i := range w.spares {
+		w.spares[i] = newSpare(w, i)
 	}
 	w.Start(N1, N2, S1, S2, W)
 	for i := range 4 {

@@ -1,0 +1,17 @@
+package repair
+
+import (
+	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Keepers returns the stores that could remember the membership, in no order.
+func (r *Repairer) Keepers() (stores []replication.Store) {
+	for _, s := range r.clusterState.Load().stores {
+		if !s.GivenUp() {
+			stores = append(stores, replication.Store{Keeper: &wire.Keeper{Name: s.Name, Site: uint32(s.Site)}, Up: s.State == catalog.Up})
+		}
+	}
+	return stores
+}

@@ -45,7 +45,10 @@ func nodeFamily(a *app) *cobra.Command {
 
 Until then its stores delete nothing, since copies that the grid does not know
 may be of files that only that site had. Recover what you need first: after this
-they are deleted.`,
+they are deleted.
+
+It also frees the uploads that a failover or a restart left unsaved, which are
+otherwise kept for 30 days.`,
 		Example: "  twinfs node release southmere",
 		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {

@@ -19,6 +19,9 @@ import (
 type Tuning struct {
 	// Grace is how long dead blobs and nameless inodes are kept at least.
 	Grace time.Duration `key:"grace"`
+	// OrphanGrace is how long a store keeps a copy that no file has, if it is from before the last failover or
+	// restart of the store. It may be of a file whose record was lost. `twinfs node release` ends the wait.
+	OrphanGrace time.Duration `key:"orphan_grace"`
 	// SessionTimeout is how long a silent client keeps its locks, and its session if it has
 	// no file open.
 	SessionTimeout time.Duration `key:"session_timeout"`
@@ -62,6 +65,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		Grace:            30 * time.Second,
+		OrphanGrace:      30 * 24 * time.Hour,
 		SessionTimeout:   30 * time.Second,
 		SessionAutoclose: 10 * time.Minute,
 		StoreGoneAfter:   10 * time.Minute,

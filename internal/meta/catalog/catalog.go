@@ -46,6 +46,7 @@
 //	O                      the latest absence of a site in which anything was saved inline
 //	L                      the operator's policy for the link
 //	P                      the last place that had been given out when a backup was last begun, and that record
+//	~o                     how long ago the places were given out, for the sake of orphans
 //
 // Why it is built this way:
 //   - journal/025-extents.md

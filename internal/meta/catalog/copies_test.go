@@ -103,7 +103,7 @@ func TestKeepOrphansStopsDeletionAtOneSite(t *testing.T) {
 	if north, south := w.deleteDead(north1), w.deleteDead(south1); north != 1 || south != 0 {
 		t.Errorf("deleted %d and %d", north, south)
 	}
-	w.update(func(tx kv.Txn) error { ReleaseOrphans(tx, 1); return nil })
+	w.update(func(tx kv.Txn) error { return ReleaseOrphans(tx, 1) })
 	if w.sweep(south1); w.deleteDead(south1) != 1 {
 		t.Error("the stray outlasted the release")
 	}

@@ -113,6 +113,8 @@ type Candidate struct {
 	// Witnessed says that the store made the copy while it was taking this primary's
 	// orders. No history but this one can know of it.
 	Witnessed bool
+	// Young is as the Calendar says.
+	Young bool
 }
 
 // judge is the one test for deletion. A copy may go only if nothing refers to its
@@ -131,8 +133,8 @@ func (k *txnContext) judge(sites wire.Sites, s *Store, c *Candidate) Verdict {
 		return Keep
 	case c.InUse || !sites.Has(s.Site) || Kept(k.r, s.Site):
 		return Keep
-	case c.Orphan && !c.Witnessed && !alive && sites != wire.BothSites:
-		// The site that is away may know whose it is.
+	case c.Orphan && !c.Witnessed && !alive && (c.Young || sites != wire.BothSites):
+		// Nothing accounts for it. A site that is away may know whose it is, or an operator come to look for it.
 		return Keep
 	case k.canSpare(s, c.Size) && (k.behind(s.Site) || !alive && f.short.lacking[s.Site] > 0):
 		// Cut off, the site would have to serve the old generation. While it is behind, which file

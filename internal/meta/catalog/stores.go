@@ -375,9 +375,6 @@ func KeepOrphans(tx kv.Txn, site int) {
 	}
 }
 
-// ReleaseOrphans lets deletion go on at a site.
-func ReleaseOrphans(tx kv.Txn, site int) { tx.Delete(keepKey(site)) }
-
 // Kept reports whether deletion is stopped at a site.
 func Kept(r kv.Reader, site int) bool {
 	_, ok := r.Get(keepKey(site))

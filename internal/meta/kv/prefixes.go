@@ -16,6 +16,7 @@ const prefixMark = '~'
 // unless the table may be out of date.
 const (
 	ProtocolTable  Prefix = 'p' // the oldest protocol that the grid still speaks; see package gate
+	OrphanCalendar Prefix = 'o' // the ages of the deletion queues' places, which may be out of date; see catalog/orphans.go
 	StorelessTable Prefix = 'z' // site: its stores have all been dead for long enough to go on without it
 	AbsenceTable   Prefix = 'a' // when metadata servers have lately been out of sync; see namespace/absence.go
 	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go

@@ -46,10 +46,7 @@ func (r *Repairer) administer(ctx context.Context, peer auth.Identity, req *wire
 			return wire.Errorf(wire.Invalid, "there is no site %d", site)
 		}
 		r.log.Info("deletion goes on", "site", r.sites[site], "by", peer.Holder())
-		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
-			catalog.ReleaseOrphans(tx, int(site))
-			return nil
-		})
+		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.ReleaseOrphans(tx, int(site)) })
 	}
 	return wire.Errorf(wire.Invalid, "unknown request about stores")
 }

@@ -53,10 +53,17 @@ func (k *storeWorker) nextCandidates(ctx context.Context, span catalog.Span) (s 
 	var verdicts []catalog.Verdict
 	var seen []catalog.Candidate
 	var bytes uint64
+	var calendar catalog.Calendar
+	ageing, site := false, k.clusterState.Load().stores[k.id].Site
 	err = k.primary.View(ctx, func(rd kv.Reader) (err error) {
+		if calendar, err = catalog.ReadCalendar(rd); err != nil {
+			return err
+		}
 		s, err = catalog.EachDead(rd, sites, k.id, span, func(c catalog.Candidate, verdict catalog.Verdict) bool {
 			c.Witnessed = c.Serial > k.witnessed && c.Serial>>wire.IncarnationShift == k.witnessed>>wire.IncarnationShift
-			if c.Witnessed && c.Orphan && verdict == catalog.Keep && sites != wire.BothSites {
+			c.Young = c.Orphan && !c.Witnessed && k.tuning.OrphanGrace > 0 && calendar.Young(site, c.Dead)
+			ageing = ageing || c.Young
+			if c.Young && verdict == catalog.Delete || c.Witnessed && c.Orphan && verdict == catalog.Keep && sites != wire.BothSites {
 				verdict = catalog.Rejudge(rd, sites, k.id, c)
 			}
 			seen, verdicts = append(seen, c), append(verdicts, verdict)
@@ -71,6 +78,9 @@ func (k *storeWorker) nextCandidates(ctx context.Context, span catalog.Span) (s 
 		})
 		return err
 	})
+	if keep := k.tuning.OrphanGrace; err == nil && ageing && calendar.Due(time.Now().UnixNano(), keep) {
+		err = k.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) error { return catalog.AgeOrphans(tx, env, keep) })
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -106,4 +107,31 @@ func TestX532OrphansFromBeforeThePrimaryWaitUntilEveryVoterIsCompared(t *testing
 		time.Sleep(3 * aWhile)
 		g.wantCopies(0, 0)
 	})
+}
+
+func TestX1001OrphansThatNothingAccountsForAreKeptThroughFailovers(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"until their time is up": func(g *rig) { time.Sleep(g.orphanGrace / 2); g.wantCopies(0, 0) },
+		"until they are released": func(g *rig) {
+			g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { return catalog.ReleaseOrphans(tx, 1) }))
+			time.Sleep(aWhile)
+			g.wantCopies(1, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(g *rig) {
+				g.orphanGrace = 30 * time.Minute
+				g.upload(file, "saved in a history that is lost", north1, south1)
+				g.promote()
+				time.Sleep(aWhile)
+				g.upload(file+1, "abandoned under this primary", north1, south1)
+				time.Sleep(g.orphanGrace / 3)
+				g.wantCopies(1, 1)
+				g.promote()
+				time.Sleep(g.orphanGrace / 2)
+				g.wantCopies(1, 1)
+				end(g)
+			})
+		})
+	}
 }

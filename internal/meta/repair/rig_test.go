@@ -47,8 +47,9 @@ type rig struct {
 	stop func()
 	bug  atomic.Pointer[func(*wire.StoreCommand)]
 
-	uncompared atomic.Bool
-	writing    atomic.Bool // the session relies on its uploads
+	orphanGrace time.Duration // of the next Repairer
+	uncompared  atomic.Bool
+	writing     atomic.Bool // the session relies on its uploads
 
 	silentSince time.Time // under mu: since when some client has not reported, if one has not
 	silentPins  bool      // under mu: that client has a handle that stays at its generation
@@ -127,7 +128,7 @@ func (g *rig) must(err error) {
 // promote replaces the Repairer, as a failover does.
 func (g *rig) promote() {
 	g.stop()
-	r := newRepairer(g, siteNames, 0, config.Tuning{Grace: grace, StoreGoneAfter: goneAfter}, g.log)
+	r := newRepairer(g, siteNames, 0, config.Tuning{Grace: grace, OrphanGrace: g.orphanGrace, StoreGoneAfter: goneAfter}, g.log)
 	r.client = g
 	g.locked(func() { g.repairer, g.epoch, g.deposed = r, g.epoch+1, false })
 	ctx, cancel := context.WithCancel(context.Background())
@@ -192,7 +193,9 @@ func (g *rig) Update(_ context.Context, do func(kv.Txn, catalog.Env) error) (err
 			return
 		}
 		g.records++
-		err = g.keys.Update(func(tx kv.Txn) error { return do(tx, catalog.Env{Sites: g.sites, Seal: g.seal}) })
+		err = g.keys.Update(func(tx kv.Txn) error {
+			return do(tx, catalog.Env{Now: time.Now().UnixNano(), Sites: g.sites, Seal: g.seal})
+		})
 	})
 	return err
 }

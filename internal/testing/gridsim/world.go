@@ -39,6 +39,7 @@ func drawWorld(deck []faults.Fault) world {
 	t.JournalBytes = oneOf[int64](128<<10, 1<<20, 256<<20)
 	t.InlineBytes = oneOf[int64](0, 1<<10, 64<<10)
 	t.Grace = oneOf(5*time.Second, t.Grace)
+	t.OrphanGrace = t.Grace
 	t.StoreGoneAfter = oneOf(20*time.Second, t.StoreGoneAfter)
 	t.SessionTimeout = oneOf(15*time.Second, t.SessionTimeout)
 	t.SessionAutoclose = oneOf(2*time.Minute, t.SessionAutoclose)

@@ -79,6 +79,9 @@ func prepare(dir string, o Options, reserved *ports.Set) (*config.Grid, error) {
 		if err := grid.Tuning.Set(key, value); err != nil {
 			return nil, err
 		}
+		if key == "grace" { // a lab that wants space back soon wants the orphans' too, unless a later setting says otherwise
+			grid.Tuning.OrphanGrace = grid.Tuning.Grace
+		}
 	}
 	if err := assignPorts(grid, reserved); err != nil {
 		return nil, err

@@ -89,9 +89,7 @@ func (v *Voter) storesAgree(now time.Duration, unsure Set) bool {
 	rejoining := v.weighAnswers()
 	q.awaited = nil
 	for _, p := range v.panels(rejoining) {
-		if missing := q.missingFrom(p); 2*len(missing) >= len(p.stores) {
-			q.awaited = append(q.awaited, missing...)
-		}
+		q.awaited = append(q.awaited, q.awaitedOf(p)...)
 	}
 	slices.Sort(q.awaited)
 	q.awaited = slices.Compact(q.awaited)
@@ -144,12 +142,22 @@ func (v *Voter) panels(rejoining bool) (panels []panel) {
 	return panels
 }
 
-// missingFrom returns those of a panel that have not answered, or that may have lost their milestone with their disk.
-func (q *inquiry) missingFrom(p panel) []string {
-	return slices.DeleteFunc(slices.Clone(p.stores), func(store string) bool {
-		answer := q.answers[store]
-		return answer.asked >= q.began && (answer.milestone != nil || p.unnamed)
-	})
+// awaitedOf returns nothing if over half of a panel have answered. Otherwise it returns those
+// that have not, and those that do not count, since they may have lost a milestone with their disk.
+func (q *inquiry) awaitedOf(p panel) []string {
+	var silent, empty []string
+	for _, store := range p.stores {
+		if answer := q.answers[store]; answer.asked < q.began {
+			silent = append(silent, store)
+		} else if answer.milestone == nil && !p.unnamed {
+			empty = append(empty, store)
+		}
+	}
+	// With one empty disk and nobody left to ask, a site of one or two stores would otherwise wait for ever.
+	if 2*(len(silent)+len(empty)) < len(p.stores) || len(silent) == 0 && len(empty) == 1 {
+		return nil
+	}
+	return append(silent, empty...)
 }
 
 // callStores asks every store that is known, at either site, until its answer is one that counts. It reports whether all have answered.

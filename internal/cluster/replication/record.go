@@ -30,12 +30,14 @@ const (
 	keepersEvery = 250 * time.Millisecond
 	// storesPatience is how long commits may wait for the stores before the primary gives up.
 	storesPatience = stall
+	// fewKeepers is the fewest at a site of which any one can be lost at no cost.
+	fewKeepers = 3
 )
 
-// A Store is one that the grid has, and has not given up.
+// A Store is one that the grid has, and that no operator has removed.
 type Store struct {
 	*wire.Keeper
-	Up bool
+	Up, GivenUp bool
 }
 
 // A recorder has the keepers remember one committed membership.
@@ -276,11 +278,23 @@ func (p *primary) wantedKeepers(now time.Duration) (wanted []*wire.Keeper) {
 	for _, keeper := range current {
 		named[keeper.GetName()] = true
 	}
+	var givenUp []*wire.Keeper
 	for _, store := range p.host.Stores() {
-		if named[store.Name] || p.recorder.synced[store.Name] {
+		switch {
+		case store.GivenUp && named[store.Name]:
+			givenUp = append(givenUp, store.Keeper)
+		case store.GivenUp:
+		case named[store.Name] || p.recorder.synced[store.Name]:
 			wanted = append(wanted, store.Keeper)
-		} else if store.Up {
+		case store.Up:
 			p.Stores.Call(store.Keeper, membership.StoreCall{Sent: now, Remember: p.recorder.order})
+		}
+	}
+	// A store that was given up may come back. It stays while its site has few others, or all would rest on those.
+	byName := func(a, b *wire.Keeper) int { return strings.Compare(a.GetName(), b.GetName()) }
+	for _, keeper := range slices.SortedFunc(slices.Values(givenUp), byName) {
+		if len(membership.KeepersAt(wanted, int(keeper.Site))) < fewKeepers {
+			wanted = append(wanted, keeper)
 		}
 	}
 	// A site keeps its last keepers until it has others, or it could go on alone with nothing recorded.
@@ -290,6 +304,6 @@ func (p *primary) wantedKeepers(now time.Duration) (wanted []*wire.Keeper) {
 			wanted = append(wanted, keeper)
 		}
 	}
-	slices.SortFunc(wanted, func(a, b *wire.Keeper) int { return strings.Compare(a.GetName(), b.GetName()) })
+	slices.SortFunc(wanted, byName)
 	return wanted
 }

@@ -9,8 +9,9 @@ import (
 // Keepers returns the stores that could remember the membership, in no order.
 func (r *Repairer) Keepers() (stores []replication.Store) {
 	for _, s := range r.clusterState.Load().stores {
-		if !s.GivenUp() {
-			stores = append(stores, replication.Store{Keeper: &wire.Keeper{Name: s.Name, Site: uint32(s.Site)}, Up: s.State == catalog.Up})
+		if s.State != catalog.Removed {
+			keeper := &wire.Keeper{Name: s.Name, Site: uint32(s.Site)}
+			stores = append(stores, replication.Store{Keeper: keeper, Up: s.State == catalog.Up, GivenUp: s.GivenUp()})
 		}
 	}
 	return stores

@@ -151,8 +151,8 @@ func (p *process) Stores() (stores []replication.Store) {
 	table, err := catalog.Table(p.upkeep.state())
 	p.upkeep.check(err)
 	for _, row := range table {
-		if s := p.world.stores[row.ID-1]; s.member && !row.GivenUp() {
-			stores = append(stores, replication.Store{Keeper: s.asKeeper(), Up: row.State == catalog.Up})
+		if s := p.world.stores[row.ID-1]; s.member {
+			stores = append(stores, replication.Store{Keeper: s.asKeeper(), Up: row.State == catalog.Up, GivenUp: row.GivenUp()})
 		}
 	}
 	for _, s := range p.world.spares {

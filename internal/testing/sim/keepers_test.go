@@ -70,6 +70,32 @@ func TestAFormerSoleSiteAndTheWitnessOnOldDisksTakeNoWrites(t *testing.T) {
 	})
 }
 
+// Southmere's stores are as old as its servers. Northgate's are not needed, but are given the time to answer.
+func TestTheOtherSitesStoresObjectIfTheyAreInReach(t *testing.T) {
+	tell(t, func(s story) {
+		s.soleSiteReturnsFromBackup(func() {})
+		s.RollBack(W)
+		s.storesForget(southStores...)
+		s.Kill(N1, N2)
+		s.Heal()
+		s.Start(S1, S2, W)
+		s.staysReadOnly()
+	})
+}
+
+func TestASiteOfTwoStoresRestartsWithOneOfThemEmpty(t *testing.T) {
+	tell(t, func(s story) {
+		s.ListStores(false, 2)
+		s.keepersAre(storeCount - 1)
+		s.Kill(all...)
+		s.WipeStores(0)
+		s.Start(all...)
+		s.staysReadOnly()
+		s.StartStores(0)
+		s.recovers()
+	})
+}
+
 // Southmere's stores never hear that the rejoin was committed, nor of anything later.
 func TestOldDisksFindOutOfARejoinThatTheirStoresNeverSawCommitted(t *testing.T) {
 	tell(t, func(s story) {

@@ -13,6 +13,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [8. Raft for voters that cannot trust their disks](008-membership-on-raft.md). Raft with no standing leader and no timers, for voters that cannot trust their disks.
 - [7. Who may become primary](007-promotion.md). Only the server with the newest journal becomes primary.
 - [69. Split brain: preventing it, and keeping both histories when that fails](069-split-brain.md). An empty witness vouches for nobody, and a split brain stops the grid until an operator chooses.
+- [135. The stores remember the membership](135-the-stores-remember.md). Old disks are found out by the stores, at no cost to a failover; and orphans wait 30 days.
 - [6. The journal carries keys and values, not operations](006-physical-records.md). The journal carries keys and values, not operations.
 - [38. The journal crosses the link twice](038-journal-crosses-twice.md). Each far server gets its own stream, since a relay saved 12% of the bytes and no time.
 - [9. Stale reads: what a server without a lease shows](009-stale-reads.md). A server without a lease shows even its uncommitted records, flagged as stale. Flagged reads do not go backwards while the better server restarts.

@@ -160,3 +160,16 @@ func TestX1004TheLastReleasesVotersElectNobodyBesideThreeEmptyDisks(t *testing.T
 		}
 	}
 }
+
+func TestAfterAPowerCutThatMostOfASitesStoresDoNotSurviveAnOperatorGoesOn(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.fill("old", 4)
+	g.waitForOneCopyAtEachSite()
+	g.Kill(gridtest.North, gridtest.South, theWitness)
+	g.Start(gridtest.North, theWitness, "southmere-meta1", "southmere-meta2", "southmere-store1")
+	g.waitsForTheStores("southmere-store2 and southmere-store3")
+	g.Run("promote", gridtest.North, "--lose", gridtest.South)
+	g.must(g.Client(gridtest.North).WriteFile(g.ctx, "new", noise(1<<20), 0o644))
+	g.readAll(gridtest.North)
+}

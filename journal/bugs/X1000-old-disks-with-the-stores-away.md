@@ -1,4 +1,4 @@
-# X1000. Old disks let a stale site take over if no store objects (open)
+# X1000. Old disks let a stale site take over if no store objects
 
 - **Found by** X960's fixer, by reading.
 - **Shows:** what is left of [X960](X960-two-empty-disks-and-an-old-one.md)'s wrong answer. The stale site answers unflagged if no store that knows better answers within 2 s,
@@ -11,6 +11,6 @@
     One new, empty store would also end the wait.
   - Asking the stores though no disk is empty (in the simulation only). Three old disks then elect nobody, and a plain power cut still recovers. The test, whose stores are silent, still fails.
     It was not run on real processes. Any one store that lies could then keep the grid from starting after a power cut.
-- **No whole fix:** by the cause above, whatever stops this case also stops a grid that restarts with a site's stores dead. Both attempts together would do so after every power cut.
-- **Left to try:** either attempt is a choice of safety over availability, and neither was shown to be wrong. The first needs the status to name the silent stores. Neither has had the whole-grid tests.
-- **Test:** `TestX1000...` in `internal/testing/sim`, expected to fail.
+- **Fix:** both, and more: [the stores remember the membership](../135-the-stores-remember.md). Voters that have only one another's word wait for over half of the stores at each listed site, whether or not a disk is empty.
+- **Cost:** a grid that restarts with most of a site's stores dead waits for them, or for an operator. The status names them.
+- **Tests:** `TestX1000...` in `internal/testing/sim` and `test`.

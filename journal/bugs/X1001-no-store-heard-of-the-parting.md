@@ -1,4 +1,4 @@
-# X1001. A history that no store has heard of is not kept (open)
+# X1001. A history that no store has heard of is not kept
 
 - **Found by** X960's fixer, by reading.
 - **Shows:** what is left of [X960](X960-two-empty-disks-and-an-old-one.md)'s loss. A majority drops the rest, confirms a save, and loses all its disks, before any store at the site has had an answer to a heartbeat.
@@ -9,6 +9,9 @@
   - In the simulation, with stores that never learn it, 73 single-site saves were confirmed without this and none with it.
   - On real processes, on a busy machine, the slowest save across a follower's orderly stop rose from 30-76 ms to 1.6-2.6 s (four stops each).
   - It was not whole. A store shows a milestone before that is on its disk, and a store that is down was not waited for. One of release 0.1.0 shows none, so its saves would wait for ever.
-- **Left to try:** the same, with a heartbeat field for the milestone that is on disk, a heartbeat on demand, and no wait for 0.1.0's stores.
-  The test erases what the stores know after the save, so such a fix needs one that keeps them from learning it.
-- **Test:** `TestX1001...` in `internal/testing/sim`, expected to fail.
+- **Fix:** a membership takes effect only once [the stores have synced its milestone](../135-the-stores-remember.md). It is pushed to them, so no heartbeat is waited for.
+  Old disks then elect nobody, and a promotion keeps every copy. An orphan that nothing accounts for is kept for 30 days in any case.
+- **The names cannot be kept.** A single-site change is promised to survive the loss of a server, not of the site, and is on that site's two metadata disks.
+  Stores hold blobs under inode numbers, and the witness only a record's number. In this story both disks are lost, so no disk that is left ever had the name.
+  A third copy would move the story to three lost disks. What can be done is to say so, and to keep the bytes: the grid waits for `twinfs promote`, which is the operator's word that those changes are given up.
+- **Tests:** `TestX1001...` in `internal/testing/sim` and `internal/meta/repair`. The first replaces one that erased the stores' knowledge after the save, which no fix could pass.

@@ -122,6 +122,9 @@ func (s *survey) explainSingleSite(r *Report) {
 	default:
 		r.why("%s is back, and rejoins as soon as its metadata has caught up.", away)
 	}
+	if awaited := s.best.GetAwaitedStores(); len(awaited) > 0 {
+		r.todo("The other site can return only once half of %s's stores answer. Start these, on empty disks if need be: %s.", r.LeaseSite, human.List(awaited))
+	}
 }
 
 func explainServers(r *Report, site string) {

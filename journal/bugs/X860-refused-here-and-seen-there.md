@@ -1,4 +1,4 @@
-# X860. A change that is refused at the site that took over can be seen at the other (open)
+# X860. A change that is refused at the site that took over can be seen at the other
 
 **Shows.** What is left of [X535](X535-a-refused-change-was-seen.md). A change reaches the lease holder's site just before that is cut off, and its record does not leave. The writer fails over within 4 s, and the retry is refused,
 as another has taken the name. Flagged reads at the cut-off site show the first attempt until the cut heals. Likewise for readers that can reach only an old primary.
@@ -20,6 +20,15 @@ Giving up provisional replies would help only the primary, and only until it res
 
 **Left to try.** Only a commit in two phases: confirm nothing until every server in sync has the commit itself on disk, and show only that. Every change would cross the link twice as often. It has not been built.
 
-**Test.** `TestX860...`, expected to fail.
+**Why it is no fault.** The refusal is true: the change is in no history that anyone was promised, and no unflagged answer ever shows it. The read is flagged, and the fifth promise says only that such a read may be out of date.
+Nor can the two be kept apart. Take three runs that are alike until the primary's site has journalled the record and hears no more.
+
+1. The record reached the other site, whose servers confirmed it. The cut-off site must show it, or its flagged answers lack a change that was confirmed while it was in sync.
+2. The record never left, and the site died. The writer must be given the retry's true refusal, since a site's death may cost only a pause.
+3. The record never left, and the site is only cut off.
+
+The cut-off site cannot tell 3 from 1, so it shows the record. The writer cannot tell 3 from 2, so it is refused. Only the commit in two phases does away with run 1.
+
+**Test.** `TestX860...` pins the refusal. [The limits](../../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up) tell users.
 
 **Found by** X535's fixer, by reading.

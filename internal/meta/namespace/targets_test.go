@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // targetsOf makes a change that names some symbolic links as followed.
@@ -25,11 +24,16 @@ func (c *client) makeLink(p, target string) uint64 {
 	return c.ok(link).Attr.Ino
 }
 
+// overtakes reports whether a late change would first ask whether its client lives, because of another.
+func overtakes(other, late []Target) bool {
+	return slices.ContainsFunc(late, func(l Target) bool {
+		return !l.Passed && slices.ContainsFunc(other, func(o Target) bool { return o.Ino == l.Ino && o.Name == l.Name })
+	})
+}
+
 func wantOvertaken(t *testing.T, late, other []Target) {
 	t.Helper()
-	if !slices.ContainsFunc(late, func(l Target) bool {
-		return !l.Passed && slices.ContainsFunc(other, func(o Target) bool { return o.Ino == l.Ino && o.Name == l.Name })
-	}) {
+	if !overtakes(other, late) {
 		t.Error("the late change would be made without asking whether its client lives")
 	}
 }
@@ -91,15 +95,21 @@ func TestX1141AMoveOfAWorkingDirectoryAndASaveAboveItShareATarget(t *testing.T) 
 	wantOvertaken(t, c.targetsOf(c.renameOf("d", "old/d")), saved)
 }
 
-func TestX1260AMoveOfAWorkingDirectoryAndASaveTwoLevelsUpShareATarget(t *testing.T) {
-	knownbug.Open(t, "X1260")
+// The move never returned, so it may come after the save. It then moves the directory, and nothing else.
+func TestX1260ALateMoveOfAWorkingDirectoryMayFollowASaveTwoLevelsUp(t *testing.T) {
 	c := newGrid(t).root
 	for _, dir := range []string{"a", "a/d", "old", "old/a"} {
 		c.create(dir, typeDir|0o755)
 	}
 	c.write("f", "first")
 	saved := c.targetsOf(c.appendOf(c.ref("f"), nil, "later")) // as its client sends it, for ../../f in a/d
-	wantOvertaken(t, c.targetsOf(c.renameOf("a/d", "old/a/d")), saved)
+	file, dir := c.stat("f"), c.stat("a/d")
+	if overtakes(saved, c.targetsOf(c.renameOf("a/d", "old/a/d"))) {
+		t.Error("a move holds off changes outside the parent that it leaves")
+	}
+	if !c.stat("f").EqualVT(file) || file.Size != uint64(len("firstlater")) || c.stat("old/a/d").Ino != dir.Ino {
+		t.Errorf("after the save and then the move, the file is %v", c.stat("f"))
+	}
 }
 
 func TestX1141AMoveOutOfAStickyDirectoryHoldsNobodyElseOff(t *testing.T) {

@@ -58,6 +58,9 @@ naming only stores that have a milestone; the early push; taking back a rejoin t
 - The last second's commits, if every disk that had them goes back.
 - From a promotion until the keepers are named again, about half a second, and until protocol 5 is retired, nothing waits for the stores.
 - Each store writes one small file a second while the grid is changing.
+- No read-only spell of [X556](bugs/X556-writes-wait-for-a-missing-voter.md) was ended. Both ways that were looked at need more than these rules:
+  - *A rejoin without the witness.* A witness that was only cut off would then vouch for a sole site's old disks, so every restart at a sole site would have to ask the stores. The returning servers also need a new way to catch up, from two voters.
+  - *A site's death while a server at the other is down.* That server could catch up from its neighbour, the witness and its own site's stores only if each two-site membership is recorded at both sites, or known to the witness.
 
 ## Orphans
 An orphan that a store made before the primary took office, and that is of no live blob, is kept for 30 days (`orphan_grace`). A general quarantine would hold far more space, and save only the same nameless blobs.

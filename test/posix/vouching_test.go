@@ -39,16 +39,19 @@ func TestF4EveryCloseAndSyncVouchesForWhatWasSavedEarlier(t *testing.T) {
 	_, synced := store("synced")
 	shell(t, "true") // the child closes its copies of the descriptors, and so saves
 
+	// With room on only one store, Northgate cannot go on alone, so the grid stays two-site.
+	must(t, os.WriteFile(g.Disk("northgate-store2")+"/capacity", []byte("1"), 0o644))
 	stores := []string{"southmere-store1", "southmere-store2"}
 	g.Wipe(stores...)
 	g.WaitFor("the stores to be missed, with both sites up", func(r *status.Report) bool {
-		down := 0
+		down, full := 0, false
 		for _, node := range r.Nodes {
 			if node.State == status.Down {
 				down++
 			}
+			full = full || node.Full
 		}
-		return down == len(stores) && r.Mode == status.TwoSite
+		return down == len(stores) && full && r.Mode == status.TwoSite
 	})
 
 	for _, test := range []struct {

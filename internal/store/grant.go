@@ -96,19 +96,21 @@ func (s *server) mayRead(ctx context.Context, peer auth.Identity, req *wire.Read
 	if !(g.Read && g.Ino == ino) && !coversUpload(g, ino, req.Copy.GetBlob()) {
 		return wire.Errorf(wire.Unauthorized, "the grant does not cover reading inode %d", ino)
 	}
-	if g.Hides(req.Copy.GetBlob(), req.Offset, req.Length) {
-		return wire.ErrHidden
-	}
 	return nil
 }
 
-// mayReadCopy keeps a file's earlier generations from one who may read only what it holds now.
-func mayReadCopy(peer auth.Identity, req *wire.ReadCopy, checksum uint32) (err error) {
-	if req.Grant.GetVersioned() && req.Checksum != checksum {
-		err = wire.Errorf(wire.Unauthorized, "no layout of inode %d has shown that blob", req.Copy.GetIno())
-		auditRefusal(peer, "read a copy", err)
+// mayReadRange keeps a reader to the bytes that a layout has shown it, or that it uploaded. A blob keeps the bytes
+// that were later erased from its file, and an inode's blobs include those of its earlier generations.
+func (s *server) mayReadRange(peer auth.Identity, req *wire.ReadCopy, checksum uint32) (err error) {
+	defer func() { auditRefusal(peer, "read a copy", err) }()
+	g, ino, blob := req.Grant, req.Copy.GetIno(), req.Copy.GetBlob()
+	switch {
+	case isServer(peer), g.GetNeedsPass() && coversUpload(g, ino, blob):
+	case req.Pass.Covers(req.Offset, req.Length) && s.seal.CheckPass(req.Pass, ino, blob):
+	case g.NeedsPass, !g.AllowsWithoutPass(req, checksum):
+		return wire.ErrHidden
 	}
-	return err
+	return nil
 }
 
 // userOf returns whose share of the link an upload counts against.

@@ -96,3 +96,46 @@ func TestABlobOfAFileWithVersionsCannotBeReadByGuessingItsName(t *testing.T) {
 	r.check(read(receipt.Checksum))
 	r.expectError("a read with no checksum", read(0), wire.Unauthorized)
 }
+
+func TestX210AStoreServesOnlyTheRangesOfAPass(t *testing.T) {
+	r := newRig(t, 0, 1)
+	receipt, other := r.save(random(small)).Receipts[0], r.save(random(small)).Receipts[0]
+	reader := r.grant(func(g *wire.Grant) { g.Ino, g.Read, g.Write, g.Session, g.NeedsPass = ino, true, false, 0, true })
+	uploader := r.grant(func(g *wire.Grant) { g.Ino, g.Read, g.NeedsPass = ino, true, true })
+	pass := r.seal.Pass(ino, receipt.Blob, []uint64{10, 20, 30, 40})
+	widened, forged := pass.CloneVT(), other.CloneVT()
+	widened.Bounds[1], forged.Blob = 30, receipt.Blob
+	for name, test := range map[string]struct {
+		grant          *wire.Grant
+		pass           *wire.Pass
+		offset, length uint64
+		allowed        bool
+	}{
+		"the first range":          {reader, pass, 10, 10, true},
+		"part of the second":       {reader, pass, 35, 2, true},
+		"its own upload":           {uploader, nil, 0, 50, true},
+		"with the receipt":         {reader, &wire.Pass{Receipt: receipt}, 0, 50, true},
+		"a byte before":            {reader, pass, 9, 2, false},
+		"a byte after":             {reader, pass, 10, 11, false},
+		"across the gap":           {reader, pass, 10, 30, false},
+		"a length that wraps":      {reader, pass, 11, 1<<64 - 2, false},
+		"with only the checksum":   {reader, nil, 10, 1, false},
+		"with a widened pass":      {reader, widened, 10, 20, false},
+		"with another blob's pass": {reader, r.seal.Pass(ino, other.Blob, pass.Bounds), 10, 1, false},
+		"with another file's pass": {reader, r.seal.Pass(ino+1, receipt.Blob, pass.Bounds), 10, 1, false},
+		"with another's receipt":   {reader, &wire.Pass{Receipt: other}, 10, 1, false},
+		"with a forged receipt":    {reader, &wire.Pass{Receipt: forged}, 10, 1, false},
+		"with a pass and no grant": {nil, pass, 10, 1, false},
+	} {
+		read := &wire.ReadCopy{Grant: test.grant, Pass: test.pass, Copy: nameIn(receipt), Offset: test.offset, Length: test.length, Checksum: receipt.Checksum}
+		stream, err := r.raw(int(receipt.Copy.Store)).Read(t.Context(), read)
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		if !test.allowed {
+			r.expectError("a read of "+name, err, wire.Unauthorized)
+		} else if err != nil {
+			t.Errorf("a read of %s gave %v", name, err)
+		}
+	}
+}

@@ -100,9 +100,7 @@ func (b *base) learnCopies(layout *wire.Layout) {
 		b.moved = map[blobKey]*wire.Blob{}
 	}
 	for _, blob := range layout.GetBlobs() {
-		if len(blob.Inline) == 0 { // else this generation has its bytes too, and the later may have some blanked
-			b.moved[keyOf(blob)] = blob
-		}
+		b.moved[keyOf(blob)] = blob
 	}
 }
 
@@ -133,7 +131,9 @@ func (b *base) locate(found []piece, p page, from, to int64) []piece {
 			break
 		}
 		blob := p.Blobs[x.Blob]
-		blob = cmp.Or(b.moved[keyOf(blob)], blob)
+		if later := b.moved[keyOf(blob)]; later != nil {
+			blob = blob.MovedTo(later)
+		}
 		found = append(found, piece{off: int64(x.Offset), length: int64(x.Length), blob: blob, at: int64(x.BlobOffset)}.clip(from, to))
 	}
 	return found

@@ -126,7 +126,7 @@ func (s *source) name() blockcache.Blob { return blockcache.Name(s.contents.grid
 // ReadAt implements blockcache.Source.
 func (s *source) ReadAt(ctx context.Context, p []byte, at int64) error {
 	grant := s.grant(ctx)
-	if grant.Hides(s.blob.Id, uint64(at), uint64(len(p))) {
+	if !grant.MayRead(s.blob, uint64(at), uint64(len(p))) {
 		return wire.ErrHidden // as each store would say. The cache then asks for just what is wanted.
 	}
 	return s.contents.blobs.ReadAt(ctx, grant, s.ino, s.blob, p, at)

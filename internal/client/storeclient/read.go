@@ -258,6 +258,7 @@ func (c *Client) readRequest(h holder, r Range) *wire.ReadCopy {
 		Grant:  r.Grant,
 		Copy:   &wire.CopyName{Ino: r.Ino, Blob: r.Blob.Id, Serial: h.copy.GetSerial()},
 		Offset: uint64(r.Offset), Length: uint64(r.Length), Checksum: r.Blob.Checksum,
+		Pass:   r.Blob.PassFor(uint64(r.Offset), uint64(r.Length)),
 		Repair: r.Repair, Far: int(h.store.Site) != c.site,
 	}
 }

@@ -85,6 +85,9 @@ func BlobOf(u *wire.Upload) *wire.Blob {
 	for _, r := range u.Receipts {
 		blob.Copies = append(blob.Copies, r.Copy)
 	}
+	if len(u.Receipts) > 0 {
+		blob.Passes = []*wire.Pass{{Receipt: u.Receipts[0]}}
+	}
 	return blob
 }
 

@@ -56,39 +56,7 @@ func (c *call) openInode(n *inode, op *wire.Open) error {
 	return c.show(res, op.From)
 }
 
-// hidden returns what was gone from a file's blobs when the caller opened it. A renewed grant
-// hides no more than the last, since its holder may still be reading that generation.
-func (c *call) hidden(n *inode) ([]wire.BlobRange, error) {
-	switch {
-	case n.kind() != typeFile:
-		return nil, nil
-	case c.renewed != nil:
-		return catalog.StillUnused(c.r, n.ino, n.contents, c.renewed.HiddenRanges())
-	}
-	return catalog.Unused(c.r, n.ino, n.contents)
-}
-
-// uncover amends a grant that hides some of the generation to which a save or a lock takes its
-// holder, as it may once a version is restored. By its renewal those bytes may have gone again.
-// The layout is then marked as withheld. A client that takes the grant knows better, and one of release 0.1.0,
-// which does not, must ask for the layout again, and so gets a grant that goes with it.
-func (c *call) uncover(n *inode, g *wire.Grant) error {
-	before := g.HiddenRanges()
-	if len(before) == 0 || c.shadow != nil || c.held(n, g)&mayRead == 0 {
-		return nil
-	}
-	hidden, err := catalog.StillUnused(c.r, n.ino, n.contents, before)
-	if err != nil || slices.Equal(hidden, before) {
-		return err
-	}
-	g = g.CloneVT()
-	g.Hide(hidden)
-	c.env.Seal.SealGrant(g)
-	c.reply.Grant, c.reply.Layout.Withheld, c.reply.Layout.WithGrant = g, true, true
-	return nil
-}
-
-// layout keeps inline bytes from a caller who may only write, and checksums, which give a few bytes away.
+// layout gives a caller who may only write no passes, no inline bytes, and no checksums, which give a few bytes away.
 func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
 	if c.brief {
 		return catalog.Summary(c.r, c.env.Env, n.ino, n.contents)
@@ -98,12 +66,16 @@ func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, erro
 		page = catalog.WholeLayout
 	}
 	layout, err := page(c.r, c.env.Env, n.ino, n.contents, from)
-	if err == nil && (allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) || c.scopeRights(n.ino)&mayRead == 0) {
+	switch {
+	case err != nil:
+		return nil, err
+	case allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) || c.scopeRights(n.ino)&mayRead == 0:
 		for _, blob := range layout.Blobs {
 			blob.Inline, blob.Checksum, layout.Withheld = nil, 0, true
 		}
+		return layout, nil
 	}
-	return layout, err
+	return layout, catalog.MakeReadable(c.r, c.env.Env, n.ino, 0, layout, c.tx == nil)
 }
 
 func (c *call) save(op *wire.Save) (result, error) {

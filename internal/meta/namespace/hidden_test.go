@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func (c *client) cut(p string, size uint64) *wire.Reply {
@@ -14,8 +15,14 @@ func (c *client) cut(p string, size uint64) *wire.Reply {
 	return c.ok(&wire.Save{File: c.ref(p), Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE, Offset: size}}})
 }
 
+// speakProtocol5 makes the grid one that is in the middle of an upgrade.
+func (g *grid) speakProtocol5() {
+	g.update(func(tx kv.Txn) error { tx.Delete(kv.ProtocolTable.Key()); return nil })
+}
+
 func TestG6WhatWasCutOffIsHiddenOnlyFromThoseWhoOpenLater(t *testing.T) {
 	g := newGrid(t)
+	g.speakProtocol5()
 	c := g.root
 	c.create("f", 0o600)
 	c.ok(c.appendOf(c.ref("f"), nil, "public secret"))
@@ -35,7 +42,7 @@ func TestG6WhatWasCutOffIsHiddenOnlyFromThoseWhoOpenLater(t *testing.T) {
 		if textOf(test.reply.Layout) != "public" || wire.Checksum(0, blob.Inline) != blob.Checksum || grant.Hides(blob.Id, 0, 6) {
 			t.Errorf("%s cannot read the file: %v", name, test.reply)
 		}
-		if bytes.Contains(blob.Inline, []byte("secret")) == test.hidden || grant != nil && grant.Hides(blob.Id, 5, 2) != test.hidden {
+		if bytes.Contains(blob.Inline, []byte("secret")) || grant != nil && grant.Hides(blob.Id, 5, 2) != test.hidden {
 			t.Errorf("%s should have the rest hidden: %v, but got %v", name, test.hidden, test.reply)
 		}
 	}
@@ -56,7 +63,6 @@ func TestG6WhatWasCutOffIsHiddenOnlyFromThoseWhoOpenLater(t *testing.T) {
 }
 
 func TestX210AllThatIsGoneFromAFileWithManyGapsIsHidden(t *testing.T) {
-	knownbug.Open(t, "X210")
 	c := newGrid(t).root
 	c.create("f", 0o600)
 	const gaps = 300
@@ -80,11 +86,11 @@ func TestX211WhoeverMayOnlyWriteSeesNoChecksum(t *testing.T) {
 	}
 }
 
-// Release 0.1.0's client keeps any layout that is not withheld, and takes inline bytes from its grant's renewals.
-// Those blank what the grant hides, so it must not keep a layout that uses any of that.
+// In protocol 5, a layout that uses what its holder's grant hides must come with an amended grant.
 func TestX243AnOlderClientIsShownNoLayoutThatItsGrantHides(t *testing.T) {
 	c := newCampus(t)
 	ada := c.ada
+	c.speakProtocol5()
 	c.keepVersions("", time.Hour)
 	ada.create("f", 0o600)
 	ada.ok(ada.appendOf(ada.ref("f"), nil, "first second"))
@@ -124,6 +130,35 @@ func TestX242AVersionsGrantUncoversNothingThatTheFileHadLater(t *testing.T) {
 	for _, blob := range m.ok(&wire.Open{File: m.ref("f"), Held: earlier}).Layout.Blobs {
 		if bytes.Contains(blob.Inline, []byte("secret")) {
 			t.Errorf("Mallory was shown %q", blob.Inline)
+		}
+	}
+}
+
+// Nobody keeps the weaker grant of protocol 5 by renewing it.
+func TestX210EveryGrantToReadNeedsAPassOnceProtocol5IsRetired(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.speakProtocol5()
+	g.project("p", 0, 0)
+	g.keepVersions("p", time.Hour)
+	c.write("p/f", "one")
+	c.overwrite("p/f", "two")
+	old := c.ok(&wire.Open{File: c.ref("p/f"), Read: true}).Grant
+	if old.NeedsPass {
+		t.Fatal("a store of protocol 5 would refuse the grant")
+	}
+	g.update(func(tx kv.Txn) error { gate.Record(tx); return nil })
+	for name, grant := range map[string]*wire.Grant{
+		"an open":   c.ok(&wire.Open{File: c.ref("p/f"), Read: true}).Grant,
+		"a renewal": c.ok(&wire.Open{File: c.ref("p/f"), Held: old}).Grant,
+		"a listing": c.ok(&wire.ReadDir{Dir: c.ref("p"), Attrs: true, Open: true}).Entries[0].Grant,
+		"a version": c.ok(&wire.OpenVersion{File: c.ref("p/f"), Version: c.historyOf("p/f")[0].Versions[0].Until}).Grant,
+	} {
+		if !grant.GetNeedsPass() || !g.env.Seal.CheckGrant(grant) {
+			t.Fatalf("%s gave %v", name, grant)
+		}
+		if grant.NeedsPass = false; g.env.Seal.CheckGrant(grant) {
+			t.Errorf("the grant of %s can be stripped of its need", name)
 		}
 	}
 }

@@ -243,15 +243,8 @@ func (c *call) show(res result, from uint64) (err error) {
 			return err
 		}
 	}
-	var hidden []wire.BlobRange
-	if res.show&showGrant != 0 && res.rights&mayRead != 0 || c.reply.Layout.HasSpareInline() {
-		if hidden, err = c.hidden(res.file); err != nil {
-			return err
-		}
-		c.reply.Layout.Blank(hidden)
-	}
 	if res.show&showGrant != 0 {
-		c.reply.Grant = c.grantOn(res.file, res.rights, hidden)
+		c.reply.Grant, err = c.grantOn(res.file, res.rights, 0)
 	}
-	return nil
+	return err
 }

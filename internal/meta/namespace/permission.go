@@ -3,6 +3,7 @@ package namespace
 import (
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -187,6 +188,7 @@ func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
 		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLifetime),
 		Clock: c.env.GrantClock, Dated: c.env.Now / int64(time.Second),
 	}
+	g.NeedsPass = g.Read && gate.Retired(c.r)
 	c.env.Seal.SealGrant(g)
 	return g
 }

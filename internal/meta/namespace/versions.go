@@ -371,19 +371,6 @@ func expireVersion(tx *quota.Txn, key, value []byte, now int64, isDue func(recor
 	return err
 }
 
-// grantOn is grant, for a file that may have had other bytes, which the rights do not extend to.
-func (c *call) grantOn(n *inode, allowed rights, hidden []wire.BlobRange) *wire.Grant {
-	g := c.grant(n.ino, allowed)
-	g.Versioned = n.kept.newest != 0 || n.contents.Generation > 1
-	if g.Read {
-		g.Hide(hidden)
-	}
-	if g.Versioned || len(g.Hidden) > 0 {
-		c.env.Seal.SealGrant(g)
-	}
-	return g
-}
-
 // readableVersion returns a version that the caller could have read then, and may read now.
 func (c *call) readableVersion(n *inode, until int64, held rights) (*version, error) {
 	if err := c.require(n, mayRead&^held); err != nil {
@@ -409,17 +396,13 @@ func (c *call) openVersion(op *wire.OpenVersion) error {
 	if err := c.show(result{v.asInode(), showAttr, mayRead}, 0); err != nil {
 		return err
 	}
-	hidden, err := c.hidden(n) // since the grant covers the file's present blobs too
-	if err == nil {
-		hidden, err = catalog.UnusedInVersion(c.r, n.ino, uint64(v.until), hidden)
-	}
-	if err != nil {
+	if c.reply.Grant, err = c.grantOn(n, mayRead, uint64(v.until)); err != nil {
 		return err
 	}
-	c.reply.Grant = c.grantOn(n, mayRead, hidden)
-	c.reply.Layout, err = catalog.VersionLayout(c.r, c.env.Env, n.ino, uint64(v.until), op.From)
-	c.reply.Layout.Blank(hidden)
-	return err
+	if c.reply.Layout, err = catalog.VersionLayout(c.r, c.env.Env, n.ino, uint64(v.until), op.From); err != nil {
+		return err
+	}
+	return catalog.MakeReadable(c.r, c.env.Env, n.ino, uint64(v.until), c.reply.Layout, true)
 }
 
 func (c *call) versionChange(op *wire.VersionChange) (result, error) {

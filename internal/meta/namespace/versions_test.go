@@ -136,7 +136,7 @@ func TestAVersionIsNoMoreReadableThanItWasOrThanItsFileIs(t *testing.T) {
 	m.refused(wire.AccessDenied, &wire.VersionChange{File: m.ref("f"), Version: version(0)})
 	m.refused(wire.AccessDenied, &wire.OpenVersion{File: m.ref("f"), Version: version(1)}) // the directory may have been closed then
 	for _, open := range []any{&wire.OpenVersion{File: m.ref("f"), Version: version(2)}, &wire.Open{File: m.ref("f"), Read: true}} {
-		equal(t, "whether the stores are to ask for checksums", m.ok(open).Grant.Versioned, true)
+		equal(t, "whether the stores are to ask for passes", m.ok(open).Grant.NeedsPass, true)
 	}
 	m.refused(wire.NotPermitted, &wire.VersionChange{File: m.ref("f"), Discard: true})
 	ada.ok(ada.chmodOf("f", 0o644))

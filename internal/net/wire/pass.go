@@ -31,6 +31,17 @@ func (b *Blob) PassFor(offset, length uint64) *Pass {
 	return b.Passes[n-1]
 }
 
+// MayRead reports whether the stores could let the holder of a grant read some bytes of a blob that a layout listed.
+func (g *Grant) MayRead(b *Blob, offset, length uint64) bool {
+	if g.GetWrite() && g.Session != 0 && g.Session == b.Id.GetSession() { // a writer may read back its own uploads
+		return true
+	}
+	if g.GetNeedsPass() {
+		return b.PassFor(offset, length) != nil
+	}
+	return !g.Hides(b.Id, offset, length)
+}
+
 // MovedTo returns the blob with the copies that a later layout lists for it. Its passes stay, since
 // the later layout may no longer use the same parts.
 func (b *Blob) MovedTo(later *Blob) *Blob {

@@ -14,8 +14,8 @@ func (r BlobRange) in(blob *BlobID) bool {
 	return r.Session == blob.GetSession() && r.Number == blob.GetNumber()
 }
 
-// maxHidden bounds Grant.Hidden. A grant goes with every request to a store, and those of
-// release 0.1.0 too refuse one that has over 4 KiB besides its contents.
+// maxHidden bounds Grant.Hidden. A grant goes with every request to a store, which
+// refuses one that has over 4 KiB besides its contents.
 const maxHidden = 3 << 10
 
 // Hide sets what a grant hides, to as many of the ranges as it has room for. It must then be sealed.
@@ -62,10 +62,8 @@ func (g *Grant) Hides(blob *BlobID, offset, length uint64) bool {
 	})
 }
 
-// A grant's first seal must stay as release 0.1.0 checks it, and yet show that there is a second,
-// or a client could strip that. So a grant that hides something ends at a nanosecond whose low bits
-// are hidingMark. One in 16 million from that release does too: it is refused, and only a server of
-// that release will renew it.
+// A grant's first seal must show that there is a second, or a client could strip that. So a grant
+// that hides something ends at a nanosecond whose low bits are hidingMark.
 const (
 	hidingMark = 0x9d3c57
 	markSpan   = 1 << 24
@@ -83,35 +81,7 @@ func (g *Grant) MarkHiding() {
 	}
 }
 
-// HasSpareInline reports whether a layout brings inline bytes that its extents may not use.
-func (l *Layout) HasSpareInline() bool {
-	used := make([]uint64, len(l.GetBlobs())) // from the start of each, with no gap
-	for _, e := range l.GetExtents() {
-		if e.BlobOffset == used[e.Blob] {
-			used[e.Blob] += e.Length
-		}
-	}
-	for i, b := range l.GetBlobs() {
-		if used[i] < uint64(len(b.Inline)) {
-			return true
-		}
-	}
-	return false
-}
-
-// Blank puts zeros in place of the inline bytes that are hidden.
-func (l *Layout) Blank(hidden []BlobRange) {
-	for _, b := range l.GetBlobs() {
-		if len(b.Inline) == 0 || !slices.ContainsFunc(hidden, func(r BlobRange) bool { return r.in(b.Id) }) {
-			continue
-		}
-		b.Inline = slices.Clone(b.Inline) // they were the database's own
-		size := uint64(len(b.Inline))
-		for _, r := range hidden {
-			if r.in(b.Id) {
-				clear(b.Inline[min(r.From, size):min(r.To, size)])
-			}
-		}
-		b.Checksum = Checksum(0, b.Inline)
-	}
+// AllowsWithoutPass is protocol 5's rule for a read of a blob with the given checksum.
+func (g *Grant) AllowsWithoutPass(read *ReadCopy, checksum uint32) bool {
+	return !g.Hides(read.Copy.GetBlob(), read.Offset, read.Length) && (!g.GetVersioned() || read.Checksum == checksum)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// What a file does not use of its blobs is found at every open, and goes with every read in
+// Until protocol 5 is retired, what a file does not use of its blobs is found at every open, and goes with every read in
 // its grant, so both are bounded. Past the bounds less is reported, and never a byte that is in use.
 const (
 	maxExamined = 4096 // extents

@@ -5,20 +5,18 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Until the file is reclaimed, the stores keep it for a user who could never have opened it.
 func TestX232AUserWhoMayNotOpenAFileCannotKeepItInBeing(t *testing.T) {
-	knownbug.Open(t, "X232")
 	gridtest.Long(t)
 	g := newTarget(t, "--set=grace=1s", "--set=session_timeout=10s")
 	ada, m := g.connect(t, "ada"), g.connect(t, "mallory")
 	hers, seen := ada.lookup("secret"), m.lookup("secret")
 	_, err := m.do(&wire.Open{File: seen.Ref(), Read: true})
 	refused(t, "opening her file", err)
-	keep := &wire.KeepAlive{Holds: []*wire.Hold{{Ino: seen.Ino, Signature: seen.Signature}}}
+	keep := &wire.KeepAlive{Holds: []*wire.Hold{{Ino: seen.Ino, Signature: seen.Signature, OpenProof: m.grant.OpenProof}, {Ino: seen.Ino, Grant: m.grant}}}
 	m.must(keep)
 	ada.must(&wire.Remove{Dir: root, Name: []byte("secret")})
 	for end := time.Now().Add(gridtest.Patience / 2); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {

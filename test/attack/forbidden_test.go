@@ -290,7 +290,10 @@ func TestAHoldWithoutASignatureKeepsNothing(t *testing.T) {
 	remove := func(name string) { ada.must(&wire.Remove{Dir: root, Name: []byte(name)}) }
 	kept := ada.must(&wire.Create{Dir: root, Name: []byte("kept"), Ino: ada.session<<32 | 1, Mode: 0o644}).Attr
 	hers, shown := ada.lookup("secret"), m.lookup("kept")
-	keep := &wire.KeepAlive{Holds: []*wire.Hold{{Ino: hers.Ino, Signature: hers.Signature}, {Ino: shown.Ino, Signature: shown.Signature}}}
+	hersOpened, opened := ada.must(&wire.Open{File: hers.Ref(), Read: true}).Grant, m.must(&wire.Open{File: shown.Ref(), Read: true}).Grant
+	keep := &wire.KeepAlive{Holds: []*wire.Hold{
+		{Ino: hers.Ino, Signature: hers.Signature, OpenProof: hersOpened.OpenProof}, {Ino: hers.Ino, Grant: hersOpened}, {Ino: shown.Ino, OpenProof: opened.OpenProof},
+	}}
 	m.must(keep)
 	remove("kept")
 	remove("secret")

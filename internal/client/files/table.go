@@ -146,6 +146,9 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 	for ino, f := range t.byInode() {
 		for i, u := range slices.SortedFunc(maps.Values(f.users), writersFirst) {
 			hold := &wire.Hold{Ino: ino, Signature: f.signature, Version: f.version, Until: f.until, Uid: u.uid, OnlyReads: !u.wrote, Pinned: f.pinned}
+			if hold.OpenProof = f.grant.GetOpenProof(); hold.OpenProof == 0 {
+				hold.Grant = f.grant
+			}
 			if i == 0 {
 				hold.UploadStores = f.uploadStores
 				holds = append(holds, hold)
@@ -166,6 +169,7 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 // An openFile sums up the vnodes of one inode.
 type openFile struct {
 	signature, version, until uint64 // as in a Hold
+	grant                     *wire.Grant
 	pinned                    bool
 	uploadStores              []uint32
 	users                     map[uint32]user
@@ -184,6 +188,9 @@ func (t *vnodeTable) byInode() map[uint64]*openFile {
 		f.pinned = f.pinned || v.private && !v.onlyWrites
 		f.uploadStores = v.addUploadStores(f.uploadStores)
 		f.signature = cmp.Or(f.signature, v.base.attr.GetSignature())
+		if v.opener != nil {
+			f.grant = betterProof(f.grant, v.opener.held())
+		}
 		users := v.users
 		if len(users) == 0 { // it is being opened
 			users = []user{{wrote: true}}
@@ -194,6 +201,14 @@ func (t *vnodeTable) byInode() map[uint64]*openFile {
 		v.mu.Unlock()
 	}
 	return files
+}
+
+// betterProof chooses between two grants for a file in any order, so that a list that has not changed is not sent again.
+func betterProof(a, b *wire.Grant) *wire.Grant {
+	if a == nil || b.GetOpenProof() > a.OpenProof {
+		return b
+	}
+	return a
 }
 
 func writersFirst(a, b user) int {
@@ -215,6 +230,9 @@ type user struct {
 
 // addUser counts a new handle. The caller holds v.mu.
 func (v *vnode) addUser(h *Handle) {
+	if h.access.held() != nil {
+		v.opener = h.access
+	}
 	v.dropIdleUsers()
 	i := slices.IndexFunc(v.users, func(u user) bool { return u.uid == h.user() })
 	if i < 0 {

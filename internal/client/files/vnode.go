@@ -34,6 +34,7 @@ type vnode struct {
 	saverRuns bool // a goroutine is saving dirty sets
 	writers   []*Handle
 	users     []user
+	opener    *access // the last that came with a grant, which proves to the primary that the file was opened
 	locks     lockTable
 	setbacks  setbacks
 

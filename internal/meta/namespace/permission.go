@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/gate"
@@ -122,13 +123,13 @@ func (c *call) checkSignature(ref *wire.Ref) error {
 	return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ino)
 }
 
-// CheckHolds empties the holds on inodes that a session neither numbered nor has a
-// handle signature for. They stay in the list, so as to count against its limit. It gives the
+// CheckHolds empties the holds on inodes that a session neither numbered nor was
+// allowed to open. They stay in the list, so as to count against its limit. It gives the
 // others the user for whom the peer really acts.
 func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
-	holder, users := env.Peer.Holder(), map[uint32]uint32{}
+	retired, users := gate.Retired(r), map[uint32]uint32{}
 	for i, h := range holds {
-		if !env.Seal.CheckSignature(h.GetSignature(), holder, h.GetIno()) && !numbers(r, session, h.GetIno()) {
+		if h == nil || !numbers(r, session, h.Ino) && !wasOpened(r, env, h, retired) {
 			holds[i] = nil
 			continue
 		}
@@ -137,8 +138,25 @@ func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 			users[h.Uid] = who.UID
 		}
 		h.Uid = users[h.Uid]
-		h.ProtoReflect().SetUnknown(nil) // it outlasts the charge for its request
+		h.Grant = nil // the hold outlasts the charge for its request
+		h.ProtoReflect().SetUnknown(nil)
 	}
+}
+
+// wasOpened reports whether a hold shows that the peer was given a grant for the file. The file's mode
+// by now is no test, since a descriptor outlives a chmod. A client of protocol 5 shows only a look-up's signature.
+func wasOpened(r kv.Reader, env Env, h *wire.Hold, retired bool) bool {
+	seal, holder := env.Seal, env.Peer.Holder()
+	switch g := h.Grant; {
+	case !retired && seal.CheckSignature(h.Signature, holder, h.Ino):
+		return true
+	case g != nil:
+		covers := g.Ino == h.Ino || g.Ino == 0 && numbers(r, g.Session, h.Ino)
+		return covers && (g.Read || g.Write) && g.Holder == holder && seal.CheckGrant(g)
+	case h.OpenProof == 0:
+		return false
+	}
+	return seal.CheckOpenProof(h.OpenProof, holder, h.Ino) || seal.CheckOpenProof(h.OpenProof, holder, wire.FirstIno(sessionOf(r, h.Ino)))
 }
 
 // ResolveHolders is the cheap part of CheckHolds, for a list that is too long to check now. Users
@@ -154,7 +172,7 @@ func ResolveHolders(r kv.Reader, env Env, holds []*wire.Hold) {
 			who, _ := accounts.Resolve(r, env.Peer, &wire.Caller{Uid: h.Uid}) // nobody, if it fails
 			uid, users[h.Uid] = who.UID, who.UID
 		}
-		h.Uid = uid
+		h.Uid, h.Grant = uid, nil
 	}
 }
 
@@ -189,6 +207,9 @@ func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
 		Clock: c.env.GrantClock, Dated: c.env.Now / int64(time.Second),
 	}
 	g.NeedsPass = g.Read && gate.Retired(c.r)
+	if g.Read || g.Write {
+		g.OpenProof = c.env.Seal.OpenProof(c.holder, cmp.Or(ino, wire.FirstIno(c.session))) // as in ownSignature
+	}
 	c.env.Seal.SealGrant(g)
 	return g
 }

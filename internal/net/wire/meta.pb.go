@@ -3021,7 +3021,8 @@ type Hold struct {
 	OnlyReads     bool                   `protobuf:"varint,60,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"`                 // no upload counts against this user; a file has a hold for each who has it open
 	Pinned        bool                   `protobuf:"varint,61,opt,name=pinned,proto3" json:"pinned,omitempty"`                                        // a handle stays at its generation, and once that is replaced cannot ask where it has moved
 	UploadStores  []uint32               `protobuf:"varint,62,rep,packed,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"` // those that have unsaved bytes of the file, which the client no longer has itself
-	Grant         *Grant                 `protobuf:"bytes,130,opt,name=grant,proto3" json:"grant,omitempty"`                                          // the Proof of the grant that opened the file. A hold that nothing proves is ignored
+	OpenProof     uint64                 `protobuf:"fixed64,131,opt,name=open_proof,json=openProof,proto3" json:"open_proof,omitempty"`               // from a grant for the file. A hold that nothing proves is ignored
+	Grant         *Grant                 `protobuf:"bytes,130,opt,name=grant,proto3" json:"grant,omitempty"`                                          // in its place, the whole of a grant that has none, being from a server of protocol 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3110,6 +3111,13 @@ func (x *Hold) GetUploadStores() []uint32 {
 		return x.UploadStores
 	}
 	return nil
+}
+
+func (x *Hold) GetOpenProof() uint64 {
+	if x != nil {
+		return x.OpenProof
+	}
+	return 0
 }
 
 func (x *Hold) GetGrant() *Grant {
@@ -5484,7 +5492,7 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
 	"\x05holds\x18\x03 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"\r\n" +
-	"\vReportTaken\"\xfd\x01\n" +
+	"\vReportTaken\"\x9d\x02\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -5494,7 +5502,9 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"only_reads\x18< \x01(\bR\tonlyReads\x12\x16\n" +
 	"\x06pinned\x18= \x01(\bR\x06pinned\x12#\n" +
-	"\rupload_stores\x18> \x03(\rR\fuploadStores\x12'\n" +
+	"\rupload_stores\x18> \x03(\rR\fuploadStores\x12\x1e\n" +
+	"\n" +
+	"open_proof\x18\x83\x01 \x01(\x06R\topenProof\x12'\n" +
 	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\xa0\x05\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +

@@ -1134,6 +1134,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.Until = m.Until
 	r.OnlyReads = m.OnlyReads
 	r.Pinned = m.Pinned
+	r.OpenProof = m.OpenProof
 	r.Grant = m.Grant.CloneVT()
 	if rhs := m.UploadStores; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -4136,6 +4137,9 @@ func (this *Hold) EqualVT(that *Hold) bool {
 		}
 	}
 	if !this.Grant.EqualVT(that.Grant) {
+		return false
+	}
+	if this.OpenProof != that.OpenProof {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8496,6 +8500,14 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenProof != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OpenProof))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.Grant != nil {
 		size, err := m.Grant.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -12070,6 +12082,9 @@ func (m *Hold) SizeVT() (n int) {
 	if m.Grant != nil {
 		l = m.Grant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OpenProof != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20078,6 +20093,16 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 131:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenProof", wireType)
+			}
+			m.OpenProof = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpenProof = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

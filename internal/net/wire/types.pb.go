@@ -1144,7 +1144,8 @@ type Grant struct {
 	Seal    []byte                 `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	Clock   uint64                 `protobuf:"fixed64,9,opt,name=clock,proto3" json:"clock,omitempty"` // the steady clock that it ends by
 	// A read also needs a Pass. Every grant to read says so once protocol 5 is retired, and then has none of the next three fields.
-	NeedsPass bool `protobuf:"varint,130,opt,name=needs_pass,json=needsPass,proto3" json:"needs_pass,omitempty"`
+	NeedsPass bool   `protobuf:"varint,130,opt,name=needs_pass,json=needsPass,proto3" json:"needs_pass,omitempty"`
+	OpenProof uint64 `protobuf:"fixed64,131,opt,name=open_proof,json=openProof,proto3" json:"open_proof,omitempty"` // for a Hold on the inode or, with ino zero, on any that the session numbers
 	// The file has had earlier generations, whose blobs are its own too. So a reader must give a blob's
 	// checksum, which only a layout tells, as well as its name, which could be guessed.
 	Versioned bool `protobuf:"varint,20,opt,name=versioned,proto3" json:"versioned,omitempty"`
@@ -1255,6 +1256,13 @@ func (x *Grant) GetNeedsPass() bool {
 		return x.NeedsPass
 	}
 	return false
+}
+
+func (x *Grant) GetOpenProof() uint64 {
+	if x != nil {
+		return x.OpenProof
+	}
+	return 0
 }
 
 func (x *Grant) GetVersioned() bool {
@@ -1786,7 +1794,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x16\n" +
 	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
 	"\vdigest_seal\x18= \x01(\fR\n" +
-	"digestSeal\"\xda\x02\n" +
+	"digestSeal\"\xfa\x02\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1798,7 +1806,9 @@ const file_types_proto_rawDesc = "" +
 	"\x04seal\x18\b \x01(\fR\x04seal\x12\x14\n" +
 	"\x05clock\x18\t \x01(\x06R\x05clock\x12\x1e\n" +
 	"\n" +
-	"needs_pass\x18\x82\x01 \x01(\bR\tneedsPass\x12\x1c\n" +
+	"needs_pass\x18\x82\x01 \x01(\bR\tneedsPass\x12\x1e\n" +
+	"\n" +
+	"open_proof\x18\x83\x01 \x01(\x06R\topenProof\x12\x1c\n" +
 	"\tversioned\x18\x14 \x01(\bR\tversioned\x12\x17\n" +
 	"\x06hidden\x18\xd2\x01 \x01(\fR\x06hidden\x12 \n" +
 	"\vhidden_seal\x18\xd3\x01 \x01(\fR\n" +

@@ -347,6 +347,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.Expires = m.Expires
 	r.Clock = m.Clock
 	r.NeedsPass = m.NeedsPass
+	r.OpenProof = m.OpenProof
 	r.Versioned = m.Versioned
 	r.Dated = m.Dated
 	if rhs := m.Seal; rhs != nil {
@@ -995,6 +996,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.NeedsPass != that.NeedsPass {
+		return false
+	}
+	if this.OpenProof != that.OpenProof {
 		return false
 	}
 	if string(this.Hidden) != string(that.Hidden) {
@@ -2071,6 +2075,14 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.OpenProof != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OpenProof))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.NeedsPass {
 		i--
 		if m.NeedsPass {
@@ -2881,6 +2893,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.NeedsPass {
 		n += 3
+	}
+	if m.OpenProof != 0 {
+		n += 10
 	}
 	l = len(m.Hidden)
 	if l > 0 {
@@ -5373,6 +5388,16 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsPass = bool(v != 0)
+		case 131:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenProof", wireType)
+			}
+			m.OpenProof = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpenProof = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hidden", wireType)

@@ -1,4 +1,4 @@
-# X1004. Three voters of release 0.1.0 still elect a stale site (open)
+# X1004. Three voters of release 0.1.0 still elect a stale site
 
 - **Found by** [X956](X956-old-voters-hide-empty-disks.md)'s fixer, by reading, and then shown on real processes.
 - **Shows:** in mid-upgrade, a sole site's servers and the witness start on empty disks. If a stale server and two more voters still run 0.1.0, they elect it.
@@ -15,3 +15,4 @@
 - **Not covered:** a primary of 0.1.0 that drops a single server, not a site. Stores are not told of that; each would have to keep asking for the status, which was not built.
   The moment before a store hears of the parting is as in [X1001](X1001-no-store-heard-of-the-parting.md).
 - **Tests:** `TestX1004...` in `test`, with that release's binary. The one for the election is expected to fail.
+- **Ended:** voters of 0.1.0 can no longer share a grid with this build, since [protocol 4 has gone](../130-retiring-a-protocol.md), and so have the stores' rules above. The election's test now runs three voters of 0.2.0, and passes.

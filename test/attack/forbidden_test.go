@@ -50,7 +50,7 @@ func (g *target) read(t *testing.T, s *speaker, credential string, grant *wire.G
 		name := &wire.CopyName{Ino: opened.Attr.Ino, Blob: blob.Id, Serial: blob.Copies[0].Serial}
 		channel := g.dial(t, credential, g.node(t, store.Name))
 		defer channel.Close()
-		stream, err := wire.NewStoreClient(channel).Read(patiently(t), &wire.ReadCopy{Grant: grant, Copy: name, Length: 10})
+		stream, err := wire.NewStoreClient(channel).Read(patiently(t), &wire.ReadCopy{Grant: grant, Pass: blob.PassFor(0, 10), Copy: name, Length: 10})
 		if err == nil {
 			_, err = stream.Recv()
 		}

@@ -96,6 +96,8 @@ func (c call) act() fmt.Stringer {
 		return op.Switchover
 	case *wire.Request_ForceSingleSite:
 		return op.ForceSingleSite
+	case *wire.Request_FinishUpgrade:
+		return op.FinishUpgrade
 	case *wire.Request_Promote:
 		return op.Promote
 	case *wire.Request_Upkeep:

@@ -117,7 +117,7 @@ func (g *target) administer(t *testing.T, credential string) {
 	removal := &wire.AccountChange{Op: &wire.AccountChange_RemoveUser{RemoveUser: "ada"}}
 	for _, op := range []operation{
 		removal, &wire.QuotaChange{Id: 2001, MaxFiles: new(int64(1))}, &wire.Switchover{Site: 1}, &wire.Promote{LoseSite: gridtest.South},
-		&wire.ForceSingleSite{OnlySite: 1}, &wire.AccountQuery{Table: wire.AccountQuery_HOLDERS},
+		&wire.ForceSingleSite{OnlySite: 1}, &wire.FinishUpgrade{Force: true}, &wire.AccountQuery{Table: wire.AccountQuery_HOLDERS},
 		&wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{Address: "elsewhere:1"}}},
 		&wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Full: true}}},
 		&wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: &wire.ChangeStore{Name: "northgate-store1", Action: wire.ChangeStore_REMOVE}}},

@@ -33,7 +33,7 @@ func (c *Client) HandleLease(p *Primary, req *wire.LeaseRequest) {
 		return // the availability tells it that this epoch is over
 	}
 	for _, want := range req.Wanted {
-		if want.On != nil && want.On.Seal != h.seal.Dependencies(c.Peer.Holder(), want.On) {
+		if want.On != nil && !h.seal.CheckDependencies(c.Peer.Holder(), want.On) {
 			want.On.AsOf = nil // which no table grants
 		}
 	}

@@ -20,7 +20,7 @@ var (
 // The reply must not be changed.
 func (c *Cache) Answer(now time.Time, req *wire.Request) *wire.Reply {
 	k := keyOf(req)
-	if k.question == 0 {
+	if k.question == wire.NotCached {
 		return nil
 	}
 	c.mu.Lock()
@@ -40,7 +40,7 @@ func (c *Cache) answer(now time.Time, k key, req *wire.Request) *wire.Reply {
 		if it := c.items[key{who, k.question, k.ino, k.detail}]; c.usable(it) {
 			return it.repeat(now, req)
 		}
-		if k.question == lookup && len(req.GetLookup().Names) == 1 {
+		if k.question == wire.AsksLookup && len(req.GetLookup().Names) == 1 {
 			if reply := c.search(directory{who, k.ino}, req.GetLookup().Names[0]); reply != nil {
 				return reply
 			}
@@ -59,7 +59,7 @@ func (c *Cache) answer(now time.Time, k key, req *wire.Request) *wire.Reply {
 // repeat answers the very question that the item is for.
 func (it *item) repeat(now time.Time, req *wire.Request) *wire.Reply {
 	switch op := req.GetReadDir(); {
-	case it.key.question == open, it.key.question == execute:
+	case it.key.question == wire.AsksOpen, it.key.question == wire.AsksExecute:
 		return it.opened(now, &wire.Entry{Attr: it.reply.Attr, Layout: it.reply.Layout, Grant: it.reply.Grant})
 	case op.GetLimit() != 0 && int(op.Limit) < len(it.entries):
 		return nil
@@ -100,17 +100,17 @@ func (m mention) infer(now time.Time, k key) *wire.Reply {
 	e := m.entry
 	readable := e.Grant.GetRead()
 	switch {
-	case k.question == getAttr && m.coversTimes():
+	case k.question == wire.AsksAttr && m.coversTimes():
 		return &wire.Reply{Attr: e.Attr}
-	case k.question == open && readable:
+	case k.question == wire.AsksOpen && readable:
 		return m.opened(now, e)
-	case k.question == access && readable && k.detail == string(rune(syscall.S_IROTH)):
+	case k.question == wire.AsksAccess && readable && k.detail == string(rune(syscall.S_IROTH)):
 		return new(wire.Reply)
-	case k.question == readLink && e.Target != nil:
+	case k.question == wire.AsksLink && e.Target != nil:
 		return &wire.Reply{Data: e.Target}
-	case k.question == listXattr && !e.Attr.HasXattrs:
+	case k.question == wire.AsksXattrNames && !e.Attr.HasXattrs:
 		return new(wire.Reply)
-	case k.question == getXattr && !e.Attr.HasXattrs && needsNoRight(k.detail):
+	case k.question == wire.AsksXattr && !e.Attr.HasXattrs && needsNoRight(k.detail):
 		return noAttribute
 	}
 	return nil

@@ -23,7 +23,7 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	k := keyOf(req)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if k.question == 0 || c.epoch == 0 {
+	if k.question == wire.NotCached || c.epoch == 0 {
 		if op := req.GetOpen(); op.GetHeld() != nil {
 			c.doubtLayout(op.File.GetIno())
 		}
@@ -32,12 +32,12 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	wider = &wire.Request{Caller: req.Caller, Session: req.Session, Delegated: req.Delegated, Op: req.Op, ToCache: true}
 	dir, entries := directory{k.who, k.ino}, wire.EntriesSubject(k.ino)
 	switch cb := c.bySubject[entries]; {
-	case k.question == readDir && (len(c.livePages(dir)) >= maxPages || cb == nil && c.isUnsettled(now, entries)):
+	case k.question == wire.AsksEntries && (len(c.livePages(dir)) >= maxPages || cb == nil && c.isUnsettled(now, entries)):
 		return req, nil
-	case k.question == readDir:
+	case k.question == wire.AsksEntries:
 		op := req.GetReadDir()
 		wider.Op = &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: op.Dir, After: op.After, Limit: op.Limit, Held: op.Held, Attrs: true, Open: true}}
-	case k.question == lookup && cb != nil && cb.state == granted:
+	case k.question == wire.AsksLookup && cb != nil && cb.state == granted:
 		op := req.GetLookup()
 		wider.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: op.Dir, Names: op.Names, Open: true}}
 		cb.misses++
@@ -62,7 +62,7 @@ func (c *Cache) nextPage(dir directory, caller *wire.Caller, ref *wire.Ref) *wir
 	var after []byte
 	c.livePages(dir)
 	for range maxPages {
-		page := c.items[key{dir.who, readDir, dir.ino, string(after)}]
+		page := c.items[key{dir.who, wire.AsksEntries, dir.ino, string(after)}]
 		switch {
 		case page == nil:
 			list := &wire.ReadDir{Dir: ref, After: after, Attrs: true, Open: true}
@@ -79,7 +79,7 @@ func (c *Cache) nextPage(dir directory, caller *wire.Caller, ref *wire.Ref) *wir
 // with no recall, and grants run out, so the next open had better ask too.
 func (c *Cache) doubtLayout(ino uint64) {
 	for _, m := range c.inodes[ino] {
-		if m.key.question == open && c.items[m.key] == m.item {
+		if m.key.question == wire.AsksOpen && c.items[m.key] == m.item {
 			c.evict(m.item)
 		}
 	}
@@ -93,45 +93,27 @@ func (c *Cache) doubtLayout(ino uint64) {
 func (c *Cache) Changing(now time.Time, req *wire.Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	who := personOf(req.Caller)
-	switch op := req.Op.(type) {
-	case *wire.Request_Create:
-		c.changingName(now, who, op.Create.GetDir(), nil)
-	case *wire.Request_Reserve:
-		c.changingName(now, who, op.Reserve.GetDir(), nil)
-	case *wire.Request_Link:
-		c.changingInode(now, op.Link.GetFile().GetIno())
-		c.changingName(now, who, op.Link.GetDir(), nil)
-	case *wire.Request_Remove:
-		c.changingName(now, who, op.Remove.GetDir(), op.Remove.GetName())
-	case *wire.Request_Rename:
-		c.changingName(now, who, op.Rename.GetFromDir(), op.Rename.GetFromName())
-		c.changingName(now, who, op.Rename.GetToDir(), op.Rename.GetToName())
-	case *wire.Request_SetAttr:
-		c.changingInode(now, op.SetAttr.GetFile().GetIno())
-	case *wire.Request_SetXattr:
-		c.changingInode(now, op.SetXattr.GetFile().GetIno())
-	case *wire.Request_Delegate:
-		for _, dir := range op.Delegate.GetDirs() {
-			c.changingSubject(now, wire.InodeSubject(dir.GetIno()))
-			c.changingSubject(now, wire.EntriesSubject(dir.GetIno()))
+	e := req.Effects()
+	for _, p := range e.Parts {
+		ino := p.Ref.GetIno()
+		if p.Does(wire.TakesName) {
+			find := &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: p.Ref, Names: [][]byte{p.Name}}}}
+			if found := c.answer(now, key{personOf(req.Caller), wire.AsksLookup, ino, string(p.Name)}, find).GetAttr(); found != nil {
+				c.changingSubject(now, wire.InodeSubject(found.Ino))
+			}
 		}
-	case *wire.Request_VersionChange:
-		c.changingInode(now, op.VersionChange.GetFile().GetIno())
-	case *wire.Request_Save:
-		c.changingInode(now, op.Save.GetFile().GetIno())
-	}
-}
-
-func (c *Cache) changingName(now time.Time, who person, dir *wire.Ref, name []byte) {
-	if name != nil {
-		find := &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{name}}}}
-		if found := c.answer(now, key{who, lookup, dir.GetIno(), string(name)}, find).GetAttr(); found != nil {
-			c.changingSubject(now, wire.InodeSubject(found.Ino))
+		if p.Does(wire.WritesEntries) {
+			c.changingSubject(now, wire.EntriesSubject(ino))
+			c.holdOff(now, wire.EntriesSubject(ino))
+		}
+		if p.Does(wire.WritesInode) {
+			c.changingInode(now, ino)
 		}
 	}
-	c.changingSubject(now, wire.EntriesSubject(dir.GetIno()))
-	c.holdOff(now, wire.EntriesSubject(dir.GetIno()))
+	for _, dir := range e.Takes {
+		c.changingSubject(now, wire.InodeSubject(dir.GetIno()))
+		c.changingSubject(now, wire.EntriesSubject(dir.GetIno()))
+	}
 }
 
 func (c *Cache) changingInode(now time.Time, ino uint64) {

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"bytes"
 	"cmp"
 	"container/list"
 	"encoding/binary"
@@ -42,65 +41,22 @@ func (p person) whateverGroups() person { return person{p.named, true, p.uid, p.
 // mayUse reports whether an answer that was given to one person is right for p too.
 func (p person) mayUse(givenTo person) bool { return givenTo == p || givenTo == p.whateverGroups() }
 
-type question byte
-
-const (
-	lookup question = iota + 1
-	getAttr
-	access
-	readDir
-	readLink
-	open
-	execute
-	getXattr
-	listXattr
-)
-
 // A key is a request.
 type key struct {
 	who      person
-	question question
+	question wire.Question
 	ino      uint64
 	detail   string // the names, the mask or the like
 }
 
 // keyOf returns a key with no question for a request that is never answered from a cache.
-func keyOf(req *wire.Request) (k key) {
-	switch op := req.Op.(type) {
-	case *wire.Request_Lookup:
-		// No name has a zero byte, so a server refuses what could be mistaken here.
-		if names := op.Lookup.GetNames(); !slices.ContainsFunc(names, hasZero) && len(names) > 0 {
-			k = key{question: lookup, ino: op.Lookup.GetDir().GetIno(), detail: string(bytes.Join(names, []byte{0}))}
-		}
-	case *wire.Request_GetAttr:
-		if !op.GetAttr.GetSites() { // where the copies are changes with no recall
-			k = key{question: getAttr, ino: op.GetAttr.GetFile().GetIno()}
-		}
-	case *wire.Request_Access:
-		if op.Access.GetNewOwner() == nil && op.Access.GetMask() < 8 {
-			k = key{question: access, ino: op.Access.GetFile().GetIno(), detail: string(rune(op.Access.GetMask()))}
-		}
-	case *wire.Request_ReadDir:
-		k = key{question: readDir, ino: op.ReadDir.GetDir().GetIno(), detail: string(op.ReadDir.GetAfter())}
-	case *wire.Request_ReadLink:
-		k = key{question: readLink, ino: op.ReadLink.GetFile().GetIno()}
-	case *wire.Request_Open:
-		if o := op.Open; o.GetRead() != o.GetExecute() && !o.Write && o.Held == nil && o.From == 0 {
-			k = key{question: open, ino: o.File.GetIno()}
-			if o.Execute {
-				k.question = execute
-			}
-		}
-	case *wire.Request_GetXattr:
-		k = key{question: getXattr, ino: op.GetXattr.GetFile().GetIno(), detail: string(op.GetXattr.GetName())}
-	case *wire.Request_ListXattr:
-		k = key{question: listXattr, ino: op.ListXattr.GetFile().GetIno()}
+func keyOf(req *wire.Request) key {
+	e := req.Effects()
+	if e.CachedAs == wire.NotCached {
+		return key{}
 	}
-	k.who = personOf(req.Caller)
-	return k
+	return key{personOf(req.Caller), e.CachedAs, e.Parts[0].Ref.GetIno(), string(e.Detail)}
 }
-
-func hasZero(name []byte) bool { return bytes.IndexByte(name, 0) >= 0 }
 
 // An item is one answer.
 type item struct {
@@ -137,7 +93,7 @@ func (it *item) has(s wire.Subject) bool {
 // covers reports whether the entry's attributes are current, apart from a directory's times.
 func (m mention) covers() bool {
 	a := m.entry.Attr
-	return m.key.question != readDir || !isDir(a) && a.Nlink <= 1 || m.has(wire.InodeSubject(a.Ino))
+	return m.key.question != wire.AsksEntries || !isDir(a) && a.Nlink <= 1 || m.has(wire.InodeSubject(a.Ino))
 }
 
 // coversTimes is covers for the whole of the attributes.
@@ -148,11 +104,11 @@ func (m mention) coversTimes() bool {
 // Fill keeps the answer to a request that was made at the given time, if it can.
 func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	k := keyOf(req)
-	if k.question == 0 || reply.GetDependencies() == nil {
+	if k.question == wire.NotCached || reply.GetDependencies() == nil {
 		return
 	}
 	it := &item{key: k, reply: reply, asked: asked, entries: reply.Entries}
-	if reply.Attr != nil && !isDir(reply.Attr) && k.question != execute { // whose grant is no right to read
+	if reply.Attr != nil && !isDir(reply.Attr) && k.question != wire.AsksExecute { // whose grant is no right to read
 		it.entries = []*wire.Entry{{Attr: reply.Attr, Layout: reply.Layout, Grant: reply.Grant}}
 	}
 	it.size = itemOverhead + int64(reply.SizeVT()+len(k.detail)+entryOverhead*len(it.entries))
@@ -173,7 +129,7 @@ func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	for _, entry := range it.entries {
 		c.inodes[entry.Attr.GetIno()] = append(c.inodes[entry.Attr.GetIno()], mention{it, entry})
 	}
-	if dir := (directory{k.who, k.ino}); k.question == readDir {
+	if dir := (directory{k.who, k.ino}); k.question == wire.AsksEntries {
 		c.pages[dir] = append(c.pages[dir], it)
 	}
 	c.sweep()
@@ -203,7 +159,7 @@ func (c *Cache) evict(it *item) {
 	for _, entry := range it.entries {
 		removeFrom(c.inodes, entry.Attr.GetIno(), func(m mention) bool { return m.item == it })
 	}
-	if it.key.question == readDir {
+	if it.key.question == wire.AsksEntries {
 		removeFrom(c.pages, directory{it.key.who, it.key.ino}, func(page *item) bool { return page == it })
 	}
 	for _, cb := range it.restsOn {

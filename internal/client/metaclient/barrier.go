@@ -3,7 +3,6 @@ package metaclient
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -23,14 +22,7 @@ type loss struct {
 // refuseChange fails the first change after a loss, unless an fsync has told of that.
 // Written bytes may pass, since their own close is to fail.
 func (l *loss) refuseChange(req *wire.Request) error {
-	truncates := slices.ContainsFunc(req.GetSave().GetEdits(), func(e *wire.Edit) bool { return e.Kind == wire.Edit_TRUNCATE })
-	switch req.Op.(type) {
-	case *wire.Request_Save, *wire.Request_TakeRanges, *wire.Request_EndRangeLeases, *wire.Request_Reserve:
-		if !truncates {
-			return nil
-		}
-	}
-	if !l.forChange {
+	if !l.forChange || req.Effects().Is(wire.Writing) {
 		return nil
 	}
 	l.forChange = false

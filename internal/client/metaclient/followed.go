@@ -58,15 +58,13 @@ func (f *followedLinks) sweep(now time.Time) {
 
 // reportFor returns what a change is to name, if it is of a kind that is made to a path.
 func (f *followedLinks) reportFor(req *wire.Request, now time.Time) linkReport {
-	switch req.Op.(type) {
-	case *wire.Request_Create, *wire.Request_Save, *wire.Request_Link, *wire.Request_Remove, *wire.Request_Rename,
-		*wire.Request_SetAttr, *wire.Request_SetXattr, *wire.Request_TrashChange, *wire.Request_VersionChange, *wire.Request_QuotaChange:
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.sweep(now)
-		return linkReport{slices.Sorted(maps.Keys(f.byUser[req.Caller.GetUid()])), now}
+	if !req.Effects().Is(wire.ByPath) {
+		return linkReport{}
 	}
-	return linkReport{}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sweep(now)
+	return linkReport{slices.Sorted(maps.Keys(f.byUser[req.Caller.GetUid()])), now}
 }
 
 // forget is for the report of a change that has been made.

@@ -279,15 +279,10 @@ func (h *hold) becomeFree() {
 
 // nameGiven returns the name that a change may put into use, if any.
 func nameGiven(req *wire.Request) (dir uint64, name []byte) {
-	switch op := req.Op.(type) {
-	case *wire.Request_Create:
-		return op.Create.GetDir().GetIno(), op.Create.GetName()
-	case *wire.Request_Link:
-		return op.Link.GetDir().GetIno(), op.Link.GetName()
-	case *wire.Request_Rename:
-		return op.Rename.GetToDir().GetIno(), op.Rename.GetToName()
-	case *wire.Request_TrashChange:
-		return op.TrashChange.GetDir().GetIno(), op.TrashChange.GetName()
+	for _, p := range req.Effects().Parts {
+		if p.Does(wire.GivesName) {
+			return p.Ref.GetIno(), p.Name
+		}
 	}
 	return 0, nil
 }
@@ -362,53 +357,20 @@ type visitor struct {
 }
 
 func visit(req *wire.Request, v visitor) {
-	named := func(dir *wire.Ref, name []byte) { v.name(dir.GetIno(), name) }
-	file := func(ref *wire.Ref) { v.inode(ref.GetIno()) }
-	fileOrDirectory := func(ref *wire.Ref) {
-		file(ref)
-		v.directory(ref.GetIno())
+	e := req.Effects()
+	if e.Is(wire.ReadsPath) {
+		v.anywhere()
 	}
-	switch op := req.Op.(type) {
-	case *wire.Request_Lookup:
-		if names := op.Lookup.GetNames(); len(names) == 1 {
-			named(op.Lookup.Dir, names[0])
-		} else {
-			v.anywhere()
+	for _, p := range e.Parts {
+		if p.Does(wire.ReadsName) {
+			v.name(p.Ref.GetIno(), p.Name)
 		}
-	case *wire.Request_Create:
-		named(op.Create.GetDir(), op.Create.GetName())
-	case *wire.Request_Remove:
-		named(op.Remove.GetDir(), op.Remove.GetName())
-	case *wire.Request_Rename:
-		named(op.Rename.GetFromDir(), op.Rename.GetFromName())
-		named(op.Rename.GetToDir(), op.Rename.GetToName())
-	case *wire.Request_Link:
-		file(op.Link.GetFile())
-		named(op.Link.GetDir(), op.Link.GetName())
-	case *wire.Request_TrashChange:
-		named(op.TrashChange.GetDir(), op.TrashChange.GetName())
-	case *wire.Request_HistoryQuery:
-		fileOrDirectory(op.HistoryQuery.GetDir())
-	case *wire.Request_VersionChange:
-		file(op.VersionChange.GetFile())
-	case *wire.Request_ReadDir:
-		fileOrDirectory(op.ReadDir.GetDir())
-	case *wire.Request_GetAttr:
-		fileOrDirectory(op.GetAttr.GetFile())
-	case *wire.Request_SetAttr:
-		fileOrDirectory(op.SetAttr.GetFile())
-	case *wire.Request_SetXattr:
-		fileOrDirectory(op.SetXattr.GetFile())
-	case *wire.Request_Open:
-		file(op.Open.GetFile())
-	case *wire.Request_Access:
-		file(op.Access.GetFile())
-	case *wire.Request_GetXattr:
-		file(op.GetXattr.GetFile())
-	case *wire.Request_ListXattr:
-		file(op.ListXattr.GetFile())
-	case *wire.Request_TestLock:
-		file(op.TestLock.GetFile())
+		if p.Does(wire.ReadsInode) {
+			v.inode(p.Ref.GetIno())
+		}
+		if p.Does(wire.ReadsEntries) {
+			v.directory(p.Ref.GetIno())
+		}
 	}
 }
 

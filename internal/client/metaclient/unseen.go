@@ -106,7 +106,7 @@ func (t *Holds) attrsNoticedBy(req *wire.Request) (deferred []Deferred) {
 	if len(t.unseen) == 0 {
 		return nil
 	}
-	looks := req.GetLookup() != nil || req.GetGetAttr() != nil || req.GetReadDir() != nil
+	looks := req.Effects().Is(wire.OnlyLooks)
 	notice := func(f *unseenFile) {
 		if f == nil {
 			return
@@ -117,17 +117,8 @@ func (t *Holds) attrsNoticedBy(req *wire.Request) (deferred []Deferred) {
 			deferred = append(deferred, f.attrs)
 		}
 	}
-	switch op := req.Op.(type) {
-	case *wire.Request_Create:
-		if t.unseen[op.Create.GetIno()] != nil { // it is the file's own
-			return nil
-		}
-	case *wire.Request_Save:
-		if op.Save.GetChange() == nil { // otherwise it is what commits them
-			notice(t.unseen[op.Save.GetFile().GetIno()])
-		}
-	case *wire.Request_TakeRanges: // as for a mapping, whose stores must come after them
-		notice(t.unseen[op.TakeRanges.GetFile().GetIno()])
+	if t.unseen[req.GetCreate().GetIno()] != nil { // it is the file's own creation
+		return nil
 	}
 	visit(req, visitor{
 		name: func(dir uint64, name []byte) {

@@ -152,8 +152,8 @@ func (w *writeBehind) awaitOthers(ctx context.Context, u *user, req *wire.Reques
 
 // change makes a change in order with those that its user has been answered.
 func (w *writeBehind) change(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
-	if req.GetEndDelegation() != nil || req.GetEndHold() != nil || req.GetTakeInodes() != nil || req.GetCloseSession() != nil {
-		return w.start(ctx, req).Wait(ctx) // these are no user's changes
+	if req.Effects().Is(wire.Housekeeping) {
+		return w.start(ctx, req).Wait(ctx)
 	}
 	if namespace.CanTry(req) && req.Session == 0 {
 		if reply, err := w.answerChange(ctx, req); reply != nil || err != nil {

@@ -107,32 +107,14 @@ func (r accountReads) Get(key []byte) ([]byte, bool) {
 	return r.Reader.Get(key)
 }
 
-// maxCachedPath bounds the names of a look-up whose answer may be cached.
-const maxCachedPath = 64
-
 // mayCache reports whether the request wants dependencies, and is of a kind that has them.
 // What a token's scopes allow rests on every directory above, so that is never cached.
 func (c *call) mayCache(req *wire.Request) bool {
 	if c.env.Committed.Epoch == 0 || c.env.Peer.Scopes != nil || c.ignoreHolds {
 		return false
 	}
-	switch op := req.GetOp().(type) {
-	case *wire.Request_Create:
-		return op.Create.GetHold()
-	case *wire.Request_Delegate:
-		return true
-	case *wire.Request_Lookup:
-		return req.ToCache && len(op.Lookup.GetNames()) <= maxCachedPath
-	case *wire.Request_GetAttr:
-		return req.ToCache && !op.GetAttr.GetSites()
-	case *wire.Request_Access:
-		return req.ToCache && op.Access.GetNewOwner() == nil
-	case *wire.Request_Open:
-		return req.ToCache && op.Open.GetHeld() == nil && !op.Open.GetWrite()
-	case *wire.Request_ReadDir, *wire.Request_ReadLink, *wire.Request_GetXattr, *wire.Request_ListXattr:
-		return req.ToCache
-	}
-	return false
+	e := req.Effects()
+	return e.Is(wire.AsksForLease) || req.ToCache && e.CachedAs != wire.NotCached
 }
 
 func (c *call) sealDependencies() *wire.Dependencies {

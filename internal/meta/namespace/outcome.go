@@ -222,7 +222,7 @@ func (c *call) present(res result, req *wire.Request) error {
 	}
 	c.brief = c.brief || wire.SaveIn(req).GetBrief()
 	c.reply.Created = res.show&showCreated != 0
-	if id := wire.RangeLeaseIn(req); id != 0 && res.file != nil && !req.GetSave().GetLease().GetLast() {
+	if id := req.Effects().RangeLease; id != 0 && res.file != nil && !req.GetSave().GetLease().GetLast() {
 		c.showLease(res.file.ino, id)
 	}
 	if err := c.show(res, 0); err != nil || c.reply.Layout == nil || c.reply.Layout.Withheld {

@@ -300,28 +300,20 @@ func (s *Shadow) Try(who *wire.Principal, now int64, req *wire.Request) *Trial {
 }
 
 func (t *Trial) read(c *call, req *wire.Request) error {
-	switch op := req.Op.(type) {
-	case *wire.Request_Access, *wire.Request_ReadLink, *wire.Request_GetXattr, *wire.Request_ListXattr:
-		return c.read(req)
-	case *wire.Request_Lookup:
-		if !op.Lookup.Open {
+	switch {
+	case !req.Effects().Is(wire.Predictable):
+	case req.GetReadDir() != nil:
+		if dir, _ := c.load(req.GetReadDir().Dir); dir != nil && c.surelyPermits(dir, mayRead) {
 			return c.read(req)
 		}
-	case *wire.Request_GetAttr:
-		if !op.GetAttr.Sites {
-			return c.read(req)
-		}
-	case *wire.Request_ReadDir:
-		if dir, _ := c.load(op.ReadDir.Dir); !op.ReadDir.Attrs && dir != nil && c.surelyPermits(dir, mayRead) {
-			return c.read(req)
-		}
-	case *wire.Request_Open: // with no grant or layout, which the caller may be able to do without
-		o := op.Open
-		n, err := c.load(o.File)
-		if err == nil && o.Read && !o.Write && !o.Execute && o.Held == nil && (n.isDir() || n.kind() == typeFile) && c.surelyPermits(n, mayRead) {
+	case req.GetOpen() != nil: // with no grant or layout, which the caller may be able to do without
+		n, err := c.load(req.GetOpen().File)
+		if err == nil && (n.isDir() || n.kind() == typeFile) && c.surelyPermits(n, mayRead) {
 			c.reply.Attr, err = c.attr(n, c.r.Get)
 			return err
 		}
+	default:
+		return c.read(req)
 	}
 	t.decide(ForServer)
 	return nil
@@ -346,18 +338,18 @@ func bare(op *wire.Create) *wire.Create {
 
 // CanTry reports whether a change is of a kind that may be written behind.
 func CanTry(req *wire.Request) bool {
-	switch op := req.Op.(type) {
-	case *wire.Request_Create:
-		c, plain := op.Create, bare(op.Create)
-		plain.RangeLease, plain.Hold = c.RangeLease, c.Hold
-		return c.Exclusive && c.EqualVT(plain) && req.Expect == nil
-	case *wire.Request_Remove: // a Shadow can check which directory has the name
-		r := op.Remove
-		return req.Expect == nil || r.Directory && req.Expect.EqualVT(&wire.Expect{Dir: r.Dir, Name: r.Name, Ino: req.Expect.Ino})
-	case *wire.Request_Rename, *wire.Request_SetAttr, *wire.Request_SetXattr:
-		return req.Expect == nil && req.GetRename().GetAside() == nil
+	if req.Class() != wire.Change || !req.Effects().Is(wire.Predictable) {
+		return false
 	}
-	return false
+	if c := req.GetCreate(); c != nil {
+		plain := bare(c)
+		if plain.RangeLease, plain.Hold = c.RangeLease, c.Hold; !c.EqualVT(plain) {
+			return false
+		}
+	}
+	// A Shadow can check which directory has the name.
+	r := req.GetRemove()
+	return req.Expect == nil || r.GetDirectory() && req.Expect.EqualVT(&wire.Expect{Dir: r.Dir, Name: r.Name, Ino: req.Expect.Ino})
 }
 
 // decide keeps the first reason why the Shadow cannot answer. The rules go astray after that.

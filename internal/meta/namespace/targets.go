@@ -36,15 +36,13 @@ var (
 // targets returns those of a change that has been run on the keys before.
 func (c *call) targets(before kv.Reader, req *wire.Request) []Target {
 	targets, dirs := c.written(before, req)
-	switch op := req.GetOp().(type) {
-	case *wire.Request_AccountChange:
+	switch e, change := req.Effects(), req.GetSetAttr().GetChange(); {
+	case e.Is(wire.WritesAccounts):
 		targets = append(targets, allAccounts)
-	case *wire.Request_QuotaChange:
+	case e.Is(wire.WritesQuotas):
 		targets = append(targets, allQuotas)
-	case *wire.Request_SetAttr:
-		if change := op.SetAttr.GetChange(); change != nil && change.Mtime != nil {
-			targets = append(targets, Target{Ino: op.SetAttr.File.GetIno(), Name: wholeTree})
-		}
+	case change != nil && change.Mtime != nil:
+		targets = append(targets, Target{Ino: e.Parts[0].Ref.GetIno(), Name: wholeTree})
 	}
 	links, theirDirs := c.followed(req.Followed)
 	return slices.Concat(targets, links, c.passed(append(dirs, theirDirs...)))

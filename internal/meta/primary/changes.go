@@ -112,7 +112,7 @@ func (p *Primary) submit(c Call, repairs int) {
 	// A retry goes through, as it may have happened already. So does a change that was written
 	// behind, whose caller has been answered.
 	full := p.lease.replica.Availability().Full
-	if full && !c.Retry && !c.Delegated.GetBehind() && takesSpace(c.Request) {
+	if full && !c.Retry && !c.Delegated.GetBehind() && c.Effects().Is(wire.TakesSpace) {
 		c.refuse(wire.Errorf(wire.NoSpace, "a metadata server's disk is nearly full"))
 		return
 	}
@@ -194,11 +194,6 @@ func mayBeAnswered(req *wire.Request) bool {
 }
 
 func isLeased(save *wire.Save) bool { return save.GetLease() != nil && !save.GetLease().First }
-
-func takesSpace(req *wire.Request) bool {
-	return req.GetCreate() != nil || req.GetLink() != nil || req.GetDelegate() != nil || len(req.GetSave().GetUploads()) > 0 ||
-		len(req.GetSetXattr().GetValue()) > 0
-}
 
 // repairFirst copies the generation that a save builds on or a revert puts back, then tries the save
 // again: a change is not safe until what it leaves unchanged is safe too.

@@ -10,19 +10,8 @@ const (
 // A RangeHolder is a range lease, and the session that has it.
 type RangeHolder struct{ Session, Lease uint64 }
 
-// RangeLeaseIn returns the number of the range lease that a change begins or uses, or zero.
-func RangeLeaseIn(r *Request) uint64 {
-	switch op := r.GetOp().(type) {
-	case *Request_Create:
-		return op.Create.GetRangeLease()
-	case *Request_Save:
-		return op.Save.GetLease().GetId()
-	case *Request_TakeRanges:
-		return op.TakeRanges.GetLease().GetId()
-	}
-	return 0
-}
-
 // HearsRecalls reports whether a change comes from a client that is to hear the recalls of
 // its session's range leases, on the stream that brought it.
-func HearsRecalls(r *Request) bool { return RangeLeaseIn(r) != 0 || r.GetEndRangeLeases() != nil }
+func HearsRecalls(r *Request) bool {
+	return r.Effects().RangeLease != 0 || r.GetEndRangeLeases() != nil
+}

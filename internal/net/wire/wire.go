@@ -109,48 +109,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum extends sum, which starts at zero, with the CRC-32C of data.
 func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }
 
-// Class says who may answer a request, and how.
-type Class int
-
-const (
-	// Malformed is a request with no operation that this version knows.
-	Malformed Class = iota
-	// Read may be answered by any server with a whole namespace.
-	Read
-	// Change is a transaction at the primary.
-	Change
-	// ForPrimary is for the primary, and may safely be repeated.
-	ForPrimary
-	// ForServer is for the very server that it is sent to.
-	ForServer
-)
-
-// Class returns the request's class.
-func (r *Request) Class() Class {
-	switch r.GetOp().(type) {
-	case *Request_Lookup, *Request_GetAttr, *Request_Access, *Request_ReadDir, *Request_ReadLink,
-		*Request_Open, *Request_GetXattr, *Request_ListXattr, *Request_TestLock,
-		*Request_ListStores, *Request_AccountQuery, *Request_QuotaQuery, *Request_TrashQuery,
-		*Request_HistoryQuery, *Request_OpenVersion:
-		return Read
-	case *Request_OpenSession, *Request_CloseSession, *Request_TakeInodes,
-		*Request_Create, *Request_Reserve, *Request_EndHold, *Request_Delegate, *Request_EndDelegation,
-		*Request_Link, *Request_TakeRanges, *Request_EndRangeLeases,
-		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
-		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange, *Request_VersionChange:
-		return Change
-	case *Request_KeyQuery, *Request_MultipartQuery:
-		return Read
-	case *Request_KeyChange, *Request_AbortMultipart:
-		return Change
-	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_ForceSingleSite, *Request_FinishUpgrade, *Request_AskHolder:
-		return ForPrimary
-	case *Request_GetStatus, *Request_AnswerHolder, *Request_Promote:
-		return ForServer
-	}
-	return Malformed
-}
-
 // Narrow takes a site out of a reply's mark if it was dropped while the reply waited
 // for a commit, which may then have been made without it.
 func (r *Reply) Narrow(before, now Sites) {

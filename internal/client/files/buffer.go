@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/client/files/spool"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -149,11 +150,11 @@ func (buf *writeBuffer) spill(p []byte) error {
 	if buf.spool == nil {
 		b, err := buf.space.disk.NewBuffer()
 		if err != nil {
-			return spoolError(err)
+			return spool.Error(err)
 		}
 		if err := b.WriteAt(buf.memory, 0); err != nil {
 			b.Free()
-			return spoolError(err)
+			return spool.Error(err)
 		}
 		buf.space.spooled.Add(buf.size)
 		buf.space.shares.add(buf, buf.size)
@@ -169,15 +170,11 @@ func (buf *writeBuffer) spill(p []byte) error {
 	case buf.state == bufferFreed:
 		return errFreed
 	case err != nil:
-		return spoolError(err)
+		return spool.Error(err)
 	}
 	buf.space.spooled.Add(int64(len(p)))
 	buf.space.shares.add(buf, int64(len(p)))
 	return nil
-}
-
-func spoolError(err error) error {
-	return wire.Errorf(wire.KindOf(err), "cannot spool written data on this machine: %v", err)
 }
 
 // seal ends the buffer.
@@ -218,7 +215,7 @@ func (buf *writeBuffer) offer(session *metaclient.Session) (*wire.Upload, error)
 	if buf.spool != nil { // others' files had taken all the memory, which should not slow this save
 		data = make([]byte, buf.size)
 		if err := buf.spool.ReadAt(data, 0); err != nil {
-			return nil, spoolError(err)
+			return nil, spool.Error(err)
 		}
 	}
 	buf.offered = session.NewBlob()
@@ -274,7 +271,7 @@ func (buf *writeBuffer) read(p []byte, at int64) error {
 	case errors.Is(err, os.ErrClosed):
 		return errFreed
 	case err != nil:
-		return spoolError(err)
+		return spool.Error(err)
 	}
 	return nil
 }
@@ -310,7 +307,7 @@ func (s bufferSource) Wait(ctx context.Context, have int64) (size int64, final b
 		}
 		changed := s.nextChange()
 		s.mu.Unlock()
-		if err := await(ctx, changed); err != nil {
+		if err := work.Await(ctx, changed); err != nil {
 			return 0, false, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -80,9 +81,9 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	c.expect(&wire.Attr{Mode: c.create.Mode &^ (n.Umask & 0o777), Uid: caller.GetUid(), Gid: caller.GetGid()})
 	c.state, c.lease.term = sentAlone, e.router.BeginTerm()
 	e.router.Holds().BeginCreate(c.create, c)
-	wanted, withdraw := context.WithCancel(e.workers.ctx)
+	wanted, withdraw := context.WithCancel(e.workers.Ctx)
 	c.withdraw = withdraw
-	e.workers.spawn(func() {
+	e.workers.Go(func() {
 		defer withdraw()
 		c.decide(e.router.Holds().CreateAndHold(wanted, session, caller, c.create))
 	})
@@ -112,7 +113,8 @@ func (c *Creation) tryDeferring(f Flags) {
 	v := e.vnodes.acquire(c.create.Ino, false)
 	e.vnodes.retain(v)                   // for the creation itself
 	_ = e.vnodes.open(v, c.caller, true) // which cannot fail
-	c.handle = &Handle{vnode: v, access: newAccess(e.router, c.caller, true), flags: f, created: true, made: c, losses: e.LossMark()}
+	c.handle = v.newHandle(newAccess(e.router, c.caller, true), f)
+	c.handle.created, c.handle.made, c.handle.losses = true, c, e.LossMark()
 	c.handle.access.bind(&wire.Reply{Attr: c.attr, Grant: c.session.Grant()})
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -140,9 +142,9 @@ func (c *Creation) Send() {
 	if c.state == unsent {
 		c.state = sentAlone
 		e := c.engine
-		e.workers.spawn(func() {
+		e.workers.Go(func() {
 			c.beginTerm()
-			c.decide(e.router.Do(e.workers.ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
+			c.decide(e.router.Do(e.workers.Ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
 		})
 	}
 }
@@ -230,9 +232,9 @@ func (c *Creation) tellHandle(withSave bool) {
 // Wait returns once the file is committed. ErrTryAgain means that it was not, but that another
 // attempt might work. If ctx ends, a creation that was not deferred is withdrawn.
 func (c *Creation) Wait(ctx context.Context) (*wire.Attr, error) {
-	if !isClosed(c.done) {
+	if !work.IsClosed(c.done) {
 		c.Send()
-		if err := await(ctx, c.done); err != nil {
+		if err := work.Await(ctx, c.done); err != nil {
 			c.leave()
 			return nil, err
 		}
@@ -283,7 +285,7 @@ func (c *Creation) Abandon() {
 		c.handle.Discard()
 		return
 	}
-	if !isClosed(c.done) {
+	if !work.IsClosed(c.done) {
 		c.leave()
 	}
 	c.lease.End()

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -189,16 +188,5 @@ func (v *vnode) abandon(err error) {
 func (v *vnode) forgetUnseen() {
 	if !v.private {
 		v.engine.router.Holds().ForgetUnseen(v.ino)
-	}
-}
-
-// failWriters is for written bytes that are lost, when there is no telling whose they were.
-func (v *vnode) failWriters(err error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.moves++
-	v.engine.losses.add(v.ino, err)
-	for _, h := range v.writers {
-		h.failed = cmp.Or(h.failed, err)
 	}
 }

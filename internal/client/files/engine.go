@@ -47,7 +47,9 @@ import (
 	"sync"
 
 	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/client/files/mmap"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
@@ -97,13 +99,13 @@ type Engine struct {
 	savesInBackground func() bool // once protocol 5 is retired
 	primaryClock      primaryClock
 
-	workers    *workers
+	workers    *work.Group
 	vnodes     *vnodeTable
 	space      *space
 	uploads    *uploader
 	contents   *contentReader
 	prefetcher *prefetcher
-	mappings   *mappings
+	mappings   *mmap.Mappings
 }
 
 // New returns an Engine, which must be closed before its Router is.
@@ -111,7 +113,7 @@ func New(o Options) *Engine {
 	if o.Spool == nil {
 		o.Spool = spool.In("")
 	}
-	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: newWorkers()}
+	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: work.NewGroup()}
 	e.savesInBackground = o.Dialer.Retired
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
@@ -122,7 +124,7 @@ func New(o Options) *Engine {
 	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits, moves: make(chan struct{}, movesAtOnce)}
 	e.contents = &contentReader{blobs: blobs, cache: cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), grid: o.Dialer.Grid.ID, workers: e.workers}
 	e.prefetcher = &prefetcher{router: o.Router, contents: e.contents, workers: e.workers}
-	e.mappings = &mappings{router: o.Router, workers: e.workers, vnodes: e.vnodes, scratch: o.Spool}
+	e.mappings = mmap.New(o.Router, e.workers, o.Spool)
 	o.Router.SetOpenFiles(func() []*wire.Hold {
 		if o.RootIsOpen {
 			return append(e.vnodes.openFiles(), &wire.Hold{Ino: wire.RootIno})
@@ -135,45 +137,12 @@ func New(o Options) *Engine {
 // Close drops all unsaved work and stops the Engine.
 func (e *Engine) Close() error {
 	e.router.SetOpenFiles(nil)
-	e.workers.stop()
+	e.workers.Stop()
 	for _, v := range e.vnodes.all() {
 		v.abandon(wire.Errorf(wire.Interrupted, "the client was closed"))
 	}
 	e.space.closing.Wait()
 	return e.uploads.blobs.Close()
-}
-
-// workers owns the work that outlives the call which began it.
-type workers struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	mu     sync.RWMutex // keeps spawn and stop apart
-	group  sync.WaitGroup
-}
-
-func newWorkers() *workers {
-	w := new(workers)
-	w.ctx, w.cancel = context.WithCancel(context.Background())
-	return w
-}
-
-// spawn runs work that stop waits for. Work that comes too late for that finds
-// the context ended, and only cleans up.
-func (w *workers) spawn(work func()) {
-	w.mu.RLock()
-	defer w.mu.RUnlock()
-	if w.ctx.Err() != nil {
-		go work()
-	} else {
-		w.group.Go(work)
-	}
-}
-
-func (w *workers) stop() {
-	w.mu.Lock()
-	w.cancel()
-	w.mu.Unlock()
-	w.group.Wait()
 }
 
 // Stores lists the grid's stores afresh. The caller must not change the list.
@@ -185,30 +154,5 @@ func (e *Engine) report(ctx context.Context, bad *wire.ReportCopy) {
 	upkeep := &wire.Upkeep{Op: &wire.Upkeep_Report{Report: bad}}
 	if _, err := e.router.Do(ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: upkeep}}); err != nil {
 		e.log.Warn("could not report a bad copy", "ino", bad.Ino, "error", err)
-	}
-}
-
-func interrupted(ctx context.Context) error {
-	return wire.Errorf(wire.KindOf(ctx.Err()), "%v", ctx.Err())
-}
-
-// await waits for done to be closed.
-func await(ctx context.Context, done <-chan struct{}) error {
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return interrupted(ctx)
-	}
-}
-
-// isClosed is worth asking before await: a mount's context hands the kernel's other
-// requests to another goroutine as soon as it is asked for its Done channel.
-func isClosed(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	default:
-		return false
 	}
 }

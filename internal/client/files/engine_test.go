@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -407,7 +408,7 @@ func abandonedPut(t *testing.T, g *grid, here, there *Engine) {
 	_, err = second.Commit(ctx)
 	check(t, err)
 	release()
-	check(t, await(ctx, abandoned.done))
+	check(t, work.Await(ctx, abandoned.done))
 
 	named, err := there.lookUpRegular(ctx, alice, name)
 	check(t, err)

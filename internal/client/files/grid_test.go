@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,7 @@ import (
 var (
 	root      = &wire.Ref{Ino: wire.RootIno}
 	alice     = &wire.Caller{Uid: 1000, Gid: 1000}
+	pageSize  = int64(os.Getpagesize())
 	readWrite = Flags{Read: true, Write: true}
 )
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -52,6 +53,8 @@ type Handle struct {
 	written    atomic.Int64 // bytes, ever
 	joining    sync.RWMutex // keeps edits out of joinGathered
 	losses     LossMark
+	locks      locks.Holder
+	standIns   locks.StandIns
 
 	// Guarded by vnode.mu.
 	doubts   uint64    // the vnode's count when it was opened
@@ -63,7 +66,13 @@ type Handle struct {
 	closed   bool
 	pattern  pattern
 	under    Guards // that its writers have relied on, besides those of its flags
-	standIns map[lockOwner]standIn
+}
+
+func (v *vnode) newHandle(access *access, f Flags) *Handle {
+	h := &Handle{vnode: v, access: access, flags: f}
+	h.standIns.Of = lockedFile{h}
+	h.locks = locks.NewHolder(v.engine.router, v.engine.workers, &v.locks, &h.standIns, lockedFile{h})
+	return h
 }
 
 var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")
@@ -164,8 +173,8 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 		return nil, err
 	}
 	readable := opened.Grant.GetRead() || opened.Grant != nil && opened.Grant.Ino == 0 // a session's grant covers what it makes
-	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, readable), flags: f, created: opened.Created}
-	h.access.version = f.Version
+	h := v.newHandle(newAccess(v.engine.router, caller, readable), f)
+	h.created, h.access.version = opened.Created, f.Version
 	h.access.bind(opened)
 	v.mu.Lock()
 	v.noteGivenUp() // first, as that happened before this handle was open
@@ -275,14 +284,7 @@ func (h *Handle) Release(ctx context.Context) error {
 
 func (h *Handle) close(ctx context.Context, save func() error) error {
 	defer h.Discard()
-	locks := h.leaveLocks()
-	err := save()
-	for owner, held := range locks {
-		if unlocked := h.unlock(ctx, held, owner.everything()); err == nil {
-			err = unlocked
-		}
-	}
-	return err
+	return h.locks.Close(ctx, save)
 }
 
 // Discard releases the handle without saving. Its work is dropped, unless
@@ -298,16 +300,14 @@ func (h *Handle) Discard() {
 	}
 	v.writers = slices.DeleteFunc(v.writers, func(w *Handle) bool { return w == h })
 	for _, g := range h.under {
-		g.writers.Delete(h)
+		g.Writers.Delete(h)
 	}
 	v.mu.Unlock()
 	if closed {
 		return
 	}
 	v.withdrawPrivate()
-	for owner, held := range h.leaveLocks() {
-		h.startUnlock(held, owner.everything(), false)
-	}
+	h.locks.Discard()
 	v.engine.vnodes.release(v)
 }
 

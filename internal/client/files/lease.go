@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -60,7 +61,7 @@ type lease struct {
 
 func (e *Engine) newLease(ino uint64) *lease {
 	l := &lease{begun: make(chan struct{})}
-	l.RangeLease = e.router.NewRangeLease(ino, false, func() { e.workers.spawn(func() { e.answerRecall(l) }) })
+	l.RangeLease = e.router.NewRangeLease(ino, false, func() { e.workers.Go(func() { e.answerRecall(l) }) })
 	return l
 }
 
@@ -128,7 +129,7 @@ func (v *vnode) beginLeasing(ctx context.Context) error {
 	for {
 		v.mu.Lock()
 		busy := v.leasing
-		if l := v.lease; busy == nil && l != nil && !isClosed(l.begun) {
+		if l := v.lease; busy == nil && l != nil && !work.IsClosed(l.begun) {
 			busy = l.begun
 		}
 		if busy == nil {
@@ -137,7 +138,7 @@ func (v *vnode) beginLeasing(ctx context.Context) error {
 			return nil
 		}
 		v.mu.Unlock()
-		if err := await(ctx, busy); err != nil {
+		if err := work.Await(ctx, busy); err != nil {
 			return err
 		}
 	}
@@ -247,17 +248,10 @@ func (h *Handle) beginLeaseWithSave(ctx context.Context, e edit) error {
 
 // failToBegin is for a lease that a save was to begin.
 func (l *lease) failToBegin() {
-	if !isClosed(l.begun) {
+	if !work.IsClosed(l.begun) {
 		l.state = leaseEnded
 		close(l.begun)
 	}
-}
-
-// waitingCall reports whether a write, or a truncation or the like, is waiting for a lease.
-func (v *vnode) waitingCall() (write, resize bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.leasing != nil, v.saving != nil && v.saving.beginsLease
 }
 
 func (v *vnode) seemsAlone() bool { return v.recalled.IsZero() || time.Since(v.recalled) > sharedFor }
@@ -290,12 +284,12 @@ func (v *vnode) endLease(ctx context.Context, l *lease) error {
 }
 
 func (e *Engine) answerRecall(l *lease) {
-	ctx, v := e.workers.ctx, l.vnode.Load()
+	ctx, v := e.workers.Ctx, l.vnode.Load()
 	if v == nil {
 		l.End()
 		return
 	}
-	if await(ctx, l.begun) != nil || v.awaitRecordsEnd(ctx, l) != nil {
+	if work.Await(ctx, l.begun) != nil || v.awaitRecordsEnd(ctx, l) != nil {
 		return // the Engine is closing
 	}
 	for isSetback(v.endLease(ctx, l)) {

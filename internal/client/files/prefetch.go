@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -34,7 +35,7 @@ const (
 type prefetcher struct {
 	router   *metaclient.Router
 	contents *contentReader
-	workers  *workers
+	workers  *work.Group
 	scans    [61]scan // of the directories that were read in last; two that share a slot only lose the gain
 }
 
@@ -73,7 +74,7 @@ func (h *Handle) ReadingIn(dir *wire.Ref, name string) {
 	missed := blob != nil && len(blob.Inline) == 0 && !p.contents.cache.Has(h.source(blob).name())
 	s := &p.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(p.scans))]
 	if credit := s.note(dir.GetIno(), caller.GetUid(), h.access.ref().GetIno(), missed); credit > 0 {
-		p.workers.spawn(func() { s.finish(p.prefetchNear(s, caller, dir, []byte(name), credit)) })
+		p.workers.Go(func() { s.finish(p.prefetchNear(s, caller, dir, []byte(name), credit)) })
 	}
 }
 
@@ -149,7 +150,7 @@ func (p *prefetcher) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, t
 		return &wire.Request{Caller: caller, Op: &wire.Request_ReadDir{ReadDir: list}}
 	}
 	if tryFirst {
-		reply, err := p.router.Do(p.workers.ctx, request(nil, 0))
+		reply, err := p.router.Do(p.workers.Ctx, request(nil, 0))
 		if err != nil {
 			return nil
 		}
@@ -157,7 +158,7 @@ func (p *prefetcher) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, t
 			return first
 		}
 	}
-	reply, err := p.router.Start(p.workers.ctx, request(name, laterPage)).Wait(p.workers.ctx)
+	reply, err := p.router.Start(p.workers.Ctx, request(name, laterPage)).Wait(p.workers.Ctx)
 	if err != nil {
 		return nil
 	}

@@ -3,28 +3,34 @@ package files
 import (
 	"context"
 	"errors"
-	"slices"
+
+	"github.com/twinfs/twinfs/internal/client/files/mmap"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 )
 
-// publish saves all that must be saved before a lock lets others in. A program may lock one file to guard
+// Publish saves all that must be saved before a lock lets others in. A program may lock one file to guard
 // others, and its saves go on after it has been killed. So that includes what its user has left behind in any file.
-func (h *Handle) publish(ctx context.Context, held *heldLock) error {
-	guarded := h.saveGuarded(ctx, held)
-	return errors.Join(h.saveOwnAndLeftBehind(ctx), guarded)
+func (f lockedFile) Publish(ctx context.Context, guards Guards) (kept, err error) {
+	guarded := f.saveGuarded(ctx, guards)
+	err = errors.Join(f.saveOwnAndLeftBehind(ctx), guarded)
+	if setback, is := errors.AsType[*setback](err); is {
+		kept = setback
+	}
+	return kept, err
 }
 
-// saveGuarded saves what the user has written to other files under a lock, while that is still held.
-func (h *Handle) saveGuarded(ctx context.Context, held *heldLock) (err error) {
-	if held.epoch.Ended() {
-		return nil
-	}
+// saveGuarded saves what the user has written to other files under a lock.
+func (f lockedFile) saveGuarded(ctx context.Context, guards Guards) (err error) {
 	var saves []pendingSave
-	for _, writer := range h.guardedWriters(held) {
-		writer.vnode.mu.Lock()
-		if d := writer.last; d != nil && d.state != dirtyFinished {
-			saves = append(saves, writer.vnode.ask(d))
+	for _, g := range guards {
+		for other := range g.Writers.Range {
+			other := other.(*Handle)
+			other.vnode.mu.Lock()
+			if d := other.last; other.vnode != f.vnode && other.user() == f.user() && d != nil && d.state != dirtyFinished {
+				saves = append(saves, other.vnode.ask(d))
+			}
+			other.vnode.mu.Unlock()
 		}
-		writer.vnode.mu.Unlock()
 	}
 	for _, pending := range saves {
 		err = errors.Join(err, pending.wait(ctx))
@@ -32,34 +38,15 @@ func (h *Handle) saveGuarded(ctx context.Context, held *heldLock) (err error) {
 	return err
 }
 
-// guardedWriters returns the user's handles on other files that were written to under a lock.
-func (h *Handle) guardedWriters(held *heldLock) (writers []*Handle) {
-	h.vnode.mu.Lock()
-	guards := held.guards
-	h.vnode.mu.Unlock()
-	for _, g := range guards {
-		for writer := range g.writers.Range {
-			if writer := writer.(*Handle); writer.vnode != h.vnode && writer.user() == h.user() {
-				writers = append(writers, writer)
-			}
-		}
-	}
-	return writers
-}
-
-func (h *Handle) saveOwnAndLeftBehind(ctx context.Context) error {
-	v, e := h.vnode, h.vnode.engine
+func (f lockedFile) saveOwnAndLeftBehind(ctx context.Context) error {
+	h, v, e := f.Handle, f.vnode, f.vnode.engine
 	// A dying program's pages are written back before any of its files is closed.
-	for pages, of := range e.mappings.unmerged.Range {
-		if of := of.(*vnode); of == v || of.hasUser(h.user()) {
-			if err := pages.(*Pages).Settle(ctx); err != nil {
-				return err
-			}
-		}
+	if err := e.mappings.Settle(ctx, func(of mmap.File) bool { return of.Ino() == v.ino || of.IsOpenTo(h.user()) }); err != nil {
+		return err
 	}
 	for d, uid := range e.unawaited.Range {
 		if uid == h.user() {
-			if err := await(ctx, d.(*dirtySet).done); err != nil {
+			if err := work.Await(ctx, d.(*dirtySet).done); err != nil {
 				return err
 			}
 		}
@@ -73,19 +60,13 @@ func (h *Handle) saveOwnAndLeftBehind(ctx context.Context) error {
 // noteUnawaited lists a save that goes on without its caller, until it ends. A private vnode's is withdrawn instead.
 func (h *Handle) noteUnawaited(d *dirtySet) {
 	e := h.vnode.engine
-	if d == nil || h.vnode.private || isClosed(d.done) {
+	if d == nil || h.vnode.private || work.IsClosed(d.done) {
 		return
 	}
 	if _, listed := e.unawaited.LoadOrStore(d, h.user()); !listed {
-		e.workers.spawn(func() {
-			_ = await(e.workers.ctx, d.done)
+		e.workers.Go(func() {
+			_ = work.Await(e.workers.Ctx, d.done)
 			e.unawaited.Delete(d)
 		})
 	}
-}
-
-func (v *vnode) hasUser(uid uint32) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return slices.ContainsFunc(v.users, func(u user) bool { return u.uid == uid })
 }

@@ -59,7 +59,7 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Crea
 		e.vnodes.release(v)
 		return nil, err
 	}
-	h := &Handle{vnode: v, access: newAccess(e.router, caller, false), flags: Flags{Replace: true, Private: true}}
+	h := v.newHandle(newAccess(e.router, caller, false), Flags{Replace: true, Private: true})
 	v.mu.Lock()
 	v.creation = &creation{Create: create, replaces: old}
 	v.onlyWrites = true

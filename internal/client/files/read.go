@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -41,7 +42,7 @@ func (h *Handle) readAt(ctx context.Context, p []byte, off int64, mayStop bool) 
 	for range maxChases {
 		pieces, end, err := h.locateSaved(ctx, off, int64(len(p)), mayStop)
 		if err == nil {
-			err = h.checkStandIns()
+			err = h.standIns.Check()
 		}
 		if err != nil || end <= off {
 			return 0, err
@@ -149,7 +150,7 @@ func (h *Handle) locateSaved(ctx context.Context, off, length int64, mayStop boo
 			return pieces[:i], pieces[i].off, nil
 		}
 		if err := h.vnode.sync(ctx); ctx.Err() != nil {
-			return nil, 0, interrupted(ctx)
+			return nil, 0, work.Interrupted(ctx)
 		} else if isSetback(err) { // to stop short would hide a program's own writes
 			return nil, 0, wire.Errorf(wire.Unreachable, "appended bytes cannot be read until they are saved: %v", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 )
 
 // The kernel may cut one appended record into several requests, and FUSE does not say that it has:
@@ -33,9 +34,9 @@ func (v *vnode) handOver(l *lease) {
 	}
 	l.fenced = make(chan struct{})
 	fence := l.fence
-	v.engine.workers.spawn(func() {
+	v.engine.workers.Go(func() {
 		defer close(l.fenced)
-		fence(v.engine.workers.ctx, func() {
+		fence(v.engine.workers.Ctx, func() {
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			l.state = leaseEnded
@@ -56,5 +57,5 @@ func (v *vnode) awaitRecordsEnd(ctx context.Context, l *lease) error {
 	}
 	v.handOver(l)
 	v.mu.Unlock()
-	return await(ctx, l.fenced)
+	return work.Await(ctx, l.fenced)
 }

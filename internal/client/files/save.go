@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -90,8 +92,8 @@ func (d *dirtySet) outcome(ctx context.Context) error {
 	if d == nil {
 		return nil
 	}
-	if !isClosed(d.done) {
-		if err := await(ctx, d.done); err != nil {
+	if !work.IsClosed(d.done) {
+		if err := work.Await(ctx, d.done); err != nil {
 			if d.unawaited != nil {
 				d.unawaited()
 			}
@@ -176,7 +178,7 @@ func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 			return reply, s.doubt.Outcome(err)
 		}
 		if step.Pause > 0 && !wait.Sleep(ctx, step.Pause) {
-			return nil, s.doubt.Outcome(interrupted(ctx))
+			return nil, s.doubt.Outcome(work.Interrupted(ctx))
 		}
 		if step.TopUp {
 			s.topUp(uploads)
@@ -307,7 +309,7 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	epoch := session.LockEpoch()
 	v.forfeitLocks()
 	if d.lost || d.unguarded() || v.private && v.engine.CheckLocks(v.ino) != nil {
-		return nil, errLocksLost
+		return nil, locks.ErrLost
 	}
 	d.state = dirtySent
 	// Any other vnode can fetch the layout when it comes to read.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -79,7 +80,7 @@ func (p pendingSave) wait(ctx context.Context) error {
 
 // waitFor returns nil once the save has reached a stage, unless a setback comes first.
 func (p pendingSave) waitFor(ctx context.Context, stage <-chan struct{}) error {
-	if isClosed(stage) {
+	if work.IsClosed(stage) {
 		return nil
 	}
 	select {
@@ -91,7 +92,7 @@ func (p pendingSave) waitFor(ctx context.Context, stage <-chan struct{}) error {
 		if p.dirty.unawaited != nil {
 			p.dirty.unawaited()
 		}
-		return interrupted(ctx)
+		return work.Interrupted(ctx)
 	}
 }
 
@@ -136,7 +137,7 @@ func (v *vnode) demand(d *dirtySet, demand saveplan.Demand) {
 	}
 	v.saverRuns = v.engine.vnodes.retain(v) // unless its last user has left
 	if v.saverRuns {
-		v.engine.workers.spawn(v.saveWanted)
+		v.engine.workers.Go(v.saveWanted)
 	}
 }
 
@@ -259,7 +260,7 @@ func (v *vnode) freeze() *save {
 		buf.seal(bufferSealed)
 	}
 	s := &save{
-		ctx: d.context(v.engine.workers.ctx), vnode: v, dirty: d, author: d.writers[len(d.writers)-1],
+		ctx: d.context(v.engine.workers.Ctx), vnode: v, dirty: d, author: d.writers[len(d.writers)-1],
 		edits: edits, buffers: buffers, deferred: v.deferred, lease: d.mapping,
 	}
 	if l := d.lease; l != nil {

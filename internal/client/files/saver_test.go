@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -171,7 +172,7 @@ func heldFence() (fence Fence, asked, reach chan struct{}) {
 	asked, reach = make(chan struct{}), make(chan struct{})
 	return func(ctx context.Context, between func()) {
 		close(asked)
-		_ = await(ctx, reach) // the engine may close first
+		_ = work.Await(ctx, reach) // the engine may close first
 		between()
 	}, asked, reach
 }

@@ -123,6 +123,8 @@ func (h *Handle) joinGathered(ctx context.Context) error {
 	return nil
 }
 
+type span struct{ from, to int64 }
+
 // joinClosest returns the runs to write again so that at most so many are left, and the bytes of their gaps.
 func joinClosest(pieces []piece, most int) (runs []span, padding int64) {
 	if len(pieces) <= most {

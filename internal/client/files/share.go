@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 )
 
 const (
@@ -119,7 +120,7 @@ func (h *Handle) awaitShare(ctx context.Context) error {
 			return failure
 		default:
 			if !wait.Sleep(ctx, savingPause) {
-				return interrupted(ctx)
+				return work.Interrupted(ctx)
 			}
 		}
 	}

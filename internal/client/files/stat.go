@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -67,7 +68,7 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 
 	err := v.sync(ctx)
 	if ctx.Err() != nil {
-		return nil, interrupted(ctx)
+		return nil, work.Interrupted(ctx)
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

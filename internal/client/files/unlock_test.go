@@ -1,13 +1,29 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files/mmap"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
+
+// slowMerges is a file whose stores are not merged until it is resumed.
+type slowMerges struct {
+	mmap.File
+	resumed chan struct{}
+}
+
+func (s slowMerges) Mapped() mmap.File { return s }
+func (s slowMerges) resume()           { close(s.resumed) }
+
+func (s slowMerges) Save(ctx context.Context) error {
+	return cmp.Or(work.Await(ctx, s.resumed), s.File.Save(ctx))
+}
 
 // A killed program's calls are given up, but the merge of its stores goes on.
 func TestX1120ALockOutlastsTheSaveOfAKilledProgramsStores(t *testing.T) {
@@ -24,16 +40,16 @@ func TestX1120ALockOutlastsTheSaveOfAKilledProgramsStores(t *testing.T) {
 			check(t, h.Lock(ctx, LockRequest{Lock: exclusiveLock()}))
 			_, err := pages.Read(ctx, h, mapped, 0)
 			check(t, err)
-			check(t, pages.WriteBack(ctx, h, []byte("new"), 0))
+			slow := slowMerges{h.Mapped(), make(chan struct{})}
+			check(t, pages.WriteBack(ctx, slow, []byte("new"), 0))
 
 			weaker, shared := exclusiveLock(), exclusiveLock()
 			weaker.Kind, shared.Kind = kind, wire.Lock_SHARED
-			pages.mu.Lock() // as if the merge were slow
 			_ = pages.Settle(killed)
 			_ = h.Lock(killed, LockRequest{Lock: weaker})
 			time.Sleep(300 * time.Millisecond)
 			early := next.Lock(ctx, LockRequest{Lock: shared})
-			pages.mu.Unlock()
+			slow.resume()
 			wantKind(t, early, wire.Locked)
 
 			if kind == wire.Lock_SHARED {
@@ -61,9 +77,9 @@ func TestX1126ALockOutlastsAKilledProgramsSavesOfOtherFiles(t *testing.T) {
 				defer pages.Close()
 				_, err := pages.Read(ctx, data, make([]byte, pageSize), 0)
 				check(t, err)
-				check(t, pages.WriteBack(ctx, data, []byte("new"), 0))
-				pages.mu.Lock()
-				resume = pages.mu.Unlock
+				slow := slowMerges{data.Mapped(), make(chan struct{})}
+				check(t, pages.WriteBack(ctx, slow, []byte("new"), 0))
+				resume = slow.resume
 			} else {
 				check(t, data.WriteAt(ctx, []byte("new"), 0))
 				data.vnode.writing.Lock()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -19,7 +20,7 @@ const maxNewGrants = 3
 type uploader struct {
 	router  *metaclient.Router
 	blobs   *storeclient.Client
-	workers *workers
+	workers *work.Group
 	space   *space
 	limits  *limits
 	moves   chan struct{} // has an item for each upload that is being moved
@@ -54,7 +55,7 @@ type upload struct {
 // usable reports whether the attempt has given, or may yet give, a blob that
 // can be committed to the inode.
 func (u *upload) usable(ino uint64) bool {
-	return u != nil && u.ino == ino && (!isClosed(u.done) || u.err == nil && !u.session.Ended())
+	return u != nil && u.ino == ino && (!work.IsClosed(u.done) || u.err == nil && !u.session.Ended())
 }
 
 // uploading returns the buffer's upload, starting one if it has none that is usable.
@@ -99,7 +100,7 @@ func (up *uploader) startUpload(buf *writeBuffer, t target, u, have *upload) {
 	if buf.upload != nil {
 		buf.upload.cancel()
 	}
-	ctx, cancel := context.WithCancel(up.workers.ctx)
+	ctx, cancel := context.WithCancel(up.workers.Ctx)
 	u.ino, u.offered, u.cancel, u.done = t.ino, buf.offered, cancel, make(chan struct{})
 	ctx = stages.With(ctx, &u.clock)
 	buf.upload, buf.offered = u, nil
@@ -107,7 +108,7 @@ func (up *uploader) startUpload(buf *writeBuffer, t target, u, have *upload) {
 	if buf.state != bufferFreed {
 		source = buf
 	}
-	up.workers.spawn(func() {
+	up.workers.Go(func() {
 		defer cancel()
 		u.err = up.send(ctx, u, source, t, have)
 		for tries := 0; tries < maxNewGrants && errors.Is(u.err, wire.Unauthorized) && u.session != nil; tries++ {
@@ -206,7 +207,7 @@ func (up *uploader) awaitStores(ctx context.Context, progress <-chan struct{}) e
 		case <-progress:
 			return nil
 		case <-ctx.Done():
-			return interrupted(ctx)
+			return work.Interrupted(ctx)
 		case <-ticker.C:
 			if err := up.router.Writable(); err != nil {
 				return err
@@ -217,7 +218,7 @@ func (up *uploader) awaitStores(ctx context.Context, progress <-chan struct{}) e
 
 // finished waits for an upload's outcome.
 func (up *uploader) finished(ctx context.Context, u *upload) error {
-	if !isClosed(u.done) {
+	if !work.IsClosed(u.done) {
 		began := time.Now()
 		if err := up.awaitStores(ctx, u.done); err != nil {
 			return err
@@ -262,7 +263,7 @@ func (up *uploader) keepPace(ctx context.Context, buf *writeBuffer, t target) er
 		if u == nil {
 			u = up.uploading(buf, t)
 		}
-		if isClosed(u.done) {
+		if work.IsClosed(u.done) {
 			return up.finished(ctx, u)
 		}
 		if err := up.awaitStores(ctx, changed); err != nil {
@@ -276,7 +277,7 @@ func (buf *writeBuffer) stored(ctx context.Context) *wire.Blob {
 	buf.mu.Lock()
 	u := buf.upload
 	buf.mu.Unlock()
-	if u == nil || await(ctx, u.done) != nil || u.err != nil {
+	if u == nil || work.Await(ctx, u.done) != nil || u.err != nil {
 		return nil
 	}
 	return storeclient.BlobOf(u.result)

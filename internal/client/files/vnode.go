@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -35,7 +36,7 @@ type vnode struct {
 	writers   []*Handle
 	users     []user
 	opener    *access // the last that came with a grant, which proves to the primary that the file was opened
-	locks     lockTable
+	locks     locks.Table
 	setbacks  setbacks
 
 	unfinished bool          // no writer asked for its last save, nor has closed or synced since

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -44,7 +45,7 @@ func (h *Handle) Flush(ctx context.Context) error {
 	if err := h.flush(ctx, true); err != nil || !h.flags.writes() {
 		return err
 	}
-	if latest != nil && !isClosed(latest.done) { // it is other handles' work, and its failure is a loss
+	if latest != nil && !work.IsClosed(latest.done) { // it is other handles' work, and its failure is a loss
 		v.mu.Lock()
 		pending := v.ask(latest)
 		v.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -34,11 +35,11 @@ func TestK3AChangeThatWaitsAtThePrimaryEndsWithItsCaller(t *testing.T) {
 			}
 			ended, cancel := context.WithTimeout(ctx, wire.CacheLease/2) // it would never end by itself
 			defer cancel()
-			_ = await(ended, h.last.done)
+			_ = work.Await(ended, h.last.done)
 			// The answer to a later change shows that the primary has read the withdrawal.
 			g.create(t, here, nil).Discard()
 			lease.End()
-			check(t, await(ctx, h.last.done))
+			check(t, work.Await(ctx, h.last.done))
 			patient, cancel := context.WithTimeout(ctx, time.Minute)
 			defer cancel()
 			here.router.AwaitAbandoned(patient, alice)
@@ -62,7 +63,7 @@ func TestX161AFileThatWillNotBeOpenedIsNotMadeLate(t *testing.T) {
 	made, err := here.Make(ctx, alice, n, nil)
 	check(t, err)
 	made.Abandon()
-	check(t, await(ctx, made.Done()))
+	check(t, work.Await(ctx, made.Done()))
 	here.router.AwaitAbandoned(ctx, alice)
 	_, err = there.router.Do(ctx, &wire.Request{Caller: alice, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: n.Dir, Names: [][]byte{n.Name}}}})
 	wantKind(t, err, wire.NotFound)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -129,7 +130,7 @@ func (h *Handle) clearForResize(ctx context.Context) error {
 	v.mu.Lock()
 	v.want(d)
 	v.mu.Unlock()
-	return await(ctx, d.done)
+	return work.Await(ctx, d.done)
 }
 
 func checkRange(off, length int64) error {

@@ -15,6 +15,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
@@ -155,4 +157,9 @@ func (b *Buffer) leaveFile() (last bool) {
 		s.files = slices.DeleteFunc(s.files, func(other *sharedFile) bool { return other == f })
 	}
 	return f.buffers == 0
+}
+
+// Error describes a failure of a spool's file.
+func Error(err error) error {
+	return wire.Errorf(wire.KindOf(err), "cannot spool written data on this machine: %v", err)
 }

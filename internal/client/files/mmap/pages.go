@@ -1,12 +1,12 @@
-package files
+// Package mmap saves what programs store through shared mappings, and keeps those stores in order with
+// other machines' writes. pages.go has the first job, and lease.go the second.
+package mmap
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,7 +17,9 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -29,19 +31,72 @@ const (
 	// drop its pages, and they start afresh.
 	maxTwins = 2 << 30
 
+	parallelReads = 64 // for one merge
+
 	firstMergePause = 2 * time.Millisecond
 	lastMergePause  = 200 * time.Millisecond
 )
 
-// mappings is what all Pages share.
-type mappings struct {
+// A File is one opening of a file, for reading and writing.
+type File interface {
+	Ino() uint64
+	ReadAt(ctx context.Context, p []byte, off int64) (int, error)
+	// IsOpenTo reports whether a user has the file open, or has unsaved work in it.
+	IsOpenTo(uid uint32) bool
+	// Save saves the bytes that have been written to the file, which come before any store.
+	Save(context.Context) error
+	// Lose says that stores have been dropped. There is no telling whose they were.
+	Lose(error)
+	// WaitingCall reports whether a write, or a truncation or the like, is waiting for another machine.
+	WaitingCall() (write, resize bool)
+	// TakeLease asks for a mapping lease, or whether one is still live. If the lease is new,
+	// the file is then brought up to the writes that the lease has had saved.
+	TakeLease(context.Context, *wire.RangeLease) (term metaclient.Term, live bool, err error)
+	// BeginMerge opens the newest generation for a Merge within a range. It saves nothing while a Guard is lost.
+	BeginMerge(ctx context.Context, from, to int64, under locks.Guards) (Merge, error)
+}
+
+// An Opening has a File.
+type Opening interface{ Mapped() File }
+
+// A Merge reads one generation of a file, and saves bytes over it unless someone has changed them meanwhile.
+type Merge interface {
+	// Limit returns the offset up to which one save can take the spans.
+	Limit([]Span) int64
+	ReadAt(ctx context.Context, p []byte, off int64) (int, error)
+	WriteAt(ctx context.Context, p []byte, off int64) error
+	// Save fails with wire.Changed if it has lost a race.
+	Save(context.Context, *wire.RangeLease) error
+	// Show brings the File up to what has been saved.
+	Show(context.Context) error
+	Discard()
+}
+
+// Mappings is what all of a client's Pages share.
+type Mappings struct {
 	router     *metaclient.Router
-	workers    *workers
-	vnodes     *vnodeTable
+	workers    *work.Group
 	scratch    func() (spool.File, error) // for twins
 	dirtyPages atomic.Int64               // bytes that have yet to be merged
 	heldReads  atomic.Int64               // that are waiting for a lease
-	unmerged   sync.Map                   // the Pages that have stores to save, each with its writer's vnode
+	unmerged   sync.Map                   // the Pages that have stores to save, each with its writer
+}
+
+// New returns a client's Mappings, which keep copies of pages in scratch files.
+func New(router *metaclient.Router, workers *work.Group, scratch func() (spool.File, error)) *Mappings {
+	return &Mappings{router: router, workers: workers, scratch: scratch}
+}
+
+// Settle is Pages.Settle for all whose last writer is wanted.
+func (m *Mappings) Settle(ctx context.Context, wanted func(File) bool) error {
+	for pages, writer := range m.unmerged.Range {
+		if wanted(writer.(File)) {
+			if err := pages.(*Pages).Settle(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Pages saves what programs store through shared mappings of one file.
@@ -54,7 +109,7 @@ type mappings struct {
 //
 // See journal/072-mapped-pages.md.
 type Pages struct {
-	*mappings
+	*Mappings
 	dropPages func(ranges.Range) // has the kernel write back and forget some of its pages
 	pending   atomic.Bool
 	leases    mapLeases
@@ -67,8 +122,8 @@ type Pages struct {
 	retiring *twins // those of the pages that are being dropped
 	broken   error  // why some page has no twin
 	dirty    map[int64]*dirtyPage
-	writer   *Handle        // the last to write a page back
-	under    Guards         // the locks that the stores may rely on
+	writer   File           // the last to write a page back
+	under    locks.Guards   // the locks that the stores may rely on
 	tooLate  error          // one of them had been lost when some dirty page was written back
 	refused  []ranges.Range // writes that failed, whose bytes the kernel's pages may have
 	written  []*Store       // writes that succeeded, whose pages the kernel has yet to drop
@@ -79,11 +134,10 @@ type dirtyPage struct {
 	twin, stored []byte
 }
 
-// NewPages returns the Pages of a file that the handle has open for writing. They outlast the handle.
-func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
-	m := h.vnode.engine.mappings
+// NewPages returns the Pages of a file that is open for writing. They outlast that opening.
+func (m *Mappings) NewPages(h Opening, dropPages func(ranges.Range)) *Pages {
 	p := &Pages{
-		mappings: m, dropPages: dropPages, twins: newTwins(m.scratch), dirty: map[int64]*dirtyPage{},
+		Mappings: m, dropPages: dropPages, twins: newTwins(m.scratch), dirty: map[int64]*dirtyPage{},
 		leases: mapLeases{waited: wait.NewNotifier(), waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
 	}
 	p.Join(h)
@@ -92,7 +146,7 @@ func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
 
 // Join is for each later handle that could map the file. The earlier ones may all have
 // closed by then, and their vnode is not this one's.
-func (p *Pages) Join(h *Handle) { p.leases.opener.Store(h) }
+func (p *Pages) Join(h Opening) { p.leases.opener.Store(new(h.Mapped())) }
 
 // Close drops the twins. Call it once nothing can be written back, after a last Save.
 func (p *Pages) Close() {
@@ -104,7 +158,7 @@ func (p *Pages) Close() {
 }
 
 // Read is ReadAt for pages that the kernel will keep.
-func (p *Pages) Read(ctx context.Context, h *Handle, pages []byte, off int64) (int, error) {
+func (p *Pages) Read(ctx context.Context, h Opening, pages []byte, off int64) (int, error) {
 	read := ranges.Of(uint64(off), uint64(len(pages)))
 	if err := p.admit(ctx, read); err != nil {
 		return 0, err
@@ -115,7 +169,7 @@ func (p *Pages) Read(ctx context.Context, h *Handle, pages []byte, off int64) (i
 			return 0, err
 		}
 	}
-	n, err := h.ReadAt(ctx, pages, off)
+	n, err := h.Mapped().ReadAt(ctx, pages, off)
 	if err == nil {
 		clear(pages[n:]) // as the kernel does
 		p.mu.Lock()
@@ -153,7 +207,7 @@ func (p *Pages) Wrote(data []byte, off int64) (dropped func()) {
 
 func (p *Pages) noteSpoolError(err error) {
 	if err != nil && p.broken == nil {
-		p.broken = spoolError(err)
+		p.broken = spool.Error(err)
 	}
 }
 
@@ -168,7 +222,7 @@ func (p *Pages) keepTwins(data []byte, off int64) {
 		return
 	}
 	p.retiring, p.twins = p.twins, newTwins(p.scratch)
-	p.workers.spawn(func() {
+	p.workers.Go(func() {
 		p.dropPages(ranges.All)
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -178,9 +232,9 @@ func (p *Pages) keepTwins(data []byte, off int64) {
 }
 
 // WriteBack takes whole pages, of which the last may end with the file.
-func (p *Pages) WriteBack(ctx context.Context, h *Handle, pages []byte, off int64) error {
-	if err := p.takePages(h, pages, off); err != nil {
-		h.vnode.failWriters(err) // the kernel tells only the first close, whosever that is
+func (p *Pages) WriteBack(ctx context.Context, h Opening, pages []byte, off int64) error {
+	if err := p.takePages(h.Mapped(), pages, off); err != nil {
+		h.Mapped().Lose(err) // the kernel tells only the first close, whosever that is
 		return err
 	}
 	if p.checkGuards() != nil {
@@ -192,7 +246,7 @@ func (p *Pages) WriteBack(ctx context.Context, h *Handle, pages []byte, off int6
 	return p.Save(ctx)
 }
 
-func (p *Pages) takePages(h *Handle, pages []byte, off int64) error {
+func (p *Pages) takePages(h File, pages []byte, off int64) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.broken != nil {
@@ -207,7 +261,7 @@ func (p *Pages) takePages(h *Handle, pages []byte, off int64) error {
 		if page == nil {
 			twin, err := p.twinOf(at, stored)
 			if err != nil {
-				return spoolError(err)
+				return spool.Error(err)
 			}
 			page = &dirtyPage{twin: twin, stored: bytes.Clone(twin)}
 			p.dirty[at] = page
@@ -239,7 +293,7 @@ func (p *Pages) Refuse(written ranges.Range) (dropped func()) {
 		if p.dirty[at] != nil { // it was written back while the write waited
 			delete(p.dirty, at)
 			p.dirtyPages.Add(-pageSize)
-			p.writer.vnode.failWriters(errStoresSpoilt)
+			p.writer.Lose(errStoresSpoilt)
 		}
 	}
 	return func() {
@@ -301,13 +355,13 @@ func (p *Pages) clearDirty() {
 }
 
 // setWriter keeps the Pages listed for as long as they have stores to save. The caller holds p.mu.
-func (p *Pages) setWriter(h *Handle) {
+func (p *Pages) setWriter(h File) {
 	switch {
 	case h == p.writer:
 	case h == nil:
 		p.unmerged.Delete(p)
 	default:
-		p.unmerged.Store(p, h.vnode)
+		p.unmerged.Store(p, h)
 	}
 	p.writer = h
 }
@@ -321,19 +375,19 @@ func (p *Pages) Save(ctx context.Context) error {
 	}
 	var err error
 	done := make(chan struct{})
-	p.workers.spawn(func() {
+	p.workers.Go(func() {
 		defer close(done)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if h := p.writer; len(p.dirty) > 0 {
-			if err = p.merge(p.workers.ctx, h); err != nil {
-				h.vnode.failWriters(err)
+			if err = p.merge(p.workers.Ctx, h); err != nil {
+				h.Lose(err)
 				p.retire(p.leases.get()) // it may have lapsed unheard
 			}
 		}
 		p.clearDirty()
 	})
-	if interrupted := await(ctx, done); interrupted != nil {
+	if interrupted := work.Await(ctx, done); interrupted != nil {
 		return interrupted
 	}
 	return err
@@ -343,7 +397,7 @@ func (p *Pages) Save(ctx context.Context) error {
 // are dropped, which is for the file's writers to hear.
 func (p *Pages) Settle(ctx context.Context) error {
 	if p.Save(ctx) != nil && ctx.Err() != nil {
-		return interrupted(ctx)
+		return work.Interrupted(ctx)
 	}
 	return nil
 }
@@ -356,8 +410,8 @@ type Store struct {
 
 // SaveStores saves bytes as if they had been stored through a mapping. Unlike a write, that cannot make
 // the file longer, even if another machine is truncating it.
-func (h *Handle) SaveStores(ctx context.Context, stores []Store) error {
-	p := &Pages{mappings: h.vnode.engine.mappings, dirty: map[int64]*dirtyPage{}}
+func (m *Mappings) SaveStores(ctx context.Context, h File, stores []Store) error {
+	p := &Pages{Mappings: m, dirty: map[int64]*dirtyPage{}}
 	for _, s := range stores {
 		for at, data := s.Offset, s.Data; len(data) > 0; {
 			within := at % pageSize
@@ -380,7 +434,7 @@ func (h *Handle) SaveStores(ctx context.Context, stores []Store) error {
 }
 
 // merge goes on for as long as it loses races, since each is won by someone.
-func (p *Pages) merge(ctx context.Context, h *Handle) error {
+func (p *Pages) merge(ctx context.Context, h File) error {
 	if p.tooLate != nil {
 		return p.tooLate
 	}
@@ -388,7 +442,7 @@ func (p *Pages) merge(ctx context.Context, h *Handle) error {
 	if len(spans) == 0 {
 		// The stores changed nothing, but must set the time. So one byte is saved as it is.
 		at := slices.Min(slices.Collect(maps.Keys(p.dirty)))
-		spans = []span{{at, at + 1}}
+		spans = []Span{{at, at + 1}}
 	}
 	if err := h.Save(ctx); err != nil { // these writes came earlier
 		return err
@@ -402,7 +456,7 @@ func (p *Pages) merge(ctx context.Context, h *Handle) error {
 			return err
 		default:
 			if !wait.Sleep(ctx, rand.N(pause)) {
-				return interrupted(ctx)
+				return work.Interrupted(ctx)
 			}
 			pause = min(2*pause, lastMergePause)
 		}
@@ -410,89 +464,49 @@ func (p *Pages) merge(ctx context.Context, h *Handle) error {
 	return nil
 }
 
-// A span is a range of adjacent dirty pages, from the first changed byte to the last.
-type span struct{ from, to int64 }
+// A Span is a range of adjacent dirty pages, from the first changed byte to the last.
+type Span struct{ From, To int64 }
 
-func (p *Pages) spans() (spans []span) {
+func (p *Pages) spans() (spans []Span) {
 	for _, at := range slices.Sorted(maps.Keys(p.dirty)) {
 		from, to := p.dirty[at].changed()
 		switch last := len(spans) - 1; {
 		case from == to:
-		case last >= 0 && spans[last].to > at-pageSize:
-			spans[last].to = at + to
+		case last >= 0 && spans[last].To > at-pageSize:
+			spans[last].To = at + to
 		default:
-			spans = append(spans, span{at + from, at + to})
+			spans = append(spans, Span{at + from, at + to})
 		}
 	}
 	return spans
 }
 
-// tryMerge saves as many of the spans as one save can, and returns the rest. It works in a
-// private vnode, which stays at the generation that it has read.
-func (p *Pages) tryMerge(ctx context.Context, h *Handle, spans []span) (rest []span, err error) {
-	w := &Handle{vnode: p.vnodes.acquire(h.vnode.ino, true), access: h.access, flags: Flags{Write: true, Private: true, Under: slices.Clone(p.under)}}
-	w.vnode.mu.Lock()
-	w.vnode.addUser(w)
-	w.vnode.mu.Unlock()
-	defer w.Discard()
-	known, err := w.fetchLayoutOnce(ctx, spans[0].from, spans[len(spans)-1].to)
-	if err != nil {
-		return nil, err
-	}
-	spans, beyond := splitSpans(spans, known)
-	spans, rest = w.vnode.firstSave(spans)
-	return slices.Concat(rest, beyond), p.mergeInto(ctx, h, w, spans)
-}
-
-// fetchLayoutOnce gives a new private vnode what one reply can tell of a range, and returns where
-// that ends. It needs no second reply of the same generation, so others' saves cannot keep it trying.
-func (h *Handle) fetchLayoutOnce(ctx context.Context, from, to int64) (known int64, err error) {
-	s, err := h.access.reopen(ctx, from)
-	if more := int64(s.layout.GetMoreFrom()); err == nil && more != 0 && more < to {
-		s, err = h.access.fetchLayout(ctx, from, true)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return int64(cmp.Or(s.layout.GetMoreFrom(), math.MaxInt64)), h.vnode.catchUp(ctx, s)
-}
-
-func splitSpans(spans []span, at int64) (before, after []span) {
-	i := slices.IndexFunc(spans, func(s span) bool { return s.to > at })
+func splitSpans(spans []Span, at int64) (before, after []Span) {
+	i := slices.IndexFunc(spans, func(s Span) bool { return s.To > at })
 	switch {
 	case i < 0:
 		return spans, nil
-	case spans[i].from >= at:
+	case spans[i].From >= at:
 		return spans[:i:i], spans[i:]
 	}
-	return append(spans[:i:i], span{spans[i].from, at}), append([]span{{at, spans[i].to}}, spans[i+1:]...)
+	return append(spans[:i:i], Span{spans[i].From, at}), append([]Span{{at, spans[i].To}}, spans[i+1:]...)
 }
 
-// firstSave splits spans where they would replace too many extents.
-func (v *vnode) firstSave(spans []span) (first, rest []span) {
-	room := wire.MaxFingerprinted / 2 // an earlier write of the save may split an extent
-	for i, s := range spans {
-		if i == maxScatter {
-			return splitSpans(spans, s.from)
-		}
-		pieces, _, _ := v.locate(s.from, s.to-s.from)
-		if len(pieces) > room {
-			return splitSpans(spans, pieces[room].off)
-		}
-		room -= len(pieces)
+// tryMerge saves as many of the spans as one save can, and returns the rest.
+func (p *Pages) tryMerge(ctx context.Context, h File, spans []Span) (rest []Span, err error) {
+	w, err := h.BeginMerge(ctx, spans[0].From, spans[len(spans)-1].To, slices.Clone(p.under))
+	if err != nil {
+		return nil, err
 	}
-	return spans, nil
-}
-
-func (p *Pages) mergeInto(ctx context.Context, h, w *Handle, spans []span) error {
-	before := w.Attr().Generation
-	if err := p.saveSpans(ctx, w, spans); err != nil || h.vnode.takeOwnSave(before, w) {
-		return err
+	defer w.Discard()
+	spans, rest = splitSpans(spans, w.Limit(spans))
+	if err := p.saveSpans(ctx, w, spans); err != nil {
+		return nil, err
 	}
-	return h.Refresh(ctx)
+	return rest, w.Show(ctx)
 }
 
-func (p *Pages) saveSpans(ctx context.Context, w *Handle, spans []span) error {
+func (p *Pages) saveSpans(ctx context.Context, w Merge, spans []Span) error {
 	lease, err := p.leases.forSave()
 	if err != nil {
 		return err
@@ -501,12 +515,12 @@ func (p *Pages) saveSpans(ctx context.Context, w *Handle, spans []span) error {
 	defer p.merging.Store(false)
 	merged := make([][]byte, len(spans))
 	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelFetches)
+	reads.SetLimit(parallelReads)
 	for i, s := range spans {
 		reads.Go(func() error {
-			data := make([]byte, s.to-s.from)
-			n, err := w.ReadAt(reading, data, s.from)
-			merged[i] = p.overlay(data[:n], s.from) // what lies beyond a truncation is gone
+			data := make([]byte, s.To-s.From)
+			n, err := w.ReadAt(reading, data, s.From)
+			merged[i] = p.overlay(data[:n], s.From) // what lies beyond a truncation is gone
 			return err
 		})
 	}
@@ -514,16 +528,11 @@ func (p *Pages) saveSpans(ctx context.Context, w *Handle, spans []span) error {
 		return err
 	}
 	for i, s := range spans {
-		if err := w.WriteAt(ctx, merged[i], s.from); err != nil {
+		if err := w.WriteAt(ctx, merged[i], s.From); err != nil {
 			return err
 		}
 	}
-	w.vnode.mu.Lock()
-	if d := w.vnode.open; d != nil {
-		d.guarded, d.mapping = true, lease
-	}
-	w.vnode.mu.Unlock()
-	return w.flush(ctx, true)
+	return w.Save(ctx, lease)
 }
 
 // overlay puts the changed bytes into data, which is the file from off on.
@@ -541,21 +550,22 @@ func (p *Pages) overlay(data []byte, off int64) []byte {
 	return data
 }
 
-// takeOwnSave moves the vnode to what a merge has saved, if nobody else's save came before
-// or after it. That is not counted as a move, since the kernel's pages have those bytes.
-func (v *vnode) takeOwnSave(before uint64, saver *Handle) bool {
-	attr, sites := saver.Attr(), saver.Sites()
-	saver.vnode.mu.Lock()
-	defer saver.vnode.mu.Unlock()
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if confirmed := saver.vnode.confirmed; confirmed.at.After(v.confirmed.at) {
-		v.confirmed, v.copiesInDoubt = confirmed, false
+// WorkUnder adds to the locks that the stores rely on.
+func (p *Pages) WorkUnder(guards locks.Guards) {
+	if len(guards) == 0 {
+		return
 	}
-	if v.saving != nil || v.base.unsure || v.base.generation() != before || attr.Generation != before+1 {
-		return false
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.under = p.under.With(guards)
+}
+
+// checkGuards condemns the dirty pages if a lock that they rely on has been lost, as it may be let go before they are saved.
+func (p *Pages) checkGuards() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.tooLate == nil && len(p.dirty) > 0 {
+		p.tooLate = p.under.Check()
 	}
-	v.adopt(openReply{attr: attr})
-	v.base.sites = sites
-	return true
+	return p.tooLate
 }

@@ -1,4 +1,4 @@
-package files
+package mmap
 
 import (
 	"bytes"
@@ -35,5 +35,12 @@ func TestX915TwinsOfFarPagesNeedNoLongFile(t *testing.T) {
 	}
 	if info, err := os.Stat(path); err != nil || info.Size() > 1<<30 {
 		t.Errorf("the file is %v, %v", info, err)
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

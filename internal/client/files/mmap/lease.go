@@ -1,4 +1,4 @@
-package files
+package mmap
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -37,8 +38,8 @@ const (
 // mapLeases has the one mapping lease that Pages have at a time, and the reads that wait for it.
 // Its lock comes after Pages.mu, and is not held while waiting.
 type mapLeases struct {
-	opener atomic.Pointer[Handle] // the latest, which lends its vnode and its right to write
-	waited wait.Notifier          // a read of pages that were given has begun to wait
+	opener atomic.Pointer[File] // the latest, which lends its vnode and its right to write
+	waited wait.Notifier        // a read of pages that were given has begun to wait
 
 	mu      sync.Mutex
 	current *mapLease
@@ -66,10 +67,12 @@ type mapLease struct {
 	// pages can lack the writes that it had saved, and a store of their old value would be missed.
 	failure error
 	retired bool // no more pages are given under it, unless reads are crowding out its write-back
-	// crowdedAt is when they are taken to be. It is zero unless pages are being taken back.
+	// crowdedAt is when waiting reads count as crowding out the write-back. It is zero unless pages are being taken back.
 	crowdedAt time.Time
 	late      ranges.Set // given so, since the taking back last began
 }
+
+func (m *mapLeases) file() File { return *m.opener.Load() }
 
 func (m *mapLeases) get() *mapLease {
 	m.mu.Lock()
@@ -172,7 +175,7 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 		default:
 			next = p.ask(l)
 		}
-		l, first := m.current, !isClosed(m.current.begun)
+		l, first := m.current, !work.IsClosed(m.current.begun)
 		if _, known := m.waiting[&pages]; !known && l.given.Overlaps(ranges.Set{pages}) {
 			m.waited.Notify()
 		}
@@ -197,31 +200,33 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 // awaitOrLookAgain is await, which may also end after a moment.
 func awaitOrLookAgain(ctx context.Context, done <-chan struct{}, soon bool) error {
 	if !soon {
-		return await(ctx, done)
+		return work.Await(ctx, done)
 	}
 	select {
 	case <-done:
 	case <-time.After(crowdedAfter):
 	case <-ctx.Done():
-		return interrupted(ctx)
+		return work.Interrupted(ctx)
 	}
 	return nil
 }
 
 func (p *Pages) newLease() *mapLease {
 	l := &mapLease{begun: make(chan struct{}), over: make(chan struct{})}
-	l.RangeLease = p.router.NewRangeLease(p.leases.opener.Load().vnode.ino, true, func() {
-		p.workers.spawn(func() { p.retire(l) })
+	l.RangeLease = p.router.NewRangeLease(p.leases.file().Ino(), true, func() {
+		p.workers.Go(func() { p.retire(l) })
 	})
 	return l
 }
 
 // ask has the primary begin a lease, or show that it is still live. The caller holds mapLeases.mu.
 func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
-	m, first := &p.leases, !isClosed(l.begun)
+	m, first := &p.leases, !work.IsClosed(l.begun)
 	l.asking = make(chan struct{})
-	p.workers.spawn(func() {
-		term, live, err := m.opener.Load().takeMapLease(p.workers.ctx, l, first)
+	p.workers.Go(func() {
+		name := l.name()
+		name.First = first
+		term, live, err := m.file().TakeLease(p.workers.Ctx, name)
 		m.mu.Lock()
 		l.term, l.refused = term, err != nil
 		if first {
@@ -241,28 +246,9 @@ func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
 	return l.asking
 }
 
-// takeMapLease also brings the vnode up to the writes that a new lease has had saved. A store of
-// the value that an older page shows would go unnoticed.
-func (h *Handle) takeMapLease(ctx context.Context, l *mapLease, first bool) (term metaclient.Term, live bool, err error) {
-	router := h.vnode.engine.router
-	if err := router.Writable(); err != nil {
-		return term, false, err
-	}
-	if err := h.vnode.commitCreation(ctx); err != nil {
-		return term, false, err
-	}
-	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: l.name()}
-	take.Lease.First, term = first, router.BeginTerm()
-	reply, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
-	if err == nil && first && (h.MayBeGivenUp() || reply.Attr.GetGeneration() > h.Attr().Generation) {
-		err = h.Refresh(ctx)
-	}
-	return term, reply.GetLeased() != nil, err
-}
-
 // retireOnceWritable takes back the pages of a lease that was refused, when another may be granted.
 func (p *Pages) retireOnceWritable(l *mapLease) {
-	for wait.Sleep(p.workers.ctx, askAgainAfter) && !isClosed(l.over) {
+	for wait.Sleep(p.workers.Ctx, askAgainAfter) && !work.IsClosed(l.over) {
 		if p.router.Writable() == nil {
 			p.retire(l)
 			return
@@ -282,10 +268,10 @@ func (p *Pages) retireLocked(l *mapLease) {
 		return
 	}
 	l.retired = true
-	p.workers.spawn(func() { p.giveWayIfStuck(l) })
-	p.workers.spawn(func() {
-		ctx, m := p.workers.ctx, &p.leases
-		if !isClosed(l.begun) && await(ctx, l.begun) == nil {
+	p.workers.Go(func() { p.giveWayIfStuck(l) })
+	p.workers.Go(func() {
+		ctx, m := p.workers.Ctx, &p.leases
+		if !work.IsClosed(l.begun) && work.Await(ctx, l.begun) == nil {
 			wait.Sleep(ctx, firstUse)
 		}
 		p.takeBack(ctx, l)
@@ -330,7 +316,7 @@ func (p *Pages) dropGiven(ctx context.Context, l *mapLease) {
 		m.mu.Unlock()
 
 		dropped := make(chan struct{})
-		p.workers.spawn(func() {
+		p.workers.Go(func() {
 			defer close(dropped)
 			for _, r := range given {
 				p.dropPages(r)
@@ -356,11 +342,11 @@ func (p *Pages) giveWayIfStuck(l *mapLease) {
 		select {
 		case <-l.over:
 			return
-		case <-p.workers.ctx.Done():
+		case <-p.workers.Ctx.Done():
 			return
 		case <-time.After(stallAfter / 2):
 		}
-		write, resize := p.leases.opener.Load().vnode.waitingCall()
+		write, resize := p.leases.file().WaitingCall()
 		stuck += stallAfter / 2
 		switch {
 		case !write && !resize, p.writtenBack.Load() != before, p.merging.Load(), !l.Recalled():

@@ -1,0 +1,161 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files/mmap"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// These are package mmap's types, as a mount uses them.
+type (
+	Pages = mmap.Pages
+	Store = mmap.Store
+)
+
+// NewPages returns the Pages of a file that the handle has open for writing.
+func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
+	return h.vnode.engine.mappings.NewPages(h, dropPages)
+}
+
+// SaveStores is mmap.Mappings's.
+func (h *Handle) SaveStores(ctx context.Context, stores []Store) error {
+	return h.vnode.engine.mappings.SaveStores(ctx, h.Mapped(), stores)
+}
+
+// Mapped implements mmap.Opening.
+func (h *Handle) Mapped() mmap.File { return mappedFile{h} }
+
+// mappedFile is a handle as an mmap.File.
+type mappedFile struct{ *Handle }
+
+func (f mappedFile) Ino() uint64 { return f.vnode.ino }
+
+func (f mappedFile) IsOpenTo(uid uint32) bool {
+	f.vnode.mu.Lock()
+	defer f.vnode.mu.Unlock()
+	return slices.ContainsFunc(f.vnode.users, func(u user) bool { return u.uid == uid })
+}
+
+func (f mappedFile) Lose(err error) {
+	v := f.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.moves++
+	v.engine.losses.add(v.ino, err)
+	for _, h := range v.writers {
+		h.failed = cmp.Or(h.failed, err)
+	}
+}
+
+func (f mappedFile) WaitingCall() (write, resize bool) {
+	v := f.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.leasing != nil, v.saving != nil && v.saving.beginsLease
+}
+
+// TakeLease must bring the vnode up to date, or a store of the value that an older page shows would go unnoticed.
+func (f mappedFile) TakeLease(ctx context.Context, lease *wire.RangeLease) (term metaclient.Term, live bool, err error) {
+	router := f.vnode.engine.router
+	if err := router.Writable(); err != nil {
+		return term, false, err
+	}
+	if err := f.vnode.commitCreation(ctx); err != nil {
+		return term, false, err
+	}
+	take := &wire.TakeRanges{File: f.access.ref(), Grant: f.access.held(), Lease: lease}
+	term = router.BeginTerm()
+	reply, err := router.Do(ctx, &wire.Request{Caller: f.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
+	if err == nil && lease.First && (f.MayBeGivenUp() || reply.Attr.GetGeneration() > f.Attr().Generation) {
+		err = f.Refresh(ctx)
+	}
+	return term, reply.GetLeased() != nil, err
+}
+
+// A merge is an mmap.Merge. Its handle has a private vnode, which stays at the generation that it has read.
+type merge struct {
+	*Handle
+	into       *Handle
+	generation uint64
+	known      int64 // where the layout that it has ends
+}
+
+// BeginMerge fetches what one reply can tell of the range. It needs no second reply
+// of the same generation, so others' saves cannot keep it trying.
+func (f mappedFile) BeginMerge(ctx context.Context, from, to int64, under Guards) (mmap.Merge, error) {
+	v := f.vnode.engine.vnodes.acquire(f.vnode.ino, true)
+	m := &merge{Handle: v.newHandle(f.access, Flags{Write: true, Private: true, Under: under}), into: f.Handle}
+	v.mu.Lock()
+	v.addUser(m.Handle)
+	v.mu.Unlock()
+	s, err := f.access.reopen(ctx, from)
+	if more := int64(s.layout.GetMoreFrom()); err == nil && more != 0 && more < to {
+		s, err = f.access.fetchLayout(ctx, from, true)
+	}
+	if err == nil {
+		err = v.catchUp(ctx, s)
+	}
+	if err != nil {
+		m.Discard()
+		return nil, err
+	}
+	m.generation, m.known = s.attr.GetGeneration(), int64(cmp.Or(s.layout.GetMoreFrom(), math.MaxInt64))
+	return m, nil
+}
+
+// Limit is where the spans would replace too many extents.
+func (m *merge) Limit(spans []mmap.Span) int64 {
+	room := wire.MaxFingerprinted / 2 // an earlier write of the save may split an extent
+	for i, s := range spans {
+		if i == maxScatter || s.From >= m.known {
+			return min(s.From, m.known)
+		}
+		pieces, _, _ := m.vnode.locate(s.From, min(s.To, m.known)-s.From)
+		if len(pieces) > room {
+			return pieces[room].off
+		}
+		room -= len(pieces)
+	}
+	return m.known
+}
+
+func (m *merge) Save(ctx context.Context, lease *wire.RangeLease) error {
+	m.vnode.mu.Lock()
+	if d := m.vnode.open; d != nil {
+		d.guarded, d.mapping = true, lease
+	}
+	m.vnode.mu.Unlock()
+	return m.flush(ctx, true)
+}
+
+func (m *merge) Show(ctx context.Context) error {
+	if m.into.vnode.takeOwnSave(m.generation, m.Handle) {
+		return nil
+	}
+	return m.into.Refresh(ctx)
+}
+
+// takeOwnSave moves the vnode to what a merge has saved, if nobody else's save came before
+// or after it. That is not counted as a move, since the kernel's pages have those bytes.
+func (v *vnode) takeOwnSave(before uint64, saver *Handle) bool {
+	attr, sites := saver.Attr(), saver.Sites()
+	saver.vnode.mu.Lock()
+	defer saver.vnode.mu.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if confirmed := saver.vnode.confirmed; confirmed.at.After(v.confirmed.at) {
+		v.confirmed, v.copiesInDoubt = confirmed, false
+	}
+	if v.saving != nil || v.base.unsure || v.base.generation() != before || attr.Generation != before+1 {
+		return false
+	}
+	v.adopt(openReply{attr: attr})
+	v.base.sites = sites
+	return true
+}

@@ -17,6 +17,7 @@ const renewAfter = 2 * time.Minute
 // stands in for the permission check from then on.
 type access struct {
 	router  *metaclient.Router
+	clock   Clock
 	caller  *wire.Caller
 	read    bool
 	version int64 // as in Flags
@@ -28,15 +29,15 @@ type access struct {
 }
 
 // newAccess returns an access that has yet to be bound.
-func newAccess(router *metaclient.Router, caller *wire.Caller, read bool) *access {
-	return &access{router: router, caller: caller, read: read}
+func (e *Engine) newAccess(caller *wire.Caller, read bool) *access {
+	return &access{router: e.router, clock: e.clock, caller: caller, read: read}
 }
 
 // bind takes the file and its grant from the reply that opened it.
 func (p *access) bind(opened *wire.Reply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, time.Now().Add(-time.Duration(opened.CachedFor))
+	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, p.clock.Now().Add(-time.Duration(opened.CachedFor))
 }
 
 // amend takes a grant that hides less, if the reply to a save or a lock brings one. That is as old
@@ -74,9 +75,9 @@ func (p *access) held() *wire.Grant {
 // tried, as it may still be good.
 func (p *access) fresh(ctx context.Context) *wire.Grant {
 	p.mu.Lock()
-	due := time.Since(p.got) > renewAfter
+	due := p.clock.Now().Sub(p.got) > renewAfter
 	if due {
-		p.got = time.Now() // one caller renews; the others need not wait for it
+		p.got = p.clock.Now() // one caller renews; the others need not wait for it
 	}
 	p.mu.Unlock()
 	if due {
@@ -101,14 +102,14 @@ func (p *access) reopen(ctx context.Context, from int64) (openReply, error) {
 
 // fetchLayout is reopen, for a page or for as much as one reply can hold.
 func (p *access) fetchLayout(ctx context.Context, from int64, whole bool) (openReply, error) {
-	asked := time.Now()
+	asked := p.clock.Now()
 	open := &wire.Open{File: p.ref(), Held: p.held(), From: uint64(from), Whole: whole}
 	reply, err := p.router.Do(ctx, openRequest(p.caller, open, p.version))
 	if err != nil {
 		return openReply{}, err
 	}
 	p.mu.Lock()
-	p.grant, p.got = reply.Grant, time.Now()
+	p.grant, p.got = reply.Grant, p.clock.Now()
 	p.mu.Unlock()
 	return openReplyOf(reply, from).askedAt(asked), nil
 }

@@ -50,7 +50,7 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 }
 
 // committed returns the newer of a server's attributes and the base's. Unchecked is the vnode's hasUncheckedBase.
-func (v *vnode) committed(a *wire.Attr, unchecked bool) *wire.Attr {
+func (v *sharedFile) committed(a *wire.Attr, unchecked bool) *wire.Attr {
 	if v.base.attr == nil {
 		return a
 	}

@@ -45,7 +45,7 @@ type passed struct {
 
 // toPass returns nil unless the file is new, and all its unsaved bytes are the caller's and few.
 // Whoever may set the mtime then has a save that may keep it.
-func (v *vnode) toPass(caller *wire.Caller) *passed {
+func (v *sharedFile) toPass(caller *wire.Caller) *passed {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	d := v.open
@@ -55,7 +55,7 @@ func (v *vnode) toPass(caller *wire.Caller) *passed {
 	if h := v.writers[0]; !h.created || h.failed != nil || h.user() != caller.GetUid() {
 		return nil
 	}
-	return &passed{v, d}
+	return &passed{&v.vnode, d}
 }
 
 func (p *passed) pass(ctx context.Context, setsMtime bool, do func() error) error {

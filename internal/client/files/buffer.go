@@ -71,7 +71,7 @@ const (
 // One goroutine at a time appends; any may read.
 type writeBuffer struct {
 	space  *space
-	writer *Handle // that began it
+	writer *writer // that began it
 	user   uint32  // the writer's
 	charge charge
 

@@ -42,7 +42,7 @@ type Creation struct {
 	create  *wire.Create
 	attr    *wire.Attr // as it is expected to be
 	handle  *Handle    // nil unless it has been deferred
-	timer   *time.Timer
+	timer   Timer
 	lease   *lease // on the whole file
 	// withdraw is nil if it has been deferred, since its caller has then been answered.
 	withdraw context.CancelFunc
@@ -66,7 +66,7 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	if err != nil {
 		return nil, err
 	}
-	c := &Creation{engine: e, session: session, caller: caller, done: make(chan struct{}), asked: time.Now()}
+	c := &Creation{engine: e, session: session, caller: caller, done: make(chan struct{}), asked: e.clock.Now()}
 	c.create = &wire.Create{
 		Dir: n.Dir, Name: n.Name, Ino: session.NewIno(), Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask, Exclusive: true,
 	}
@@ -91,7 +91,7 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 }
 
 func (c *Creation) expect(like *wire.Attr) {
-	now, _ := c.engine.primaryClock.at(time.Now())
+	now, _ := c.engine.primaryClock.at(c.engine.clock.Now())
 	c.attr = &wire.Attr{
 		Ino: c.create.Ino, Mode: like.Mode, Uid: like.Uid, Gid: like.Gid, HasXattrs: like.HasXattrs,
 		Nlink: 1, Atime: now, Mtime: now, Ctime: now,
@@ -110,19 +110,19 @@ func (c *Creation) tryDeferring(f Flags) {
 	c.expect(example)
 	c.create.ShownTime = c.attr.Ctime
 	c.create.Answered = true
-	v := e.vnodes.acquire(c.create.Ino, false)
-	e.vnodes.retain(v)                   // for the creation itself
-	_ = e.vnodes.open(v, c.caller, true) // which cannot fail
-	c.handle = v.newHandle(newAccess(e.router, c.caller, true), f)
+	v := e.vnodes.acquire(c.create.Ino, false).shared()
+	e.vnodes.retain(&v.vnode)                   // for the creation itself
+	_ = e.vnodes.open(&v.vnode, c.caller, true) // which cannot fail
+	c.handle = v.newHandle(e.newAccess(c.caller, true), f)
 	c.handle.created, c.handle.made, c.handle.losses = true, c, e.LossMark()
 	c.handle.access.bind(&wire.Reply{Attr: c.attr, Grant: c.session.Grant()})
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.deferred, v.writers, v.base = c, []*Handle{c.handle}, base{attr: c.attr, adopted: c.asked}
-	v.addUser(c.handle)
+	v.deferred, v.writers, v.base = c, []*writer{&c.handle.writer}, base{attr: c.attr, adopted: c.asked}
+	v.users.add(c.handle)
 	c.lease.state = leaseUnsent
 	v.setLease(c.lease)
-	c.timer = time.AfterFunc(deferFor, c.Send)
+	c.timer = c.engine.clock.AfterFunc(deferFor, c.Send)
 }
 
 // Attr returns what the file is expected to be like.
@@ -185,7 +185,7 @@ func (c *Creation) leaveSave() {
 }
 
 func (c *Creation) decide(reply *wire.Reply, err error) {
-	c.engine.primaryClock.note(reply, c.asked, time.Now())
+	c.engine.primaryClock.note(reply, c.asked, c.engine.clock.Now())
 	c.mu.Lock()
 	withSave := c.state == sentWithSave
 	c.state, c.reply, c.err = decided, reply, err
@@ -204,7 +204,7 @@ func (c *Creation) decide(reply *wire.Reply, err error) {
 
 // tellHandle tells a deferred file's handle of the outcome.
 func (c *Creation) tellHandle(withSave bool) {
-	h, v := c.handle, c.handle.vnode
+	h, v := c.handle, c.handle.vnode.shared()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.deferred = nil
@@ -266,7 +266,7 @@ func (c *Creation) Open(ctx context.Context, f Flags) (*Handle, error) {
 		c.Abandon()
 		return nil, err
 	}
-	v := c.engine.vnodes.acquire(c.create.Ino, false)
+	v := c.engine.vnodes.acquire(c.create.Ino, false).shared()
 	v.mu.Lock()
 	if v.lease == nil && !c.lease.Recalled() { // another opening of the file may have come first
 		v.setLease(c.lease)
@@ -309,7 +309,7 @@ func (e *Engine) Unseen(ino uint64) *wire.Attr {
 // commitCreation returns once the vnode's file exists on the servers.
 func (v *vnode) commitCreation(ctx context.Context) error {
 	v.mu.Lock()
-	c := v.deferred
+	_, c := v.kind.making()
 	v.mu.Unlock()
 	if c == nil {
 		return nil

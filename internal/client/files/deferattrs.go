@@ -21,7 +21,7 @@ type deferredAttrs struct {
 	creation *Creation
 	change   *wire.AttrChange
 	changed  time.Time
-	timer    *time.Timer
+	timer    Timer
 	// committed says that the change went ahead of the bytes, whose save has only to keep the time.
 	committed bool
 }
@@ -40,7 +40,10 @@ func (a *deferredAttrs) Done() <-chan struct{} { return a.dirty.done }
 // It returns nil, having done nothing, unless the handle made the file for the same user, is still
 // open, and is all that has used it. The caller must be a process that has the handle.
 func (h *Handle) DeferAttrs(ctx context.Context, caller *wire.Caller, change *wire.AttrChange) *wire.Attr {
-	v, holds := h.vnode, h.vnode.engine.router.Holds()
+	if h.made == nil {
+		return nil
+	}
+	v, holds := h.vnode.shared(), h.vnode.engine.router.Holds()
 	v.mu.Lock()
 	worthWaiting := h.mayDefer(caller, change)
 	v.mu.Unlock()
@@ -57,28 +60,28 @@ func (h *Handle) DeferAttrs(ctx context.Context, caller *wire.Caller, change *wi
 		return nil
 	}
 	d := cmp.Or(v.open, v.newDirtySet())
-	a := cmp.Or(d.attrs, &deferredAttrs{vnode: v, dirty: d, creation: h.made, change: new(wire.AttrChange)})
+	a := cmp.Or(d.attrs, &deferredAttrs{vnode: h.vnode, dirty: d, creation: h.made, change: new(wire.AttrChange)})
 	if !holds.DeferAttrs(v.ino, a) {
 		return nil
 	}
 	if d.attrs == nil {
-		a.timer = time.AfterFunc(deferFor, a.Send)
+		a.timer = v.engine.clock.AfterFunc(deferFor, a.Send)
 	}
 	v.open, d.attrs = d, a
-	v.dirtySetFor(h)
+	v.dirtySetFor(&h.writer)
 	a.change = &wire.AttrChange{
 		Mode: cmp.Or(change.Mode, a.change.Mode), Atime: cmp.Or(change.Atime, a.change.Atime), Mtime: cmp.Or(change.Mtime, a.change.Mtime),
 	}
-	a.changed, d.shown.ctime = time.Now(), 0
+	a.changed, d.shown.ctime = v.engine.clock.Now(), 0
 	return v.show(v.base.attr)
 }
 
 // mayDefer holds the conditions other than the hold. The file's bytes must fit inline, so that
 // whoever recalls the hold never waits for the stores.
 func (h *Handle) mayDefer(caller *wire.Caller, change *wire.AttrChange) bool {
-	v := h.vnode
+	v := h.vnode.shared()
 	switch {
-	case h.made == nil || h.flushed || h.refusal() != nil || !h.flags.Write || caller.GetUid() != h.made.caller.GetUid():
+	case h.flushed || h.refusal() != nil || !h.flags.Write || caller.GetUid() != h.made.caller.GetUid():
 		return false
 	case !v.isAsMade() || v.lease != h.made.lease || !v.lease.allows(everything):
 		return false
@@ -89,7 +92,7 @@ func (h *Handle) mayDefer(caller *wire.Caller, change *wire.AttrChange) bool {
 }
 
 // isAsMade reports whether no save of the file has begun.
-func (v *vnode) isAsMade() bool { return v.base.attr != nil && !v.everSaved }
+func (v *sharedFile) isAsMade() bool { return v.base.attr != nil && !v.everSaved }
 
 // ownerMayAlways reports whether no server could refuse a change to the file's owner, or
 // make of it anything but what it says. So the rules for the rest need no copy here.

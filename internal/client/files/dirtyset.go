@@ -32,7 +32,7 @@ const (
 type dirtySet struct {
 	layers     stack
 	buffers    []*writeBuffer
-	writers    []*Handle
+	writers    []*writer
 	scatter    int            // see maxScatter
 	written    time.Time      // of the last edit
 	keepsMtime bool           // that has been set since
@@ -40,8 +40,8 @@ type dirtySet struct {
 	shown      shownTimes
 
 	demand     atomic.Int32 // a saveplan.Demand; the router reads it without the lock
-	background *time.Timer  // see saveSoon
-	retry      *time.Timer  // nil unless its save has had a setback, and waits for the next attempt
+	background Timer        // see saveSoon
+	retry      Timer        // nil unless its save has had a setback, and waits for the next attempt
 	refusal    error        // the cause of the last setback
 
 	lease       *lease // under which it was written; nil in a private vnode
@@ -55,8 +55,6 @@ type dirtySet struct {
 
 	cancel    context.CancelFunc // ends its save, once that has begun
 	withdrawn bool               // its save is not to be made
-	// unawaited, if set, is called when someone stops waiting for its outcome.
-	unawaited func()
 
 	state  dirtyState
 	lost   bool          // it was written under locks that have been lost
@@ -69,15 +67,15 @@ type dirtySet struct {
 }
 
 func (v *vnode) newDirtySet() *dirtySet {
-	d := &dirtySet{lease: v.lease, frozen: make(chan struct{}), done: make(chan struct{})}
-	if v.private {
-		d.unawaited = v.withdrawPrivate
+	d := &dirtySet{frozen: make(chan struct{}), done: make(chan struct{})}
+	if shared, is := v.kind.(*sharedFile); is {
+		d.lease = shared.lease
 	}
 	return d
 }
 
 // dirtySetFor returns the open dirty set, with the handle noted as one of its writers.
-func (v *vnode) dirtySetFor(h *Handle) *dirtySet {
+func (v *vnode) dirtySetFor(h *writer) *dirtySet {
 	if v.open == nil {
 		v.open = v.newDirtySet()
 	}
@@ -97,12 +95,16 @@ func (d *dirtySet) top(appending bool) *layer {
 	if n := len(d.layers); n == 0 || !appending && len(d.layers[n-1].appends) > 0 {
 		d.layers = append(d.layers, newLayer())
 	}
-	d.written, d.keepsMtime = time.Now(), false
+	return d.layers[len(d.layers)-1]
+}
+
+// noteEdit forgets the times that an edit makes obsolete.
+func (d *dirtySet) noteEdit(now time.Time) {
+	d.written, d.keepsMtime = now, false
 	d.shown.mtime, d.shown.ctime = 0, 0
 	if d.attrs != nil {
-		d.attrs.change.Mtime = nil // the edit is later
+		d.attrs.change.Mtime = nil
 	}
-	return d.layers[len(d.layers)-1]
 }
 
 // buffered returns how many bytes have been written.
@@ -146,7 +148,7 @@ func (d *dirtySet) finish(err error) {
 	if d.attrs != nil {
 		d.attrs.timer.Stop()
 	}
-	for _, timer := range [...]*time.Timer{d.background, d.shown.timer} {
+	for _, timer := range [...]Timer{d.background, d.shown.timer} {
 		if timer != nil {
 			timer.Stop()
 		}
@@ -162,15 +164,8 @@ func (v *vnode) failOpen(err error) {
 		v.open = nil
 		v.moves++
 		close(d.frozen)
-		v.noteLoss(d, err)
+		v.kind.dropped(d, err)
 		d.finish(err)
-	}
-}
-
-// noteLoss is for a dirty set that has failed. One with only a truncation or the like had a caller waiting.
-func (v *vnode) noteLoss(d *dirtySet, err error) {
-	if !v.private && (len(d.buffers) > 0 || d.attrs != nil) {
-		v.engine.losses.add(v.ino, err)
 	}
 }
 
@@ -178,15 +173,5 @@ func (v *vnode) abandon(err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.failOpen(err)
-	v.forgetUnseen()
-	if l := v.lease; l != nil {
-		l.state = leaseEnded
-		l.End()
-	}
-}
-
-func (v *vnode) forgetUnseen() {
-	if !v.private {
-		v.engine.router.Holds().ForgetUnseen(v.ino)
-	}
+	v.kind.abandoned()
 }

@@ -66,6 +66,7 @@ type Options struct {
 	UserSpool   int64                      // bytes of the spool that one user may fill; the default is DefaultUserSpool
 	Cache       *blockcache.Cache          // of contents; the default is one of its own, of DefaultCacheBytes
 	Log         *slog.Logger
+	Clock       Clock // the default is the system's
 	// RootIsOpen counts the root among the open files, as it is for a mount. There is then always
 	// a session, and it outlasts a long silence even if the primary has heard of no other open file.
 	RootIsOpen bool
@@ -89,6 +90,7 @@ var defaultLimits = limits{blob: wire.MaxBlob, lead: 32 << 20, edits: 1 << 15, l
 type Engine struct {
 	router *metaclient.Router
 	log    *slog.Logger
+	clock  Clock
 	limits limits
 	stores storelist.Copy
 	losses lossTable
@@ -114,11 +116,11 @@ func New(o Options) *Engine {
 		o.Spool = spool.In("")
 	}
 	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: work.NewGroup()}
-	e.savesInBackground = o.Dialer.Retired
+	e.clock, e.savesInBackground = cmp.Or[Clock](o.Clock, systemClock{}), o.Dialer.Retired
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
 	})
-	e.vnodes = newVnodeTable(func(ino uint64, private bool) *vnode { return &vnode{engine: e, ino: ino, private: private} })
+	e.vnodes = newVnodeTable(e.newVnode)
 	e.space = &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)}
 	e.space.shares.limit = cmp.Or(o.UserSpool, DefaultUserSpool)
 	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits, moves: make(chan struct{}, movesAtOnce)}

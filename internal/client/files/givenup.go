@@ -15,22 +15,17 @@ var errGivenUp = errors.New("it was saved before a forced promotion or a restore
 func (e *Engine) leaptSince(epoch uint64) bool { return e.router.Epoch() >= epoch+wire.ForcedEpochs }
 
 // MayBeGivenUp reports whether the handle must be refreshed before what it shows can be believed.
-func (h *Handle) MayBeGivenUp() bool {
-	v := h.vnode
-	if v.hasUncheckedBase() {
-		return true
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return !v.private && v.engine.leaptSince(v.epoch)
+func (h *reader) MayBeGivenUp() bool {
+	_, may := h.vnode.kind.mustRefresh()
+	return may
 }
 
 // hasUncheckedBase reports whether a shared vnode's base came from a stale server, and a current one could now
 // say whether it was committed. Until then its generation cannot be compared with that server's.
 // So too if a stale one has shown that it is outdated.
-func (v *vnode) hasUncheckedBase() bool {
+func (v *sharedFile) hasUncheckedBase() bool {
 	v.mu.Lock()
-	unsure, outdated := v.base.unsure && !v.private, v.base.outdated
+	unsure, outdated := v.base.unsure, v.base.outdated
 	v.mu.Unlock()
 	return unsure && (outdated || v.engine.router.Current())
 }
@@ -38,7 +33,7 @@ func (v *vnode) hasUncheckedBase() bool {
 // outlastsFile reports whether a flagged reader may go on with its unchecked base, after a refresh has failed.
 // It may if the file was removed where nobody knew of this open. Nothing else has then been shown that the
 // base could be mixed with, and nothing can be saved on top of it.
-func (h *Handle) outlastsFile(refresh error) bool {
+func (h *reader) outlastsFile(refresh error) bool {
 	removed := errors.Is(refresh, wire.Gone) || errors.Is(refresh, metaclient.ErrUnknownWhileStale)
 	if !removed || !h.Stale() {
 		return false
@@ -48,13 +43,6 @@ func (h *Handle) outlastsFile(refresh error) bool {
 	defer v.mu.Unlock()
 	overtaken := v.base.outdated || v.newest > v.base.generation() || v.engine.leaptSince(v.epoch)
 	return v.base.unsure && !overtaken && len(v.writers) == 0 && len(v.unsaved()) == 0
-}
-
-// noteSaved is for work that has been committed, perhaps unasked or at a child's close. The caller holds the vnode's lock.
-func (h *Handle) noteSaved() {
-	if v := h.vnode; h.savedIn == 0 && !v.private {
-		h.savedIn = v.engine.router.Epoch()
-	}
 }
 
 // noteGivenUp counts as lost whatever an open handle saved before a leap, and since its last fsync.
@@ -74,9 +62,8 @@ func (h *Handle) checkHistory(synced bool) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.noteGivenUp()
-	if !synced || v.private {
-		return h.loss()
+	if synced {
+		h.savedIn = 0
 	}
-	h.savedIn = 0
-	return v.engine.losses.report(v.ino, &h.losses)
+	return v.kind.loss(&h.losses, synced)
 }

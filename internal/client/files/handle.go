@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -42,22 +41,32 @@ type NewFile struct {
 	Mode, Umask uint32 // permission bits
 }
 
-// Handle is one opening of a regular file. It is safe for concurrent use.
+// Handle is one opening of a regular file. It is safe for concurrent use. It is a writer, which is a reader, and
+// adds what concerns the opening as a whole: its close and fsync, its locks and its mappings.
 type Handle struct {
+	writer
+	made   *Creation // if the file was made for it, by Make
+	losses LossMark
+	locks  locks.Holder
+}
+
+// A reader is the part of a handle that sees the file.
+type reader struct {
 	vnode      *vnode
 	access     *access
 	flags      Flags
-	created    bool
-	made       *Creation // if the file was made for it, by Make
+	doubts     uint64 // the vnode's count when it was opened; guarded by vnode.mu
 	readStreak readStreak
-	written    atomic.Int64 // bytes, ever
-	joining    sync.RWMutex // keeps edits out of joinGathered
-	losses     LossMark
-	locks      locks.Holder
 	standIns   locks.StandIns
+}
+
+// A writer is the part of a handle that edits the file, and has its edits saved.
+type writer struct {
+	reader
+	created bool
+	written atomic.Int64 // bytes, ever
 
 	// Guarded by vnode.mu.
-	doubts   uint64    // the vnode's count when it was opened
 	last     *dirtySet // the newest that has work of this handle's
 	savedIn  uint64    // the epoch of its first save since its last fsync, or zero
 	failed   error     // why it can never save again
@@ -69,7 +78,8 @@ type Handle struct {
 }
 
 func (v *vnode) newHandle(access *access, f Flags) *Handle {
-	h := &Handle{vnode: v, access: access, flags: f}
+	h := new(Handle)
+	h.vnode, h.access, h.flags = v, access, f
 	h.standIns.Of = lockedFile{h}
 	h.locks = locks.NewHolder(v.engine.router, v.engine.workers, &v.locks, &h.standIns, lockedFile{h})
 	return h
@@ -83,7 +93,7 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 	// Joining the vnode first keeps it alive, so that a save which ends while the
 	// reply is on its way cannot be missing from both.
 	v := e.vnodes.acquire(file.GetIno(), f.Private)
-	asked := time.Now()
+	asked := e.clock.Now()
 	open := openRequest(caller, &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}, f.Version)
 	ask := e.router.Do
 	if f.Private { // it shows where its generation is, and could not find that again from an old layout
@@ -149,7 +159,7 @@ func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f F
 		Dir: n.Dir, Name: n.Name, Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask,
 		Exclusive: f.Exclusive, Read: f.Read, Write: f.writes(),
 	}
-	asked := time.Now()
+	asked := e.clock.Now()
 	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: create}})
 	if err != nil {
 		return nil, err
@@ -173,14 +183,14 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 		return nil, err
 	}
 	readable := opened.Grant.GetRead() || opened.Grant != nil && opened.Grant.Ino == 0 // a session's grant covers what it makes
-	h := v.newHandle(newAccess(v.engine.router, caller, readable), f)
+	h := v.newHandle(v.engine.newAccess(caller, readable), f)
 	h.created, h.access.version = opened.Created, f.Version
 	h.access.bind(opened)
 	v.mu.Lock()
 	v.noteGivenUp() // first, as that happened before this handle was open
 	h.doubts, h.losses = v.doubts, v.engine.LossMark()
 	v.onlyWrites = v.private && f.writes() && !f.Read
-	v.addUser(h)
+	v.users.add(h)
 	v.mu.Unlock()
 	err := h.moveTo(ctx, openReplyOf(opened, 0).askedAt(asked))
 	if err == nil && f.writes() {
@@ -208,7 +218,7 @@ func (v *vnode) isBeyondReach(served *wire.Attr) bool {
 	return v.base.generation() > served.GetGeneration() && v.base.sites != wire.BothSites
 }
 
-func (h *Handle) beginWriting() error {
+func (h *writer) beginWriting() error {
 	v := h.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -220,17 +230,17 @@ func (h *Handle) beginWriting() error {
 }
 
 // Failure returns why the handle can never save again, if it cannot.
-func (h *Handle) Failure() error {
+func (h *writer) Failure() error {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	return h.failed
 }
 
 // Created reports whether opening the handle made the file.
-func (h *Handle) Created() bool { return h.created }
+func (h *writer) Created() bool { return h.created }
 
 // Attr returns the vnode's attributes, with its unsaved work.
-func (h *Handle) Attr() *wire.Attr {
+func (h *reader) Attr() *wire.Attr {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	return h.vnode.show(h.vnode.base.attr)
@@ -238,7 +248,7 @@ func (h *Handle) Attr() *wire.Attr {
 
 // Stale reports whether anything that the handle has shown may be older than the last
 // close. Once that is so, it stays so.
-func (h *Handle) Stale() bool {
+func (h *reader) Stale() bool {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	return h.flags.Stale || h.vnode.doubts > h.doubts
@@ -255,7 +265,7 @@ func BeyondReach(err error, flagged bool) error {
 }
 
 // Sites returns the sites that hold the vnode's generation.
-func (h *Handle) Sites() wire.Sites {
+func (h *reader) Sites() wire.Sites {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	return h.vnode.base.sites
@@ -266,7 +276,7 @@ func (h *Handle) Sites() wire.Sites {
 type View struct{ Vnode, Moves uint64 }
 
 // View returns the handle's view just now. A cache of bytes is void when that changes.
-func (h *Handle) View() View {
+func (h *reader) View() View {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	return View{h.vnode.serial, h.vnode.moves}
@@ -295,24 +305,24 @@ func (h *Handle) Discard() {
 	closed := h.closed
 	h.closed = true
 	if !closed {
-		v.dropUser(h)
+		v.users.drop(h)
 		v.noteGivenUp() // a close that failed for another reason may not have
 	}
-	v.writers = slices.DeleteFunc(v.writers, func(w *Handle) bool { return w == h })
+	v.writers = slices.DeleteFunc(v.writers, func(w *writer) bool { return w == &h.writer })
 	for _, g := range h.under {
-		g.Writers.Delete(h)
+		g.Writers.Delete(&h.writer)
 	}
 	v.mu.Unlock()
 	if closed {
 		return
 	}
-	v.withdrawPrivate()
+	v.kind.withdrawSaves()
 	h.locks.Discard()
 	v.engine.vnodes.release(v)
 }
 
 // LastSave returns the clock of the save that has this handle's latest work, or nil if it has done none.
-func (h *Handle) LastSave() *stages.Clock {
+func (h *writer) LastSave() *stages.Clock {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	if h.last == nil {

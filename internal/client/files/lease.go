@@ -43,7 +43,7 @@ const (
 // under that one. But for vnode and begun, it is guarded by vnode.mu.
 type lease struct {
 	*metaclient.RangeLease
-	vnode atomic.Pointer[vnode] // nil until a new file has been opened
+	vnode atomic.Pointer[sharedFile] // nil until a new file has been opened
 	// begun is closed once the call that began the lease has made its edit. A recall waits for
 	// that, or writers that contend might take the lease from each other for ever.
 	begun chan struct{}
@@ -73,7 +73,7 @@ func (e *Engine) newFileLease(ino uint64) *lease {
 	return l
 }
 
-func (v *vnode) setLease(l *lease) {
+func (v *sharedFile) setLease(l *lease) {
 	v.lease = l
 	l.vnode.Store(v)
 }
@@ -96,33 +96,28 @@ func (l *lease) allows(n need) bool {
 
 var errNotLeased = errors.New("the vnode has no lease for the edit")
 
-// editInOrder is edit, with a lease taken first if need be.
-func (h *Handle) editInOrder(ctx context.Context, e edit) error {
-	if h.flags.Replace {
-		h.joining.RLock()
-		defer h.joining.RUnlock()
-	}
+// edit takes a lease first, if need be.
+func (v *sharedFile) edit(ctx context.Context, h *writer, e edit) error {
 	err := h.edit(ctx, e)
 	if err != errNotLeased {
 		return err
 	}
-	v := h.vnode
 	if err := v.beginLeasing(ctx); err != nil {
 		return err
 	}
 	defer v.endLeasing()
 	for err = h.edit(ctx, e); err == errNotLeased; {
 		if e.need == everything {
-			err = h.beginLeaseWithSave(ctx, e)
+			err = v.beginLeaseWithSave(ctx, h, e)
 		} else {
-			err = h.leaseAndEdit(ctx, e)
+			err = v.leaseAndEdit(ctx, h, e)
 		}
 	}
 	return err
 }
 
 // beginLeasing waits for the vnode's turn to ask the primary, and for the answer to the last question.
-func (v *vnode) beginLeasing(ctx context.Context) error {
+func (v *sharedFile) beginLeasing(ctx context.Context) error {
 	if err := v.commitCreation(ctx); err != nil {
 		return err
 	}
@@ -144,7 +139,7 @@ func (v *vnode) beginLeasing(ctx context.Context) error {
 	}
 }
 
-func (v *vnode) endLeasing() {
+func (v *sharedFile) endLeasing() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	close(v.leasing)
@@ -152,7 +147,7 @@ func (v *vnode) endLeasing() {
 }
 
 // leaseFor returns the vnode's lease if that may go on, and otherwise a new one, whose begun the caller must close.
-func (v *vnode) leaseFor(ctx context.Context, goOn bool) (l *lease, first bool, err error) {
+func (v *sharedFile) leaseFor(ctx context.Context, goOn bool) (l *lease, first bool, err error) {
 	v.mu.Lock()
 	l = v.lease
 	goOn = goOn && l != nil && l.state != leaseEnded && !l.Recalled()
@@ -171,15 +166,15 @@ func (v *vnode) leaseFor(ctx context.Context, goOn bool) (l *lease, first bool, 
 	return v.lease, true, nil
 }
 
-func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
-	l, first, err := h.vnode.leaseFor(ctx, true)
+func (v *sharedFile) leaseAndEdit(ctx context.Context, h *writer, e edit) error {
+	l, first, err := v.leaseFor(ctx, true)
 	if err != nil {
 		return err
 	}
 	if first {
 		defer close(l.begun)
 	}
-	if err := h.extendLease(ctx, l, first, e.need); err != nil {
+	if err := v.extendLease(ctx, h, l, first, e.need); err != nil {
 		return err
 	}
 	e.granted = l
@@ -187,8 +182,8 @@ func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
 }
 
 // extendLease asks for what is needed, and for what the handle is likely to write next.
-func (h *Handle) extendLease(ctx context.Context, l *lease, first bool, n need) error {
-	v, router := h.vnode, h.vnode.engine.router
+func (v *sharedFile) extendLease(ctx context.Context, h *writer, l *lease, first bool, n need) error {
+	router := v.engine.router
 	ask := &wire.RangeLease{Id: l.ID(), First: first}
 	v.mu.Lock()
 	if n.appends { // appenders are in nobody's way unless they have more than they need
@@ -198,9 +193,9 @@ func (h *Handle) extendLease(ctx context.Context, l *lease, first bool, n need) 
 	}
 	v.mu.Unlock()
 	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: ask, Offset: n.From, Length: n.To - n.From, Append: n.appends}
-	term, asked := router.BeginTerm(), time.Now()
+	term, asked := router.BeginTerm(), v.engine.clock.Now()
 	reply, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
-	v.engine.primaryClock.note(reply, asked, time.Now())
+	v.engine.primaryClock.note(reply, asked, v.engine.clock.Now())
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -214,9 +209,9 @@ func (h *Handle) extendLease(ctx context.Context, l *lease, first bool, n need) 
 	return err
 }
 
-// MayBeSetID reports whether the file may have had a set-ID bit at the last write. It asks no server.
-func (h *Handle) MayBeSetID() bool {
-	v := h.vnode
+// MayBeSetID reports whether the file may have had a set-ID bit at the last write. It is for a mount's writer, and asks no server.
+func (h *reader) MayBeSetID() bool {
+	v := h.vnode.shared()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	mode := v.base.attr.GetMode()
@@ -228,8 +223,7 @@ func (h *Handle) MayBeSetID() bool {
 
 // beginLeaseWithSave makes an edit that is to be saved at once. That save can wait for other
 // writers itself, which spares a round trip, as long as it has nothing that they wait for.
-func (h *Handle) beginLeaseWithSave(ctx context.Context, e edit) error {
-	v := h.vnode
+func (v *sharedFile) beginLeaseWithSave(ctx context.Context, h *writer, e edit) error {
 	l, _, err := v.leaseFor(ctx, false)
 	if err != nil {
 		return err
@@ -254,11 +248,13 @@ func (l *lease) failToBegin() {
 	}
 }
 
-func (v *vnode) seemsAlone() bool { return v.recalled.IsZero() || time.Since(v.recalled) > sharedFor }
+func (v *sharedFile) seemsAlone() bool {
+	return v.recalled.IsZero() || v.engine.clock.Now().Sub(v.recalled) > sharedFor
+}
 
 // endLease saves what was written under a lease, and gives it back. Whoever wrote hears if the bytes are dropped.
 // After a setback the lease takes no more edits, but has not been given back.
-func (v *vnode) endLease(ctx context.Context, l *lease) error {
+func (v *sharedFile) endLease(ctx context.Context, l *lease) error {
 	v.mu.Lock()
 	l.state = leaseEnded
 	var pending pendingSave
@@ -274,7 +270,7 @@ func (v *vnode) endLease(ctx context.Context, l *lease) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if l.Recalled() {
-		v.recalled = time.Now()
+		v.recalled = v.engine.clock.Now()
 	}
 	l.End()
 	if v.lease == l {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
@@ -57,8 +56,11 @@ func (f lockedFile) Forfeit() {
 
 func (f lockedFile) CommitCreation(ctx context.Context) error { return f.vnode.commitCreation(ctx) }
 
-func (f lockedFile) Granted(ctx context.Context, reply *wire.Reply, asked time.Time) error {
-	return f.moveTo(ctx, f.access.amend(reply).askedAt(asked))
+func (f lockedFile) Asking() (granted func(context.Context, *wire.Reply) error) {
+	asked := f.vnode.engine.clock.Now()
+	return func(ctx context.Context, reply *wire.Reply) error {
+		return f.moveTo(ctx, f.access.amend(reply).askedAt(asked))
+	}
 }
 
 func (f lockedFile) AwaitSaves(ctx context.Context) {
@@ -73,7 +75,7 @@ func (f lockedFile) AwaitSaves(ctx context.Context) {
 	_ = pending.wait(ctx) // whoever asked has been told
 }
 
-func (f lockedFile) CallerLeft() { f.vnode.withdrawPrivate() }
+func (f lockedFile) CallerLeft() { f.vnode.kind.withdrawSaves() }
 
 func (f lockedFile) WatchLosses() func() error {
 	e := f.vnode.engine
@@ -134,7 +136,7 @@ func (e *Engine) CheckLocks(ino uint64) error {
 }
 
 // WorkUnder adds to the locks that the handle relies on, for a writer that need not be its opener.
-func (h *Handle) WorkUnder(locks Guards) {
+func (h *writer) WorkUnder(locks Guards) {
 	h.vnode.mu.Lock()
 	defer h.vnode.mu.Unlock()
 	h.under = h.under.With(locks)
@@ -144,9 +146,9 @@ func (h *Handle) WorkUnder(locks Guards) {
 }
 
 // checkGuards fails if a lock that the handle relies on has been lost.
-func (h *Handle) checkGuards() error { return cmp.Or(h.flags.Under.Check(), h.under.Check()) }
+func (h *writer) checkGuards() error { return cmp.Or(h.flags.Under.Check(), h.under.Check()) }
 
 // unguarded reports whether some of the dirty set was written under a lock, on another file, that has been lost.
 func (d *dirtySet) unguarded() bool {
-	return slices.ContainsFunc(d.writers, func(h *Handle) bool { return h.checkGuards() != nil })
+	return slices.ContainsFunc(d.writers, func(h *writer) bool { return h.checkGuards() != nil })
 }

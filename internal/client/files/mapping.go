@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
@@ -39,7 +38,7 @@ func (f mappedFile) Ino() uint64 { return f.vnode.ino }
 func (f mappedFile) IsOpenTo(uid uint32) bool {
 	f.vnode.mu.Lock()
 	defer f.vnode.mu.Unlock()
-	return slices.ContainsFunc(f.vnode.users, func(u user) bool { return u.uid == uid })
+	return f.vnode.users.index(uid) >= 0
 }
 
 func (f mappedFile) Lose(err error) {
@@ -54,7 +53,7 @@ func (f mappedFile) Lose(err error) {
 }
 
 func (f mappedFile) WaitingCall() (write, resize bool) {
-	v := f.vnode
+	v := f.vnode.shared()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.leasing != nil, v.saving != nil && v.saving.beginsLease
@@ -92,7 +91,7 @@ func (f mappedFile) BeginMerge(ctx context.Context, from, to int64, under Guards
 	v := f.vnode.engine.vnodes.acquire(f.vnode.ino, true)
 	m := &merge{Handle: v.newHandle(f.access, Flags{Write: true, Private: true, Under: under}), into: f.Handle}
 	v.mu.Lock()
-	v.addUser(m.Handle)
+	v.users.add(m.Handle)
 	v.mu.Unlock()
 	s, err := f.access.reopen(ctx, from)
 	if more := int64(s.layout.GetMoreFrom()); err == nil && more != 0 && more < to {
@@ -135,7 +134,7 @@ func (m *merge) Save(ctx context.Context, lease *wire.RangeLease) error {
 }
 
 func (m *merge) Show(ctx context.Context) error {
-	if m.into.vnode.takeOwnSave(m.generation, m.Handle) {
+	if m.into.vnode.shared().takeOwnSave(m.generation, m.Handle) {
 		return nil
 	}
 	return m.into.Refresh(ctx)
@@ -143,7 +142,7 @@ func (m *merge) Show(ctx context.Context) error {
 
 // takeOwnSave moves the vnode to what a merge has saved, if nobody else's save came before
 // or after it. That is not counted as a move, since the kernel's pages have those bytes.
-func (v *vnode) takeOwnSave(before uint64, saver *Handle) bool {
+func (v *sharedFile) takeOwnSave(before uint64, saver *Handle) bool {
 	attr, sites := saver.Attr(), saver.Sites()
 	saver.vnode.mu.Lock()
 	defer saver.vnode.mu.Unlock()

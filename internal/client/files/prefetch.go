@@ -64,7 +64,7 @@ type listed struct {
 }
 
 // ReadingIn says that the file is about to be read, and where it was found.
-func (h *Handle) ReadingIn(dir *wire.Ref, name string) {
+func (h *reader) ReadingIn(dir *wire.Ref, name string) {
 	p, caller := h.vnode.engine.prefetcher, h.access.caller
 	pieces, end, _ := h.vnode.locate(0, blockcache.Whole+1)
 	if len(pieces) == 0 || end > blockcache.Whole {

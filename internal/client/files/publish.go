@@ -13,6 +13,9 @@ import (
 func (f lockedFile) Publish(ctx context.Context, guards Guards) (kept, err error) {
 	guarded := f.saveGuarded(ctx, guards)
 	err = errors.Join(f.saveOwnAndLeftBehind(ctx), guarded)
+	if ctx.Err() != nil {
+		f.CallerLeft()
+	}
 	if setback, is := errors.AsType[*setback](err); is {
 		kept = setback
 	}
@@ -24,7 +27,7 @@ func (f lockedFile) saveGuarded(ctx context.Context, guards Guards) (err error) 
 	var saves []pendingSave
 	for _, g := range guards {
 		for other := range g.Writers.Range {
-			other := other.(*Handle)
+			other := other.(*writer)
 			other.vnode.mu.Lock()
 			if d := other.last; other.vnode != f.vnode && other.user() == f.user() && d != nil && d.state != dirtyFinished {
 				saves = append(saves, other.vnode.ask(d))
@@ -55,18 +58,4 @@ func (f lockedFile) saveOwnAndLeftBehind(ctx context.Context) error {
 	v.want(h.last)
 	v.mu.Unlock()
 	return v.sync(ctx)
-}
-
-// noteUnawaited lists a save that goes on without its caller, until it ends. A private vnode's is withdrawn instead.
-func (h *Handle) noteUnawaited(d *dirtySet) {
-	e := h.vnode.engine
-	if d == nil || h.vnode.private || work.IsClosed(d.done) {
-		return
-	}
-	if _, listed := e.unawaited.LoadOrStore(d, h.user()); !listed {
-		e.workers.Go(func() {
-			_ = work.Await(e.workers.Ctx, d.done)
-			e.unawaited.Delete(d)
-		})
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -13,6 +12,7 @@ import (
 // attributes, in one step at Commit. One goroutine uses a Put.
 type Put struct {
 	handle  *Handle
+	file    *pinnedFile
 	size    int64
 	written int64 // where the last bytes that are not a hole end
 	appends bool  // it is from AppendWhole
@@ -36,13 +36,6 @@ func (c *creation) request(ino uint64, body *wire.Save) *wire.Create {
 	}
 }
 
-// numberFor gives a file that is yet to be created a number of the session's.
-func (v *vnode) numberFor(session *metaclient.Session) {
-	if v.creation != nil && !session.Numbered(v.ino) {
-		v.ino = session.NewIno()
-	}
-}
-
 // Put begins a new regular file. Of the creation it uses Dir, Name, Mode, Umask,
 // Replace, Change and Xattrs. Unless Replace says otherwise, the name must be free.
 func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Create) (*Put, error) {
@@ -59,18 +52,19 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Crea
 		e.vnodes.release(v)
 		return nil, err
 	}
-	h := v.newHandle(newAccess(e.router, caller, false), Flags{Replace: true, Private: true})
+	h := v.newHandle(e.newAccess(caller, false), Flags{Replace: true, Private: true})
 	v.mu.Lock()
-	v.creation = &creation{Create: create, replaces: old}
+	file := v.kind.(*pinnedFile)
+	file.creation = &creation{Create: create, replaces: old}
 	v.onlyWrites = true
-	v.addUser(h)
+	v.users.add(h)
 	v.mu.Unlock()
 	// Even an empty file is saved with an edit, which is what gives it a generation.
 	if err := h.edit(ctx, edit{record: truncation(0)}); err != nil {
 		h.Discard()
 		return nil, err
 	}
-	return &Put{handle: h}, nil
+	return &Put{handle: h, file: file}, nil
 }
 
 // AppendWhole begins a Put whose bytes are added to the end of a file, all in one save or not at all.
@@ -79,12 +73,12 @@ func (e *Engine) AppendWhole(ctx context.Context, caller *wire.Caller, file *wir
 	if err != nil {
 		return nil, err
 	}
-	return &Put{handle: h, appends: true}, nil
+	return &Put{handle: h, file: h.vnode.kind.(*pinnedFile), appends: true}, nil
 }
 
 // Recreate replaces the creation that the Put was begun with. It must come before Commit.
 func (p *Put) Recreate(create *wire.Create) {
-	v := p.handle.vnode
+	v := p.file
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.creation != nil {
@@ -146,7 +140,7 @@ func (p *Put) Write(ctx context.Context, data []byte) error {
 
 // checkRoom refuses an edit for which a handle would save what it has, and go on.
 func (p *Put) checkRoom() error {
-	v := p.handle.vnode
+	v := p.file
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.open != nil && v.open.full(v.engine.limits) {
@@ -166,7 +160,7 @@ func (p *Put) Skip(length int64) error {
 
 // SetDigests has digests of the contents saved with them. It must come before Commit.
 func (p *Put) SetDigests(digests []*wire.Digest) {
-	v := p.handle.vnode
+	v := p.file
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.creation != nil {
@@ -177,7 +171,7 @@ func (p *Put) SetDigests(digests []*wire.Digest) {
 // Commit saves the file and ends the Put. The generation and size that it returns are
 // those that it saved, whatever has been saved since. If ctx ends first the outcome is unknown.
 func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
-	h, v := p.handle, p.handle.vnode
+	h, v := p.handle, p.file
 	defer h.Discard()
 	if p.written < p.size { // it ends in a hole
 		if err := p.checkRoom(); err != nil {
@@ -190,7 +184,7 @@ func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
 	v.mu.Lock()
 	err := h.refusal()
 	if err == nil {
-		v.dirtySetFor(h).expect = p.Expect
+		v.dirtySetFor(&h.writer).expect = p.Expect
 	}
 	v.mu.Unlock()
 	if err != nil {

@@ -18,7 +18,7 @@ const (
 // checkQuota fails a long write whose save would be refused, before the rest is
 // uploaded in vain. It is advice: the save has the last word, so any other
 // trouble is ignored.
-func (h *Handle) checkQuota(ctx context.Context, writing int) error {
+func (h *writer) checkQuota(ctx context.Context, writing int) error {
 	if n := h.written.Add(int64(writing)); n/askQuotaEvery == (n-int64(writing))/askQuotaEvery {
 		return nil
 	}
@@ -28,8 +28,8 @@ func (h *Handle) checkQuota(ctx context.Context, writing int) error {
 	}
 	v.mu.Lock()
 	d, query := v.open, &wire.QuotaQuery{Question: wire.QuotaQuery_ROOM, File: h.access.ref()}
-	if v.creation != nil {
-		query.File = cmp.Or(v.creation.replaces, v.creation.Dir)
+	if put, _ := v.kind.making(); put != nil {
+		query.File = cmp.Or(put.replaces, put.Dir)
 	}
 	if d != nil && len(d.layers) > 0 {
 		query.Bytes = uint64(d.layers[len(d.layers)-1].stored())

@@ -21,17 +21,17 @@ const (
 
 // ReadAt fills p from the vnode at an offset. It returns fewer bytes only at the
 // end of the file, and that is no error. All come from one state of the vnode.
-func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
+func (h *reader) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
 	return h.readAt(ctx, p, off, false)
 }
 
 // ReadPlaced is ReadAt for a program, which may go on reading where this ends. The file ends
 // before any append that was made during the call, so a busy appender cannot keep it waiting.
-func (h *Handle) ReadPlaced(ctx context.Context, p []byte, off int64) (int, error) {
+func (h *reader) ReadPlaced(ctx context.Context, p []byte, off int64) (int, error) {
 	return h.readAt(ctx, p, off, true)
 }
 
-func (h *Handle) readAt(ctx context.Context, p []byte, off int64, mayStop bool) (int, error) {
+func (h *reader) readAt(ctx context.Context, p []byte, off int64, mayStop bool) (int, error) {
 	if off < 0 {
 		return 0, wire.Errorf(wire.Invalid, "a negative offset")
 	}
@@ -82,7 +82,7 @@ type lostPiece struct {
 func (l *lostPiece) Unwrap() error { return l.error }
 
 // stillAt reports whether the vnode knows of no other place for a piece.
-func (h *Handle) stillAt(p piece) bool {
+func (h *reader) stillAt(p piece) bool {
 	pieces, _, gap := h.vnode.locate(p.off, 1)
 	return gap < 0 && len(pieces) == 1 && pieces[0].buffer == p.buffer && pieces[0].blob.EqualVT(p.blob)
 }
@@ -109,9 +109,9 @@ func (v *vnode) locateIn(b *base, off, length int64) (pieces []piece, end, gap i
 }
 
 // locate is vnode.locate, with whatever has to be fetched first.
-func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
+func (h *reader) locate(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
 	v := h.vnode
-	if v.isBehind() {
+	if behind, _ := v.kind.mustRefresh(); behind {
 		if err := h.Refresh(ctx); err != nil && !h.outlastsFile(err) {
 			return nil, 0, err
 		}
@@ -138,7 +138,7 @@ func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece,
 //  3. The reader goes on from its offset, and gets some bytes twice and others never.
 //
 // With mayStop, the range ends before the appends that are made during the save.
-func (h *Handle) locateSaved(ctx context.Context, off, length int64, mayStop bool) ([]piece, int64, error) {
+func (h *reader) locateSaved(ctx context.Context, off, length int64, mayStop bool) ([]piece, int64, error) {
 	for saves := range maxChases {
 		// Only now is it known what is in the range: locating may move the vnode to another generation.
 		pieces, end, err := h.locate(ctx, off, length)
@@ -159,7 +159,7 @@ func (h *Handle) locateSaved(ctx context.Context, off, length int64, mayStop boo
 }
 
 // gather fills p, which is the file from off on, from the pieces.
-func (h *Handle) gather(ctx context.Context, p []byte, off int64, pieces []piece) error {
+func (h *reader) gather(ctx context.Context, p []byte, off int64, pieces []piece) error {
 	var remote []piece
 	next := off
 	for _, x := range pieces {
@@ -191,7 +191,7 @@ func (h *Handle) gather(ctx context.Context, p []byte, off int64, pieces []piece
 
 // fetch fills p from a piece that is on the stores. Nearby says whether the
 // bytes around it are likely to be wanted too.
-func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) error {
+func (h *reader) fetch(ctx context.Context, p []byte, x piece, nearby bool) error {
 	blob := x.blob
 	if x.buffer != nil {
 		blob = x.buffer.stored(ctx)
@@ -206,26 +206,16 @@ func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) erro
 	return err
 }
 
-// isBehind reports whether a newer generation has been heard of. That may be
-// the vnode's own save, as yet unanswered, but only the answer can tell. So too if the base may have been given up.
-func (v *vnode) isBehind() bool {
-	if v.hasUncheckedBase() {
-		return true
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return !v.private && (v.newest > v.base.generation() || v.engine.leaptSince(v.epoch))
-}
-
 // outline is locate for a caller that reads none of the pieces, and so can do with a layout that
 // is withheld. It may stop short of the range's end.
-func (h *Handle) outline(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
+func (h *reader) outline(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
 	v := h.vnode
 	if h.access.read || v.private {
 		return h.locateSaved(ctx, off, length, true)
 	}
 	for range maxChases {
-		if pieces, end, gap := v.locate(off, length); gap < 0 && !v.isBehind() {
+		behind, _ := v.kind.mustRefresh()
+		if pieces, end, gap := v.locate(off, length); gap < 0 && !behind {
 			return pieces, end, nil
 		}
 		s, err := h.access.reopen(ctx, off)
@@ -248,7 +238,7 @@ func (h *Handle) outline(ctx context.Context, off, length int64) (pieces []piece
 }
 
 // SeekData returns the first offset from off on that is not in a hole, or -1 if there is none.
-func (h *Handle) SeekData(ctx context.Context, off int64) (int64, error) {
+func (h *reader) SeekData(ctx context.Context, off int64) (int64, error) {
 	for window := int64(64 << 10); off >= 0; window = min(2*window, 1<<61) {
 		pieces, end, err := h.outline(ctx, off, window)
 		switch {
@@ -264,7 +254,7 @@ func (h *Handle) SeekData(ctx context.Context, off int64) (int64, error) {
 
 // SeekHole returns the first offset from off on that is in a hole or at the end
 // of the file, or -1 if off is not within the file.
-func (h *Handle) SeekHole(ctx context.Context, off int64) (int64, error) {
+func (h *reader) SeekHole(ctx context.Context, off int64) (int64, error) {
 	hole := int64(-1)
 	for window := int64(64 << 10); off >= 0; window = min(2*window, 1<<61) {
 		pieces, end, err := h.outline(ctx, off, window)

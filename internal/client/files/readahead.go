@@ -53,7 +53,7 @@ func (s *readStreak) reached(from, to int64) {
 
 // readAhead starts to fetch what a sequential reader will want next, as far as
 // the cache has room.
-func (h *Handle) readAhead(off, end int64) {
+func (h *reader) readAhead(off, end int64) {
 	from, length := h.readStreak.advance(off, end)
 	if length == 0 {
 		return
@@ -118,7 +118,7 @@ type source struct {
 	grant    func(context.Context) *wire.Grant
 }
 
-func (h *Handle) source(blob *wire.Blob) *source {
+func (h *reader) source(blob *wire.Blob) *source {
 	return &source{h.vnode.engine.contents, h.access.ref().GetIno(), blob, h.access.fresh}
 }
 

@@ -20,7 +20,7 @@ import (
 type Fence func(ctx context.Context, between func())
 
 // AppendPart is Append for bytes that the same call may follow with more.
-func (h *Handle) AppendPart(ctx context.Context, p []byte, fence Fence) error {
+func (h *writer) AppendPart(ctx context.Context, p []byte, fence Fence) error {
 	return h.append(ctx, p, need{Range: everything.Range, appends: true}, fence)
 }
 
@@ -28,7 +28,7 @@ func (h *Handle) AppendPart(ctx context.Context, p []byte, fence Fence) error {
 func (l *lease) isInRecord() bool { return l != nil && l.fence != nil && l.state != leaseEnded }
 
 // handOver has a lease that is in a record end between two calls, and its edits saved. The caller holds v.mu.
-func (v *vnode) handOver(l *lease) {
+func (v *sharedFile) handOver(l *lease) {
 	if l.fenced != nil {
 		return
 	}
@@ -48,7 +48,7 @@ func (v *vnode) handOver(l *lease) {
 }
 
 // awaitRecordsEnd returns once a lease takes no more edits.
-func (v *vnode) awaitRecordsEnd(ctx context.Context, l *lease) error {
+func (v *sharedFile) awaitRecordsEnd(ctx context.Context, l *lease) error {
 	v.mu.Lock()
 	if !l.isInRecord() {
 		l.state = leaseEnded

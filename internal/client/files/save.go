@@ -17,8 +17,8 @@ import (
 
 // flush returns nil once all that this handle has written has been saved, whoever's save took
 // it along. If the file's only writer is closing, its save also ends the lease.
-func (h *Handle) flush(ctx context.Context, closing bool) error {
-	if err := h.joinGathered(ctx); err != nil {
+func (h *writer) flush(ctx context.Context, closing bool) error {
+	if err := h.vnode.kind.beforeSave(ctx, h); err != nil {
 		return err
 	}
 	v := h.vnode
@@ -32,11 +32,13 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 		}
 		v.want(d)
 	}
-	deferred := v.deferred // read with h.failed, which is where its failure goes once it is decided
+	_, deferred := v.kind.making() // read with h.failed, which is where its failure goes once it is decided
 	v.mu.Unlock()
 	if err == nil {
 		err = d.outcome(ctx)
-		h.noteUnawaited(d)
+		if d != nil && !work.IsClosed(d.done) {
+			v.kind.callerLeft(h, d)
+		}
 	}
 	if deferred != nil {
 		_, made := deferred.Wait(ctx)
@@ -53,8 +55,8 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 }
 
 // Save saves the work of every handle of the vnode.
-func (h *Handle) Save(ctx context.Context) error {
-	if err := h.joinGathered(ctx); err != nil {
+func (h *writer) Save(ctx context.Context) error {
+	if err := h.vnode.kind.beforeSave(ctx, h); err != nil {
 		return err
 	}
 	v := h.vnode
@@ -65,7 +67,7 @@ func (h *Handle) Save(ctx context.Context) error {
 	return cmp.Or(h.flush(ctx, false), all.wait(ctx))
 }
 
-func (h *Handle) hasUnreportedFailure() bool { return h.failed != nil && !h.reported }
+func (h *writer) hasUnreportedFailure() bool { return h.failed != nil && !h.reported }
 
 // SaveBeforeChange saves what this client has written to a file, ahead of a change to its
 // names or attributes. It fails if written bytes have been lost and their writer has yet
@@ -94,9 +96,6 @@ func (d *dirtySet) outcome(ctx context.Context) error {
 	}
 	if !work.IsClosed(d.done) {
 		if err := work.Await(ctx, d.done); err != nil {
-			if d.unawaited != nil {
-				d.unawaited()
-			}
 			return err
 		}
 	}
@@ -108,7 +107,7 @@ type save struct {
 	ctx     context.Context // ends if it is withdrawn
 	vnode   *vnode
 	dirty   *dirtySet
-	author  *Handle
+	author  *writer
 	edits   []*wire.Edit
 	buffers []*writeBuffer // that the edits use
 	// deferred is the file's creation, if that was undecided when the save began.
@@ -125,44 +124,15 @@ type save struct {
 func (s *save) takeReply(reply *wire.Reply) {
 	v, d := s.vnode, s.dirty
 	d.made = reply.Made
-	for _, writer := range d.writers {
-		writer.noteSaved()
-	}
-	v.unfinished, v.queued = d.demanded() < saveplan.Writer, time.Duration(reply.SequencedIn-reply.AwaitedReceipts)
-	v.engine.primaryClock.note(reply, s.asked, time.Now())
+	v.unfinished = d.demanded() < saveplan.Writer
 	if len(s.buffers) > 0 { // any other save may have changed nothing, and so checked nothing
-		v.confirmed, v.copiesInDoubt = confirmationIn(reply), false
-	}
-	if !v.private && reply.Attr.GetSize() == 0 && d.truncates() {
-		v.engine.losses.supersede(v.ino)
+		v.confirmed, v.copiesInDoubt = confirmationIn(reply, v.engine.clock.Now()), false
 	}
 	// Only a save of bytes is sure to make a generation. After any other, the next one may be another's.
 	if reply.Attr.GetGeneration() != v.base.generation()+1 || v.base.unsure || reply.Made != nil || len(s.buffers) == 0 {
 		v.moves++
 	}
-	if v.creation != nil {
-		v.creation = nil
-		s.author.access.bind(reply)
-	}
-	v.adopt(s.author.access.amend(reply).askedAt(time.Now())) // the base cannot be newer
-}
-
-func (s *save) concludeLease(reply *wire.Reply, err error) {
-	l := s.dirty.lease
-	switch {
-	case l == nil:
-		return
-	case err != nil:
-		l.state = leaseEnded
-		return
-	case s.lease.Last:
-		l.Forget()
-	case s.lease.First, reply.Leased == nil: // otherwise a request for more may have overtaken this
-		l.confirm(s.term, reply.Leased)
-	}
-	if s.lease.First {
-		close(l.begun)
-	}
+	v.adopt(s.author.access.amend(reply).askedAt(v.engine.clock.Now())) // the base cannot be newer
 }
 
 // attempt brings the buffers to the stores and the edits to the primary, in as many rounds as saveplan asks for.
@@ -259,7 +229,9 @@ func (s *save) sendTogether(ctx context.Context, req *wire.Request) (*wire.Reply
 func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session, plan saveplan.Plan) ([]*upload, error) {
 	v, e := s.vnode, s.vnode.engine
 	v.mu.Lock()
-	v.numberFor(session)
+	if put, _ := v.kind.making(); put != nil && !session.Numbered(v.ino) {
+		v.ino = session.NewIno() // a new file's number must be of the session that makes it
+	}
 	t := v.target(s.author)
 	v.mu.Unlock()
 
@@ -308,27 +280,22 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	defer v.mu.Unlock()
 	epoch := session.LockEpoch()
 	v.forfeitLocks()
-	if d.lost || d.unguarded() || v.private && v.engine.CheckLocks(v.ino) != nil {
+	if d.lost || d.unguarded() {
 		return nil, locks.ErrLost
 	}
-	d.state = dirtySent
-	// Any other vnode can fetch the layout when it comes to read.
-	pinned := v.private && s.author.flags.Read
-	body := &wire.Save{Edits: s.edits, Brief: !pinned, Lease: s.lease, KeepMtime: d.keepsMtime}
+	body := &wire.Save{Edits: s.edits, Lease: s.lease, KeepMtime: d.keepsMtime}
 	body.Background, body.Continues = s.demand == saveplan.Background, v.unfinished
 	body.ShownMtime, body.ShownCtime = d.shown.mtime, d.shown.ctime
-	d.attrs.addTo(body, s.deferred == nil)
-	s.term, s.asked = v.engine.router.BeginTerm(), time.Now()
+	s.term, s.asked = v.engine.router.BeginTerm(), v.engine.clock.Now()
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}
 	req := &wire.Request{Session: session.ID(), LockEpoch: epoch.Number, Caller: s.author.access.caller, Expect: d.expect}
-	if v.creation != nil {
-		req.Op = &wire.Request_Create{Create: v.creation.request(v.ino, body)}
-	} else {
-		body.File, body.Grant = s.author.access.ref(), s.author.access.held()
-		req.Op = &wire.Request_Save{Save: body}
+	body.File, body.Grant, req.Op = s.author.access.ref(), s.author.access.held(), &wire.Request_Save{Save: body}
+	if err := v.kind.addressSave(s, req, body); err != nil {
+		return nil, err
 	}
+	d.state = dirtySent
 	return req, nil
 }
 

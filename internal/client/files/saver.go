@@ -6,12 +6,11 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
-	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -89,9 +88,6 @@ func (p pendingSave) waitFor(ctx context.Context, stage <-chan struct{}) error {
 	case <-p.setback.happened:
 		return p.setback
 	case <-ctx.Done():
-		if p.dirty.unawaited != nil {
-			p.dirty.unawaited()
-		}
 		return work.Interrupted(ctx)
 	}
 }
@@ -117,9 +113,6 @@ func (v *vnode) want(d *dirtySet) { v.demand(d, saveplan.Writer) }
 func (v *vnode) demand(d *dirtySet, demand saveplan.Demand) {
 	if d == nil || d.state == dirtyFinished {
 		return
-	}
-	if v.private {
-		demand = saveplan.Writer // it has one handle
 	}
 	d.raise(demand)
 	if earlier := v.saving; earlier != nil && demand > saveplan.Background {
@@ -161,9 +154,6 @@ func (v *vnode) saveWanted() {
 	defer v.engine.vnodes.release(v)
 	for s := v.freeze(); s != nil; s = v.freeze() {
 		ctx := stages.With(s.ctx, &s.dirty.clock)
-		if !v.private && s.deferred == nil { // others wait for a creation, and must hear that it has failed
-			ctx = metaclient.WithOutlast(ctx, s.outlast)
-		}
 		reply, err := s.attempt(ctx)
 		for failures := 1; err != nil && s.awaitRetry(err, failures); failures++ {
 			reply, err = s.attempt(ctx)
@@ -185,22 +175,22 @@ func (s *save) awaitRetry(err error, failures int) bool {
 	v, d := s.vnode, s.dirty
 	v.mu.Lock()
 	fate := saveplan.Judge(err, s.demand, d.demanded())
-	if !slices.ContainsFunc(d.writers, func(h *Handle) bool { return !h.closed && h.failed == nil }) {
+	if !slices.ContainsFunc(d.writers, func(h *writer) bool { return !h.closed && h.failed == nil }) {
 		fate = saveplan.Drop // no close is to come that could succeed
 	}
 	if fate != saveplan.Keep {
 		v.mu.Unlock()
 		return fate == saveplan.Repeat
 	}
-	due := time.NewTimer(saveplan.RetryDelay(err, failures))
-	d.retry, d.refusal = due, err
+	due := wait.NewNotifier()
+	d.retry, d.refusal = v.engine.clock.AfterFunc(saveplan.RetryDelay(err, failures), due.Notify), err
 	v.setbacks.report(err)
 	v.mu.Unlock()
 	if failures == 1 && !errors.Is(err, wire.Changed) {
 		v.engine.log.Warn("a save is put off", "ino", v.ino, "error", err)
 	}
 	select {
-	case <-due.C:
+	case <-due:
 	case <-s.ctx.Done():
 	}
 	v.mu.Lock()
@@ -211,12 +201,12 @@ func (s *save) awaitRetry(err error, failures int) bool {
 
 // saveSoon follows a write to a shared vnode. Bytes that extend a file, as a running job's log
 // does, are then saved with nobody asking. See journal/151-background-saves.md. The caller holds v.mu.
-func (v *vnode) saveSoon(d *dirtySet) {
+func (v *sharedFile) saveSoon(d *dirtySet) {
 	// A primary of protocol 5 would make a version of each such save, and copy whole files for them.
 	if d.background != nil || !v.engine.savesInBackground() {
 		return
 	}
-	d.background = time.AfterFunc(saveplan.BackgroundDelay(v.queued), func() {
+	d.background = v.engine.clock.AfterFunc(saveplan.BackgroundDelay(v.queued), func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		if d == v.open {
@@ -227,7 +217,7 @@ func (v *vnode) saveSoon(d *dirtySet) {
 
 // suitsBackground reports whether a timer may have the open dirty set saved just now. Bytes that overwrite
 // others wait for their writer, so that a crash leaves the old contents. The caller holds v.mu.
-func (v *vnode) suitsBackground(edits []*wire.Edit) bool {
+func (v *sharedFile) suitsBackground(edits []*wire.Edit) bool {
 	if !wire.OnlyExtends(edits, uint64(v.base.size())) {
 		return false
 	}
@@ -250,7 +240,7 @@ func (v *vnode) freeze() *save {
 		return nil
 	}
 	edits, buffers := d.layers.edits()
-	if d.demanded() == saveplan.Background && !v.suitsBackground(edits) {
+	if d.demanded() == saveplan.Background && !v.shared().suitsBackground(edits) {
 		d.state, v.saverRuns = dirtyTaking, false
 		return nil
 	}
@@ -261,14 +251,9 @@ func (v *vnode) freeze() *save {
 	}
 	s := &save{
 		ctx: d.context(v.engine.workers.Ctx), vnode: v, dirty: d, author: d.writers[len(d.writers)-1],
-		edits: edits, buffers: buffers, deferred: v.deferred, lease: d.mapping,
+		edits: edits, buffers: buffers,
 	}
-	if l := d.lease; l != nil {
-		s.lease = &wire.RangeLease{Id: l.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: l.state == leaseEnded}
-	}
-	if d.guarded {
-		v.base.guard(s.edits)
-	}
+	v.kind.beginSave(s)
 	return s
 }
 
@@ -277,17 +262,19 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.saving = nil
-	s.concludeLease(reply, err)
+	v.kind.endSave(s, reply, err)
 	if err != nil {
 		if !errors.Is(err, wire.Changed) && !s.dirty.withdrawn {
 			v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
 		}
 		v.moves++
-		v.noteLoss(s.dirty, err)
+		v.kind.dropped(s.dirty, err)
 		v.failOpen(err)
 	} else {
 		s.takeReply(reply)
 	}
 	s.dirty.finish(err)
-	v.forgetUnseen()
+	if !v.private {
+		v.engine.router.Holds().ForgetUnseen(v.ino)
+	}
 }

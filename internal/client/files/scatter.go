@@ -39,7 +39,7 @@ func (v *vnode) noteScatter(d *dirtySet, off, length int64, added int) {
 }
 
 // isFull reports whether a dirty set can take no more of a handle's edits.
-func (h *Handle) isFull(d *dirtySet) bool {
+func (h *writer) isFull(d *dirtySet) bool {
 	l := h.vnode.engine.limits
 	if h.gathers(d) {
 		l.edits = maxGathered
@@ -64,7 +64,7 @@ func (b *base) hasFewExtents() bool {
 
 // countExtents asks whether the file has few extents. After a save, or if the handle cannot read,
 // the base has only its first page.
-func (h *Handle) countExtents(ctx context.Context) error {
+func (h *writer) countExtents(ctx context.Context) error {
 	s, err := h.access.fetchLayout(ctx, 0, true)
 	if err != nil {
 		return err
@@ -77,22 +77,22 @@ func (h *Handle) countExtents(ctx context.Context) error {
 }
 
 // gathers reports whether the dirty set is to replace all that the file has, so that its gaps are zeros.
-func (h *Handle) gathers(d *dirtySet) bool {
-	return h.flags.Replace && h.vnode.creation == nil && len(d.layers) == 1 && d.layers[0].keep == 0
+func (h *writer) gathers(d *dirtySet) bool {
+	put, _ := h.vnode.kind.making()
+	return h.flags.Replace && put == nil && len(d.layers) == 1 && d.layers[0].keep == 0
 }
 
 // savesUnasked reports whether a full dirty set may be saved to make room. That cannot be allowed to
 // publish half of a private handle's work.
-func (h *Handle) savesUnasked() bool { return !h.vnode.private }
+func (h *writer) savesUnasked() bool { return !h.vnode.private }
 
-// joinGathered brings a replacement within the edits of one save, by writing its closest pieces again as one.
-func (h *Handle) joinGathered(ctx context.Context) error {
+// beforeSave brings a replacement within the edits of one save, by writing its closest pieces again as one.
+func (v *pinnedFile) beforeSave(ctx context.Context, h *writer) error {
 	if !h.flags.Replace {
 		return nil
 	}
-	h.joining.Lock()
-	defer h.joining.Unlock()
-	v := h.vnode
+	v.joining.Lock()
+	defer v.joining.Unlock()
 	v.mu.Lock()
 	d := v.open
 	if d == nil || !h.gathers(d) || d.layers.count() <= v.engine.limits.edits {

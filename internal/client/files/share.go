@@ -43,7 +43,7 @@ type charge struct {
 	place *list.Element
 }
 
-func (h *Handle) user() uint32 { return h.access.caller.GetUid() }
+func (h *reader) user() uint32 { return h.access.caller.GetUid() }
 
 // add counts n more of a buffer's bytes against whoever began it.
 func (s *shares) add(buf *writeBuffer, n int64) {
@@ -96,7 +96,7 @@ func (s *shares) excess(user uint32) (buffers []*writeBuffer) {
 
 // awaitShare returns once the handle's user is within their share of the spool. It fails if
 // a whole turn of their buffers cannot be sent; the files that those belong to are not harmed.
-func (h *Handle) awaitShare(ctx context.Context) error {
+func (h *writer) awaitShare(ctx context.Context) error {
 	e := h.vnode.engine
 	for {
 		buffers := e.space.shares.excess(h.user())
@@ -128,7 +128,7 @@ func (h *Handle) awaitShare(ctx context.Context) error {
 
 // evict ends a buffer that the handle began, and returns the upload that will free it. It returns
 // nil if a save has taken the buffer, and will free it anyway. It fails if that save has had a setback.
-func (h *Handle) evict(buf *writeBuffer) (*upload, error) {
+func (h *writer) evict(buf *writeBuffer) (*upload, error) {
 	v := h.vnode
 	v.writing.Lock()
 	defer v.writing.Unlock()

@@ -2,7 +2,6 @@ package files
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
@@ -27,8 +26,6 @@ const (
 	// saveShownAfter, unless a later write has made the time obsolete, and may bring no more than maxShownBytes.
 	saveShownAfter = 2 * time.Second
 	maxShownBytes  = 8 << 20
-	// maxClockDoubt is how roughly the primary's clock may be known, for a time to be taken from it.
-	maxClockDoubt = time.Second
 )
 
 // A Question is what a caller of Stat will make of the attributes.
@@ -51,7 +48,7 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 	if err := e.AwaitSave(ctx, a); err != nil {
 		return nil, err
 	}
-	now, known := e.primaryClock.at(time.Now())
+	now, known := e.primaryClock.at(e.clock.Now())
 	unchecked := v.hasUncheckedBase()
 	v.mu.Lock()
 	committed, d := v.committed(a, unchecked), v.latest()
@@ -82,14 +79,14 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 }
 
 // sizeIsSure reports whether no other machine's append can come between some committed attributes and the unsaved appends.
-func (v *vnode) sizeIsSure(committed *wire.Attr) bool {
+func (v *sharedFile) sizeIsSure(committed *wire.Attr) bool {
 	l := v.lease
 	return !v.unsaved().hasAppends() || l.allows(everything) && l.found.GetGeneration() <= committed.GetGeneration()
 }
 
 // askForWholeLease spares a lone appender a save at each stat, as some loggers make one for every line.
 // It ends a lease that is only for appends, so that the next is asked for whole.
-func (v *vnode) askForWholeLease() {
+func (v *sharedFile) askForWholeLease() {
 	if l := v.lease; !v.statted && v.unsaved().hasAppends() && !l.covers(everything) {
 		v.statted, l.state = true, leaseEnded
 	}
@@ -98,11 +95,11 @@ func (v *vnode) askForWholeLease() {
 // shownTimes are those that a stat has shown for a dirty set. Each is zero until then, and again after a later change.
 type shownTimes struct {
 	mtime, ctime int64
-	timer        *time.Timer
+	timer        Timer
 }
 
 // date gives the open dirty set times that its save can keep, unless it has them already.
-func (v *vnode) date(d *dirtySet, committed *wire.Attr, now int64) {
+func (v *sharedFile) date(d *dirtySet, committed *wire.Attr, now int64) {
 	shown, now := &d.shown, max(now, committed.Ctime+1)
 	fresh := shown.mtime == 0 && shown.ctime == 0
 	if !d.written.IsZero() && shown.mtime <= max(min(committed.Mtime, committed.Ctime), 0) {
@@ -116,7 +113,7 @@ func (v *vnode) date(d *dirtySet, committed *wire.Attr, now int64) {
 	case shown.timer != nil:
 		shown.timer.Reset(saveShownAfter)
 	default:
-		shown.timer = time.AfterFunc(saveShownAfter, func() {
+		shown.timer = v.engine.clock.AfterFunc(saveShownAfter, func() {
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			if shown.mtime != 0 || shown.ctime != 0 {
@@ -124,44 +121,4 @@ func (v *vnode) date(d *dirtySet, committed *wire.Attr, now int64) {
 			}
 		})
 	}
-}
-
-// primaryClock tells the time on the primary's clock, from the replies that have shown it. Its lock is taken last.
-type primaryClock struct {
-	mu               sync.Mutex
-	read             time.Time // when the primary's clock was between the next two; zero if nothing is known
-	earliest, latest int64
-}
-
-// note takes the reply to a request that was sent at one time, and answered at another.
-func (c *primaryClock) note(reply *wire.Reply, asked, answered time.Time) {
-	leased := reply.GetLeased()
-	if leased == nil {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if leased.Now == 0 { // the primary is of protocol 5, and would not keep a time
-		c.read = time.Time{}
-		return
-	}
-	earliest, latest := leased.Now, leased.Now+int64(answered.Sub(asked))
-	if !c.read.IsZero() {
-		passed := int64(answered.Sub(c.read))
-		if from, to := max(earliest, c.earliest+passed), min(latest, c.latest+passed); from <= to { // or a clock has stepped
-			earliest, latest = from, to
-		}
-	}
-	c.read, c.earliest, c.latest = answered, earliest, latest
-}
-
-// at converts a time of this machine's. It changes nothing unless the two clocks are known to differ.
-func (c *primaryClock) at(local time.Time) (nanos int64, known bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.read.IsZero() || c.latest-c.earliest > int64(maxClockDoubt) {
-		return local.UnixNano(), false
-	}
-	passed := int64(local.Sub(c.read))
-	return min(max(local.UnixNano(), c.earliest+passed), c.latest+passed), true
 }

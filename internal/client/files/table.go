@@ -96,11 +96,14 @@ func (t *vnodeTable) acquire(ino uint64, private bool) *vnode {
 	return v
 }
 
-// find returns the inode's shared vnode, or nil if it is not open.
-func (t *vnodeTable) find(ino uint64) *vnode {
+// find returns the inode's sharedFile, or nil if it is not open.
+func (t *vnodeTable) find(ino uint64) *sharedFile {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.shared[ino]
+	if v := t.shared[ino]; v != nil {
+		return v.shared()
+	}
+	return nil
 }
 
 // retain adds a user to a vnode, unless the last one has already left.
@@ -228,30 +231,36 @@ type user struct {
 	wrote   bool // one of them was for writing
 }
 
-// addUser counts a new handle. The caller holds v.mu.
-func (v *vnode) addUser(h *Handle) {
+// users are a vnode's. They are guarded by vnode.mu.
+type users []user
+
+// add counts a new handle.
+func (us *users) add(h *Handle) {
 	if h.access.held() != nil {
-		v.opener = h.access
+		h.vnode.opener = h.access
 	}
-	v.dropIdleUsers()
-	i := slices.IndexFunc(v.users, func(u user) bool { return u.uid == h.user() })
+	us.dropIdle(h.vnode)
+	i := us.index(h.user())
 	if i < 0 {
-		i, v.users = len(v.users), append(v.users, user{uid: h.user()})
+		i, *us = len(*us), append(*us, user{uid: h.user()})
 	}
-	v.users[i].handles++
-	v.users[i].wrote = v.users[i].wrote || h.flags.writes()
+	u := &(*us)[i]
+	u.handles, u.wrote = u.handles+1, u.wrote || h.flags.writes()
 }
 
-// dropUser undoes addUser.
-func (v *vnode) dropUser(h *Handle) {
-	if i := slices.IndexFunc(v.users, func(u user) bool { return u.uid == h.user() }); i >= 0 {
-		v.users[i].handles--
+// drop undoes add.
+func (us *users) drop(h *Handle) {
+	if i := us.index(h.user()); i >= 0 {
+		(*us)[i].handles--
 	}
-	v.dropIdleUsers()
+	us.dropIdle(h.vnode)
 }
 
-// dropIdleUsers keeps a writer for as long as there is unsaved work, which may be theirs.
-func (v *vnode) dropIdleUsers() {
-	unsaved := v.open != nil || v.saving != nil
-	v.users = slices.DeleteFunc(v.users, func(u user) bool { return u.handles <= 0 && !(u.wrote && unsaved) })
+func (us users) index(uid uint32) int {
+	return slices.IndexFunc(us, func(u user) bool { return u.uid == uid })
+}
+
+// dropIdle keeps a writer for as long as there is unsaved work, which may be theirs.
+func (us *users) dropIdle(v *vnode) {
+	*us = slices.DeleteFunc(*us, func(u user) bool { return u.handles <= 0 && !(u.wrote && v.latest() != nil) })
 }

@@ -11,47 +11,92 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A vnode is an open inode: a file as some handles see it. All of a mount's handles of one inode
-// share a vnode; a private one has a single handle, and moves only when asked.
+// A vnode is an open inode: a file as some handles see it. It is the common part of a sharedFile and a pinnedFile.
 type vnode struct {
 	engine  *Engine
-	private bool
+	kind    fileKind
+	private bool   // it is a pinnedFile's
 	serial  uint64 // among the engine's vnodes
 
 	writing sync.Mutex // held through each edit, so that a save cannot split one
 
-	mu        sync.Mutex
-	ino       uint64    // changes only while creation is set
-	creation  *creation // of a Put, until its save has made the file
-	deferred  *Creation // of a file that was made under a hold, until that is decided
-	base      base
-	newest    uint64 // a later generation than the base's that has been seen to exist
-	epoch     uint64 // the primary's, when the base was last known to be current
-	moves     uint64
-	doubts    uint64 // how many possibly stale answers it has been given
-	saving    *dirtySet
-	open      *dirtySet
-	everSaved bool // a dirty set has been taken for saving
-	saverRuns bool // a goroutine is saving dirty sets
-	writers   []*Handle
-	users     []user
-	opener    *access // the last that came with a grant, which proves to the primary that the file was opened
-	locks     locks.Table
-	setbacks  setbacks
-
-	unfinished bool          // no writer asked for its last save, nor has closed or synced since
-	queued     time.Duration // how long that save waited at the primary
-	statted    bool          // a stat has had to save its appends
+	mu         sync.Mutex
+	ino        uint64 // changes only while a pinnedFile has a creation
+	base       base
+	newest     uint64 // a later generation than the base's that has been seen to exist
+	epoch      uint64 // the primary's, when the base was last known to be current
+	moves      uint64
+	doubts     uint64 // how many possibly stale answers it has been given
+	saving     *dirtySet
+	open       *dirtySet
+	everSaved  bool // a dirty set has been taken for saving
+	saverRuns  bool // a goroutine is saving dirty sets
+	unfinished bool // no writer asked for the last save, nor has closed or synced since
+	writers    []*writer
+	users      users
+	opener     *access // the last that came with a grant, which proves to the primary that the file was opened
+	locks      locks.Table
+	setbacks   setbacks
 
 	onlyWrites bool // it is private, and its handle reads nothing of the base
 
 	confirmed     confirmation
 	copiesInDoubt bool // a primary has since been asked for another, and has not given it
-
-	lease    *lease
-	leasing  chan struct{} // nil unless a call is asking for more of a lease; closed when it is done
-	recalled time.Time     // when a lease last was
 }
+
+// A fileKind is all that a sharedFile and a pinnedFile do differently.
+type fileKind interface {
+	// arrive brings the file up to a reply that has opened or refreshed it.
+	arrive(context.Context, *reader, openReply) error
+	// relocated takes a reply that says where the bytes from some offset on are now.
+	relocated(context.Context, openReply) error
+	// mustRefresh reports whether a read must ask a server first, and whether that is because
+	// the base may be of a history that was given up.
+	mustRefresh() (must, mayBeGivenUp bool)
+	// edit makes one call's edit. It comes to the writer's edit, once the file is ready for that.
+	edit(context.Context, *writer, edit) error
+	// resize is edit and save, for a change of size or a hole.
+	resize(ctx context.Context, h *writer, record func(*dirtySet, []piece)) error
+	// beforeSave comes before a writer asks for a save, and afterSave when that save has succeeded.
+	beforeSave(context.Context, *writer) error
+	afterSave(context.Context, *reader)
+	// callerLeft is for a writer who has stopped waiting for the save of a dirty set.
+	callerLeft(*writer, *dirtySet)
+	// withdrawSaves is for a handle whose user can no longer be told of any save.
+	withdrawSaves()
+	// loss fails if written bytes have been dropped since a mark. An fsync has each loss reported only once.
+	loss(mark *LossMark, fsync bool) error
+
+	// The rest are called with vnode.mu held.
+
+	// admit returns errNotLeased unless the edit may be buffered just now, and edited follows an edit.
+	admit(edit) error
+	edited(*dirtySet, edit)
+	// making returns what has yet to make the file, if anything: a Put's one save, or a creation that was answered early.
+	making() (*creation, *Creation)
+	// beginSave completes a save that has just been frozen, and addressSave each of its requests.
+	beginSave(*save)
+	addressSave(*save, *wire.Request, *wire.Save) error
+	// endSave takes a save's outcome, before the base moves.
+	endSave(*save, *wire.Reply, error)
+	// dropped is for a dirty set that has failed, and abandoned for a file that nobody uses any more.
+	dropped(*dirtySet, error)
+	abandoned()
+}
+
+func (e *Engine) newVnode(ino uint64, private bool) *vnode {
+	if private {
+		f := &pinnedFile{vnode: vnode{engine: e, ino: ino, private: true}}
+		f.kind = f
+		return &f.vnode
+	}
+	f := &sharedFile{vnode: vnode{engine: e, ino: ino}}
+	f.kind = f
+	return &f.vnode
+}
+
+// shared returns the file of a vnode that is known not to be private.
+func (v *vnode) shared() *sharedFile { return v.kind.(*sharedFile) }
 
 // unsaved returns the edits that lie on the base.
 func (v *vnode) unsaved() stack {
@@ -130,7 +175,7 @@ func (v *vnode) adopt(s openReply) {
 	}
 	switch {
 	case b.attr == nil || generation > b.generation() || rewound:
-		*b = base{attr: s.attr, held: b.held, seen: b.seen, adopted: time.Now(), unsure: s.stale}
+		*b = base{attr: s.attr, held: b.held, seen: b.seen, adopted: v.engine.clock.Now(), unsure: s.stale}
 	case generation < b.generation() || rival:
 		return
 	default:
@@ -166,7 +211,7 @@ func (v *vnode) adoptAttr(a *wire.Attr) {
 }
 
 // Refresh brings the vnode up to the last close on any machine.
-func (h *Handle) Refresh(ctx context.Context) error {
+func (h *reader) Refresh(ctx context.Context) error {
 	v := h.vnode
 	v.mu.Lock()
 	newest := v.newest
@@ -187,71 +232,21 @@ func (h *Handle) Refresh(ctx context.Context) error {
 	return nil
 }
 
-// completeLayout follows a private reader's save, whose reply has only the start of the layout. See moveTo.
-func (h *Handle) completeLayout(ctx context.Context) {
-	v := h.vnode
-	if !v.private || !h.access.read {
-		return
-	}
-	v.mu.Lock()
-	_, lacks := v.base.firstGap()
-	v.mu.Unlock()
-	if lacks {
-		_ = h.Refresh(ctx) // the save is safe, and whoever reads will meet the failure
-	}
-}
-
 // maxChases bounds how often a call starts again because the file changed under it.
 const maxChases = 64
 
 var errChangingTooFast = wire.Errorf(wire.Unreachable, "the file changes faster than its layout can be fetched")
 
-// moveTo is catchUp, and for a private reader also fetches the whole layout:
-// servers keep only the newest, so later would be too late. If the file changes meanwhile, it asks for all in one reply.
-func (h *Handle) moveTo(ctx context.Context, s openReply) error {
-	v := h.vnode
-	for chases := 0; chases < maxChases; {
-		if err := v.catchUp(ctx, s); err != nil || !v.private || !h.access.read {
-			return err
-		}
-		v.mu.Lock()
-		gap, found := v.base.firstGap()
-		v.mu.Unlock()
-		if !found {
-			return nil
-		}
-		last, had := s, base{attr: s.attr, unsure: s.stale}
-		var err error
-		if s, err = h.access.fetchLayout(ctx, gap, chases > 0); err != nil {
-			return err
-		}
-		if s.attr.GetGeneration() != had.generation() || had.isRival(s.attr, s.stale) || gap == last.from {
-			chases++
-		}
-	}
-	return errChangingTooFast
+// moveTo brings the vnode up to a reply that has opened or refreshed the file.
+func (h *reader) moveTo(ctx context.Context, s openReply) error {
+	return h.vnode.kind.arrive(ctx, h, s)
 }
 
-// relocate asks again where the bytes from an offset on are. A private vnode keeps
-// its generation, and a shared one moves to the newest.
-func (h *Handle) relocate(ctx context.Context, from int64) error {
+// relocate asks again where the bytes from an offset on are.
+func (h *reader) relocate(ctx context.Context, from int64) error {
 	s, err := h.access.reopen(ctx, from)
 	if err != nil {
 		return err
 	}
-	v := h.vnode
-	if !v.private {
-		return v.catchUp(ctx, s)
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if s.attr.GetGeneration() == v.base.generation() && !v.isRival(s.attr, s.stale) {
-		v.adopt(s)
-		return nil
-	}
-	if _, known := v.base.pageAt(from); !known {
-		return wire.Errorf(wire.Gone, "generation %d has been replaced", v.base.generation())
-	}
-	v.base.learnCopies(s.layout)
-	return nil
+	return h.vnode.kind.relocated(ctx, s)
 }

@@ -25,20 +25,20 @@ type confirmation struct {
 	at         time.Time
 }
 
-func confirmationIn(reply *wire.Reply) confirmation {
-	return confirmation{reply.Attr.GetGeneration(), wire.Sites(reply.Layout.GetSites()), time.Now()}
+func confirmationIn(reply *wire.Reply, now time.Time) confirmation {
+	return confirmation{reply.Attr.GetGeneration(), wire.Sites(reply.Layout.GetSites()), now}
 }
 
 // serves reports whether a call that began at some time can rest on it. The other site may
 // join at any moment, so the word that one site is enough is good only for the calls that waited for it.
-func (c confirmation) serves(generation uint64, began time.Time) bool {
-	return c.generation >= generation && (c.at.After(began) || c.sites == wire.BothSites && time.Since(c.at) <= reconfirmAfter)
+func (c confirmation) serves(generation uint64, began, now time.Time) bool {
+	return c.generation >= generation && (c.at.After(began) || c.sites == wire.BothSites && now.Sub(c.at) <= reconfirmAfter)
 }
 
 // Flush is close(2). It costs nothing if the file has just been confirmed, or the handle only reads.
 // If ctx ends, the save goes on. That of a private handle is withdrawn.
 func (h *Handle) Flush(ctx context.Context) error {
-	v, began := h.vnode, time.Now()
+	v, began := h.vnode, h.vnode.engine.clock.Now()
 	v.mu.Lock()
 	latest := v.latest()
 	v.mu.Unlock()
@@ -55,7 +55,7 @@ func (h *Handle) Flush(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := h.loss(); err != nil {
+	if err := v.kind.loss(&h.losses, false); err != nil {
 		return err
 	}
 	if err := h.confirm(ctx, began); err != nil {
@@ -67,24 +67,24 @@ func (h *Handle) Flush(ctx context.Context) error {
 // Sync is fsync(2). It also brings the vnode up to date with others' saves, since
 // that is how MPI programs pass data between machines.
 func (h *Handle) Sync(ctx context.Context) error {
-	v, began := h.vnode, time.Now()
+	v, began := h.vnode, h.vnode.engine.clock.Now()
 	v.mu.Lock()
 	unsaved := v.open != nil
 	v.mu.Unlock()
 	err := h.Save(ctx)
-	if ctx.Err() == nil && !v.private { // a caller that has gone hears of nothing
-		err = cmp.Or(err, v.engine.losses.report(v.ino, &h.losses))
+	if ctx.Err() == nil { // a caller that has gone hears of nothing
+		err = cmp.Or(err, v.kind.loss(&h.losses, true))
 	}
 	if err == nil && !unsaved { // a save's answer is the newest generation
 		err = h.Refresh(ctx)
 	}
-	if err = cmp.Or(err, h.loss()); err != nil {
+	if err = cmp.Or(err, v.kind.loss(&h.losses, false)); err != nil {
 		return err
 	}
 	if err := h.confirm(ctx, began); err != nil {
 		return err
 	}
-	h.completeLayout(ctx)
+	v.kind.afterSave(ctx, &h.reader)
 	return h.checkHistory(true)
 }
 
@@ -105,21 +105,12 @@ func (e *Engine) SyncDir(ctx context.Context, dir uint64, mark *LossMark) error 
 	return e.losses.report(dir, mark)
 }
 
-// loss fails if bytes that were written to the file have been dropped while the handle was open,
-// until its Sync has said so. A private vnode has only its own handle's, which stays failed.
-func (h *Handle) loss() error {
-	if v := h.vnode; !v.private {
-		return v.engine.losses.since(v.ino, &h.losses)
-	}
-	return nil
-}
-
 // confirm waits until the file is where the mode requires. It may have lost a copy since it was saved,
 // or have been saved while a site was away, by a process that the caller knows nothing of.
 func (h *Handle) confirm(ctx context.Context, began time.Time) error {
 	v, router := h.vnode, h.vnode.engine.router
 	v.mu.Lock()
-	needless := v.base.attr.GetStored() == 0 || v.confirmed.serves(v.base.generation(), began) || h.flags.Version != 0
+	needless := v.base.attr.GetStored() == 0 || v.confirmed.serves(v.base.generation(), began, v.engine.clock.Now()) || h.flags.Version != 0
 	generation, inDoubt := v.base.generation(), v.copiesInDoubt
 	v.mu.Unlock()
 	if needless {
@@ -144,7 +135,7 @@ func (h *Handle) confirm(ctx context.Context, began time.Time) error {
 		v.copiesInDoubt = v.copiesInDoubt || !readOnly
 		return wire.Errorf(wire.Unknown, "the file cannot be shown to be safe: %v", err)
 	}
-	v.confirmed, v.copiesInDoubt = confirmationIn(reply), false
+	v.confirmed, v.copiesInDoubt = confirmationIn(reply, v.engine.clock.Now()), false
 	return nil
 }
 

@@ -33,11 +33,8 @@ func (v *vnode) withdraw(d *dirtySet) {
 	}
 }
 
-// withdrawPrivate withdraws the saves that have been asked for, if the vnode is private.
-func (v *vnode) withdrawPrivate() {
-	if !v.private {
-		return
-	}
+// withdrawSaves withdraws the saves that have been asked for.
+func (v *pinnedFile) withdrawSaves() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.saving != nil {
@@ -50,7 +47,7 @@ func (v *vnode) withdrawPrivate() {
 
 // withdrawResize is for a change of size whose caller has left. One that begins a lease has its dirty set
 // to itself. Nothing that was accepted is lost with it, so its end fails no handle.
-func (v *vnode) withdrawResize(d *dirtySet) {
+func (v *sharedFile) withdrawResize(d *dirtySet) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if d.beginsLease && d.state != dirtyFinished {

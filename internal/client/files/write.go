@@ -5,23 +5,21 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
-	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // WriteAt writes all of p at an offset, or none of it. It waits while the
 // stores are too far behind.
-func (h *Handle) WriteAt(ctx context.Context, p []byte, off int64) error {
+func (h *writer) WriteAt(ctx context.Context, p []byte, off int64) error {
 	if err := checkRange(off, int64(len(p))); err != nil || len(p) == 0 {
 		return err
 	}
-	return h.editInOrder(ctx, h.write(p, off))
+	return h.vnode.kind.edit(ctx, h, h.write(p, off))
 }
 
-func (h *Handle) write(p []byte, off int64) edit {
+func (h *writer) write(p []byte, off int64) edit {
 	written := need{Range: ranges.Of(uint64(off), uint64(len(p)))}
 	return edit{need: written, data: p, record: func(d *dirtySet, pieces []piece) {
 		h.pattern = h.pattern.after(written.Range)
@@ -36,18 +34,18 @@ func (h *Handle) write(p []byte, off int64) edit {
 }
 
 // Append writes p at the end of the file as it will be when the write is saved.
-func (h *Handle) Append(ctx context.Context, p []byte) error {
+func (h *writer) Append(ctx context.Context, p []byte) error {
 	return h.append(ctx, p, need{appends: true}, nil)
 }
 
-func (h *Handle) append(ctx context.Context, p []byte, n need, fence Fence) error {
+func (h *writer) append(ctx context.Context, p []byte, n need, fence Fence) error {
 	h.vnode.mu.Lock()
 	size := h.vnode.size()
 	h.vnode.mu.Unlock()
 	if err := checkRange(size, int64(len(p))); err != nil || len(p) == 0 {
 		return err
 	}
-	return h.editInOrder(ctx, edit{need: n, fence: fence, data: p, record: func(d *dirtySet, pieces []piece) {
+	return h.vnode.kind.edit(ctx, h, edit{need: n, fence: fence, data: p, record: func(d *dirtySet, pieces []piece) {
 		for _, p := range pieces {
 			d.top(true).append(p)
 		}
@@ -56,24 +54,24 @@ func (h *Handle) append(ctx context.Context, p []byte, n need, fence Fence) erro
 
 // Truncate sets the size, and saves. Left for a later save, it would erase what other
 // machines had saved meanwhile.
-func (h *Handle) Truncate(ctx context.Context, size int64) error {
+func (h *writer) Truncate(ctx context.Context, size int64) error {
 	if err := checkRange(size, 0); err != nil {
 		return err
 	}
-	err := h.editAndSave(ctx, truncation(size))
+	err := h.vnode.kind.resize(ctx, h, truncation(size))
 	if err == nil {
-		h.completeLayout(ctx)
+		h.vnode.kind.afterSave(ctx, &h.reader)
 	}
 	return err
 }
 
 // Allocate is fallocate(2), and saves. It makes a range a hole if zero is set, and makes
 // the file long enough to have the range if extend is.
-func (h *Handle) Allocate(ctx context.Context, off, length int64, zero, extend bool) error {
+func (h *writer) Allocate(ctx context.Context, off, length int64, zero, extend bool) error {
 	if err := checkRange(off, length); err != nil || length == 0 || !zero && !extend {
 		return err
 	}
-	return h.editAndSave(ctx, func(d *dirtySet, _ []piece) {
+	return h.vnode.kind.resize(ctx, h, func(d *dirtySet, _ []piece) {
 		if zero {
 			d.top(false).put(piece{off: off, length: length})
 		}
@@ -91,46 +89,6 @@ func truncation(size int64) func(*dirtySet, []piece) {
 			d.top(false).truncate(size)
 		}
 	}
-}
-
-func (h *Handle) editAndSave(ctx context.Context, record func(*dirtySet, []piece)) error {
-	if err := h.clearForResize(ctx); err != nil {
-		return err
-	}
-	var dirty *dirtySet
-	err := h.editInOrder(ctx, edit{need: everything, record: func(d *dirtySet, pieces []piece) {
-		dirty = d
-		record(d, pieces)
-	}})
-	if err != nil {
-		return err
-	}
-	if err = h.flush(ctx, false); err != nil && ctx.Err() != nil {
-		h.vnode.withdrawResize(dirty)
-	}
-	return err
-}
-
-// clearForResize saves the bytes that a change of size could not take along, or that another handle wrote: a failure
-// of the change must not drop those. But bytes that have no room are dropped, since the change may be meant to make some.
-func (h *Handle) clearForResize(ctx context.Context) error {
-	v := h.vnode
-	v.mu.Lock()
-	d := v.latest()
-	if v.private || d == nil || v.saving == nil && v.lease.allows(everything) && slices.Equal(d.writers, []*Handle{h}) {
-		v.mu.Unlock()
-		return nil
-	}
-	pending := v.ask(d)
-	v.mu.Unlock()
-	err := pending.waitFor(ctx, d.done)
-	if !errors.Is(err, wire.OverQuota) && !errors.Is(err, wire.NoSpace) {
-		return err
-	}
-	v.mu.Lock()
-	v.want(d)
-	v.mu.Unlock()
-	return work.Await(ctx, d.done)
 }
 
 func checkRange(off, length int64) error {
@@ -155,7 +113,7 @@ type edit struct {
 }
 
 // edit makes an edit, or returns errNotLeased.
-func (h *Handle) edit(ctx context.Context, e edit) error {
+func (h *writer) edit(ctx context.Context, e edit) error {
 	if !h.flags.writes() {
 		return wire.Errorf(wire.AccessDenied, "the file is not open for writing")
 	}
@@ -191,7 +149,7 @@ func (h *Handle) edit(ctx context.Context, e edit) error {
 
 var errDirtySetFull = errors.New("other writers filled the dirty set first")
 
-func (h *Handle) tryEdit(e edit) error {
+func (h *writer) tryEdit(e edit) error {
 	v := h.vnode
 	v.writing.Lock()
 	defer v.writing.Unlock()
@@ -200,12 +158,8 @@ func (h *Handle) tryEdit(e edit) error {
 	if err := h.refusal(); err != nil {
 		return err
 	}
-	switch {
-	case v.private, e.granted != nil && e.granted.state != leaseEnded, v.lease.allows(e.need):
-	case e.appends && v.lease.isInRecord():
-		v.handOver(v.lease)
-	default:
-		return errNotLeased
+	if err := v.kind.admit(e); err != nil {
+		return err
 	}
 	d := v.dirtySetFor(h)
 	d.beginsLease = d.beginsLease || e.granted != nil && e.need == everything
@@ -228,31 +182,29 @@ func (h *Handle) tryEdit(e edit) error {
 		}
 		pieces, data = append(pieces, p), data[n:]
 	}
+	d.noteEdit(v.engine.clock.Now())
 	e.record(d, pieces)
-	if !v.private {
-		v.lease.fence = e.fence
-		v.saveSoon(d)
-	}
+	v.kind.edited(d, e)
 	return nil
 }
 
 // refusal returns why the handle takes no more edits, if it does not.
-func (h *Handle) refusal() error {
+func (h *writer) refusal() error {
 	if h.closed {
 		return errHandleClosed
 	}
 	return cmp.Or(h.failed, h.checkGuards())
 }
 
-func (v *vnode) target(h *Handle) target {
-	if v.creation != nil || v.deferred != nil {
+func (v *vnode) target(h *writer) target {
+	if put, deferred := v.kind.making(); put != nil || deferred != nil {
 		return target{ino: v.ino, user: h.access.caller.GetUid()}
 	}
 	return target{ino: v.ino, access: h.access, user: h.user()}
 }
 
-// bufferFor returns a buffer of the dirty set's with room for n more bytes.
-func (v *vnode) writeBuffer(h *Handle, d *dirtySet, n int64) *writeBuffer {
+// writeBuffer returns a buffer of the dirty set's with room for n more bytes.
+func (v *vnode) writeBuffer(h *writer, d *dirtySet, n int64) *writeBuffer {
 	e := v.engine
 	if len(d.buffers) > 0 {
 		buf := d.buffers[len(d.buffers)-1]
@@ -270,7 +222,7 @@ func (v *vnode) writeBuffer(h *Handle, d *dirtySet, n int64) *writeBuffer {
 
 // awaitRoom is the back-pressure on writers. It waits for a full dirty set to be
 // taken for saving, and for the stores to keep up with the buffers.
-func (h *Handle) awaitRoom(ctx context.Context) error {
+func (h *writer) awaitRoom(ctx context.Context) error {
 	v, e := h.vnode, h.vnode.engine
 	v.mu.Lock()
 	d := v.open
@@ -307,7 +259,7 @@ func (h *Handle) awaitRoom(ctx context.Context) error {
 }
 
 // emptySpool frees the disk space of the open dirty set by finishing its uploads.
-func (h *Handle) emptySpool(ctx context.Context) error {
+func (h *writer) emptySpool(ctx context.Context) error {
 	v, e := h.vnode, h.vnode.engine
 	v.writing.Lock()
 	v.mu.Lock()
@@ -333,7 +285,7 @@ func (h *Handle) emptySpool(ctx context.Context) error {
 
 // uploadFailed fails a dirty set whose upload a writer has waited for in vain. If
 // the dirty set has been taken for saving meanwhile, that will judge it.
-func (h *Handle) uploadFailed(ctx context.Context, d *dirtySet, err error) error {
+func (h *writer) uploadFailed(ctx context.Context, d *dirtySet, err error) error {
 	if err == nil || ctx.Err() != nil {
 		return err
 	}

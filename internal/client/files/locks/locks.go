@@ -36,8 +36,8 @@ type File interface {
 	Forfeit()
 	// CommitCreation returns once the file exists on the servers.
 	CommitCreation(context.Context) error
-	// Granted brings the file up to the reply that gave a lock.
-	Granted(ctx context.Context, reply *wire.Reply, asked time.Time) error
+	// Asking comes just before a lock is asked for. Granted brings the file up to the reply that gives it.
+	Asking() (granted func(context.Context, *wire.Reply) error)
 	// Publish saves all that must be saved before a lock lets others in, with the work of the given Guards. Kept is
 	// set if some of that could not be saved, and is kept to be tried again.
 	Publish(context.Context, Guards) (kept, err error)
@@ -236,7 +236,7 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock) error {
 	}
 	t.byOwner[owner] = &held
 	t.mu.Unlock()
-	asked := time.Now()
+	granted := h.file.Asking()
 	call := h.router.Start(patient, h.lockRequest(epoch, l))
 	t.ordering.Unlock()
 
@@ -257,7 +257,7 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock) error {
 	if epoch.Ended() {
 		return ErrLost
 	}
-	return h.file.Granted(context.WithoutCancel(ctx), reply, asked)
+	return granted(context.WithoutCancel(ctx), reply)
 }
 
 func (h *Holder) lockRequest(epoch metaclient.LockEpoch, l *wire.Lock) *wire.Request {

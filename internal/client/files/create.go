@@ -81,9 +81,9 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	c.expect(&wire.Attr{Mode: c.create.Mode &^ (n.Umask & 0o777), Uid: caller.GetUid(), Gid: caller.GetGid()})
 	c.state, c.lease.term = sentAlone, e.router.BeginTerm()
 	e.router.Holds().BeginCreate(c.create, c)
-	wanted, withdraw := context.WithCancel(e.workers.Ctx)
+	wanted, withdraw := context.WithCancel(e.workers.Context())
 	c.withdraw = withdraw
-	e.workers.Go(func() {
+	e.workers.SpawnAlways(func() {
 		defer withdraw()
 		c.decide(e.router.Holds().CreateAndHold(wanted, session, caller, c.create))
 	})
@@ -142,9 +142,9 @@ func (c *Creation) Send() {
 	if c.state == unsent {
 		c.state = sentAlone
 		e := c.engine
-		e.workers.Go(func() {
+		e.workers.SpawnAlways(func() {
 			c.beginTerm()
-			c.decide(e.router.Do(e.workers.Ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
+			c.decide(e.router.Do(e.workers.Context(), &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
 		})
 	}
 }

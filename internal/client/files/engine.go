@@ -2,19 +2,20 @@
 // written to them, and how that is saved. The mount and the Go client both
 // stand on it.
 //
-// A Handle is one opening of a file. It refers to a vnode, the open inode, which is a committed
-// generation (its base) under at most two dirty sets: the one being saved and the one being
-// written. A dirty set is a stack of layers of edits. Their bytes are in append-only write buffers,
+// A Handle is one opening of a file. It refers to a vnode, the open inode, which is either a mount's
+// sharedFile or a Go client's pinnedFile. A vnode is a committed generation (its base) under at most
+// two dirty sets: the one being saved and the one being written.
+// A dirty set is a stack of layers of edits. Their bytes are in append-only write buffers,
 // each of which streams to the stores as one blob while the program writes.
 //
 //	Handle ──▶ vnode ──▶ dirtySet ──▶ writeBuffer ── uploader ──▶ stores
 //	             ├─────▶ base ◀────── contents, prefetcher ◀───── stores
-//	             └─────▶ lease, lockTable
+//	             └─────▶ lease, locks.Table
 //
-// To follow a save, read write.go (a write becomes an edit and a buffer), upload.go (the
-// buffer becomes a blob) and save.go (the edits are committed). vouch.go is close and fsync. A read starts in read.go.
-// lease.go keeps writes in order with other clients', and pages.go and maplease.go are for
-// what programs store through mappings.
+// To follow a save, read write.go (a write becomes an edit and a buffer), upload.go (the buffer becomes a blob),
+// saver.go (when it is saved) and save.go (how, by a plan from package saveplan). vouch.go is close and fsync.
+// A read starts in read.go. lease.go keeps writes in order with other clients'. Packages locks and mmap
+// see a handle through locking.go and mapping.go.
 //
 // Invariants:
 //   - A vnode's base only moves forward, and never includes a dirty set that is
@@ -29,9 +30,9 @@
 //   - A shared vnode's unsaved edits are all under its one range lease.
 //   - Memory, spool space and the size of a save are bounded; writers wait.
 //
-// Lock order: vnode.writing or lockTable.ordering, vnode.mu (a private vnode's before a
-// shared one's), writeBuffer.mu. The vnodeTable's and the cache's are taken last. None is held
-// while waiting for a server. Pages.mu is, and comes before them all.
+// Lock order: vnode.writing, vnode.mu (a private vnode's before a shared one's), then writeBuffer.mu
+// or the locks.Table's. The vnodeTable's and the cache's are taken last. None is held
+// while waiting for a server. The lock of mmap.Pages is, and comes before them all.
 //
 // Why it is built this way:
 //   - journal/013-write-buffers.md
@@ -46,10 +47,10 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
-	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
@@ -101,7 +102,7 @@ type Engine struct {
 	savesInBackground func() bool // once protocol 5 is retired
 	primaryClock      primaryClock
 
-	workers    *work.Group
+	workers    *wait.Workers
 	vnodes     *vnodeTable
 	space      *space
 	uploads    *uploader
@@ -115,7 +116,7 @@ func New(o Options) *Engine {
 	if o.Spool == nil {
 		o.Spool = spool.In("")
 	}
-	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: work.NewGroup()}
+	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: wait.NewWorkers()}
 	e.clock, e.savesInBackground = cmp.Or[Clock](o.Clock, systemClock{}), o.Dialer.Retired
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,

@@ -61,7 +61,7 @@ type lease struct {
 
 func (e *Engine) newLease(ino uint64) *lease {
 	l := &lease{begun: make(chan struct{})}
-	l.RangeLease = e.router.NewRangeLease(ino, false, func() { e.workers.Go(func() { e.answerRecall(l) }) })
+	l.RangeLease = e.router.NewRangeLease(ino, false, func() { e.workers.SpawnAlways(func() { e.answerRecall(l) }) })
 	return l
 }
 
@@ -280,7 +280,7 @@ func (v *sharedFile) endLease(ctx context.Context, l *lease) error {
 }
 
 func (e *Engine) answerRecall(l *lease) {
-	ctx, v := e.workers.Ctx, l.vnode.Load()
+	ctx, v := e.workers.Context(), l.vnode.Load()
 	if v == nil {
 		l.End()
 		return

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
-	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -35,7 +35,7 @@ const (
 type prefetcher struct {
 	router   *metaclient.Router
 	contents *contentReader
-	workers  *work.Group
+	workers  *wait.Workers
 	scans    [61]scan // of the directories that were read in last; two that share a slot only lose the gain
 }
 
@@ -74,7 +74,7 @@ func (h *reader) ReadingIn(dir *wire.Ref, name string) {
 	missed := blob != nil && len(blob.Inline) == 0 && !p.contents.cache.Has(h.source(blob).name())
 	s := &p.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(p.scans))]
 	if credit := s.note(dir.GetIno(), caller.GetUid(), h.access.ref().GetIno(), missed); credit > 0 {
-		p.workers.Go(func() { s.finish(p.prefetchNear(s, caller, dir, []byte(name), credit)) })
+		p.workers.SpawnAlways(func() { s.finish(p.prefetchNear(s, caller, dir, []byte(name), credit)) })
 	}
 }
 
@@ -150,7 +150,7 @@ func (p *prefetcher) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, t
 		return &wire.Request{Caller: caller, Op: &wire.Request_ReadDir{ReadDir: list}}
 	}
 	if tryFirst {
-		reply, err := p.router.Do(p.workers.Ctx, request(nil, 0))
+		reply, err := p.router.Do(p.workers.Context(), request(nil, 0))
 		if err != nil {
 			return nil
 		}
@@ -158,7 +158,7 @@ func (p *prefetcher) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, t
 			return first
 		}
 	}
-	reply, err := p.router.Start(p.workers.Ctx, request(name, laterPage)).Wait(p.workers.Ctx)
+	reply, err := p.router.Start(p.workers.Context(), request(name, laterPage)).Wait(p.workers.Context())
 	if err != nil {
 		return nil
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
-	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -106,7 +106,7 @@ type contentReader struct {
 	blobs   *storeclient.Client
 	cache   *blockcache.Cache
 	grid    string // its ID
-	workers *work.Group
+	workers *wait.Workers
 }
 
 // A source is a blob on the stores, with the right to read it. Only these name blobs to the
@@ -135,7 +135,7 @@ func (s *source) ReadAt(ctx context.Context, p []byte, at int64) error {
 
 // Go implements blockcache.Source.
 func (s *source) Go(work func(context.Context)) {
-	s.contents.workers.Go(func() { work(s.contents.workers.Ctx) })
+	s.contents.workers.SpawnAlways(func() { work(s.contents.workers.Context()) })
 }
 
 // read goes through the cache, unless the bytes came with the layout.

@@ -34,9 +34,9 @@ func (v *sharedFile) handOver(l *lease) {
 	}
 	l.fenced = make(chan struct{})
 	fence := l.fence
-	v.engine.workers.Go(func() {
+	v.engine.workers.SpawnAlways(func() {
 		defer close(l.fenced)
-		fence(v.engine.workers.Ctx, func() {
+		fence(v.engine.workers.Context(), func() {
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			l.state = leaseEnded

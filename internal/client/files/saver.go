@@ -130,7 +130,7 @@ func (v *vnode) demand(d *dirtySet, demand saveplan.Demand) {
 	}
 	v.saverRuns = v.engine.vnodes.retain(v) // unless its last user has left
 	if v.saverRuns {
-		v.engine.workers.Go(v.saveWanted)
+		v.engine.workers.SpawnAlways(v.saveWanted)
 	}
 }
 
@@ -250,7 +250,7 @@ func (v *vnode) freeze() *save {
 		buf.seal(bufferSealed)
 	}
 	s := &save{
-		ctx: d.context(v.engine.workers.Ctx), vnode: v, dirty: d, author: d.writers[len(d.writers)-1],
+		ctx: d.context(v.engine.workers.Context()), vnode: v, dirty: d, author: d.writers[len(d.writers)-1],
 		edits: edits, buffers: buffers,
 	}
 	v.kind.beginSave(s)

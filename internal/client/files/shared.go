@@ -158,8 +158,8 @@ func (v *sharedFile) loss(mark *LossMark, fsync bool) error {
 func (v *sharedFile) callerLeft(h *writer, d *dirtySet) {
 	e := v.engine
 	if _, listed := e.unawaited.LoadOrStore(d, h.user()); !listed {
-		e.workers.Go(func() {
-			_ = work.Await(e.workers.Ctx, d.done) // or the Engine is closing
+		e.workers.SpawnAlways(func() {
+			_ = work.Await(e.workers.Context(), d.done) // or the Engine is closing
 			e.unawaited.Delete(d)
 		})
 	}

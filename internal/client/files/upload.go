@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
@@ -20,7 +21,7 @@ const maxNewGrants = 3
 type uploader struct {
 	router  *metaclient.Router
 	blobs   *storeclient.Client
-	workers *work.Group
+	workers *wait.Workers
 	space   *space
 	limits  *limits
 	moves   chan struct{} // has an item for each upload that is being moved
@@ -100,7 +101,7 @@ func (up *uploader) startUpload(buf *writeBuffer, t target, u, have *upload) {
 	if buf.upload != nil {
 		buf.upload.cancel()
 	}
-	ctx, cancel := context.WithCancel(up.workers.Ctx)
+	ctx, cancel := context.WithCancel(up.workers.Context())
 	u.ino, u.offered, u.cancel, u.done = t.ino, buf.offered, cancel, make(chan struct{})
 	ctx = stages.With(ctx, &u.clock)
 	buf.upload, buf.offered = u, nil
@@ -108,7 +109,7 @@ func (up *uploader) startUpload(buf *writeBuffer, t target, u, have *upload) {
 	if buf.state != bufferFreed {
 		source = buf
 	}
-	up.workers.Go(func() {
+	up.workers.SpawnAlways(func() {
 		defer cancel()
 		u.err = up.send(ctx, u, source, t, have)
 		for tries := 0; tries < maxNewGrants && errors.Is(u.err, wire.Unauthorized) && u.session != nil; tries++ {

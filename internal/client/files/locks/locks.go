@@ -57,14 +57,14 @@ type File interface {
 // A Holder asks for locks through one opening of a file. It is safe for concurrent use.
 type Holder struct {
 	router   *metaclient.Router
-	workers  *work.Group
+	workers  *wait.Workers
 	table    *Table
 	standIns *StandIns
 	file     File
 }
 
 // NewHolder returns the Holder of an opening. It must not be copied once it has been used.
-func NewHolder(router *metaclient.Router, workers *work.Group, table *Table, standIns *StandIns, file File) Holder {
+func NewHolder(router *metaclient.Router, workers *wait.Workers, table *Table, standIns *StandIns, file File) Holder {
 	return Holder{router, workers, table, standIns, file}
 }
 
@@ -325,15 +325,15 @@ func (h *Holder) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 		return nil
 	}
 	result := make(chan error, 1)
-	h.workers.Go(func() {
+	h.workers.SpawnAlways(func() {
 		defer release()
 		var kept, saveErr error
 		if saveFirst {
-			kept, saveErr = h.publish(h.workers.Ctx, held)
+			kept, saveErr = h.publish(h.workers.Context(), held)
 		} else {
-			h.file.AwaitSaves(h.workers.Ctx)
+			h.file.AwaitSaves(h.workers.Context())
 		}
-		h.router.AwaitAbandoned(h.workers.Ctx, h.caller())
+		h.router.AwaitAbandoned(h.workers.Context(), h.caller())
 		send := func(late bool) error {
 			if retryable(kept) { // the lock stays until those bytes are saved
 				return kept
@@ -343,11 +343,11 @@ func (h *Holder) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 		err := send(false)
 		result <- cmp.Or(saveErr, err)
 		for retryable(err) || err != nil && coversEverything(l) && !held.epoch.Ended() {
-			if !wait.Sleep(h.workers.Ctx, time.Second) {
+			if !wait.Sleep(h.workers.Context(), time.Second) {
 				return
 			}
 			if kept != nil {
-				kept, _ = h.publish(h.workers.Ctx, held) // their writers hear of a failure
+				kept, _ = h.publish(h.workers.Context(), held) // their writers hear of a failure
 			}
 			err = send(true)
 		}
@@ -391,10 +391,10 @@ func (h *Holder) sendUnlockAs(caller *wire.Caller, held *heldLock, l *wire.Lock,
 	}
 	req := h.lockRequest(now.epoch, l)
 	req.Caller = caller
-	call := h.router.Start(h.workers.Ctx, req)
+	call := h.router.Start(h.workers.Context(), req)
 	t.ordering.Unlock()
 
-	_, err := call.Wait(h.workers.Ctx)
+	_, err := call.Wait(h.workers.Context())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if isLockGone(err) {

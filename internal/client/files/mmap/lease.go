@@ -214,7 +214,7 @@ func awaitOrLookAgain(ctx context.Context, done <-chan struct{}, soon bool) erro
 func (p *Pages) newLease() *mapLease {
 	l := &mapLease{begun: make(chan struct{}), over: make(chan struct{})}
 	l.RangeLease = p.router.NewRangeLease(p.leases.file().Ino(), true, func() {
-		p.workers.Go(func() { p.retire(l) })
+		p.workers.SpawnAlways(func() { p.retire(l) })
 	})
 	return l
 }
@@ -223,10 +223,10 @@ func (p *Pages) newLease() *mapLease {
 func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
 	m, first := &p.leases, !work.IsClosed(l.begun)
 	l.asking = make(chan struct{})
-	p.workers.Go(func() {
+	p.workers.SpawnAlways(func() {
 		name := l.name()
 		name.First = first
-		term, live, err := m.file().TakeLease(p.workers.Ctx, name)
+		term, live, err := m.file().TakeLease(p.workers.Context(), name)
 		m.mu.Lock()
 		l.term, l.refused = term, err != nil
 		if first {
@@ -248,7 +248,7 @@ func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
 
 // retireOnceWritable takes back the pages of a lease that was refused, when another may be granted.
 func (p *Pages) retireOnceWritable(l *mapLease) {
-	for wait.Sleep(p.workers.Ctx, askAgainAfter) && !work.IsClosed(l.over) {
+	for wait.Sleep(p.workers.Context(), askAgainAfter) && !work.IsClosed(l.over) {
 		if p.router.Writable() == nil {
 			p.retire(l)
 			return
@@ -268,9 +268,9 @@ func (p *Pages) retireLocked(l *mapLease) {
 		return
 	}
 	l.retired = true
-	p.workers.Go(func() { p.giveWayIfStuck(l) })
-	p.workers.Go(func() {
-		ctx, m := p.workers.Ctx, &p.leases
+	p.workers.SpawnAlways(func() { p.giveWayIfStuck(l) })
+	p.workers.SpawnAlways(func() {
+		ctx, m := p.workers.Context(), &p.leases
 		if !work.IsClosed(l.begun) && work.Await(ctx, l.begun) == nil {
 			wait.Sleep(ctx, firstUse)
 		}
@@ -316,7 +316,7 @@ func (p *Pages) dropGiven(ctx context.Context, l *mapLease) {
 		m.mu.Unlock()
 
 		dropped := make(chan struct{})
-		p.workers.Go(func() {
+		p.workers.SpawnAlways(func() {
 			defer close(dropped)
 			for _, r := range given {
 				p.dropPages(r)
@@ -342,7 +342,7 @@ func (p *Pages) giveWayIfStuck(l *mapLease) {
 		select {
 		case <-l.over:
 			return
-		case <-p.workers.Ctx.Done():
+		case <-p.workers.Context().Done():
 			return
 		case <-time.After(stallAfter / 2):
 		}

@@ -75,7 +75,7 @@ type Merge interface {
 // Mappings is what all of a client's Pages share.
 type Mappings struct {
 	router     *metaclient.Router
-	workers    *work.Group
+	workers    *wait.Workers
 	scratch    func() (spool.File, error) // for twins
 	dirtyPages atomic.Int64               // bytes that have yet to be merged
 	heldReads  atomic.Int64               // that are waiting for a lease
@@ -83,7 +83,7 @@ type Mappings struct {
 }
 
 // New returns a client's Mappings, which keep copies of pages in scratch files.
-func New(router *metaclient.Router, workers *work.Group, scratch func() (spool.File, error)) *Mappings {
+func New(router *metaclient.Router, workers *wait.Workers, scratch func() (spool.File, error)) *Mappings {
 	return &Mappings{router: router, workers: workers, scratch: scratch}
 }
 
@@ -222,7 +222,7 @@ func (p *Pages) keepTwins(data []byte, off int64) {
 		return
 	}
 	p.retiring, p.twins = p.twins, newTwins(p.scratch)
-	p.workers.Go(func() {
+	p.workers.SpawnAlways(func() {
 		p.dropPages(ranges.All)
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -375,12 +375,12 @@ func (p *Pages) Save(ctx context.Context) error {
 	}
 	var err error
 	done := make(chan struct{})
-	p.workers.Go(func() {
+	p.workers.SpawnAlways(func() {
 		defer close(done)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if h := p.writer; len(p.dirty) > 0 {
-			if err = p.merge(p.workers.Ctx, h); err != nil {
+			if err = p.merge(p.workers.Context(), h); err != nil {
 				h.Lose(err)
 				p.retire(p.leases.get()) // it may have lapsed unheard
 			}

@@ -1,48 +1,11 @@
-// Package work runs and awaits what an engine does in the background.
+// Package work waits for what an engine does in the background, for as long as its caller does.
 package work
 
 import (
 	"context"
-	"sync"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
-
-// A Group owns the work that outlives the call which began it.
-type Group struct {
-	Ctx context.Context // ends at Stop
-
-	cancel  context.CancelFunc
-	mu      sync.RWMutex // keeps Go and Stop apart
-	running sync.WaitGroup
-}
-
-// NewGroup returns a Group, which must be stopped.
-func NewGroup() *Group {
-	g := new(Group)
-	g.Ctx, g.cancel = context.WithCancel(context.Background())
-	return g
-}
-
-// Go runs work that Stop waits for. Work that comes too late for that finds
-// the context ended, and only cleans up.
-func (g *Group) Go(work func()) {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	if g.Ctx.Err() != nil {
-		go work()
-	} else {
-		g.running.Go(work)
-	}
-}
-
-// Stop ends the context, and waits for the work.
-func (g *Group) Stop() {
-	g.mu.Lock()
-	g.cancel()
-	g.mu.Unlock()
-	g.running.Wait()
-}
 
 // Interrupted returns the error for a context that has ended.
 func Interrupted(ctx context.Context) error {

@@ -19,6 +19,7 @@ func TestUnaskedSaves(t *testing.T) {
 		"a truncation makes room at a quota":              truncationAtAQuota,
 		"a timer saves what extends, and only that":       backgroundSaves,
 		"a stat's times are saved":                        shownTimesAreSaved,
+		"they are, though the client's clock is wrong":    shownTimesByAWrongClock,
 		"a stat's size has only appends that stay":        statPlacesAppends,
 		"a lease is handed over only between two calls":   handOverBetweenCalls,
 		"a timer saves a record only when it has its end": backgroundSaveOfARecord,
@@ -146,6 +147,21 @@ func shownTimesAreSaved(t *testing.T, g *grid, here, there *Engine) {
 	check(t, h.Flush(t.Context()))
 	if saved := h.Attr(); saved.Mtime <= shown.Mtime || saved.Ctime <= shown.Ctime {
 		t.Errorf("a stat showed %v, and a later write left %v", shown, saved)
+	}
+}
+
+type slowClock struct{ systemClock }
+
+func (slowClock) Now() time.Time { return time.Now().Add(-time.Hour) }
+
+func shownTimesByAWrongClock(t *testing.T, g *grid, here, _ *Engine) {
+	here.clock = slowClock{}
+	h := g.create(t, here, []byte("old"))
+	check(t, h.WriteAt(t.Context(), []byte("new"), 0))
+	shown := stat(t, h)
+	check(t, h.Flush(t.Context()))
+	if saved := h.Attr(); !shown.Unsaved || saved.Mtime != shown.Mtime || saved.Ctime != shown.Ctime {
+		t.Errorf("a stat showed %v, and %v was saved", shown, saved)
 	}
 }
 

@@ -52,6 +52,9 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 	unchecked := v.hasUncheckedBase()
 	v.mu.Lock()
 	committed, d := v.committed(a, unchecked), v.latest()
+	if !a.Unsaved && e.leaptSince(v.epoch) { // the base may be of a history that was given up, however new it seems
+		committed = a
+	}
 	timesAreSure := d == nil && v.deferred == nil || known && v.saving == nil && (d == nil || d.buffered() <= maxShownBytes)
 	if v.sizeIsSure(committed) && (q == SizeOnly || timesAreSure) {
 		defer v.mu.Unlock()
@@ -69,7 +72,7 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if committed.Generation <= v.base.generation() {
+	if committed.Generation <= v.base.generation() && !e.leaptSince(v.epoch) {
 		committed = v.base.attr
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 )
 
@@ -135,7 +136,11 @@ func (h *writer) evict(buf *writeBuffer) (*upload, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if d := v.saving; d != nil && slices.Contains(d.buffers, buf) {
-		return nil, d.refusal
+		refused := d.retry != nil && d.demanded() > saveplan.Background // a timer's save is refused for less
+		if v.ask(d); refused {
+			return nil, d.refusal
+		}
+		return nil, nil
 	}
 	if size, _ := buf.length(); size == 0 || v.open == nil || !slices.Contains(v.open.buffers, buf) {
 		return nil, nil

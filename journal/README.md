@@ -99,6 +99,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [152. An append is shown once it is saved](152-appends-are-shown-once-saved.md). And its lease changes hands only between two calls.
 - [154. The page cache returns](154-the-page-cache-returns.md). Which descriptors use it, and what that costs those that write.
 - [155. Callers that cannot be seen](155-callers-that-cannot-be-seen.md). They are refused by default, and a FIFO is kept from a call that could open it.
+- [156. Rooms in the mount](156-rooms-in-the-mount.md). Handlers, trees, and rules with no I/O. It did not get smaller.
 - [157. What FUSE withholds](157-what-fuse-withholds.md). Why each remaining caveat is not the mount's to cure.
 - [159. Inode numbers that survive narrowing](159-inode-numbers.md). Ranges are spread by the golden ratio; why numbers are not handed out densely.
 - [23. Which flush is the close](023-which-flush-is-the-close.md) (superseded). A shell's `>` must not publish an empty file.

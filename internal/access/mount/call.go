@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -38,7 +38,7 @@ type call struct {
 	fs          *fileSystem
 	unique      uint64
 	nodeID, ino uint64
-	from        fuse.Caller
+	from        origin
 	patience    patience
 	interrupted <-chan struct{}
 	lookedUp    string         // the name, if it is a look-up
@@ -52,6 +52,12 @@ type call struct {
 	watch   *time.Timer
 }
 
+// An origin is the user and the thread that a request is from, by this machine's numbers.
+type origin struct{ Uid, Gid, Pid uint32 }
+
+// A thread is zero if it is outside the mount's PID namespace.
+type thread = uint32
+
 // over is what a call becomes if it ends without having waited.
 var over = func() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -60,11 +66,17 @@ var over = func() context.Context {
 }()
 
 // begin starts a call, which must be ended.
-func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, p patience) *call {
+func (fs *fileSystem) begin(c *call) *call {
 	fs.calls.Add(1)
 	kernelCalls.Inc()
-	return &call{fs: fs, unique: header.Unique, nodeID: header.NodeId, ino: fs.inoOf(header.NodeId), from: header.Caller, patience: p, interrupted: interrupted}
+	c.fs = fs
+	return c
 }
+
+// node returns the one that the request names, in the live tree.
+func (c *call) node() *node { return c.fs.node(c.nodeID) }
+
+func (c *call) thread() caller.Thread { return caller.Thread{ID: c.from.Pid, Of: c.fs.threads} }
 
 func (c *call) end() {
 	if c.patience == untilKilled && c.Err() != nil && !c.fs.stopping.Load() {
@@ -85,11 +97,11 @@ func (c *call) end() {
 func (c *call) stepAside() { c.fs.kernel.StepAside(c.unique) }
 
 // systemCall returns the call that the caller is in, which may take a moment to show.
-func (c *call) systemCall() systemCall {
+func (c *call) systemCall() caller.Call {
 	if !c.fs.seeSyscall {
-		return unknownCall
+		return caller.Unknown
 	}
-	return systemCallOf(c.fs.threads, c.from.Pid, c.stepAside)
+	return c.thread().Call(c.stepAside)
 }
 
 // Done implements context.Context.
@@ -135,13 +147,13 @@ func (c *call) abandoned() bool {
 	if c.fs.stopping.Load() {
 		return true
 	}
-	if c.patience == untilCtrlCInRead && parseSignals(c.fs.threads.Status(c.from.Pid)).askToStop() && c.systemCall().reads() {
+	if c.patience == untilCtrlCInRead && c.thread().Signals().AskToStop() && c.systemCall().Reads() {
 		return true
 	}
 	select {
 	case <-c.interrupted:
-		signals := parseSignals(c.fs.threads.Status(c.from.Pid))
-		return signals.fatal() || c.patience == untilCtrlC && signals.askToStop()
+		signals := c.thread().Signals()
+		return signals.Fatal() || c.patience == untilCtrlC && signals.AskToStop()
 	default:
 		return false
 	}
@@ -151,7 +163,7 @@ func (c *call) abandoned() bool {
 func (c *call) caller() *wire.Caller {
 	var groups []uint32
 	if c.from.Uid != 0 && c.fs.ids.NeedsGroups() {
-		groups = parseGroups(c.fs.threads.Status(c.from.Pid))
+		groups = c.thread().Groups()
 	}
 	return c.fs.ids.Caller(c.from.Uid, c.from.Gid, groups)
 }
@@ -169,7 +181,7 @@ func (c *call) callerWithoutGroups() *wire.Caller {
 // a guess. A server refuses whatever the missing groups could have decided, and
 // the request is then sent again with them.
 func (c *call) asCaller(n *node, request func(*wire.Caller) error) error {
-	if c.from.Uid == 0 || !c.fs.ids.NeedsGroups() || groupsMatter(n.attr.Load(), c.from.Uid) {
+	if c.from.Uid == 0 || !c.fs.ids.NeedsGroups() || groupsMatter(n.Attr.Load(), c.from.Uid) {
 		return request(c.caller())
 	}
 	err := request(c.callerWithoutGroups())

@@ -6,19 +6,15 @@ import (
 	"errors"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Flush is close(2). The kernel sends one for every copy of a descriptor, and does not
+// flush is close(2). The kernel sends one for every copy of a descriptor, and does not
 // say which is the last. So each saves, as in NFS.
-func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	f := fs.file(in.Fh)
+func (f *openFile) flush(c *call, lockOwner uint64) error {
 	kind := metaclient.CloseReadOnly
 	if f.writable {
 		kind = metaclient.CloseWritable
@@ -29,75 +25,66 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		began := time.Now()
 		err = f.node.pages.Load().Save(c)
 		err = cmp.Or(f.Flush(c), err)
-		fs.timeSave(f, began)
-		c.catchUpSisters(f.node)
-		c.noteCurrent(f.node.ino) // it may have been opened before a flagged description of it
+		c.fs.timeSave(f, began)
+		c.inKernel(f.node).catchUpSisters()
+		c.fs.doubts.noteCurrent(c, f.node.Ino) // it may have been opened before a flagged description of it
 	}
 	err = cmp.Or(earlier.Wait(c), err)
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
 	if f.node.lockers.Load() > 0 {
-		c.refuseStores(f.node)
-		f.node.noteUnlock(in.LockOwner, false)
+		c.fs.locks.refuseStores(c, f.node)
+		f.node.noteUnlock(lockOwner, false)
 		err = cmp.Or(err, f.node.pages.Load().Settle(c))
-		err = errors.Join(err, f.Unlock(c, in.LockOwner, false))
+		err = errors.Join(err, f.Unlock(c, lockOwner, false))
 	}
-	return fs.status(err)
+	return err
 }
 
-// Fsync is also msync. It saves all that this mount has written to the file, and shows
+// sync is also msync. It saves all that this mount has written to the file, and shows
 // the caller what others have saved.
-func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	f := fs.file(in.Fh)
-	defer fs.timeSave(f, time.Now())
+func (f *openFile) sync(c *call) error {
+	defer c.fs.timeSave(f, time.Now())
 	earlier := c.barrier(metaclient.Sync, &f.losses)
 	err := f.node.pages.Load().Save(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
-		c.catchUp(f)
-		c.shrinkForAppenders(f, f.Attr().Size)
-		c.catchUpSisters(f.node)
+		f.catchUp(c)
+		c.inKernel(f.node).shrinkForAppenders(f, f.Attr().Size)
+		c.inKernel(f.node).catchUpSisters()
 	}
-	return fs.status(cmp.Or(earlier.Wait(c), err))
+	return cmp.Or(earlier.Wait(c), err)
 }
 
-// Releasing is told of each Release in the kernel's order, before any later request is read.
-func (fs *fileSystem) Releasing(handle uint64) {
-	if f := fs.files.get(handle); f != nil {
-		f.releasing.Store(true)
-		if l := f.lockFile.Load(); l != nil {
-			l.Release()
-		}
+func (f *openFile) closing() {
+	f.releasing.Store(true)
+	if l := f.lockFile.Load(); l != nil {
+		l.Release()
 	}
 }
 
-// Release follows the last close and the last munmap. Nobody waits for it, so it
+// release follows the last close and the last munmap. Nobody waits for it, so it
 // can only log a failure to save what was written through a mapping since.
-func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	f := fs.files.remove(in.Fh)
+func (f *openFile) release(c *call) {
 	err := f.node.pages.Load().Save(c)
 	if err = cmp.Or(f.Release(c), err); err != nil {
-		fs.log.Warn("a closed file was not saved", "inode", f.node.ino, "error", err)
+		c.fs.log.Warn("a closed file was not saved", "inode", f.node.Ino, "error", err)
 	}
-	fs.forgetOpen(f)
+	c.fs.forgetOpen(f)
 }
 
 // saveBeforeChange saves all that this mount has written to a file, before its names or
 // attributes change.
-func (c *call) saveBeforeChange(n *node) error {
-	if err := c.savePagesBeforeChange(n); err != nil {
+func (l liveChanges) saveBeforeChange(c *call, n *node) error {
+	if err := l.savePagesBeforeChange(c, n); err != nil {
 		return err
 	}
-	return c.fs.engine.SaveBeforeChange(c, n.ino)
+	return c.fs.engine.SaveBeforeChange(c, n.Ino)
 }
 
-func (c *call) savePagesBeforeChange(n *node) error {
-	if err := c.guardFile(n.ino); err != nil {
+func (l liveChanges) savePagesBeforeChange(c *call, n *node) error {
+	if err := c.guardFile(n.Ino); err != nil {
 		return err
 	}
-	return c.savePages(n)
+	return c.inKernel(n).savePages()
 }
 
 // barrier is the changes that the call is to make safe, if the mount writes behind.
@@ -108,8 +95,8 @@ func (c *call) barrier(kind metaclient.BarrierKind, mark *metaclient.LossMark) m
 // saveBeforeRename saves the file that has a name, or the open files below the directory
 // that has it, and notes where it is going. Many programs publish a file by renaming it
 // before they close it.
-func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]func()) error {
-	if c.fs.writable.empty() && c.fs.locked.empty() {
+func (l liveChanges) saveBeforeRename(c *call, dir *node, name string, toDir *node, moves *[]func()) error {
+	if c.fs.writable.empty() && c.fs.locks.locked.empty() {
 		return nil
 	}
 	found, err := c.lookupBeforeChange(dir, name)
@@ -125,18 +112,18 @@ func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]fu
 		isDir := found.Mode&unix.S_IFMT == unix.S_IFDIR
 		switch {
 		case seen[n]:
-		case n.ino == found.Ino, isDir && c.fs.isBelow(n, found.Ino):
-			if n.ino == found.Ino {
-				*moves = append(*moves, func() { n.parent.Store(toDir) })
+		case n.Ino == found.Ino, isDir && n.IsBelow(found.Ino):
+			if n.Ino == found.Ino {
+				*moves = append(*moves, func() { n.Parent.Store(&toDir.Node) })
 			}
-			if err := cmp.Or(c.saveBeforeChange(n), n.failedWriter()); err != nil {
+			if err := cmp.Or(l.saveBeforeChange(c, n), n.failedWriter()); err != nil {
 				return err
 			}
-		case isDir && n.attr.Load().Nlink > 1:
+		case isDir && n.Attr.Load().Nlink > 1:
 			// Another of its names may be there. But it may as well be a stranger's, so its
 			// failure is for its own close to report, and must not stop this rename.
-			if c.savePages(n) == nil {
-				_ = c.fs.engine.SaveBeforeChange(c, n.ino)
+			if c.inKernel(n).savePages() == nil {
+				_ = c.fs.engine.SaveBeforeChange(c, n.Ino)
 			}
 		}
 		seen[n] = true
@@ -145,7 +132,7 @@ func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]fu
 }
 
 // checkReplacement refuses to put a file that has lost bytes in the place of another.
-func (c *call) checkReplacement(fromDir *node, from string, toDir *node, to string) error {
+func (l liveChanges) checkReplacement(c *call, fromDir *node, from string, toDir *node, to string) error {
 	if !c.fs.engine.HasUnheardLosses() {
 		return nil
 	}
@@ -207,13 +194,13 @@ func (c *call) guardFile(ino uint64) error {
 }
 
 // guardName refuses to take a name from a file whose lock has been lost.
-func (c *call) guardName(dir *node, name string) error {
-	return c.guard(func() error { return c.checkLocksAt(dir, name) })
+func (t *lockTable) guardName(c *call, dir *node, name string) error {
+	return c.guard(func() error { return t.checkLocksAt(c, dir, name) })
 }
 
-func (c *call) checkLocksAt(dir *node, name string) error {
-	for _, f := range c.fs.locked.list() {
-		if c.fs.engine.CheckLocks(f.node.ino) == nil {
+func (t *lockTable) checkLocksAt(c *call, dir *node, name string) error {
+	for _, f := range t.locked.list() {
+		if c.fs.engine.CheckLocks(f.node.Ino) == nil {
 			continue
 		}
 		found, err := c.lookupBeforeChange(dir, name)

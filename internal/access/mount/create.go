@@ -4,9 +4,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -22,7 +23,7 @@ type newFile struct {
 	*files.Creation
 	thread uint32
 	name   string
-	call   systemCall
+	call   caller.Call
 	caller *wire.Caller
 	losses uint64 // of the mount's, before it was made
 
@@ -30,29 +31,27 @@ type newFile struct {
 }
 
 // makeRegular is the first half of an open that creates, or else mknod(2).
-func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	dir := fs.nodes.get(in.NodeId)
-	if status := c.revalidateToCreate(dir, name); !status.Ok() {
-		return status
+func (l liveChanges) makeRegular(c *call, name string, create *wire.Create) (stat, error) {
+	fs, dir := l.fs, c.node()
+	if err := fs.paths.revalidateToCreate(c, dir, name); err != nil {
+		return stat{}, err
 	}
-	made := &newFile{thread: in.Pid, name: name, began: time.Now(), call: c.systemCall(), losses: fs.router.Losses()}
-	flags, opens := made.call.openFlags()
-	secondTry := fs.retries.end(in.Pid)
-	if secondTry || !opens || in.Mode&unix.S_ISGID != 0 || groupsMatter(dir.attr.Load(), in.Uid) {
+	made := &newFile{thread: c.from.Pid, name: name, began: time.Now(), call: c.systemCall(), losses: fs.router.Losses()}
+	flags, opens := made.call.OpenFlags()
+	secondTry := fs.names.retries.End(c.from.Pid)
+	if secondTry || !opens || create.Mode&unix.S_ISGID != 0 || groupsMatter(dir.Attr.Load(), c.from.Uid) {
 		made.caller = c.caller()
 	} else {
 		made.caller = c.callerWithoutGroups()
 	}
 	var plain *files.Flags
 	if opens && flags&unix.O_EXCL == 0 && flags&unix.O_ACCMODE != unix.O_RDONLY { // a reader's close waits for nothing
-		plain = new(c.openFlags(uint32(flags) &^ openForExec))
+		plain = new(fs.locks.openFlags(c, uint32(flags)&^openForExec))
 	}
 	var err error
-	made.Creation, err = fs.engine.Make(c, made.caller, files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}, plain)
+	made.Creation, err = fs.engine.Make(c, made.caller, files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: create.Mode & 0o7777, Umask: create.Umask}, plain)
 	if err != nil {
-		return fs.dirStatus(err)
+		return stat{}, inDir(err)
 	}
 	if made.Deferred() {
 		deferredCreates.Inc()
@@ -60,18 +59,19 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	attr := made.Attr()
 	if !opens { // as far as can be told, so no OPEN can be counted on
 		if attr, err = made.Wait(c); err != nil {
-			return c.creationStatus(made, err)
+			return stat{}, made.failure(c, err)
 		}
 	}
-	n := fs.fillEntry(out, dir, name, attr, false)
+	n := l.named(c, name, attr)
+	s := fs.statOf(n, c.inKernel(n).tell(attr))
 	if !opens { // or else the OPEN notes it
-		c.noteCurrent(n.ino)
+		fs.doubts.noteCurrent(c, n.Ino)
 	}
-	if made.call.number != unix.SYS_MKNODAT { // whose thread must not get a maker's rights in a later open
+	if made.call.Number != unix.SYS_MKNODAT { // whose thread must not get a maker's rights in a later open
 		made.answered = time.Now()
 		n.made.Store(made)
 	}
-	return fuse.OK
+	return s, nil
 }
 
 // takeMade returns the node's MKNOD, once, to the thread that sent it. A look-up by that
@@ -88,38 +88,39 @@ func (n *node) takeMade(thread uint32) *newFile {
 	return made
 }
 
-// openMade is the second half of an open that creates.
-func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+// open is the second half of an open that creates.
+func (made *newFile) open(c *call, flags uint32) (*openFile, error) {
+	n := c.node()
 	inKernel := time.Since(made.answered)
-	handle, err := made.Open(c, c.openFlags(in.Flags))
+	handle, err := made.Open(c, c.fs.locks.openFlags(c, flags))
 	if err != nil {
-		return c.creationStatus(made, err)
+		return nil, made.failure(c, err)
 	}
-	n.attr.Store(handle.Attr())
-	f := c.fillOpen(out, n, handle, in.Flags)
+	n.Attr.Store(handle.Attr())
+	f := newOpenFile(c, n, handle, flags)
 	f.maker.Store(made.thread)
 	f.losses.Store(made.losses)
 	f.clock.Add(stages.Kernel, inKernel)
 	f.clock.Add(stages.Open, time.Since(made.began)-inKernel)
-	return fuse.OK
+	return f, nil
 }
 
-// creationStatus has the kernel start the call again, with ESTALE, if it might then succeed.
-func (c *call) creationStatus(made *newFile, err error) fuse.Status {
-	flags, _ := made.call.openFlags()
-	exclusive := flags&unix.O_EXCL != 0 || made.call.number == unix.SYS_MKNODAT
+// failure has the kernel start the call again, with ESTALE, if it might then succeed.
+func (made *newFile) failure(c *call, err error) error {
+	flags, _ := made.call.OpenFlags()
+	exclusive := flags&unix.O_EXCL != 0 || made.call.Number == unix.SYS_MKNODAT
 	switch {
 	case errors.Is(err, wire.Exists) && !exclusive:
 		// Another machine took the name after the look-up. The kernel knows what to make of that.
 	case errors.Is(err, wire.AccessDenied) && made.caller.GetGroupsLeftOut(), errors.Is(err, files.ErrTryAgain):
 	default:
-		return c.fs.dirStatus(err)
+		return inDir(err)
 	}
 	name := made.name
 	if flags&unix.O_CREAT != 0 && !exclusive && made.thread != 0 {
 		// A symbolic link may have led here, and be gone by the second try. See journal/082-creating-outside-the-lock.md.
-		name = anyName
+		name = nodes.AnyName
 	}
-	c.fs.retries.begin(made.thread, made.call, name, retryLife)
-	return startAgain
+	c.fs.names.retries.Begin(made.thread, made.call, name, nodes.RetryLife)
+	return errno(unix.ESTALE)
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -38,89 +38,70 @@ func (s *dirStream) note(stale bool) {
 	}
 }
 
-// OpenDir checks the right to list. It reads no entries yet, since a program may
+// openDir checks the right to list. It reads no entries yet, since a program may
 // make some between opening a directory and listing it.
-func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
-	defer c.end()
-	n := fs.nodes.get(in.NodeId)
-	if status := c.refuseSecondNode(n); !status.Ok() {
-		return status
+func (l *live) openDir(c *call) (listing, error) {
+	fs, n := l.fs, c.node()
+	if err := fs.names.checkOpen(c, n); err != nil {
+		return nil, err
 	}
-	if status := c.refuseIfLockedApart(n); !status.Ok() {
-		return status
-	}
-	stale, status := c.revalidateToRead(n)
-	if !status.Ok() {
-		return status
+	stale, err := fs.paths.revalidateToRead(c, n)
+	if err != nil {
+		return nil, err
 	}
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{File: n.ref(), Read: true}}})
-	if err == nil {
-		stream := &dirStream{node: n, grant: reply.Grant, unmade: fs.engine.LossMark()}
-		stream.losses.Store(fs.router.Losses())
-		stream.note(stale || reply.Stale)
-		fs.untold.take(c.thread()) // the stream has it
-		n.streams.Add(1)
-		out.Fh = fs.streams.add(stream)
+	if err != nil {
+		return nil, inDir(err)
 	}
-	return fs.dirStatus(err)
+	s := &dirStream{node: n, grant: reply.Grant, unmade: fs.engine.LossMark()}
+	s.losses.Store(fs.router.Losses())
+	s.note(stale || reply.Stale)
+	fs.untold.take(c.from.Pid) // the stream has it
+	n.Streams.Add(1)
+	return s, nil
 }
 
-func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
-	stream := fs.streams.remove(in.Fh)
-	if stream == nil {
-		return
-	}
-	stream.node.streams.Add(-1)
-	if stream.stale.Load() {
-		stream.node.staleOpens.Add(-1)
+func (s *dirStream) release() {
+	s.node.Streams.Add(-1)
+	if s.stale.Load() {
+		s.node.staleOpens.Add(-1)
 	}
 }
 
-// FsyncDir commits the directory's deferred files, and what has been written behind.
-func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	stream := fs.streams.get(in.Fh)
-	err := fs.engine.SyncDir(c, stream.node.ino, &stream.unmade)
-	return fs.status(cmp.Or(c.barrier(metaclient.Sync, &stream.losses).Wait(c), err))
+// sync commits the directory's deferred files, and what has been written behind.
+func (s *dirStream) sync(c *call) error {
+	err := c.fs.engine.SyncDir(c, s.node.Ino, &s.unmade)
+	return cmp.Or(c.barrier(metaclient.Sync, &s.losses).Wait(c), err)
 }
 
-func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
-	defer c.end()
-	stream := fs.streams.get(in.Fh)
-	stream.mu.Lock()
-	defer stream.mu.Unlock()
-
-	if in.Offset == 0 {
-		out.AddDirEntry(fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR, Ino: fs.stIno(c.ino)})
+func (s *dirStream) list(c *call, offset uint64, add func(dirEntry) bool) error {
+	fs := c.fs
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if offset == 0 {
+		add(dirEntry{".", unix.S_IFDIR, fs.stIno(s.node.Ino)})
 	}
-	if in.Offset < dots {
-		out.AddDirEntry(fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR, Ino: fs.stIno(cmp.Or(stream.node.parent.Load(), stream.node).ino)})
-		stream.cursor.rewind()
+	if offset < dots {
+		add(dirEntry{"..", unix.S_IFDIR, fs.stIno(cmp.Or(s.node.parent(), s.node).Ino)})
+		s.cursor.rewind()
 	}
 	var shown []*wire.Entry
-	err := stream.cursor.list(max(in.Offset, dots)-dots,
+	err := s.cursor.list(max(offset, dots)-dots,
 		func(after []byte) ([]*wire.Entry, bool, error) {
-			reply, err := c.readDir(stream.node, &wire.ReadDir{After: after, Held: stream.grant})
-			stream.note(reply.GetStale())
-			fs.untold.take(c.thread())
+			list := &wire.ReadDir{Dir: s.node.ref(), After: after, Held: s.grant}
+			reply, err := c.ask(s.node, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: list}})
+			s.note(reply.GetStale())
+			fs.untold.take(c.from.Pid)
 			return reply.GetEntries(), reply.GetMore(), err
 		},
 		func(e *wire.Entry) bool {
-			if stream.stale.Load() {
+			if s.stale.Load() {
 				shown = append(shown, e)
 			}
-			return out.AddDirEntry(fuse.DirEntry{Name: string(e.Name), Mode: e.Attr.GetMode(), Ino: fs.stIno(e.Attr.GetIno())})
+			return add(dirEntry{string(e.Name), e.Attr.GetMode(), fs.stIno(e.Attr.GetIno())})
 		})
-	if stream.stale.Load() {
-		c.noteFlaggedListing(stream.node, shown)
+	if s.stale.Load() {
+		fs.doubts.noteFlaggedListing(c, s.node, shown)
 	}
-	return fs.dirStatus(err)
-}
-
-func (c *call) readDir(dir *node, list *wire.ReadDir) (*wire.Reply, error) {
-	list.Dir = dir.ref()
-	return c.ask(dir, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: list}})
+	return inDir(err)
 }

@@ -2,9 +2,6 @@ package mount
 
 import (
 	"context"
-	"os/exec"
-	"path/filepath"
-	"strconv"
 	"sync"
 	"time"
 
@@ -13,7 +10,7 @@ import (
 
 // The kernel holds a file's inode lock from the first request of an append to the last, and takes the same lock
 // for a change of attributes. So a child's touch reaches the mount only between two calls. The mount notes the
-// moment, and refuses the touch. It uses a child, and no thread of its own, for the reason given at statCommand.
+// moment, and refuses the touch. It uses a child, and no thread of its own, for the reason given at caller.Inodes.
 
 // fenceWithin bounds the wait for that moment, for which another machine's writer may be waiting too.
 const fenceWithin = 10 * time.Second
@@ -40,19 +37,18 @@ func (fs *fileSystem) fenceOf(n *node) files.Fence {
 	return func(ctx context.Context, between func()) {
 		ctx, cancel := context.WithTimeout(ctx, fenceWithin)
 		defer cancel()
-		f := &fence{n.id, sync.OnceFunc(func() { between(); cancel() })}
+		f := &fence{n.ID, sync.OnceFunc(func() { between(); cancel() })}
 		defer f.reach()
 		fs.fences.waiting.Store(f, nil)
 		defer fs.fences.waiting.Delete(f)
 
-		child := exec.CommandContext(ctx, "touch", "-c", filepath.Join(fs.dir, nodePrefix+strconv.FormatUint(n.id, 10)))
-		child.Dir, child.Env = "/", []string{}
-		if err := fs.finders.start(child); err != nil {
-			fs.log.Warn("an appended record may be torn", "inode", n.ino, "error", err)
+		ended, err := fs.inodes.Touch(ctx, findersName(n.ID))
+		if err != nil {
+			fs.log.Warn("an appended record may be torn", "inode", n.Ino, "error", err)
 			return
 		}
 		go func() { // not among those that the mount waits for, as the child may be waiting for the inode's lock
-			fs.finders.wait(child)
+			_ = ended() // the touch is refused
 			cancel()
 		}()
 		<-ctx.Done()

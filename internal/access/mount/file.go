@@ -6,9 +6,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
@@ -30,107 +31,60 @@ func openFlags(flags uint32) files.Flags {
 	}
 }
 
-func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	n, flags, patience := fs.nodes.get(in.NodeId), openFlags(in.Flags), untilCtrlC
-	made := n.takeMade(in.Pid)
-	if flags.Truncate || made != nil {
-		patience = untilKilled
+func (f *openFile) read(c *call, t transfer, into []byte) (int, error) {
+	if name := f.node.name.Load(); t.offset == 0 && name != nil {
+		f.ReadingIn(f.node.parent().ref(), *name)
 	}
-	c := fs.begin(cancel, &in.InHeader, patience)
-	defer c.end()
-	if made != nil {
-		return c.openMade(n, made, in, out)
+	read := f.readDirect
+	if t.cached {
+		read = f.readPages
 	}
-	began := time.Now()
-	flags = c.openFlags(in.Flags)
-	fs.retries.end(in.Pid)
-	if status := c.refuseSecondNode(n); !status.Ok() {
-		return status
-	}
-	if flags.Write && n.plantedFor.has(in.Uid) { // the kernel does not pass O_CREAT on
-		return fs.status(wire.AccessDenied)
-	}
-	var status fuse.Status
-	if flags.Write {
-		status = c.revalidateToChange(n)
-	} else {
-		flags.Stale, status = c.revalidateToRead(n)
-	}
-	if !status.Ok() {
-		return status
-	}
-	if err := n.pages.Load().Save(c); err != nil && flags.Truncate {
-		return fs.status(err)
-	}
-	var handle *files.Handle
-	err := c.asCaller(n, func(caller *wire.Caller) (err error) {
-		handle, err = fs.engine.Open(c, caller, n.ref(), flags)
-		return err
-	})
+	n, err := read(c, t, into)
 	if err != nil {
-		return c.lookStatus(err)
+		return 0, files.BeyondReach(err, f.Stale())
 	}
-	c.fillOpen(out, n, handle, in.Flags).clock.Since(stages.Open, began)
-	return fuse.OK
+	return n, nil
 }
 
-func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	f := fs.file(in.Fh)
-	read, patience := f.read, untilCtrlC
-	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-		read, patience = f.readPages, untilCtrlCInRead
-	}
-	c := fs.begin(cancel, &in.InHeader, patience)
-	defer c.end()
-	if name := f.node.name.Load(); in.Offset == 0 && name != nil {
-		f.ReadingIn(f.node.parent.Load().ref(), *name)
-	}
-	n, err := read(c, in, buf[:in.Size])
-	if err != nil {
-		return nil, fs.status(files.BeyondReach(err, f.Stale()))
-	}
-	return fuse.ReadResultData(buf[:n]), fuse.OK
-}
-
-// read is read(2), past the page cache.
-func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
+// readDirect is read(2), past the page cache.
+func (f *openFile) readDirect(c *call, t transfer, buf []byte) (int, error) {
 	if err := f.node.pages.Load().Settle(c); err != nil {
 		return 0, err
 	}
 	// O_DIRECT asks for what the servers have. And one who reads on after finding the end
 	// is following the file.
-	if in.Flags&unix.O_DIRECT != 0 || f.atEnd.Load() && in.Offset >= f.Attr().Size {
+	if t.flags&unix.O_DIRECT != 0 || f.atEnd.Load() && t.offset >= f.Attr().Size {
 		if err := f.Refresh(c); err != nil {
 			return 0, err
 		}
-		c.catchUp(f)
+		f.catchUp(c)
 	}
-	n, err := f.ReadPlaced(c, buf, int64(in.Offset))
+	n, err := f.ReadPlaced(c, buf, int64(t.offset))
 	f.atEnd.Store(n == 0 && err == nil)
 	if err == nil {
-		err = c.storeIfMapped(f.node, buf[:n], in.Offset)
+		err = c.fs.mapped.storeIfMapped(c, f.node, buf[:n], t.offset)
 	}
 	return n, err
 }
 
 // readPages fills the kernel's page cache.
-func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (n int, err error) {
-	f.node.cache.filling(f.View(), &f.node.paged)
+func (f *openFile) readPages(c *call, t transfer, buf []byte) (n int, err error) {
+	f.node.cache.Filling(f.view())
 	for round := 0; ; round++ {
 		if pages := f.node.pages.Load(); pages != nil {
-			c.fs.mapped.add(f.node)
-			n, err = pages.Read(c, f.Handle, buf, int64(in.Offset))
+			c.fs.mapped.add(c.fs.stIno(f.node.Ino), f.node)
+			n, err = pages.Read(c, f.Handle, buf, int64(t.offset))
 		} else {
-			n, err = f.ReadAt(c, buf, int64(in.Offset))
+			n, err = f.ReadAt(c, buf, int64(t.offset))
 		}
-		end := in.Offset + uint64(n)
-		if err != nil || n == len(buf) || f.node.cache.pad(end, false) {
+		end := t.offset + uint64(n)
+		if err != nil || n == len(buf) || f.node.cache.Pad(end, false) {
 			return n, err
 		}
-		if round == maxCorrections {
+		if round == pagecache.MaxRounds {
 			break
 		}
-		if err := c.shrink(f, end, findForPagesWithin); errors.Is(err, errOutOfSight) {
+		if err := c.inKernel(f.node).shrink(f, end, findForPagesWithin); errors.Is(err, errOutOfSight) {
 			break
 		} else if err != nil {
 			return 0, err // the kernel asks again for a page that it needs
@@ -141,83 +95,77 @@ func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (n int, err e
 	if n == 0 && len(buf) > os.Getpagesize() {
 		return 0, errBeyondTheEnd
 	}
-	f.node.cache.pad(in.Offset+uint64(n), true)
+	f.node.cache.Pad(t.offset+uint64(n), true)
 	return n, nil
 }
 
 var errBeyondTheEnd = wire.Errorf(wire.Invalid, "reading ahead beyond the end of the file")
 
-func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	f := fs.file(in.Fh)
+func (f *openFile) write(c *call, t transfer, data []byte) (err error) {
 	defer f.clock.Since(stages.Write, time.Now())
-	sizes := f.node.cache.bounds()
-	var err error
-	if pages := f.node.pages.Load(); pages != nil && in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		pages.WorkUnder(fs.locksOverStores(f.node))
-		err = pages.WriteBack(c, f.Handle, data, int64(in.Offset))
-	} else if err = f.write(c, in, data); err != nil && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-		c.dropRefused(f.node, in.Offset, uint64(len(data)))
+	n, length := f.node, uint64(len(data))
+	sizes := n.cache.Bounds()
+	if pages := n.pages.Load(); pages != nil && t.writeBack {
+		pages.WorkUnder(c.fs.locks.locksOverStores(n))
+		err = pages.WriteBack(c, f.Handle, data, int64(t.offset))
+	} else if err = f.writeBytes(c, t, data); err != nil && t.cached {
+		c.inKernel(n).dropRefused(t.offset, length)
 	}
-	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
-		f.noteWrite(sizes, err)
-		f.node.cache.endWrite(sizes, in.Offset+uint64(len(data)), err)
+	if !t.writeBack {
+		f.refused.Note(&n.cache, sizes, err != nil)
+		n.cache.EndWrite(sizes, t.offset+length, err != nil)
 	}
-	if err != nil {
-		return 0, fs.status(err)
-	}
-	return uint32(len(data)), fuse.OK
+	return err
 }
 
-// write is write(2).
-func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
+// writeBytes is write(2).
+func (f *openFile) writeBytes(c *call, t transfer, data []byte) error {
 	if err := f.guardWriter(c); err != nil {
 		return err
 	}
-	pages, cached := f.node.pages.Load(), in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
+	pages := f.node.pages.Load()
 	var endWatch func() ranges.Set
-	if cached && pages != nil {
-		endWatch = pages.Watch(ranges.Of(in.Offset, uint64(len(data))))
+	if t.cached && pages != nil {
+		endWatch = pages.Watch(ranges.Of(t.offset, uint64(len(data))))
 	}
-	err, written := pages.Save(c), ranges.Of(in.Offset, uint64(len(data)))
+	err, written := pages.Save(c), ranges.Of(t.offset, uint64(len(data)))
 	switch {
 	case err != nil:
-	case c.appends(in.Flags):
-		written = ranges.Range{From: min(in.Offset, f.Attr().Size), To: ranges.End}
-		err = f.append(c, in, data)
+	case isAppend(c.systemCall(), t.flags):
+		written = ranges.Range{From: min(t.offset, f.Attr().Size), To: ranges.End}
+		err = f.append(c, t, data)
 	default:
-		err = f.WriteAt(c, data, int64(in.Offset))
+		err = f.WriteAt(c, data, int64(t.offset))
 	}
 	if endWatch != nil {
-		c.dropRanges(f.node, endWatch())
+		c.inKernel(f.node).dropRanges(endWatch())
 	}
 	if err != nil {
 		return err
 	}
-	c.forgetImposed(f.node)
-	f.node.cache.reaches(in.Offset + uint64(len(data)))
-	if cached {
-		f.node.paged.Store(true)
+	f.node.cache.GoneOn(c.inKernel(f.node))
+	f.node.cache.Reaches(t.offset + uint64(len(data)))
+	if t.cached {
+		f.node.cache.Written()
 		if pages != nil {
 			if !c.fs.unlocksWritten {
 				data = bytes.Clone(data) // the drop outlasts the request's buffer
 			}
-			c.dropWritten(f.node, in.Offset, uint64(len(data)), pages.Wrote(data, int64(in.Offset)))
+			c.inKernel(f.node).dropWritten(t.offset, uint64(len(data)), pages.Wrote(data, int64(t.offset)))
 		}
 	} else {
-		c.dropOverwritten(f.node, written)
+		c.inKernel(f.node).dropOverwritten(written)
 	}
-	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+	if t.clearsSetID {
 		if err := f.clearSetID(c); err != nil {
 			return err
 		}
 	}
 	// The kernel leaves O_SYNC to us on a direct write.
 	switch {
-	case in.Flags&unix.O_DSYNC != 0:
+	case t.flags&unix.O_DSYNC != 0:
 		return f.SyncWrite(c)
-	case in.Flags&unix.O_DIRECT != 0:
+	case t.flags&unix.O_DIRECT != 0:
 		return f.Save(c)
 	}
 	return nil
@@ -245,10 +193,10 @@ func (f *openFile) clearSetID(c *call) error {
 	return err
 }
 
-// appends reports whether a write is to land at the end of the file. pwritev2 can say
+// isAppend reports whether a write is to land at the end of the file. pwritev2 can say
 // otherwise than the open file does, and FUSE does not pass that on.
-func (c *call) appends(fileFlags uint32) bool {
-	switch flags := c.systemCall().writeFlags(); {
+func isAppend(call caller.Call, fileFlags uint32) bool {
+	switch flags := call.WriteFlags(); {
 	case flags&unix.RWF_APPEND != 0:
 		return true
 	case flags&unix.RWF_NOAPPEND != 0:
@@ -257,69 +205,53 @@ func (c *call) appends(fileFlags uint32) bool {
 	return fileFlags&unix.O_APPEND != 0
 }
 
-// Fallocate extends, punches and zeroes. It cannot set space aside, because every
-// write goes to new space.
-func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+// allocate extends, punches and zeroes. It cannot set space aside, because every write goes to new space.
+func (f *openFile) allocate(c *call, mode uint32, offset, length uint64) (err error) {
 	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
-	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
-		return fuse.ENOTSUP
+	if mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+		return errno(unix.ENOTSUP)
 	}
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	f := fs.file(in.Fh)
 	if err := f.guardWriter(c); err != nil {
-		return fs.status(err)
+		return err
 	}
-	zero, extend := in.Mode&zeroing != 0, in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
-	if extend && f.node.isStarved() {
-		return fs.status(errReadIsStarved)
+	n, zero, extend := f.node, mode&zeroing != 0, mode&unix.FALLOC_FL_KEEP_SIZE == 0
+	if extend && !n.starvation.Admits(time.Now()) {
+		return errReadIsStarved
 	}
-	defer c.beginResize(f.node, zero && extend)()
-	sizes := f.node.cache.bounds()
-	var err error
+	defer c.inKernel(n).beginResize(zero && extend)()
+	sizes := n.cache.Bounds()
 	if zero { // the kernel would zero parts of pages, unknown to their twins
-		err = c.savePages(f.node)
+		err = c.inKernel(n).savePages()
 	}
 	if err == nil {
-		err = f.Allocate(c, int64(in.Offset), int64(in.Length), zero, extend)
+		err = f.Allocate(c, int64(offset), int64(length), zero, extend)
 	}
 	if err != nil {
-		f.node.cache.spoil() // it may be saved all the same, and the kernel will keep its pages
+		n.cache.Spoil() // it may be saved all the same, and the kernel will keep its pages
 	} else if extend {
-		f.node.cache.reaches(in.Offset + in.Length)
+		n.cache.Reaches(offset + length)
 	}
-	if err == nil && in.Uid != 0 { // the kernel has no flag for it here
+	if err == nil && c.from.Uid != 0 { // the kernel has no flag for it here
 		err = f.clearSetID(c)
 	}
 	if extend {
-		f.node.cache.endWrite(sizes, in.Offset+in.Length, err)
+		n.cache.EndWrite(sizes, offset+length, err != nil)
 	}
-	return fs.status(err)
+	return err
 }
 
-// Lseek finds data and holes. The kernel does the other kinds of seek.
-func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	if int64(in.Offset) < 0 {
-		return fuse.Status(unix.ENXIO)
+var errReadIsStarved = wire.Errorf(wire.Interrupted, "a read is waiting for allocations to pause")
+
+func (f *openFile) seek(c *call, from int64, toHole bool) (int64, error) {
+	if err := c.inKernel(f.node).settlePages(); err != nil {
+		return 0, err
 	}
-	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
-	defer c.end()
-	f := fs.file(in.Fh)
-	if err := c.settlePages(f.node); err != nil {
-		return fs.status(err)
-	}
-	return c.seek(f.Handle, in, out)
+	return seekIn(c, f.Handle, from, toHole)
 }
 
-func (c *call) seek(f *files.Handle, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	seek := f.SeekData
-	if in.Whence == unix.SEEK_HOLE {
-		seek = f.SeekHole
+func seekIn(c *call, f *files.Handle, from int64, toHole bool) (int64, error) {
+	if toHole {
+		return f.SeekHole(c, from)
 	}
-	offset, err := seek(c, int64(in.Offset))
-	if err == nil && offset < 0 {
-		return fuse.Status(unix.ENXIO)
-	}
-	out.Offset = uint64(offset)
-	return c.fs.status(err)
+	return f.SeekData(c, from)
 }

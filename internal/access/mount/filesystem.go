@@ -6,92 +6,89 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/stages"
-	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// fileSystem answers the kernel's requests.
+// fileSystem is what all of a mount's calls share.
 type fileSystem struct {
-	fuse.RawFileSystem // refuses what is not implemented here
 	numbering
 
 	router  *metaclient.Router
 	engine  *files.Engine
 	ids     *idmap.Map
-	threads Threads
+	threads caller.Threads
+	inodes  caller.Inodes
 	sites   [2]string
 	agent   string
 	log     *slog.Logger
 
-	protected     Protected
 	allowUnseen   bool
 	refusedUnseen sync.Once // logs it
 
 	// Set before the first request.
 	kernel     Kernel
-	dir        string // where it is mounted
-	direct     bool   // the kernel keeps a write past the page cache in order with stores to its pages
-	seeSyscall bool   // it is safe to ask which system call a caller is in
+	direct     bool // the kernel keeps a write past the page cache in order with stores to its pages
+	seeSyscall bool // it is safe to ask which system call a caller is in
 	// unlocksWritten says that whole pages are not locked while they are written through the cache.
 	unlocksWritten bool
 
-	nodes          nodeTable
-	places         placeTable
-	files          handleTable[openFile]
-	streams        handleTable[dirStream]
-	writable       fileSet
-	locked         fileSet       // through which a lock has been asked for
-	lockFilesTaken atomic.Uint64 // ever
-	mapped         mappedNodes
-	retries        retries
-	sightings      sightings
-	following      stalePaths // to the name after a symbolic link
-	flagged        stalePaths // the threads that have had a stale look-up since their last rename or link
-	untold         untoldFlags
-	doubts         doubtTable
-	saves          stages.Log
+	nodes    *nodes.Table
+	names    namer
+	paths    pathChecker
+	untold   untoldFlags
+	doubts   doubtTable
+	rights   rightsChecker
+	locks    lockTable
+	writable fileSet
+	mapped   mappedNodes
+	fences   fences
+	saves    stages.Log
 
 	calls    atomic.Int64   // in progress
 	stopping atomic.Bool    // they are to give up
-	dropping sync.WaitGroup // see dropWritten and startStat
-	statters children       // see startStat
-	finders  children       // see findByChild
-	fences   fences
+	dropping sync.WaitGroup // see dropWritten and shrink
 	leaving  atomic.Pointer[leavingName]
 	drops    chan struct{} // has one for each of maxDrops that is under way
 }
 
-func newFileSystem(o Options, threads Threads) *fileSystem {
-	fs := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		router:        o.Router,
-		engine:        o.Engine,
-		ids:           o.IDs,
-		threads:       threads,
-		sites:         o.Sites,
-		agent:         o.Agent,
-		log:           o.Log,
-		protected:     o.Protected,
-		allowUnseen:   o.AllowUnseen,
-		direct:        !o.OldKernel,
-		drops:         make(chan struct{}, maxDrops),
-		doubts:        doubtTable{byReader: map[reader]*doubts{}},
-		nodes:         nodeTable{grown: wait.NewNotifier()},
+func newFileSystem(o Options, machine Machine) *fileSystem {
+	return &fileSystem{
+		numbering:   numbering{o.Ino32},
+		router:      o.Router,
+		engine:      o.Engine,
+		ids:         o.IDs,
+		threads:     machine,
+		inodes:      machine,
+		sites:       o.Sites,
+		agent:       o.Agent,
+		log:         o.Log,
+		allowUnseen: o.AllowUnseen,
+		direct:      !o.OldKernel,
+		nodes:       nodes.NewTable(cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: unix.S_IFDIR}), newNode),
+		names:       namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}},
+		doubts:      doubtTable{byReader: map[reader]*doubts{}},
+		rights:      rightsChecker{o.Protected},
+		drops:       make(chan struct{}, maxDrops),
 	}
-	fs.only32Bits, fs.mapped.only32Bits = o.Ino32, o.Ino32
-	fs.nodes.remember(wire.RootIno, cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}), nil)
-	return fs
 }
 
-func (fs *fileSystem) String() string { return subtype }
+func (fs *fileSystem) node(id uint64) *node { return whole(fs.nodes.Get(id)) }
+
+// statOf shows a node of the live tree with some attributes.
+func (fs *fileSystem) statOf(n *node, a *wire.Attr) stat {
+	return stat{Attr: a, node: n.ID, stIno: fs.stIno(a.Ino), links: a.Nlink}
+}
 
 // adapt learns what the kernel can do.
 func (fs *fileSystem) adapt(kernel Kernel) {
@@ -103,37 +100,22 @@ func (fs *fileSystem) adapt(kernel Kernel) {
 	fs.unlocksWritten = settings.SupportsVersion(7, 34) // Linux 5.14
 }
 
-// Admits implements device.Gate. The kernel gives every caller outside the mount's PID namespace the number zero,
+// admits refuses callers that cannot be seen. The kernel gives every caller outside the mount's PID namespace the number zero,
 // so that the look-ups of their renames cannot be told apart.
-func (fs *fileSystem) Admits(from fuse.Caller) bool {
-	if from.Pid != 0 || fs.allowUnseen {
+func (fs *fileSystem) admits(pid, uid uint32) bool {
+	if pid != 0 || fs.allowUnseen {
 		return true
 	}
 	fs.refusedUnseen.Do(func() {
-		fs.log.Warn("refusing programs that are outside this mount's PID namespace; mount in theirs, or with --allow-unseen", "uid", from.Uid)
+		fs.log.Warn("refusing programs that are outside this mount's PID namespace; mount in theirs, or with --allow-unseen", "uid", uid)
 	})
 	return false
 }
 
-// status turns an error into what the kernel is told. An errno cannot say why a
-// call failed, so the reason for a serious one is logged.
-func (fs *fileSystem) status(err error) fuse.Status {
-	if err == nil {
-		return fuse.OK
-	}
-	status := fuse.Status(wire.KindOf(err).Errno())
-	callErrors.WithLabelValues(unix.ErrnoName(unix.Errno(status))).Inc()
-	if status == fuse.EIO {
-		fs.log.Warn("a call failed", "error", err)
-	}
-	return status
-}
-
-// dirStatus is status for a call on a directory, in which nothing can be found
-// or made once it is gone.
-func (fs *fileSystem) dirStatus(err error) fuse.Status {
+// inDir is for the error of a call on a directory, in which nothing can be found or made once it is gone.
+func inDir(err error) error {
 	if errors.Is(err, wire.Gone) {
-		return fuse.ENOENT
+		return errno(unix.ENOENT)
 	}
-	return fs.status(err)
+	return err
 }

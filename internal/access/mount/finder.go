@@ -1,108 +1,87 @@
 package mount
 
 import (
-	"bufio"
-	"context"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Where a caller's files cannot be seen, a child opens the node for the mount, by a name that only such children
-// can find. It is not a thread of the mount's for the same reason as in statCommand.
+// nodePrefix and a node's id are a name in the mount's root, which only finders can find.
+const nodePrefix = ".twinfs-node-"
 
-const (
-	// nodePrefix and a node's id are that name, in the mount's root.
-	nodePrefix = ".twinfs-node-"
-	// findersHandle is what their opens get. No other has it, and nothing is read through it.
-	findersHandle = 0
-)
+func findersName(node uint64) string { return nodePrefix + strconv.FormatUint(node, 10) }
 
-// findByChild returns an O_PATH descriptor of a node, or nil. It waits for no page.
-func (fs *fileSystem) findByChild(n *node, killAfter time.Duration) *os.File {
-	return fs.findAs(nodePrefix+strconv.FormatUint(n.id, 10), n, killAfter)
-}
+// finderTree is the live tree as a finder sees it. A finder is a child of the mount's, which opens a node
+// for the mount where a caller's files cannot be seen. It must wait for nothing, and open nothing else.
+type finderTree struct{ *live }
 
 // A leavingName is one that the kernel is removing or replacing, with the root locked. So there is one at a time.
 type leavingName struct {
-	place
-	node uint64
+	dir, node uint64
+	name      string
 }
 
-// findLeaving is findByChild for the node that has such a name. To look up a new name, the kernel would wait
-// for the root. Those that lead to this one it has at hand, and only asks whether they are still right.
-func (fs *fileSystem) findLeaving(dir *node, name string, n *node, killAfter time.Duration) *os.File {
-	above, ok := fs.pathTo(dir)
+// findLeaving has a finder reach the node by such a name. To look up a new name, the kernel would wait for
+// the root's lock. The names that lead to this one it has at hand, and only asks whether they are still right.
+func (k kernelInode) findLeaving(dir *node, name string) caller.Inode {
+	fs := k.c.fs
+	above, ok := fs.nodes.PathTo(&dir.Node)
 	if !ok {
 		return nil
 	}
-	leaving := &leavingName{place{dir.id, name}, n.id}
+	leaving := &leavingName{dir.ID, k.n.ID, name}
 	fs.leaving.Store(leaving)
 	defer fs.leaving.CompareAndSwap(leaving, nil)
-	return fs.findAs(filepath.Join(above, name), n, killAfter)
+	return fs.inodes.Find(filepath.Join(above, name), k.wanted(), findWithin)
 }
 
-// pathTo returns where the kernel has a directory, from the mount's root.
-func (fs *fileSystem) pathTo(dir *node) (path string, ok bool) {
-	fs.places.mu.Lock()
-	defer fs.places.mu.Unlock()
-	for ; dir != nil && dir.place.name != "" && len(path) < unix.PathMax; dir = fs.nodes.get(dir.place.dir) {
-		path = dir.place.name + "/" + path
-	}
-	return path, dir != nil && dir.id == wire.RootIno
-}
-
-func (fs *fileSystem) findAs(path string, n *node, killAfter time.Duration) *os.File {
-	ctx, cancel := context.WithTimeout(context.Background(), killAfter)
-	defer cancel()
-	// The child says where it is in /proc, which may be another namespace's, and then waits for its input to end.
-	child := exec.CommandContext(ctx, "/bin/sh", "-c", `exec 3<"$0" && cd -P /proc/self && pwd && read end`, filepath.Join(fs.dir, path))
-	child.Dir, child.Env = "/", []string{}
-	input, err := child.StdinPipe()
-	if err != nil {
-		return nil
-	}
-	defer input.Close()
-	output, err := child.StdoutPipe()
-	if err != nil || fs.finders.start(child) != nil {
-		return nil
-	}
-	defer func() { go fs.finders.wait(child) }() // not among those that the mount waits for, as this call may outlast its request
-	proc, err := bufio.NewReader(output).ReadString('\n')
-	if err != nil {
-		return nil
-	}
-	return fs.reopen(strings.TrimSpace(proc)+"/fd/3", n)
-}
-
-// findersNode returns the node that a finder's look-up is for, with one more reference, or nil.
-func (fs *fileSystem) findersNode(in *fuse.InHeader, name string) *node {
-	at := place{in.NodeId, name}
-	if l := fs.leaving.Load(); l != nil && l.place == at {
-		return fs.nodes.retain(l.node)
-	}
-	if number, ok := strings.CutPrefix(name, nodePrefix); ok && in.NodeId == wire.RootIno {
+func (t finderTree) lookup(c *call, name string) (stat, error) {
+	var found *nodes.Node
+	number, byNumber := strings.CutPrefix(name, nodePrefix)
+	if l := t.fs.leaving.Load(); l != nil && l.dir == c.nodeID && l.name == name {
+		found = t.fs.nodes.Retain(l.node)
+	} else if byNumber && c.nodeID == wire.RootIno {
 		id, _ := strconv.ParseUint(number, 10, 64)
-		return fs.nodes.retain(id)
+		found = t.fs.nodes.Retain(id)
+	} else if dir := t.fs.nodes.DirAt(c.nodeID, name); dir != nil {
+		found = t.fs.nodes.Retain(dir.ID)
 	}
-	fs.places.mu.Lock()
-	defer fs.places.mu.Unlock()
-	if dir := fs.places.nodes[at]; dir != nil {
-		return fs.nodes.retain(dir.id)
+	if found == nil {
+		return stat{}, errno(unix.ENOENT)
 	}
-	return nil
+	return t.ignored(c, whole(found)), nil
 }
 
-// showToFinder gives attributes that the kernel ignores. To take another size, it would wait for the pages.
-func (fs *fileSystem) showToFinder(n *node, out *fuse.Attr) {
-	fs.voidReplies(n)
-	fs.convertAttr(out, n.attr.Load())
+// stat is asked for if the kernel checks permissions.
+func (t finderTree) stat(c *call, kernelAsks bool) (stat, error) {
+	if c.nodeID == wire.RootIno {
+		return t.live.stat(c, kernelAsks)
+	}
+	return t.ignored(c, c.node()), nil
+}
+
+// ignored gives attributes that the kernel ignores. To take another size, the kernel would wait for the pages.
+func (t finderTree) ignored(c *call, n *node) stat {
+	c.inKernel(n).voidReplies()
+	return t.fs.statOf(n, n.Attr.Load())
+}
+
+func (finderTree) open(*call, uint32) (file, caching, error) {
+	return idleFile{}, caching{keepPages: true, noFlush: true}, nil
+}
+
+func (finderTree) changes() changes { return finderChanges{} }
+
+type finderChanges struct{ readOnly }
+
+// setAttr takes a finder's touch: see fence.go.
+func (finderChanges) setAttr(c *call, _ attrChange) (stat, error) {
+	c.fs.fences.touched(c.nodeID)
+	return stat{}, errno(unix.EPERM)
 }

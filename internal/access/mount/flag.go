@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -75,15 +76,15 @@ func (u *untoldFlags) take(t thread) (taken untoldFlag) {
 }
 
 // beginLookup keeps the thread's flag from expiring until end is called. As a cut heals, a look-up can wait for seconds.
-func (c *call) beginLookup(name string) (end func()) {
+func (u *untoldFlags) beginLookup(c *call, name string) (end func()) {
 	c.lookedUp = name
-	if !c.fs.untold.some.Load() {
+	if !u.some.Load() {
 		return func() {}
 	}
 	began := leaseclock.Now()
-	c.fs.untold.update(c.thread(), func(f *untoldFlag) { f.held = true })
+	u.update(c.from.Pid, func(f *untoldFlag) { f.held = true })
 	return func() {
-		c.fs.untold.update(c.thread(), func(f *untoldFlag) {
+		u.update(c.from.Pid, func(f *untoldFlag) {
 			if f.held {
 				f.since, f.held = f.since.Add(leaseclock.Now().Sub(began)), false
 			}
@@ -92,17 +93,17 @@ func (c *call) beginLookup(name string) (end func()) {
 }
 
 // beginGetXattr is told at last which attribute a path's look-ups were for, and how much room there is for it.
-func (c *call) beginGetXattr(name string, room int) {
+func (u *untoldFlags) beginGetXattr(c *call, name string, room int) {
 	c.wantsSize = room == 0
 	if name != staleXattr && strings.HasPrefix(name, "user.") { // the kernel asks for others by itself
-		c.fs.untold.take(c.thread())
+		u.take(c.from.Pid)
 	}
 }
 
 // do sends a request, whose answer the program may be shown.
 func (c *call) do(request *wire.Request) (*wire.Reply, error) {
 	reply, err := c.fs.router.Do(c, request)
-	c.noteAnswer(answer{stale: reply.GetStale(), failed: err != nil})
+	c.fs.untold.noteAnswer(c, answer{stale: reply.GetStale(), failed: err != nil})
 	return reply, err
 }
 
@@ -110,17 +111,17 @@ func (c *call) do(request *wire.Request) (*wire.Reply, error) {
 type answer struct{ stale, failed bool }
 
 // noteAnswer keeps the flag of the thread's latest answer, unless that leads up to a question about the flag.
-func (c *call) noteAnswer(a answer) {
-	if !a.stale && !c.fs.untold.some.Load() {
+func (u *untoldFlags) noteAnswer(c *call, a answer) {
+	if !a.stale && !u.some.Load() {
 		return
 	}
 	in, dir := c.systemCall(), uint64(0)
-	if n := c.fs.nodes.get(c.nodeID); n != nil && c.lookedUp == "" && in.looksByPath() {
-		dir = cmp.Or(n.parent.Load(), n).ino
+	if n := c.fs.node(c.nodeID); n != nil && c.lookedUp == "" && in.LooksByPath() {
+		dir = cmp.Or(n.parent(), n).Ino
 	}
-	c.fs.untold.update(c.thread(), func(f *untoldFlag) {
+	u.update(c.from.Pid, func(f *untoldFlag) {
 		switch {
-		case in.mayGetXattr() && c.lookedUp != "" && !a.failed:
+		case in.MayGetXattr() && c.lookedUp != "" && !a.failed:
 			f.asked = f.asked || slices.Contains(f.names[:], c.lookedUp)
 		case a.stale:
 			f.since, f.ino, f.dir, f.held = leaseclock.Now(), c.ino, dir, false
@@ -128,7 +129,7 @@ func (c *call) noteAnswer(a answer) {
 				f.names = [2]string{f.names[1], c.lookedUp}
 			}
 			f.asked = f.asked && c.lookedUp == ""
-		case !in.mayGetXattr():
+		case !in.MayGetXattr():
 			*f = untoldFlag{}
 		case c.lookedUp != "": // the path has led nowhere
 			f.asked = false
@@ -138,11 +139,11 @@ func (c *call) noteAnswer(a answer) {
 
 // takeUntoldFlag is for a question about a node's flag, which may be meant for the thread's
 // last call. A regular file's descriptor has a flag of its own.
-func (c *call) takeUntoldFlag(in systemCall, a *wire.Attr) (meant bool) {
-	if in.number == unix.SYS_FGETXATTR && a.Mode&unix.S_IFMT == unix.S_IFREG || !c.fs.untold.some.Load() {
+func (u *untoldFlags) takeUntoldFlag(c *call, in caller.Call, a *wire.Attr) (meant bool) {
+	if in.Number == unix.SYS_FGETXATTR && a.Mode&unix.S_IFMT == unix.S_IFREG || !u.some.Load() {
 		return false
 	}
-	c.fs.untold.update(c.thread(), func(f *untoldFlag) {
+	u.update(c.from.Pid, func(f *untoldFlag) {
 		meant = f.asked || f.ino == c.ino || f.dir == c.ino
 		if !c.wantsSize { // many programs ask for that first
 			*f = untoldFlag{}
@@ -152,10 +153,10 @@ func (c *call) takeUntoldFlag(in systemCall, a *wire.Attr) (meant bool) {
 }
 
 // cameByStalePath reports whether the path of a call led to its node by a step that is not known to hold.
-func (c *call) cameByStalePath(in systemCall, n *node) bool {
-	if !in.getsXattrOfPath() {
+func (p *pathChecker) cameByStalePath(c *call, in caller.Call, n *node) bool {
+	if !in.GetsXattrOfPath() {
 		return false
 	}
-	stale, status := c.revalidateToRead(n)
-	return stale || !status.Ok()
+	stale, err := p.revalidateToRead(c, n)
+	return stale || err != nil
 }

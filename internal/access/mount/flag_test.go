@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -14,7 +13,7 @@ import (
 
 // A flagScript is one thread's requests to a mount that has a directory d, with a file f in it.
 type flagScript struct {
-	Threads
+	Machine
 	fs     *fileSystem
 	number int // of the call that the thread is in
 }
@@ -25,10 +24,10 @@ func newFlagScript() *flagScript {
 	s := &flagScript{}
 	s.fs = newFileSystem(Options{}, s)
 	s.fs.seeSyscall = true
-	root := s.fs.nodes.get(wire.RootIno)
-	dir := s.fs.nodes.remember(scriptDir, &wire.Attr{Ino: scriptDir, Mode: unix.S_IFDIR}, root)
-	s.fs.nodes.remember(scriptFile, &wire.Attr{Ino: scriptFile, Mode: unix.S_IFREG}, dir)
-	s.fs.nodes.remember(scriptOther, &wire.Attr{Ino: scriptOther, Mode: unix.S_IFDIR}, root)
+	root := s.fs.nodes.Get(wire.RootIno)
+	dir := s.fs.nodes.Found(root, "d", &wire.Attr{Ino: scriptDir, Mode: unix.S_IFDIR}, false, 0)
+	s.fs.nodes.Found(dir, "f", &wire.Attr{Ino: scriptFile, Mode: unix.S_IFREG}, false, 0)
+	s.fs.nodes.Found(root, "other", &wire.Attr{Ino: scriptOther, Mode: unix.S_IFDIR}, false, 0)
 	return s
 }
 
@@ -38,26 +37,26 @@ func (s *flagScript) Syscall(uint32, []byte) []byte {
 
 func (s *flagScript) begin(number int, node uint64) *call {
 	s.number = number
-	return s.fs.begin(nil, &fuse.InHeader{NodeId: node, Caller: fuse.Caller{Pid: 1}}, untilCtrlC)
+	return s.fs.begin(&call{nodeID: node, ino: node, from: origin{Pid: 1}})
 }
 
 func (s *flagScript) lookUp(number int, dir uint64, name string, takes time.Duration, got answer) {
 	c := s.begin(number, dir)
-	defer c.beginLookup(name)()
+	defer c.fs.untold.beginLookup(c, name)()
 	time.Sleep(takes)
-	c.noteAnswer(got)
+	c.fs.untold.noteAnswer(c, got)
 }
 
 func (s *flagScript) staleStat() {
 	s.lookUp(unix.SYS_STATX, wire.RootIno, "d", 0, answer{stale: true})
 	s.lookUp(unix.SYS_STATX, scriptDir, "f", 0, answer{stale: true})
-	s.begin(unix.SYS_STATX, scriptFile).noteAnswer(answer{stale: true})
+	s.fs.untold.noteAnswer(s.begin(unix.SYS_STATX, scriptFile), answer{stale: true})
 }
 
 func (s *flagScript) ask(node uint64, room int) bool {
 	c := s.begin(unix.SYS_GETXATTR, node)
-	c.beginGetXattr(staleXattr, room)
-	return c.takeUntoldFlag(c.systemCall(), s.fs.nodes.get(node).attr.Load())
+	c.fs.untold.beginGetXattr(c, staleXattr, room)
+	return c.fs.untold.takeUntoldFlag(c, c.systemCall(), s.fs.node(node).Attr.Load())
 }
 
 func TestAFlagWaitsForTheQuestionThatIsMeantForIt(t *testing.T) {
@@ -82,7 +81,7 @@ func TestAFlagWaitsForTheQuestionThatIsMeantForIt(t *testing.T) {
 		}},
 		"elsewhere, after another attribute of the file": {false, func(s *flagScript) bool {
 			s.lookUp(unix.SYS_GETXATTR, scriptDir, "f", 0, answer{})
-			s.begin(unix.SYS_GETXATTR, scriptFile).beginGetXattr(sitesXattr, 1)
+			s.fs.untold.beginGetXattr(s.begin(unix.SYS_GETXATTR, scriptFile), sitesXattr, 1)
 			return s.ask(scriptOther, 1)
 		}},
 	} {

@@ -5,7 +5,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
@@ -31,16 +30,15 @@ type gatheredRecord struct {
 }
 
 // append is one request of an append. The kernel sends one at a time for a file.
-func (f *openFile) append(c *call, in *fuse.WriteIn, data []byte) (err error) {
+func (f *openFile) append(c *call, t transfer, data []byte) (err error) {
 	length, record, seen := uint64(len(data)), data, true
-	next := gatheredRecord{thread: in.Pid, offset: in.Offset + length}
+	next := gatheredRecord{thread: c.from.Pid, offset: t.offset + length}
 	switch last := f.gathered.Swap(nil); {
-	case last == nil || last.thread != in.Pid || last.offset != in.Offset || last.left < length:
-		cached := in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
+	case last == nil || last.thread != c.from.Pid || last.offset != t.offset || last.left < length:
 		var parts []ranges.Range
-		parts, seen = c.cutParts(data, cached)
+		parts, seen = cutParts(c, data, t.cached)
 		var whole []byte
-		if whole, next.left = c.gather(in.Offset, data, parts, cached); whole != nil {
+		if whole, next.left = gather(c, t.offset, data, parts, t.cached); whole != nil {
 			record, next.rest = whole, whole[length:]
 		}
 	case bytes.HasPrefix(last.rest, data):
@@ -48,8 +46,7 @@ func (f *openFile) append(c *call, in *fuse.WriteIn, data []byte) (err error) {
 	default:
 		next.left = last.left - length
 	}
-	// A simulated kernel has no device, and cuts nothing.
-	if unfinished := !seen || next.left > 0 && next.rest == nil; unfinished && c.fs.mapped.device != "" {
+	if unfinished := !seen || next.left > 0 && next.rest == nil; unfinished {
 		err = f.AppendPart(c, record, c.fs.fenceOf(f.node))
 	} else {
 		err = f.Append(c, record)
@@ -62,28 +59,28 @@ func (f *openFile) append(c *call, in *fuse.WriteIn, data []byte) (err error) {
 
 // cutParts returns the memory of the caller's write, if the kernel may have cut that. It reports false
 // if the kernel may have, and the call cannot be seen.
-func (c *call) cutParts(first []byte, cached bool) (parts []ranges.Range, seen bool) {
+func cutParts(c *call, first []byte, cached bool) (parts []ranges.Range, seen bool) {
 	page := uint64(os.Getpagesize())
 	if !cached && uint64(len(first)) < maxTransfer/page { // each page holds at least a byte
 		return nil, true
 	}
-	switch in := c.systemCall(); in.number {
+	switch in := c.systemCall(); in.Number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		return []ranges.Range{ranges.Of(in.args[1], min(in.args[2], longestWrite))}, true
+		return []ranges.Range{ranges.Of(in.Args[1], min(in.Args[2], longestWrite))}, true
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		if mostPages := uint64(len(first))/page + 2*in.args[2]; !cached && mostPages < maxTransfer/page {
+		if mostPages := uint64(len(first))/page + 2*in.Args[2]; !cached && mostPages < maxTransfer/page {
 			return nil, true
 		}
 		c.stepAside() // the memory may have to be paged in
-		parts = c.thread().vector(in.args[1], in.args[2])
+		parts = c.thread().Vector(in.Args[1], in.Args[2])
 		return parts, parts != nil
 	}
 	return nil, false
 }
 
 // gather returns how many bytes of the caller's write follow its first request, and if it can, the whole record.
-func (c *call) gather(offset uint64, first []byte, parts []ranges.Range, cached bool) (record []byte, left uint64) {
-	t, length := c.thread(), uint64(0)
+func gather(c *call, offset uint64, first []byte, parts []ranges.Range, cached bool) (record []byte, left uint64) {
+	threads, tid, length := c.fs.threads, c.from.Pid, uint64(0)
 	for _, part := range parts {
 		length += min(part.To-part.From, longestWrite)
 	}
@@ -91,11 +88,9 @@ func (c *call) gather(offset uint64, first []byte, parts []ranges.Range, cached 
 		return nil, left
 	}
 	c.stepAside()
-	var limit unix.Rlimit // at which the kernel cuts a write for good
-	limited := unix.Prlimit(int(t), unix.RLIMIT_FSIZE, nil, &limit) == nil && offset+length > limit.Cur
 	whole := make([]byte, length)
-	take := func() bool { return t.copyMemory(whole, parts...) }
-	if !limited && (cached && inTime(gatherWithin, take) || !cached && take()) && bytes.HasPrefix(whole, first) {
+	take := func() bool { return threads.Memory(tid, whole, parts...) }
+	if threads.MayWriteTo(tid, offset+length) && (cached && inTime(gatherWithin, take) || !cached && take()) && bytes.HasPrefix(whole, first) {
 		record = whole
 	}
 	return record, left

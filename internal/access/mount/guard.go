@@ -2,14 +2,12 @@ package mount
 
 import (
 	"errors"
-	"os"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -24,37 +22,32 @@ type Protected struct{ Symlinks, Regular, FIFOs uint32 }
 // ProtectAll is the strictest setting.
 var ProtectAll = Protected{Symlinks: 1, Regular: 2, FIFOs: 2}
 
-// ProtectedHere returns this machine's settings. One that only root may read is taken to be on.
+// ProtectedHere returns this machine's settings.
 func ProtectedHere() Protected {
-	level := func(name string) uint32 {
-		text, _ := os.ReadFile("/proc/sys/fs/protected_" + name)
-		value, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 32)
-		if err != nil {
-			return 1
-		}
-		return uint32(value)
-	}
-	return Protected{Symlinks: level("symlinks"), Regular: level("regular"), FIFOs: level("fifos")}
+	return Protected{Symlinks: caller.ProtectionLevel("symlinks"), Regular: caller.ProtectionLevel("regular"), FIFOs: caller.ProtectionLevel("fifos")}
 }
+
+// A rightsChecker makes those checks.
+type rightsChecker struct{ protected Protected }
 
 // checkFound comes after a look-up. It refuses what it can refuse now, and reports whether the
 // inode was planted, so that the caller must not go on to follow it or write to it.
-func (c *call) checkFound(dir *node, a *wire.Attr) (planted bool, err error) {
-	protected := c.fs.protected
+func (r *rightsChecker) checkFound(c *call, dir *node, a *wire.Attr) (planted bool, err error) {
+	protected := r.protected
 	switch a.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
-		return false, c.checkDirectory(a)
+		return false, r.checkDirectory(c, a)
 	case unix.S_IFLNK:
-		return c.isPlanted(dir, a, min(protected.Symlinks, 1))
+		return r.isPlanted(c, dir, a, min(protected.Symlinks, 1))
 	case unix.S_IFREG:
-		return c.checkCreation(dir, a, protected.Regular)
+		return r.checkCreation(c, dir, a, protected.Regular)
 	case unix.S_IFIFO:
-		if _, err := c.checkCreation(dir, a, protected.FIFOs); err != nil {
+		if _, err := r.checkCreation(c, dir, a, protected.FIFOs); err != nil {
 			return false, err
 		}
 	}
 	// The kernel opens a FIFO or a socket by itself. A call that may keep hold of one could go on to any use of it.
-	needs, known := c.systemCall().needs()
+	needs, known := c.systemCall().Needs()
 	switch {
 	case known || c.owns(a): // who could change the mode
 	case a.Mode&unix.S_IFMT == unix.S_IFSOCK:
@@ -68,9 +61,9 @@ func (c *call) checkFound(dir *node, a *wire.Attr) (planted bool, err error) {
 // checkDirectory keeps a directory from a user who may neither list nor search it, unless the
 // call is sure to let go of it. Whoever has hold of a directory can watch it with inotify, by
 // way of /proc/self/fd if need be, and so read the names that others use in it.
-func (c *call) checkDirectory(a *wire.Attr) error {
+func (r *rightsChecker) checkDirectory(c *call, a *wire.Attr) error {
 	everyone := a.Mode & (a.Mode >> 3) & (unix.R_OK | unix.X_OK)
-	if c.from.Uid == 0 || c.owns(a) || everyone != 0 && !a.HasXattrs || c.systemCall().letsGo() {
+	if c.from.Uid == 0 || c.owns(a) || everyone != 0 && !a.HasXattrs || c.systemCall().LetsGo() {
 		return nil
 	}
 	err := c.access(a, unix.X_OK)
@@ -82,24 +75,24 @@ func (c *call) checkDirectory(a *wire.Attr) error {
 
 // checkCreation refuses a planted file to a call that would have created it. If it cannot tell
 // what the call is, it reports whether the file was planted.
-func (c *call) checkCreation(dir *node, a *wire.Attr, level uint32) (planted bool, err error) {
+func (r *rightsChecker) checkCreation(c *call, dir *node, a *wire.Attr, level uint32) (planted bool, err error) {
 	if level == 0 || c.owns(a) {
 		return false, nil
 	}
 	in := c.systemCall()
-	flags, opens := in.openFlags()
+	flags, opens := in.OpenFlags()
 	creates := flags&(unix.O_CREAT|unix.O_EXCL|unix.O_PATH) == unix.O_CREAT
-	if !creates && (opens || in.letsGo()) {
+	if !creates && (opens || in.LetsGo()) {
 		return false, nil
 	}
-	if planted, err = c.isPlanted(dir, a, level); planted && creates {
+	if planted, err = r.isPlanted(c, dir, a, level); planted && creates {
 		return true, wire.AccessDenied
 	}
 	return planted, err
 }
 
 // isPlanted reports whether the inode is a third party's, in a directory that the level covers.
-func (c *call) isPlanted(dir *node, a *wire.Attr, level uint32) (bool, error) {
+func (r *rightsChecker) isPlanted(c *call, dir *node, a *wire.Attr, level uint32) (bool, error) {
 	if level == 0 || c.owns(a) {
 		return false, nil
 	}

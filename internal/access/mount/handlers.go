@@ -4,280 +4,200 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/client/history"
-	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// handlers sends each of the kernel's requests to the present or to the past, by its node's id.
-// A request that fileSystem learns to answer needs a case here.
+// handlers translates the kernel's requests into calls on a vfs, and their results into replies. It decides nothing.
+// Requests that name an open file or directory are in handles.go.
 type handlers struct {
-	*fileSystem
-	past *past
+	fuse.RawFileSystem // refuses what is not implemented here
+
+	fs                 *fileSystem
+	live, past, finder vfs
+	files              handleTable[file]
+	streams            handleTable[listing]
 }
 
-func newHandlers(fs *fileSystem) handlers { return handlers{fs, &past{fs: fs}} }
+func newHandlers(fs *fileSystem) *handlers {
+	past := &past{fs: fs}
+	live := &live{fs, past}
+	return &handlers{RawFileSystem: fuse.NewDefaultRawFileSystem(), fs: fs, live: live, past: past, finder: finderTree{live}}
+}
 
-func (h handlers) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.lookup(cancel, in, name, out)
+func (h *handlers) String() string { return subtype }
+
+// Admits implements device.Gate.
+func (h *handlers) Admits(from fuse.Caller) bool { return h.fs.admits(from.Pid, from.Uid) }
+
+// treeOf returns the tree that answers a caller about some nodes.
+func (h *handlers) treeOf(pid uint32, node, other uint64) vfs {
+	switch {
+	case (node|other)&pastBit != 0:
+		return h.past
+	case h.fs.inodes.RoleOf(pid) == caller.Finder:
+		return h.finder
 	}
-	if h.finders.has(in.Pid) {
-		n := h.findersNode(in, name)
-		if n == nil { // it must open nothing else
-			return fuse.ENOENT
-		}
-		out.NodeId = n.id
-		h.showToFinder(n, &out.Attr)
-		return fuse.OK
+	return h.live
+}
+
+// begin starts a call, which must be ended.
+func (h *handlers) begin(interrupted <-chan struct{}, in *fuse.InHeader, p patience) (*call, vfs) {
+	tree := h.treeOf(in.Pid, in.NodeId, 0)
+	from := origin{Uid: in.Uid, Gid: in.Gid, Pid: in.Pid}
+	return h.fs.begin(&call{unique: in.Unique, nodeID: in.NodeId, ino: tree.subject(in.NodeId), from: from, patience: p, interrupted: interrupted}), tree
+}
+
+// status turns an error into what the kernel is told. An errno cannot say why a
+// call failed, so the reason for a serious one is logged.
+func (h *handlers) status(err error) fuse.Status {
+	if own, ok := err.(errno); ok || err == nil {
+		return fuse.Status(own)
 	}
-	status := h.fileSystem.Lookup(cancel, in, name, out)
-	if status == fuse.ENOENT && name == history.DirName {
-		return h.past.enter(cancel, in, out)
+	status := fuse.Status(wire.KindOf(err).Errno())
+	callErrors.WithLabelValues(unix.ErrnoName(unix.Errno(status))).Inc()
+	if status == fuse.EIO {
+		h.fs.log.Warn("a call failed", "error", err)
 	}
 	return status
 }
 
-func (h handlers) Forget(id, lookups uint64) {
-	if isPast(id) {
-		h.past.nodes.forget(id, lookups)
-	} else {
-		h.fileSystem.Forget(id, lookups)
-	}
+func (h *handlers) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	c, tree := h.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	s, err := tree.lookup(c, name)
+	return h.status(fillEntry(out, c, s, err))
 }
 
-func (h handlers) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
-	if isPast(in.Fh) {
-		h.past.release(in)
-	} else if in.Fh != findersHandle {
-		h.fileSystem.Release(cancel, in)
-	}
+func (h *handlers) Forget(id, lookups uint64) { h.treeOf(0, id, 0).forget(id, lookups) }
+
+func (h *handlers) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	c, tree := h.begin(cancel, &in.InHeader, untilCtrlC)
+	defer c.end()
+	s, err := tree.stat(c, in.Flags()&fuse.FUSE_GETATTR_FH != 0) // a program's fstat names no descriptor
+	return h.status(fillAttr(&out.Attr, c, s, err))
 }
 
-func (h handlers) ReleaseDir(in *fuse.ReleaseIn) {
-	if isPast(in.Fh) {
-		h.past.streams.remove(in.Fh &^ pastBit)
-	} else {
-		h.fileSystem.ReleaseDir(in)
+func (h *handlers) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	c, tree := h.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	change, err := attrChangeOf(in, h.fs.ids)
+	if err != nil {
+		return h.status(err)
 	}
+	if id, ok := in.GetFh(); ok {
+		change.through = h.file(id)
+	}
+	s, err := tree.changes().setAttr(c, change)
+	return h.status(fillAttr(&out.Attr, c, s, err))
 }
 
-func (h handlers) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	if isPast(in.NodeId) {
-		in = &fuse.InHeader{Unique: in.Unique, NodeId: wire.RootIno, Caller: in.Caller}
-	}
-	return h.fileSystem.StatFs(cancel, in, out)
+func (h *handlers) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	c, tree := h.begin(cancel, &in.InHeader, untilCtrlC)
+	defer c.end()
+	return h.status(tree.access(c, in.Mask))
 }
 
-func (h handlers) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if isPast(in.NodeId) {
-		*out = fuse.AttrOut{}
-		h.past.fillAttr(&out.Attr, h.past.nodes.get(in.NodeId))
-		return fuse.OK
+func (h *handlers) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	const block = 4096
+	c, tree := h.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	s, err := tree.space(c)
+	*out = fuse.StatfsOut{
+		Blocks: s.capacity / block, Bfree: s.free / block, Bavail: s.available / block, Files: s.files, Ffree: s.freeFiles,
+		Bsize: block, Frsize: block, NameLen: wire.MaxName,
 	}
-	if in.NodeId != wire.RootIno && h.finders.has(in.Pid) { // the kernel checks permissions
-		h.showToFinder(h.nodes.get(in.NodeId), &out.Attr)
-		return fuse.OK
-	}
-	return h.fileSystem.GetAttr(cancel, in, out)
+	return h.status(err)
 }
 
-func (h handlers) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.access(cancel, in)
-	}
-	return h.fileSystem.Access(cancel, in)
+func (h *handlers) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	c, tree := h.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	target, err := tree.readlink(c)
+	return target, h.status(err)
 }
 
-func (h handlers) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	if isPast(in.NodeId) {
-		return h.past.readlink(in)
-	}
-	return h.fileSystem.Readlink(cancel, in)
+func (h *handlers) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	c, tree := h.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	value, err := tree.getXattr(c, name, len(dest))
+	return fit(dest, value, h.status(err))
 }
 
-func (h handlers) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if isPast(in.NodeId) {
-		return h.past.getXattr(cancel, in, name, dest)
+func (h *handlers) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	c, tree := h.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	names, err := tree.listXattr(c)
+	var list []byte
+	for _, name := range names {
+		list = append(append(list, name...), 0)
 	}
-	return h.fileSystem.GetXAttr(cancel, in, name, dest)
+	return fit(dest, list, h.status(err))
 }
 
-func (h handlers) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	if isPast(in.NodeId) {
-		return h.past.listXattr(cancel, in, dest)
+func fit(dest, value []byte, status fuse.Status) (uint32, fuse.Status) {
+	switch {
+	case !status.Ok():
+		return 0, status
+	case len(value) > len(dest):
+		return uint32(len(value)), fuse.ERANGE
 	}
-	return h.fileSystem.ListXAttr(cancel, in, dest)
+	return uint32(copy(dest, value)), fuse.OK
 }
 
-func (h handlers) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.openDir(cancel, in, out)
-	}
-	return h.fileSystem.OpenDir(cancel, in, out)
+// change runs a request that changes a node, and perhaps another.
+func (h *handlers) change(cancel <-chan struct{}, in *fuse.InHeader, other uint64, do func(*call, changes) error) fuse.Status {
+	c, _ := h.begin(cancel, in, untilKilled)
+	defer c.end()
+	return h.status(do(c, h.treeOf(in.Pid, in.NodeId, other).changes()))
 }
 
-func (h handlers) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.readDir(in, out)
+func (h *handlers) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	set := &wire.SetXattr{
+		Value:      append([]byte(nil), value...), // the kernel's buffer is reused, and an abandoned request may outlive this call
+		MustCreate: in.Flags&unix.XATTR_CREATE != 0, MustReplace: in.Flags&unix.XATTR_REPLACE != 0,
 	}
-	return h.fileSystem.ReadDir(cancel, in, out)
+	return h.change(cancel, &in.InHeader, 0, func(c *call, tree changes) error { return tree.setXattr(c, name, set) })
 }
 
-func (h handlers) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.open(cancel, in, out)
-	}
-	if h.finders.has(in.Pid) {
-		out.Fh, out.OpenFlags = findersHandle, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH
-		return fuse.OK
-	}
-	return h.fileSystem.Open(cancel, in, out)
+func (h *handlers) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return h.change(cancel, in, 0, func(c *call, tree changes) error { return tree.setXattr(c, name, &wire.SetXattr{Remove: true}) })
 }
 
-func (h handlers) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	if isPast(in.NodeId) {
-		return h.past.read(cancel, in, buf)
-	}
-	return h.fileSystem.Read(cancel, in, buf)
+func (h *handlers) create(cancel <-chan struct{}, in *fuse.InHeader, name string, create *wire.Create, out *fuse.EntryOut) fuse.Status {
+	return h.change(cancel, in, 0, func(c *call, tree changes) error {
+		s, err := tree.create(c, name, create)
+		return fillEntry(out, c, s, err)
+	})
 }
 
-func (h handlers) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.lseek(cancel, in, out)
-	}
-	return h.fileSystem.Lseek(cancel, in, out)
+func (h *handlers) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return h.create(cancel, &in.InHeader, name, &wire.Create{Mode: unix.S_IFDIR | in.Mode&0o7777, Umask: in.Umask}, out)
 }
 
-// Nothing of the past changes, so there is nothing to save, and no writer for a lock to keep out.
-// But a close or an fsync is a barrier like any other.
-
-func (h handlers) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.barrier(cancel, &in.InHeader, metaclient.CloseReadOnly, &h.past.files.get(in.Fh&^pastBit).losses)
-	}
-	if in.Fh == findersHandle {
-		return fuse.OK
-	}
-	return h.fileSystem.Flush(cancel, in)
+func (h *handlers) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return h.create(cancel, &in.InHeader, name, &wire.Create{Mode: in.Mode, Umask: in.Umask, Rdev: in.Rdev}, out)
 }
 
-func (h handlers) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.barrier(cancel, &in.InHeader, metaclient.Sync, &h.past.files.get(in.Fh&^pastBit).losses)
-	}
-	return h.fileSystem.Fsync(cancel, in)
+func (h *handlers) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return h.create(cancel, in, name, &wire.Create{Mode: unix.S_IFLNK | 0o777, Target: []byte(target)}, out)
 }
 
-func (h handlers) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if isPast(in.NodeId) {
-		return h.past.barrier(cancel, &in.InHeader, metaclient.Sync, &h.past.streams.get(in.Fh&^pastBit).losses)
-	}
-	return h.fileSystem.FsyncDir(cancel, in)
+func (h *handlers) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	return h.change(cancel, &in.InHeader, in.Oldnodeid, func(c *call, tree changes) error {
+		s, err := tree.link(c, in.Oldnodeid, name)
+		return fillEntry(out, c, s, err)
+	})
 }
 
-func (h handlers) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	if isPast(in.NodeId) {
-		out.Lk = fuse.FileLock{Typ: unix.F_UNLCK}
-		return fuse.OK
-	}
-	return h.fileSystem.GetLk(cancel, in, out)
+func (h *handlers) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return h.change(cancel, in, 0, func(c *call, tree changes) error { return tree.remove(c, name, false) })
 }
 
-func (h handlers) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	if isPast(in.NodeId) {
-		return lockPast(in)
-	}
-	return h.fileSystem.SetLk(cancel, in)
+func (h *handlers) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return h.change(cancel, in, 0, func(c *call, tree changes) error { return tree.remove(c, name, true) })
 }
 
-func (h handlers) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	if isPast(in.NodeId) {
-		return lockPast(in)
-	}
-	return h.fileSystem.SetLkw(cancel, in)
-}
-
-// lockPast refuses an exclusive flock, which would keep nobody out.
-func lockPast(in *fuse.LkIn) fuse.Status {
-	if in.Lk.Typ == unix.F_WRLCK {
-		return fuse.EBADF
-	}
-	return fuse.OK
-}
-
-// The rest are changes. Those that need a file open for writing cannot come.
-
-func (h handlers) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if h.finders.has(in.Pid) {
-		h.fences.touched(in.NodeId)
-		return fuse.EPERM
-	}
-	if isPast(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.SetAttr(cancel, in, out)
-}
-
-func (h handlers) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	if isPast(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.SetXAttr(cancel, in, name, value)
-}
-
-func (h handlers) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	if isPast(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.RemoveXAttr(cancel, in, name)
-}
-
-func (h handlers) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	if isPast(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.Mknod(cancel, in, name, out)
-}
-
-func (h handlers) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	if isPast(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.Mkdir(cancel, in, name, out)
-}
-
-func (h handlers) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	if isPast(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.Symlink(cancel, in, target, name, out)
-}
-
-func (h handlers) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	if isPast(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.Unlink(cancel, in, name)
-}
-
-func (h handlers) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	if isPast(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.Rmdir(cancel, in, name)
-}
-
-func (h handlers) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
-	if isPast(in.NodeId) || isPast(in.Newdir) {
-		return fuse.EROFS
-	}
-	return h.fileSystem.Rename(cancel, in, from, to)
-}
-
-func (h handlers) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	if isPast(in.NodeId) || isPast(in.Oldnodeid) {
-		return fuse.EXDEV
-	}
-	return h.fileSystem.Link(cancel, in, name, out)
+func (h *handlers) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	return h.change(cancel, &in.InHeader, in.Newdir, func(c *call, tree changes) error { return tree.rename(c, from, in.Newdir, to, in.Flags) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 )
 
@@ -23,20 +24,16 @@ type Kernel interface {
 	Drain(ctx context.Context, node uint64) bool
 }
 
-// Threads is /proc, as far as a mount reads it. An answer is empty if it cannot be had.
-type Threads interface {
-	// Status returns the text of /proc/TID/status.
-	Status(tid uint32) []byte
-	// Syscall returns the text of /proc/TID/syscall, for which it may use into.
-	Syscall(tid uint32, into []byte) []byte
-	// ThreadEnded reports whether there is surely no such thread.
-	ThreadEnded(tid uint32) bool
+// A Machine is where a mount's callers run: a *caller.Proc, or the simulation's.
+type Machine interface {
+	caller.Threads
+	caller.Inodes
 }
 
 // ServeKernel is Run for a kernel that is not this machine's. It gives attach the handlers
 // to send requests to, and returns when the connection has ended.
-func ServeKernel(o Options, threads Threads, attach func(fuse.RawFileSystem) Kernel) {
-	fs := newFileSystem(o, threads)
+func ServeKernel(o Options, machine Machine, attach func(fuse.RawFileSystem) Kernel) {
+	fs := newFileSystem(o, machine)
 	fs.adapt(attach(newHandlers(fs)))
 	fs.serve()
 }
@@ -50,4 +47,19 @@ func (fs *fileSystem) serve() {
 	fs.kernel.Serve()
 	pruner.Wait()
 	fs.dropping.Wait()
+}
+
+// prune asks the kernel to forget idle nodes, until the connection ends. The kernel does just what
+// it would for want of memory: it keeps whatever is in use, and sends a Forget for the rest.
+func (fs *fileSystem) prune() {
+	for fs.kernel.Settings().SupportsNotify(fuse.NOTIFY_PRUNE) {
+		select {
+		case <-fs.nodes.Grown():
+		case <-fs.kernel.Ended():
+			return
+		}
+		for ids := range fs.nodes.Idle {
+			fs.kernel.Prune(ids)
+		}
+	}
 }

@@ -1,14 +1,12 @@
 package mount
 
 import (
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -39,32 +37,33 @@ func (l *linkedNames) take(name string) (n *node) {
 
 // countLinks comes before a name is removed. If its file has others, it has stats made until the kernel knows that.
 // The kernel has the directory locked meanwhile, and those that are given. Call answered just before the reply.
-func (c *call) countLinks(dir *node, name string, locked ...*node) (answered func()) {
+func (l liveChanges) countLinks(c *call, dir *node, name string, locked ...*node) (answered func()) {
 	n := dir.linked.take(name)
-	if n == nil || c.fs.mapped.device == "" {
+	if n == nil {
 		return func() {}
 	}
-	rootLocked := slices.ContainsFunc(append(locked, dir), func(d *node) bool { return d.id == wire.RootIno })
+	rootLocked := slices.ContainsFunc(append(locked, dir), func(d *node) bool { return d.ID == wire.RootIno })
 	c.stepAside()
 	inTime(findWithin, func() bool { // the removal is right in any case
 		f := n.anyOpen()
 		if f == nil {
 			return false
 		}
-		inode := c.fs.findAmong(f.opener, n)
+		k := c.inKernel(n)
+		inode := c.fs.inodes.Among(f.opener, k.wanted())
 		switch {
 		case inode != nil:
 		case rootLocked:
-			inode = c.fs.findLeaving(dir, name, n, findWithin)
+			inode = k.findLeaving(dir, name)
 		default:
-			inode = c.fs.findByChild(n, findWithin)
+			inode = c.fs.inodes.Find(findersName(n.ID), k.wanted(), findWithin)
 		}
 		if inode == nil {
 			return false
 		}
 		defer inode.Close()
-		for began := time.Now(); linksInKernel(inode) < 2 && n.attr.Load().Nlink > 1 && time.Since(began) < findWithin; {
-			if statCommand(inode).Run() != nil {
+		for began := time.Now(); inode.Links() < 2 && n.Attr.Load().Nlink > 1 && time.Since(began) < findWithin; {
+			if ended, err := inode.Stat(caller.Program); err != nil || ended() != nil {
 				return false
 			}
 		}
@@ -72,11 +71,4 @@ func (c *call) countLinks(dir *node, name string, locked ...*node) (answered fun
 	})
 	n.losingNames.Add(1)
 	return func() { time.AfterFunc(takenIn, func() { n.losingNames.Add(-1) }) }
-}
-
-// linksInKernel sends no request.
-func linksInKernel(inode *os.File) uint32 {
-	var stat unix.Statx_t
-	_ = unix.Statx(int(inode.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &stat) // a failure leaves none
-	return stat.Nlink
 }

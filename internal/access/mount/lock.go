@@ -5,79 +5,44 @@ import (
 	"context"
 	"errors"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-func lockOf(in *fuse.LkIn) *wire.Lock {
-	lock := &wire.Lock{
-		Flock: in.LkFlags&fuse.LK_FLOCK != 0,
-		Start: in.Lk.Start, End: in.Lk.End, Owner: in.Owner, Pid: in.Lk.Pid,
-	}
-	switch in.Lk.Typ {
-	case unix.F_RDLCK:
-		lock.Kind = wire.Lock_SHARED
-	case unix.F_WRLCK:
-		lock.Kind = wire.Lock_EXCLUSIVE
-	}
-	return lock
-}
-
-func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
-	defer c.end()
-	held, err := fs.file(in.Fh).conflict(c, lockOf(in))
-	out.Lk = fuse.FileLock{Typ: unix.F_UNLCK}
-	if held != nil {
-		out.Lk = fuse.FileLock{Typ: unix.F_RDLCK, Start: held.Start, End: held.End, Pid: held.Pid}
-		if held.Kind == wire.Lock_EXCLUSIVE {
-			out.Lk.Typ = unix.F_WRLCK
-		}
-	}
-	return fs.status(err)
-}
-
-func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	return fs.status(fs.file(in.Fh).tryLock(c, lockOf(in)))
-}
-
-// SetLkw waits for a lock. As on a local disk any signal ends the wait, and the
+// setLock may wait for a lock. As on a local disk any signal ends the wait, and the
 // kernel starts it again if the signal's handler asks for that.
-func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	f := fs.file(in.Fh)
+func (f *openFile) setLock(c *call, lock *wire.Lock, mayWait bool) error {
+	if !mayWait {
+		return f.tryLock(c, lock)
+	}
 	// The first try is not interrupted, since a lock that is free involves no wait.
-	if err := f.lock(c, c, lockOf(in), false); !errors.Is(err, wire.Locked) {
-		return fs.status(err)
+	if err := f.lock(c, c, lock.CloneVT(), false); !errors.Is(err, wire.Locked) {
+		return err
 	}
 	wait, stop := context.WithCancel(c)
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
 		select {
-		case <-cancel:
+		case <-c.interrupted:
 			stop()
-		case <-fs.kernel.Ended(): // the holder may be on this mount, and can never let go
+		case <-c.fs.kernel.Ended(): // the holder may be on this mount, and can never let go
 			stop()
 		case <-wait.Done():
 		}
 	}()
-	err := f.lock(wait, c, lockOf(in), true)
+	err := f.lock(wait, c, lock.CloneVT(), true)
 	stop()
 	<-watched
 	if errors.Is(err, wire.Unknown) && c.Err() == nil {
 		// The signal left a request unanswered. Asking again settles it.
-		if err = f.lock(c, c, lockOf(in), false); errors.Is(err, wire.Locked) {
-			return fuse.EINTR
+		if err = f.lock(c, c, lock.CloneVT(), false); errors.Is(err, wire.Locked) {
+			return errno(unix.EINTR)
 		}
 	}
-	return fs.status(err)
+	return err
 }
 
 // maxLockRaces bounds how often a lock is asked for again, because others keep taking it
@@ -91,16 +56,16 @@ func (f *openFile) tryLock(c *call, lock *wire.Lock) error {
 		if !errors.Is(refusal, wire.Locked) || races == maxLockRaces {
 			return refusal
 		}
-		if held, err := f.conflict(c, lock); held != nil || err != nil {
+		if held, err := f.testLock(c, lock); held != nil || err != nil {
 			return cmp.Or(err, refusal)
 		}
 	}
 }
 
-// conflict returns a lock that stands in the way of another, or nil. The kernel tells a mount
+// testLock returns a lock that stands in the way of another, or nil. The kernel tells a mount
 // of a file's last close only after close has returned, so a lock may outlive the close that
 // freed it. It counts only once its holder has been asked.
-func (f *openFile) conflict(c *call, lock *wire.Lock) (*wire.Lock, error) {
+func (f *openFile) testLock(c *call, lock *wire.Lock) (*wire.Lock, error) {
 	asked := map[uint64]bool{}
 	for {
 		held, err := f.TestLock(c, lock)
@@ -121,10 +86,10 @@ func (f *openFile) conflict(c *call, lock *wire.Lock) (*wire.Lock, error) {
 
 // releaseClosed returns once the locks of the files that have been closed are gone.
 func (fs *fileSystem) releaseClosed(ctx context.Context) {
-	locked := fs.locked.list()
+	locked := fs.locks.locked.list()
 	// Any node will do that the kernel has not forgotten, as it may have once it was released.
 	for _, f := range locked {
-		if fs.kernel.Drain(ctx, f.node.id) {
+		if fs.kernel.Drain(ctx, f.node.ID) {
 			break
 		}
 	}
@@ -144,23 +109,23 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	held := f.node.lockers.Load() > 0
 	if !f.locked.Swap(true) {
 		f.node.lockers.Add(1)
-		c.fs.locked.add(f)
+		c.fs.locks.locked.add(f)
 	}
 	if lock.Kind != wire.Lock_EXCLUSIVE {
-		c.refuseStores(f.node)
+		c.fs.locks.refuseStores(c, f.node)
 		f.node.noteUnlock(lock.Owner, lock.Flock)
 	}
 	var unsaved error
 	if held && lock.Kind != wire.Lock_EXCLUSIVE {
-		unsaved = c.settlePages(f.node) // Lock tells the holder of an exclusive lock of what is dropped
-		c.catchUpSisters(f.node)
+		unsaved = c.inKernel(f.node).settlePages() // Lock tells the holder of an exclusive lock of what is dropped
+		c.inKernel(f.node).catchUpSisters()
 	}
-	request := files.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().locksOpenFile() }}
+	request := files.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().LocksOpenFile() }}
 	if err := f.Lock(ctx, request); err != nil || lock.Kind == wire.Lock_UNLOCK {
 		return cmp.Or(err, unsaved)
 	}
 	f.noteLock(c, lock)
-	c.catchUp(f)
-	c.shrinkForAppenders(f, f.Attr().Size)
+	f.catchUp(c)
+	c.inKernel(f.node).shrinkForAppenders(f, f.Attr().Size)
 	return nil
 }

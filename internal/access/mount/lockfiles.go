@@ -3,9 +3,10 @@ package mount
 import (
 	"math"
 	"slices"
-	"strconv"
 	"sync"
+	"sync/atomic"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -40,14 +41,10 @@ type process struct {
 	started string
 }
 
-// processOf returns the number of a thread's process, and of its parent.
-func (fs *fileSystem) processOf(thread uint32) (id, parent uint32) {
-	status := fs.threads.Status(thread)
-	number := func(name string) uint32 {
-		n, _ := strconv.ParseUint(field(status, name), 10, 32)
-		return uint32(n)
-	}
-	return number("Tgid"), number("PPid")
+// A lockTable has the open files through which a lock has been asked for.
+type lockTable struct {
+	locked fileSet
+	taken  atomic.Uint64 // how many lockFiles there have been
 }
 
 // noteLock follows a lock that has been given.
@@ -60,9 +57,9 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 		return // it has asked again for what it has
 	}
 	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
-		taker, _ := c.fs.processOf(c.from.Pid)
-		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, stIno: c.fs.stIno(f.node.ino), uid: c.from.Uid, taker: taker})
-		c.fs.lockFilesTaken.Add(1)
+		taker, _ := c.thread().Process()
+		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, stIno: c.fs.stIno(f.node.Ino), uid: c.from.Uid, taker: taker})
+		c.fs.locks.taken.Add(1)
 	}
 }
 
@@ -77,7 +74,7 @@ func (n *node) noteUnlock(owner uint64, flock bool) {
 
 // refuseStores comes before a node's lock may be let go. If that has been lost, the stores that
 // are still in the kernel's pages are written back, and so refused, while it counts.
-func (c *call) refuseStores(locked *node) {
+func (t *lockTable) refuseStores(c *call, locked *node) {
 	for _, holder := range locked.open.list() {
 		l := holder.lockFile.Load()
 		if l == nil || !l.Lost() {
@@ -85,15 +82,15 @@ func (c *call) refuseStores(locked *node) {
 		}
 		for _, f := range c.fs.writable.list() {
 			if l.mayCoverStores(f) {
-				c.dropPages(f.node)
+				f.node.cache.Drop(c.inKernel(f.node))
 			}
 		}
 	}
 }
 
 // lockFiles returns those of the mount's that are wanted.
-func (fs *fileSystem) lockFiles(wanted func(*files.Guard) bool) (found []*lockFile) {
-	for _, f := range fs.locked.list() {
+func (t *lockTable) lockFiles(wanted func(*files.Guard) bool) (found []*lockFile) {
+	for _, f := range t.locked.list() {
 		if l := f.lockFile.Load(); l != nil && wanted(l.Guard) {
 			found = append(found, l)
 		}
@@ -103,17 +100,17 @@ func (fs *fileSystem) lockFiles(wanted func(*files.Guard) bool) (found []*lockFi
 
 // locksOver returns the locks that the caller works under, of those that are wanted. They are those that it or
 // an ancestor took or, as a daemon or the shell in "( flock 9; job ) 9>LOCK" does, has a descriptor for.
-func (c *call) locksOver(wanted func(*files.Guard) bool) (over files.Guards) {
-	locks := c.fs.lockFiles(wanted)
+func (t *lockTable) locksOver(c *call, wanted func(*files.Guard) bool) (over files.Guards) {
+	locks := t.lockFiles(wanted)
 	if len(locks) == 0 {
 		return nil
 	}
-	lineage := c.lineage()
+	lineage := lineageOf(c)
 	descendsFrom := func(id uint32) bool {
 		return slices.ContainsFunc(lineage, func(p *ancestor) bool { return p.id == id })
 	}
 	// Such a caller may have any lock's descriptor, and may have changed its user since that was taken.
-	hidden := c.from.Pid == 0 || c.fs.mapped.device != "" && !c.thread().showsDescriptors()
+	hidden := c.from.Pid == 0 || !c.fs.threads.ShowsDescriptors(c.from.Pid)
 	for _, l := range locks {
 		if hidden || descendsFrom(l.taker) || slices.ContainsFunc(lineage, l.isOpenIn) {
 			over = append(over, l.Guard)
@@ -124,8 +121,8 @@ func (c *call) locksOver(wanted func(*files.Guard) bool) (over files.Guards) {
 
 // locksOverStores returns the locks that stores to a node's pages may have been made under. The kernel
 // names nobody when it writes a page back, so they are all those of the users who could have mapped it.
-func (fs *fileSystem) locksOverStores(n *node) (over files.Guards) {
-	for _, l := range fs.lockFiles((*files.Guard).Held) {
+func (t *lockTable) locksOverStores(n *node) (over files.Guards) {
+	for _, l := range t.lockFiles((*files.Guard).Held) {
 		if slices.ContainsFunc(n.open.list(), l.mayCoverStores) {
 			over = append(over, l.Guard)
 		}
@@ -137,34 +134,29 @@ func (l *lockFile) mayCoverStores(f *openFile) bool {
 	return f.mappable && (f.uid == l.uid || f.opener == 0)
 }
 
-// An ancestor is a caller's process, or one that it descends from. Its functions read /proc when first called.
+// An ancestor is a caller's process, or one that it descends from. Its functions ask when first called.
 type ancestor struct {
 	id      uint32
 	started func() string
 	open    func() map[uint64]bool // the mount's inodes
 }
 
-func (c *call) lineage() (lineage []*ancestor) {
-	id, parent := c.fs.processOf(c.from.Pid)
+func lineageOf(c *call) (lineage []*ancestor) {
+	id, parent := c.thread().Process()
 	for id != 0 && len(lineage) < maxAncestors {
-		t, p := thread(id), &ancestor{id: id}
-		if device := c.fs.mapped.device; device != "" {
-			p.started = sync.OnceValue(t.started)
-			p.open = sync.OnceValue(func() map[uint64]bool { c.stepAside(); return t.openInodes(device) })
-		}
+		t, p := caller.Thread{ID: id, Of: c.fs.threads}, &ancestor{id: id}
+		p.started = sync.OnceValue(t.Started)
+		p.open = sync.OnceValue(func() map[uint64]bool { c.stepAside(); return t.Of.OpenInodes(t.ID) })
 		if lineage = append(lineage, p); parent <= 1 {
 			break
 		}
-		id, parent = c.fs.processOf(parent)
+		id, parent = caller.Thread{ID: parent, Of: c.fs.threads}.Process()
 	}
 	return lineage
 }
 
 // isOpenIn searches each process once. One that could come by the lock's descriptor has it from its start, or opened it before the lock was taken.
 func (l *lockFile) isOpenIn(p *ancestor) bool {
-	if p.open == nil {
-		return false
-	}
 	who := process{p.id, p.started()}
 	l.mu.Lock()
 	open, known := l.searched[who]
@@ -183,18 +175,18 @@ func (l *lockFile) isOpenIn(p *ancestor) bool {
 }
 
 // guardCaller refuses a change whose caller works under a lock that has been lost.
-func (c *call) guardCaller() error {
-	if c.fs.locked.empty() {
+func (t *lockTable) guardCaller(c *call) error {
+	if t.locked.empty() {
 		return nil
 	}
-	return c.guard(func() error { return c.locksOver((*files.Guard).Lost).Check() })
+	return c.guard(func() error { return t.locksOver(c, (*files.Guard).Lost).Check() })
 }
 
 // openFlags returns how to open a file for the caller.
-func (c *call) openFlags(kernelFlags uint32) files.Flags {
+func (t *lockTable) openFlags(c *call, kernelFlags uint32) files.Flags {
 	flags := openFlags(kernelFlags)
 	if flags.Write {
-		flags.Under = c.locksOver((*files.Guard).Held)
+		flags.Under = t.locksOver(c, (*files.Guard).Held)
 	}
 	return flags
 }
@@ -208,14 +200,14 @@ type writerSeen struct {
 // guardWriter binds a file to the locks that its writer works under, as it may have been opened before they
 // were taken. Looking at processes is slow, so that is done only for a new writer, or after a new lock.
 func (f *openFile) guardWriter(c *call) error {
-	if c.fs.locked.empty() {
+	if c.fs.locks.locked.empty() {
 		return nil
 	}
-	now := writerSeen{c.from.Pid, c.fs.lockFilesTaken.Load()}
+	now := writerSeen{c.from.Pid, c.fs.locks.taken.Load()}
 	if last := f.lastWriter.Load(); last != nil && *last == now {
 		return nil
 	}
-	locks := c.locksOver((*files.Guard).Held)
+	locks := c.fs.locks.locksOver(c, (*files.Guard).Held)
 	if err := locks.Check(); err != nil {
 		if f.isNameless(c) {
 			return nil

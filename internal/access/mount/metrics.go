@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -58,13 +59,13 @@ func (fs *fileSystem) timeSave(f *openFile, began time.Time) {
 			stageObservers[s].Observe(took.Seconds())
 		}
 	}
-	fs.saves.Note(stages.Save{Ino: fs.stIno(f.node.ino), Size: f.Attr().Size, Ended: now, Times: times})
+	fs.saves.Note(stages.Save{Ino: fs.stIno(f.node.Ino), Size: f.Attr().Size, Ended: now, Times: times})
 }
 
 // watched is the mount as its operator sees it.
 type watched struct {
 	router *metaclient.Router
-	nodes  *nodeTable
+	nodes  *nodes.Table
 	saves  *stages.Log
 }
 
@@ -100,5 +101,5 @@ func (w watched) Figures(sheet monitor.Sheet) {
 	sheet.Counter("twinfs_mount_written_behind_total", "Changes that were answered before they were committed.", float64(behind.Answered))
 	sheet.Counter("twinfs_mount_lost_changes_total", "Changes that were written behind, and then could not be made.", float64(behind.Lost))
 	sheet.Counter("twinfs_mount_delegations_total", "Times that a user of the mount has begun to write behind.", float64(behind.Delegations))
-	sheet.Gauge("twinfs_mount_inodes", "Inodes that the kernel holds, each of which takes memory in the mount.", float64(w.nodes.count()))
+	sheet.Gauge("twinfs_mount_inodes", "Inodes that the kernel holds, each of which takes memory in the mount.", float64(w.nodes.Count()))
 }

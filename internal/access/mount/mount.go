@@ -2,14 +2,18 @@
 // engine (packages metaclient and files). It holds no file data and decides no
 // permissions; docs/posix.md says what programs can rely on.
 //
+// Package device carries requests. The handlers turn each into a call on a vfs: the live tree, or the past.
+// The live tree's rules are in package nodes, for names, and package pagecache, for sizes and pages.
+// Package caller says who is asking.
+//
 // Invariants:
 //   - The kernel may cache no name and no attribute: every time-out is zero, so
 //     each step of each path is looked up as the calling user, by a server or in the
 //     router's cache, which is kept current by leases.
 //   - Descriptors that can read use the page cache, unless they append. Before a call that brings
-//     a reader up to date returns, the kernel has no older page and no smaller size: see kernelCache.
+//     a reader up to date returns, the kernel has no older page and no smaller size: see package pagecache.
 //   - A node id is the inode's number, which is never used twice. The exception is
-//     an inode that the kernel must be shown as a new one: see placeTable.
+//     an inode that the kernel must be shown as a new one: see package nodes.
 //   - No change is made, and no file is opened unflagged, on the strength of a
 //     possibly stale look-up: see stalePath.
 //   - Only written bytes wait for a close. So may, in a directory that the mount holds,
@@ -19,8 +23,7 @@
 //     EINTR for something that may have happened.
 //
 // No lock is held while waiting for a server, apart from that of one directory
-// stream, which only its own caller can want. No two locks are nested but that, or
-// the place table's, and those of the nodes, in that order.
+// stream, which only its own caller can want.
 //
 // Why it is built this way:
 //   - journal/021-direct-io.md
@@ -31,7 +34,6 @@
 package mount
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -39,12 +41,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/device"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/client/files"
@@ -117,26 +119,25 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if err != nil {
 		return err
 	}
-	threads := &procFS{}
+	machine := new(caller.Proc)
 	if o.root, err = findRoot(ctx, o); err != nil {
 		return err
 	}
-	fs := newFileSystem(o, threads)
+	fs := newFileSystem(o, machine)
 	kernel, err := device.Attach(dir, newHandlers(fs), kernelOptions(o), o.Log)
 	if err != nil {
 		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
 	}
-	if err := fs.mapped.learnDevice(dir); err != nil {
+	if err := machine.MountedOn(dir); err != nil {
 		o.Log.Warn("cannot learn the mount's device, and so which mappings are of its files", "error", err)
 	}
-	fs.dir = dir
 	fs.adapt(kernel)
 	kernel.PollFor(o.PollFor)
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
 		fs.serve()
-		threads.close()
+		machine.Close()
 	}()
 	if o.Router.WritesBehind() && !o.ReadOnly {
 		enterInUtab(ctx, o.Name, dir, o.Log)
@@ -145,7 +146,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if o.Mounted != nil {
 		o.Mounted()
 	}
-	defer monitor.Watch(watched{o.Router, &fs.nodes, &fs.saves})()
+	defer monitor.Watch(watched{o.Router, fs.nodes, &fs.saves})()
 	select {
 	case <-served:
 	case <-ctx.Done():
@@ -220,7 +221,7 @@ func mountPoint(dir string) (string, error) {
 	if parent, err := filepath.EvalSymlinks(filepath.Dir(dir)); err == nil {
 		dir = filepath.Join(parent, filepath.Base(dir))
 	}
-	if isMounted(dir) {
+	if caller.MountType(dir) == "fuse."+subtype {
 		dead := inTime(drainTime, func() bool {
 			err := unix.Statfs(dir, new(unix.Statfs_t))
 			return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
@@ -243,23 +244,6 @@ func mountPoint(dir string) (string, error) {
 		return mountPoint(target)
 	}
 	return "", fmt.Errorf("cannot mount on %s, which is not a directory", dir)
-}
-
-// isMounted reports whether the topmost mount on dir is a twinfs mount.
-func isMounted(dir string) bool {
-	table, err := os.Open("/proc/self/mounts")
-	if err != nil {
-		return false
-	}
-	defer table.Close()
-	escaped := escapeForTable(dir)
-	ours := false
-	for lines := bufio.NewScanner(table); lines.Scan(); {
-		if fields := strings.Split(lines.Text(), " "); len(fields) > 2 && fields[1] == escaped {
-			ours = fields[2] == "fuse."+subtype
-		}
-	}
-	return ours
 }
 
 // Detach unmounts dir, even if it is in use or its process has died.

@@ -4,27 +4,35 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
+	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Lookup is one step of a path. The server checks the right to search.
-func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	c := fs.begin(cancel, in, untilCtrlC)
-	defer c.end()
-	dir := fs.nodes.get(in.NodeId)
-	defer c.beginLookup(name)()
-	toLink := c.linkBehind(dir, name)
-	sought := fs.retries.seeks(in.Pid, name) // now, since a failover can outlast the record of the try
-	seen := sighting{dir: dir, name: name, removals: dir.removals.Load()}
-	attr, stale, err := c.lookup(dir, name)
-	if status := c.revalidateToLook(dir); !status.Ok() {
-		return status
+// lookup is one step of a path. The server checks the right to search.
+func (l *live) lookup(c *call, name string) (stat, error) {
+	s, err := l.find(c, c.node(), name)
+	if name == history.DirName && (errors.Is(err, wire.NotFound) || err == errno(unix.ENOENT)) {
+		c.lookedUp = ""
+		return l.past.enter(c, c.node())
 	}
-	if (err == nil || errors.Is(err, wire.NotFound)) && (sought || fs.retries.seeks(in.Pid, name)) {
-		if taken := c.lookUpAgain(dir, name, attr); taken != nil && err != nil {
+	return s, err
+}
+
+func (l *live) find(c *call, dir *node, name string) (stat, error) {
+	fs := l.fs
+	defer fs.untold.beginLookup(c, name)()
+	toLink := fs.paths.linkBehind(c, dir, name)
+	sought := fs.names.retries.Seeks(c.from.Pid, name) // now, since a failover can outlast the record of the try
+	seen := nodes.Seek(&dir.Node, name)
+	attr, stale, err := c.lookup(dir, name)
+	if err := fs.paths.revalidateToLook(c, dir); err != nil {
+		return stat{}, err
+	}
+	if (err == nil || errors.Is(err, wire.NotFound)) && (sought || fs.names.retries.Seeks(c.from.Pid, name)) {
+		if taken := fs.names.lookUpAgain(c, dir, name, attr); taken != nil && err != nil {
 			attr, stale, err = taken, false, nil
 		}
 	}
@@ -33,191 +41,162 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	if err != nil {
 		if errors.Is(err, wire.NotFound) {
-			fs.sightings.add(c, seen)
+			fs.names.sightings.Add(c.from.Pid, seen, nil, nil)
 		}
-		return fs.dirStatus(err)
+		return stat{}, inDir(err)
 	}
-	planted, err := c.checkFound(dir, attr)
+	planted, err := fs.rights.checkFound(c, dir, attr)
 	if err != nil {
-		return fs.dirStatus(err)
+		return stat{}, inDir(err)
 	}
-	n := c.rememberFound(seen, attr, stale)
-	if n.paged.Load() && !n.cache.covers(attr.Size) { // the kernel may have made up pages beyond its end
-		_ = c.catchUpToShow(n, attr, false) // whoever reads will meet the failure
+	n := fs.names.found(c, seen, attr, stale)
+	if n.cache.Paged() && n.cache.Bounds().Floor < attr.Size { // the kernel may have made up pages beyond its end
+		_ = c.inKernel(n).catchUpToShow(attr, false) // whoever reads will meet the failure
 	}
-	out.NodeId = n.id
-	fs.convertAttr(&out.Attr, c.showSafely(n, attr))
-	if n.standIn.Load() { // the caller's own, or the kernel might refuse it in a sticky directory without asking
-		out.Mode, out.Uid = standInKind(attr)|0o777, in.Uid
-	}
-	if made := n.takeMade(in.Pid); made != nil {
+	s := fs.statOf(n, c.inKernel(n).show(attr))
+	s.standIn = n.StandsInAs()
+	if made := n.takeMade(c.from.Pid); made != nil {
 		made.Abandon()
 	}
-	n.plantedFor.set(in.Uid, planted)
+	n.plantedFor.set(c.from.Uid, planted)
 	if attr.Mode&unix.S_IFMT == unix.S_IFREG {
 		n.foundBy(name)
 		dir.linked.note(name, n, attr)
 	}
 	if stale {
-		fs.flagged.set(c, new(stalePath))
-		c.noteFlaggedLookup(dir, name, attr)
+		fs.paths.flagged.set(c, new(stalePath))
+		fs.doubts.noteFlaggedLookup(c, dir, name, attr)
 	}
-	n.stalePaths.set(c, c.step(dir, name, attr, stale, toLink))
-	return fuse.OK
+	n.stalePaths.set(c, fs.paths.step(c, dir, name, attr, stale, toLink))
+	return s, nil
+}
+
+func (l *live) forget(id, lookups uint64) {
+	if n := whole(l.fs.nodes.Forget(id, lookups)); n != nil {
+		if made := n.made.Swap(nil); made != nil {
+			made.Abandon()
+		}
+	}
 }
 
 func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
 	op := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}
-	last := c.isLastTryToChange()
+	last := c.fs.names.isLastTryToChange(c)
 	reply, err := c.ask(dir, &wire.Request{Op: op})
 	// If the answer proves wrong, a last try has no other left. And the kernel may end a rename
 	// by itself, with success, so the mount would not be asked again.
-	if reply.GetStale() && (last || c.systemCall().followsTwoPaths()) {
+	if reply.GetStale() && (last || c.systemCall().FollowsTwoPaths()) {
 		reply, err = c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: op})
 	}
 	return reply.GetAttr(), reply.GetStale(), err
 }
 
-// fillEntry hands the kernel one reference to an inode.
-func (fs *fileSystem) fillEntry(out *fuse.EntryOut, dir *node, name string, a *wire.Attr, stale bool) *node {
-	n := fs.remember(dir, name, a, stale)
-	out.NodeId = n.id
-	fs.fillAttr(&out.Attr, n, a)
-	return n
+// named counts the kernel's reference to an inode that has just been given a name.
+func (l liveChanges) named(c *call, name string, a *wire.Attr) *node {
+	return whole(l.fs.nodes.Found(&c.node().Node, name, a, false, 0))
 }
 
-func (fs *fileSystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.make(cancel, &in.InHeader, name, &wire.Create{Mode: unix.S_IFDIR | in.Mode&0o7777, Umask: in.Umask}, out)
-}
-
-func (fs *fileSystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	if in.Mode&unix.S_IFMT == unix.S_IFREG {
-		return fs.makeRegular(cancel, in, name, out)
+func (l liveChanges) create(c *call, name string, create *wire.Create) (stat, error) {
+	if create.Mode&unix.S_IFMT == unix.S_IFREG {
+		return l.makeRegular(c, name, create)
 	}
-	return fs.make(cancel, &in.InHeader, name, &wire.Create{Mode: in.Mode, Umask: in.Umask, Rdev: in.Rdev}, out)
-}
-
-func (fs *fileSystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.make(cancel, in, name, &wire.Create{Mode: unix.S_IFLNK | 0o777, Target: []byte(target)}, out)
-}
-
-// make creates an inode without opening it.
-func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name string, create *wire.Create, out *fuse.EntryOut) fuse.Status {
-	c := fs.begin(cancel, in, untilKilled)
-	defer c.end()
-	dir := fs.nodes.get(in.NodeId)
-	if status := c.revalidateToChange(dir); !status.Ok() {
-		return status
+	dir := c.node()
+	if err := c.fs.paths.revalidateToChange(c, dir); err != nil {
+		return stat{}, err
 	}
 	create.Dir, create.Name, create.Exclusive = dir.ref(), []byte(name), true
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Create{Create: create}})
-	if err == nil {
-		c.noteCurrent(fs.fillEntry(out, dir, name, reply.Attr, false).ino)
+	if err != nil {
+		return stat{}, inDir(err)
 	}
-	return fs.dirStatus(err)
+	n := l.named(c, name, reply.Attr)
+	c.fs.doubts.noteCurrent(c, n.Ino)
+	return l.fs.statOf(n, c.inKernel(n).tell(reply.Attr)), nil
 }
 
-func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	file, dir := fs.nodes.get(in.Oldnodeid), fs.nodes.get(in.NodeId)
-	if file.standIn.Load() {
-		return c.findUsualNode()
+func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
+	file, dir := l.fs.node(id), c.node()
+	if err := l.fs.names.refuseStandIn(c, file); err != nil {
+		return stat{}, err
 	}
-	if status := c.revalidateBothPaths(file, dir); !status.Ok() {
-		return status
+	if err := c.fs.paths.revalidateBothPaths(c, file, dir); err != nil {
+		return stat{}, err
 	}
-	if err := cmp.Or(c.saveBeforeChange(file), file.failedWriter()); err != nil {
-		return fs.status(err)
+	if err := cmp.Or(l.saveBeforeChange(c, file), file.failedWriter()); err != nil {
+		return stat{}, err
 	}
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Link{Link: &wire.Link{
 		File: file.ref(), Dir: dir.ref(), Name: []byte(name),
 	}}})
-	if err == nil {
-		n := fs.remember(dir, name, reply.Attr, false)
-		out.NodeId = n.id
-		fs.convertAttr(&out.Attr, c.impose(n, c.showSafely(n, reply.Attr)))
+	if err != nil {
+		return stat{}, inDir(err)
 	}
-	return fs.dirStatus(err)
+	k := c.inKernel(l.named(c, name, reply.Attr))
+	return l.fs.statOf(k.n, k.impose(k.show(reply.Attr))), nil
 }
 
-func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return fs.remove(cancel, in, &wire.Remove{Name: []byte(name)})
-}
-
-func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return fs.remove(cancel, in, &wire.Remove{Name: []byte(name), Directory: true})
-}
-
-func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *wire.Remove) fuse.Status {
-	c := fs.begin(cancel, in, untilKilled)
-	defer c.end()
-	dir := fs.nodes.get(in.NodeId)
-	if status := c.revalidateToChange(dir); !status.Ok() {
-		return status
+func (l liveChanges) remove(c *call, name string, isDir bool) error {
+	dir := c.node()
+	if err := c.fs.paths.revalidateToChange(c, dir); err != nil {
+		return err
 	}
-	if err := c.guardName(dir, string(remove.Name)); err != nil {
-		return fs.dirStatus(err)
+	if err := c.fs.locks.guardName(c, dir, name); err != nil {
+		return inDir(err)
 	}
-	if err := c.refuseUnread(dir, string(remove.Name)); err != nil {
-		return fs.dirStatus(err)
+	if err := c.fs.doubts.refuseUnread(c, dir, name); err != nil {
+		return inDir(err)
 	}
-	defer c.countLinks(dir, string(remove.Name))()
-	defer dir.removals.Add(1)
-	remove.Dir = dir.ref()
+	defer l.countLinks(c, dir, name)()
+	defer dir.Removals.Add(1)
 	var doomed *node
-	if remove.Directory {
-		doomed = c.doomedAt(dir, string(remove.Name))
+	if isDir {
+		doomed = l.fs.names.doomedAt(c, dir, name)
 	}
-	return c.bury(doomed, c.takeName(doomed, dir, string(remove.Name), func(expect *wire.Expect) error {
+	remove := &wire.Remove{Dir: dir.ref(), Name: []byte(name), Directory: isDir}
+	return l.fs.names.takeName(c, doomed, dir, name, func(expect *wire.Expect) error {
 		_, err := c.ask(dir, &wire.Request{Expect: expect, Op: &wire.Request_Remove{Remove: remove}})
 		return err
-	}))
+	})
 }
 
-func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
-	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
-		return fuse.EINVAL
+func (l liveChanges) rename(c *call, from string, toID uint64, to string, flags uint32) error {
+	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return errno(unix.EINVAL)
 	}
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	fromDir, toDir := fs.nodes.get(in.NodeId), fs.nodes.get(in.Newdir)
-	exchange := in.Flags&unix.RENAME_EXCHANGE != 0
+	fromDir, toDir := c.node(), l.fs.node(toID)
+	exchange, noReplace := flags&unix.RENAME_EXCHANGE != 0, flags&unix.RENAME_NOREPLACE != 0
 	var doomed *node
 	if !exchange {
-		doomed = c.doomedAt(toDir, to)
+		doomed = l.fs.names.doomedAt(c, toDir, to)
 	}
-	defer fromDir.removals.Add(1)
-	defer toDir.removals.Add(1)
-	if status := c.revalidateBothPaths(fromDir, toDir); !status.Ok() {
-		return status
+	defer fromDir.Removals.Add(1)
+	defer toDir.Removals.Add(1)
+	if err := c.fs.paths.revalidateBothPaths(c, fromDir, toDir); err != nil {
+		return err
 	}
-	moves := []func(){fs.places.renaming(fromDir, toDir, from, to, exchange)}
-	err := c.saveBeforeRename(fromDir, from, toDir, &moves)
+	moves := []func(){l.fs.nodes.Renaming(&fromDir.Node, &toDir.Node, from, to, exchange)}
+	err := l.saveBeforeRename(c, fromDir, from, toDir, &moves)
 	switch {
 	case err != nil:
 	case exchange:
-		if err = c.saveBeforeRename(toDir, to, fromDir, &moves); err == nil {
-			err = cmp.Or(c.checkReplacement(fromDir, from, toDir, to), c.checkReplacement(toDir, to, fromDir, from))
+		if err = l.saveBeforeRename(c, toDir, to, fromDir, &moves); err == nil {
+			err = cmp.Or(l.checkReplacement(c, fromDir, from, toDir, to), l.checkReplacement(c, toDir, to, fromDir, from))
 		}
 	default:
-		if err = c.guardName(toDir, to); err == nil && in.Flags&unix.RENAME_NOREPLACE == 0 {
-			err = c.checkReplacement(fromDir, from, toDir, to)
+		if err = c.fs.locks.guardName(c, toDir, to); err == nil && !noReplace {
+			err = l.checkReplacement(c, fromDir, from, toDir, to)
 		}
 	}
 	if err != nil {
-		return fs.dirStatus(err)
+		return inDir(err)
 	}
 	if !exchange {
-		defer c.countLinks(toDir, to, fromDir)()
+		defer l.countLinks(c, toDir, to, fromDir)()
 	}
 	rename := &wire.Rename{
-		FromDir: fromDir.ref(), FromName: []byte(from),
-		ToDir: toDir.ref(), ToName: []byte(to),
-		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,
-		Exchange:  exchange,
+		FromDir: fromDir.ref(), FromName: []byte(from), ToDir: toDir.ref(), ToName: []byte(to), NoReplace: noReplace, Exchange: exchange,
 	}
-	err = c.takeName(doomed, toDir, to, func(expect *wire.Expect) error {
+	err = l.fs.names.takeName(c, doomed, toDir, to, func(expect *wire.Expect) error {
 		_, err := c.askWithGroups(&wire.Request{Expect: expect, Op: &wire.Request_Rename{Rename: rename}})
 		return err
 	})
@@ -226,20 +205,18 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 			note()
 		}
 	}
-	return c.bury(doomed, err)
+	return err
 }
 
-func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	c := fs.begin(cancel, in, untilCtrlC)
-	defer c.end()
-	n := fs.nodes.get(in.NodeId)
-	if n.standIn.Load() {
-		return nil, c.findUsualNode()
+func (l *live) readlink(c *call) ([]byte, error) {
+	n := c.node()
+	if err := l.fs.names.refuseStandIn(c, n); err != nil {
+		return nil, err
 	}
-	if n.plantedFor.has(in.Uid) && !c.systemCall().readsLink() {
-		return nil, fs.status(wire.AccessDenied)
+	if n.plantedFor.has(c.from.Uid) && !c.systemCall().ReadsLink() {
+		return nil, wire.AccessDenied
 	}
-	c.follow(n)
+	c.fs.paths.follow(c, n)
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
-	return reply.GetData(), cmp.Or(c.revalidateToShow(n), fs.status(err))
+	return reply.GetData(), cmp.Or(c.fs.paths.revalidateToShow(c, n), err)
 }

@@ -5,13 +5,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // openFile is one open of a regular file, which dup and fork may share out.
@@ -26,11 +29,11 @@ type openFile struct {
 	maker    atomic.Uint32 // the thread whose open made the file, if one did
 	losses   metaclient.LossMark
 
-	atEnd      atomic.Bool                // the last read found nothing
-	refused    atomic.Pointer[sizeBounds] // of the kernel's size, if its last write failed and no truncation has followed
-	emptying   atomic.Bool                // its open truncates, and may not have returned
-	locked     atomic.Bool                // a lock has been asked for through it
-	lockFile   atomic.Pointer[lockFile]   // the last exclusive one of the whole file
+	atEnd      atomic.Bool // the last read found nothing
+	refused    pagecache.Refusal
+	emptying   atomic.Bool              // its open truncates, and may not have returned
+	locked     atomic.Bool              // a lock has been asked for through it
+	lockFile   atomic.Pointer[lockFile] // the last exclusive one of the whole file
 	lastWriter atomic.Pointer[writerSeen]
 	releasing  atomic.Bool                    // the kernel has let go of it
 	released   chan struct{}                  // closed once its locks have gone too
@@ -40,13 +43,11 @@ type openFile struct {
 	logged atomic.Pointer[stages.Clock] // that save's
 }
 
-// file returns the open file that a request names, or nil.
-func (fs *fileSystem) file(handle uint64) *openFile {
-	f := fs.files.get(handle)
-	if f != nil {
-		f.noteUse()
+// used is for any request that names the file, and so shows that its open has returned.
+func (f *openFile) used() {
+	if f.emptying.Load() && f.emptying.Swap(false) {
+		f.node.cache.Emptied()
 	}
-	return f
 }
 
 // fileSet is some of the open files.
@@ -87,18 +88,66 @@ func (s *fileSet) list() []*openFile {
 	return slices.Collect(maps.Keys(s.files))
 }
 
-// fillOpen hands the kernel an open file.
-//
-// Without FOPEN_KEEP_CACHE the kernel would drop pages that are current, and that may be pinned.
-func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) *openFile {
+// open keeps the kernel's pages. Otherwise the kernel would drop those that are current, and that may be pinned.
+func (l *live) open(c *call, flags uint32) (_ file, _ caching, err error) {
+	var f *openFile
+	if made := c.node().takeMade(c.from.Pid); made != nil {
+		c.patience = untilKilled
+		f, err = made.open(c, flags)
+	} else {
+		f, err = l.openExisting(c, flags)
+	}
+	if err != nil {
+		return nil, caching{}, err
+	}
+	return f, caching{keepPages: true, direct: f.bypassesCache(c)}, nil
+}
+
+func (l *live) openExisting(c *call, kernelFlags uint32) (_ *openFile, err error) {
+	fs, n, began := l.fs, c.node(), time.Now()
+	if kernelFlags&unix.O_TRUNC != 0 {
+		c.patience = untilKilled
+	}
+	flags := fs.locks.openFlags(c, kernelFlags)
+	fs.names.retries.End(c.from.Pid)
+	if err := fs.names.checkOpen(c, n); err != nil {
+		return nil, err
+	}
+	switch {
+	case !flags.Write:
+		flags.Stale, err = fs.paths.revalidateToRead(c, n)
+	case n.plantedFor.has(c.from.Uid): // the kernel does not pass O_CREAT on
+		err = wire.AccessDenied
+	default:
+		err = fs.paths.revalidateToChange(c, n)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := n.pages.Load().Save(c); err != nil && flags.Truncate {
+		return nil, err
+	}
+	var handle *files.Handle
+	if err := c.asCaller(n, func(caller *wire.Caller) (err error) {
+		handle, err = fs.engine.Open(c, caller, n.ref(), flags)
+		return err
+	}); err != nil {
+		return nil, fs.names.lookError(c, err)
+	}
+	f := newOpenFile(c, n, handle, kernelFlags)
+	f.clock.Since(stages.Open, began)
+	return f, nil
+}
+
+func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *openFile {
 	fs, access := c.fs, kernelFlags&unix.O_ACCMODE
 	f := &openFile{
-		Handle: handle, node: n, opener: c.thread(), uid: c.from.Uid, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
+		Handle: handle, node: n, opener: c.from.Pid, uid: c.from.Uid, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
 		appends: kernelFlags&unix.O_APPEND != 0, released: make(chan struct{}),
 	}
 	f.losses.Store(fs.router.Losses())
-	fs.untold.take(c.thread()) // the handle has it
-	c.noteOpened(f)
+	fs.untold.take(c.from.Pid) // the handle has it
+	fs.doubts.noteOpened(c, f)
 	n.open.add(f)
 	if f.writable {
 		fs.writable.add(f)
@@ -107,16 +156,10 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 		fs.addMapper(f)
 	}
 	if kernelFlags&unix.O_TRUNC != 0 { // the kernel discards its pages, whose stores must not be written back
-		c.noteImposed(n, func() uint64 { return 0 })
-		n.cache.emptied()
+		n.cache.Empty(c.inKernel(n), f.view())
 		f.emptying.Store(true)
-		n.cache.assume(f.View())
 	} else {
-		c.catchUp(f)
-	}
-	out.Fh, out.OpenFlags = fs.files.add(f), fuse.FOPEN_KEEP_CACHE
-	if c.bypassesCache(f) {
-		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+		f.catchUp(c)
 	}
 	return f
 }
@@ -126,19 +169,19 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 // A descriptor that could be mapped should use the page cache, because the kernel drops all of a file's pages,
 // pinned or not, whenever a direct descriptor is mapped. But the page cache cuts an append at a page's end, and
 // fcntl can make an appender of any writer. The mount joins the parts only if it can trace the caller (see gather).
-func (c *call) bypassesCache(f *openFile) bool {
+func (f *openFile) bypassesCache(c *call) bool {
 	switch {
 	case !f.writable:
 		return false
 	case f.appends:
 		return true
 	}
-	return c.fs.direct && (!f.mappable || c.systemCall() == unknownCall)
+	return c.fs.direct && (!f.mappable || c.systemCall() == caller.Unknown)
 }
 
-// forgetOpen undoes fillOpen, for a file that has been saved and unlocked.
+// forgetOpen undoes newOpenFile, for a file that has been saved and unlocked.
 func (fs *fileSystem) forgetOpen(f *openFile) {
-	f.noteUse()
+	f.used()
 	f.node.open.remove(f)
 	if f.writable {
 		fs.writable.remove(f)
@@ -147,15 +190,8 @@ func (fs *fileSystem) forgetOpen(f *openFile) {
 		fs.removeMapper(f.node)
 	}
 	if f.locked.Load() {
-		fs.locked.remove(f)
+		fs.locks.locked.remove(f)
 		f.node.lockers.Add(-1)
 	}
 	close(f.released)
-}
-
-// flagged reports whether some open of the node has had a possibly stale answer.
-func (n *node) flagged() bool {
-	return n.staleOpens.Load() > 0 || slices.ContainsFunc(n.open.list(), func(f *openFile) bool {
-		return !f.releasing.Load() && f.Stale()
-	})
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
@@ -26,83 +25,78 @@ import (
 //
 // It is read-only. See journal/113-earlier-versions.md.
 type past struct {
-	fs      *fileSystem
-	nodes   pastTable
-	recent  foundCache
-	files   handleTable[pastFile]
-	streams handleTable[pastStream]
+	fs     *fileSystem
+	nodes  pastTable
+	recent foundCache
 }
 
 // A pastFile is one open of a regular file of the past.
 type pastFile struct {
-	*files.Handle
+	idleFile
+	handle *files.Handle
+	node   *pastNode
 	stale  bool
 	losses metaclient.LossMark
 }
 
 // A pastStream is an open directory of the past, which is listed as it is opened.
 type pastStream struct {
-	entries []fuse.DirEntry
+	entries []dirEntry
 	losses  metaclient.LossMark
 }
 
-// begin starts a call on a node of the past.
-func (p *past) begin(cancel <-chan struct{}, in *fuse.InHeader) (*call, *pastNode) {
-	header := *in
-	header.NodeId = wire.RootIno
-	return p.fs.begin(cancel, &header, untilCtrlC), p.nodes.get(in.NodeId)
-}
+func (p *past) changes() changes             { return readOnly{} }
+func (p *past) subject(uint64) uint64        { return p.fs.nodes.InoOf(wire.RootIno) }
+func (p *past) forget(id, lookups uint64)    { p.nodes.forget(id, lookups) }
+func (p *past) space(c *call) (space, error) { return p.fs.spaceAt(c, p.fs.node(wire.RootIno)) }
 
-// askHistory is a history.Ask.
-func (c *call) askHistory(_ context.Context, request *wire.Request) (*wire.Reply, error) {
-	return c.askWithGroups(request)
+// askHistory returns a history.Ask.
+func askHistory(c *call) history.Ask {
+	return func(_ context.Context, request *wire.Request) (*wire.Reply, error) { return c.askWithGroups(request) }
 }
 
 // enter finds the hidden directory, in a real one that has nothing of that name.
-func (p *past) enter(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.EntryOut) fuse.Status {
-	c := p.fs.begin(cancel, in, untilCtrlC)
-	defer c.end()
-	dir := p.fs.nodes.get(in.NodeId)
-	stale, status := c.revalidateToRead(dir)
-	if !status.Ok() {
-		return status
+func (p *past) enter(c *call, dir *node) (stat, error) {
+	stale, err := c.fs.paths.revalidateToRead(c, dir)
+	if err != nil {
+		return stat{}, err
 	}
-	f, flagged, err := p.recent.find(c.foundKey(dir.id, dir.ino, history.DirName), func() (found, bool, error) {
-		d, err := history.Read(c, c.askHistory, dir.ref(), history.DirName, history.OnlyPresent)
+	f, flagged, err := p.recent.find(foundKeyOf(c, dir.ID, dir.Ino, history.DirName), func() (found, bool, error) {
+		d, err := history.Read(c, askHistory(c), dir.ref(), history.DirName, history.OnlyPresent)
 		switch {
 		case err != nil:
 			return found{}, false, err
 		case !d.Trash:
 			return found{}, false, wire.NotFound
 		}
-		return found{File: history.File{Attr: dir.attr.Load()}}, d.Stale, nil
+		return found{File: history.File{Attr: dir.Attr.Load()}}, d.Stale, nil
 	})
-	if err == nil {
-		p.fillEntry(out, history.DirName, &pastNode{parent: dir.id, parentNumber: wire.ShownIno(dir.ino), found: f}, stale || flagged)
+	if err != nil {
+		return stat{}, inDir(err)
 	}
-	return p.fs.dirStatus(err)
+	return p.remember(history.DirName, &pastNode{parent: dir.ID, parentNumber: wire.ShownIno(dir.Ino), found: f}, stale || flagged), nil
 }
 
-func (p *past) fillEntry(out *fuse.EntryOut, name string, n *pastNode, stale bool) {
+func (p *past) remember(name string, n *pastNode, stale bool) stat {
 	n = p.nodes.remember(name, n)
 	n.stale.Store(stale)
-	*out = fuse.EntryOut{NodeId: n.id}
-	p.fillAttr(&out.Attr, n)
+	return p.statOf(n)
 }
 
-func (p *past) fillAttr(out *fuse.Attr, n *pastNode) {
-	p.fs.convertAttr(out, n.Attr)
-	out.Ino, out.Nlink = p.fs.narrow(n.number), 1 // which tells find not to count on a directory's
+// statOf shows one link, which tells find not to count on a directory's.
+func (p *past) statOf(n *pastNode) stat {
+	return stat{Attr: n.Attr, node: n.id, stIno: p.fs.narrow(n.number), links: 1}
 }
 
-func (p *past) lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	c, dir := p.begin(cancel, in)
-	defer c.end()
-	f, stale, err := p.recent.find(c.foundKey(dir.id, dir.Attr.Ino, name), func() (found, bool, error) { return c.searchPast(dir, name) })
-	if err == nil {
-		p.fillEntry(out, name, &pastNode{parent: dir.id, parentNumber: dir.number, found: f}, stale || dir.stale.Load())
+func (p *past) stat(c *call, _ bool) (stat, error) { return p.statOf(p.nodes.get(c.nodeID)), nil }
+
+func (p *past) lookup(c *call, name string) (stat, error) {
+	dir := p.nodes.get(c.nodeID)
+	f, stale, err := p.recent.find(foundKeyOf(c, dir.id, dir.Attr.Ino, name), func() (found, bool, error) { return dir.search(c, name) })
+	if err != nil {
+		return stat{}, inDir(err)
 	}
-	return p.fs.dirStatus(err)
+	return p.remember(name, &pastNode{parent: dir.id, parentNumber: dir.number, found: f}, stale || dir.stale.Load()), nil
 }
 
 // child returns what a file in the directory is shown as.
@@ -113,18 +107,18 @@ func (n *pastNode) child(f history.File) found {
 	return found{f, n.view, n.at}
 }
 
-func (c *call) searchPast(dir *pastNode, name string) (f found, stale bool, err error) {
+func (dir *pastNode) search(c *call, name string) (f found, stale bool, err error) {
 	moment, isMoment := strings.CutPrefix(name, "@")
 	t, isTime := history.ParseTime(moment)
 	switch {
 	case dir.view == viewLabels && isMoment && isTime:
-		stale, err = c.checkMoment(dir, t.UnixNano())
+		stale, err = dir.checkMoment(c, t.UnixNano())
 		return found{dir.File, viewMoment, t.UnixNano()}, stale, err
 	case dir.view == viewLabels:
-		earlier, stale, err := history.Find(c, c.askHistory, dir.Attr.Ref(), name)
+		earlier, stale, err := history.Find(c, askHistory(c), dir.Attr.Ref(), name)
 		return dir.child(earlier.File), stale, err
 	}
-	listed, stale, err := c.listPast(dir, name)
+	listed, stale, err := dir.list(c, name)
 	switch {
 	case err != nil:
 		return f, false, err
@@ -137,8 +131,8 @@ func (c *call) searchPast(dir *pastNode, name string) (f found, stale bool, err 
 }
 
 // checkMoment fails unless the directory can be shown as it was at a time.
-func (c *call) checkMoment(dir *pastNode, at int64) (stale bool, err error) {
-	d, err := history.Read(c, c.askHistory, dir.Attr.Ref(), history.DirName, history.OnlyPresent)
+func (dir *pastNode) checkMoment(c *call, at int64) (stale bool, err error) {
+	d, err := history.Read(c, askHistory(c), dir.Attr.Ref(), history.DirName, history.OnlyPresent)
 	switch {
 	case err != nil:
 		return false, err
@@ -148,13 +142,13 @@ func (c *call) checkMoment(dir *pastNode, at int64) (stale bool, err error) {
 	return d.Stale, d.Covers(at)
 }
 
-// listPast returns the files of a directory whose view is not viewLabels: all, or the one with a name.
-func (c *call) listPast(dir *pastNode, name string) (listed []history.File, stale bool, err error) {
+// list returns the files of a directory whose view is not viewLabels: all, or the one with a name.
+func (dir *pastNode) list(c *call, name string) (listed []history.File, stale bool, err error) {
 	var d *history.Directory
 	if dir.view == viewMoment && name != "" {
-		d, err = history.ReadAt(c, c.askHistory, dir.Attr.Ref(), name, dir.at)
+		d, err = history.ReadAt(c, askHistory(c), dir.Attr.Ref(), name, dir.at)
 	} else {
-		d, err = history.Read(c, c.askHistory, dir.Attr.Ref(), name, dir.at)
+		d, err = history.Read(c, askHistory(c), dir.Attr.Ref(), name, dir.at)
 	}
 	switch {
 	case err != nil:
@@ -167,42 +161,40 @@ func (c *call) listPast(dir *pastNode, name string) (listed []history.File, stal
 	return d.FilesAt(dir.at), d.Stale, nil
 }
 
-func (p *past) openDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	c, dir := p.begin(cancel, &in.InHeader)
-	defer c.end()
+func (p *past) openDir(c *call) (listing, error) {
+	dir := p.nodes.get(c.nodeID)
 	asked := leaseclock.Now()
-	names, listed, stale, err := c.listPastNames(dir)
+	names, listed, stale, err := dir.listNames(c)
 	if err != nil {
-		return p.fs.dirStatus(err)
+		return nil, inDir(err)
 	}
 	if stale {
 		dir.stale.Store(true)
 	}
-	entries := []fuse.DirEntry{{Name: ".", Mode: fuse.S_IFDIR, Ino: p.fs.narrow(dir.number)}, {Name: "..", Mode: fuse.S_IFDIR, Ino: p.fs.narrow(dir.parentNumber)}}
+	entries := []dirEntry{{".", unix.S_IFDIR, p.fs.narrow(dir.number)}, {"..", unix.S_IFDIR, p.fs.narrow(dir.parentNumber)}}
 	for i, f := range listed {
 		number := keyOfPast(dir.number, names[i], f).hash()
-		entry := fuse.DirEntry{Name: names[i], Mode: f.Attr.GetMode(), Ino: p.fs.narrow(number)}
+		entry := dirEntry{names[i], f.Attr.GetMode(), p.fs.narrow(number)}
 		if f.Attr != nil && !stale {
-			p.recent.put(c.foundKey(dir.id, dir.Attr.Ino, names[i]), dir.child(f), asked)
+			p.recent.put(foundKeyOf(c, dir.id, dir.Attr.Ino, names[i]), dir.child(f), asked)
 		}
 		entries = append(entries, entry)
 	}
 	stream := &pastStream{entries: entries}
 	stream.losses.Store(p.fs.router.Losses())
-	out.Fh = p.streams.add(stream) | pastBit
-	return fuse.OK
+	return stream, nil
 }
 
-// listPastNames returns all the files of a directory with any view, and the names that they are shown by.
-func (c *call) listPastNames(dir *pastNode) (names []string, listed []history.File, stale bool, err error) {
+// listNames returns all the files of a directory with any view, and the names that they are shown by.
+func (dir *pastNode) listNames(c *call) (names []string, listed []history.File, stale bool, err error) {
 	if dir.view != viewLabels {
-		listed, stale, err = c.listPast(dir, "")
+		listed, stale, err = dir.list(c, "")
 		for _, f := range listed {
 			names = append(names, f.Name())
 		}
 		return names, listed, stale, err
 	}
-	d, err := history.Read(c, c.askHistory, dir.Attr.Ref(), "", 0)
+	d, err := history.Read(c, askHistory(c), dir.Attr.Ref(), "", 0)
 	if err != nil {
 		return nil, nil, false, err
 	}
@@ -212,41 +204,40 @@ func (c *call) listPastNames(dir *pastNode) (names []string, listed []history.Fi
 	return names, listed, d.Stale, nil
 }
 
-func (p *past) readDir(in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	entries := p.streams.get(in.Fh &^ pastBit).entries
-	for _, e := range entries[min(in.Offset, uint64(len(entries))):] {
-		if fits := out.AddDirEntry(e); !fits {
+func (s *pastStream) list(_ *call, offset uint64, add func(dirEntry) bool) error {
+	for _, e := range s.entries[min(offset, uint64(len(s.entries))):] {
+		if fits := add(e); !fits {
 			break
 		}
 	}
-	return fuse.OK
+	return nil
 }
 
-func (p *past) open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	flags := openFlags(in.Flags)
+func (s *pastStream) sync(c *call) error { return c.barrier(metaclient.Sync, &s.losses).Wait(c) }
+func (s *pastStream) release()           {}
+
+func (p *past) open(c *call, kernelFlags uint32) (file, caching, error) {
+	n, flags := p.nodes.get(c.nodeID), openFlags(kernelFlags)
 	if flags.Write {
-		return fuse.EROFS
+		return nil, caching{}, errReadOnly
 	}
-	c, n := p.begin(cancel, &in.InHeader)
-	defer c.end()
-	handle, err := c.openPast(n, flags)
+	handle, err := n.open(c, flags)
 	if errors.Is(err, wire.Gone) {
 		p.recent.clear()
 	}
 	if err != nil {
-		return p.fs.status(err)
+		return nil, caching{}, err
 	}
-	f := &pastFile{Handle: handle, stale: handle.Stale()}
+	f := &pastFile{handle: handle, node: n, stale: handle.Stale()}
 	f.losses.Store(p.fs.router.Losses())
 	if f.stale {
 		n.staleOpens.Add(1)
 	}
-	out.Fh = p.files.add(f) | pastBit
-	return fuse.OK
+	return f, caching{}, nil
 }
 
-// openPast fails with ESTALE, so that the kernel looks the name up again, if what was the present has become a version.
-func (c *call) openPast(n *pastNode, flags files.Flags) (*files.Handle, error) {
+// open fails with ESTALE, so that the kernel looks the name up again, if what was the present has become a version.
+func (n *pastNode) open(c *call, flags files.Flags) (*files.Handle, error) {
 	flags.Private, flags.Version, flags.Stale = true, n.Version, n.stale.Load()
 	handle, err := c.fs.engine.Open(c, c.caller(), n.Attr.Ref(), flags)
 	if err == nil && n.Attr.Size > 0 && (handle.Attr().Generation != n.Attr.Generation || handle.Attr().Size != n.Attr.Size) {
@@ -256,71 +247,52 @@ func (c *call) openPast(n *pastNode, flags files.Flags) (*files.Handle, error) {
 	return handle, err
 }
 
-func (p *past) read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	c, n := p.begin(cancel, &in.InHeader)
-	defer c.end()
-	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-		c.patience = untilKilled // any error would be SIGBUS to a mapping
+func (f *pastFile) read(c *call, t transfer, into []byte) (int, error) {
+	if t.offset >= f.node.Attr.Size { // one that was empty is read through a handle on its present contents
+		return 0, nil
 	}
-	if in.Offset >= n.Attr.Size { // one that was empty is read through a handle on its present contents
-		return fuse.ReadResultData(nil), fuse.OK
-	}
-	f := p.files.get(in.Fh &^ pastBit)
-	read, err := f.ReadAt(c, buf[:in.Size], int64(in.Offset))
-	return fuse.ReadResultData(buf[:read]), p.fs.status(files.BeyondReach(err, f.stale))
+	read, err := f.handle.ReadAt(c, into, int64(t.offset))
+	return read, files.BeyondReach(err, f.stale)
 }
 
-func (p *past) lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	c, n := p.begin(cancel, &in.InHeader)
-	defer c.end()
-	if in.Offset >= n.Attr.Size {
-		return fuse.Status(unix.ENXIO)
+func (f *pastFile) seek(c *call, from int64, toHole bool) (int64, error) {
+	if uint64(from) >= f.node.Attr.Size {
+		return -1, nil
 	}
-	return c.seek(p.files.get(in.Fh&^pastBit).Handle, in, out)
+	return seekIn(c, f.handle, from, toHole)
 }
 
-func (p *past) barrier(cancel <-chan struct{}, in *fuse.InHeader, kind metaclient.BarrierKind, mark *metaclient.LossMark) fuse.Status {
-	c, _ := p.begin(cancel, in)
-	defer c.end()
-	c.patience = untilKilled
-	return p.fs.status(c.barrier(kind, mark).Wait(c))
+// flush has nothing to save, but a close or an fsync is a barrier like any other.
+func (f *pastFile) flush(c *call, _ uint64) error {
+	return c.barrier(metaclient.CloseReadOnly, &f.losses).Wait(c)
 }
 
-func (p *past) release(in *fuse.ReleaseIn) {
-	f := p.files.remove(in.Fh &^ pastBit)
-	if n := p.nodes.get(in.NodeId); f.stale && n != nil {
-		n.staleOpens.Add(-1)
+func (f *pastFile) sync(c *call) error { return c.barrier(metaclient.Sync, &f.losses).Wait(c) }
+
+func (f *pastFile) release(*call) {
+	if f.stale {
+		f.node.staleOpens.Add(-1)
 	}
-	f.Discard()
+	f.handle.Discard()
 }
 
-func (p *past) access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	if in.Mask&unix.W_OK != 0 {
-		return fuse.EROFS
+func (p *past) access(c *call, mask uint32) error {
+	if mask&unix.W_OK != 0 {
+		return errReadOnly
 	}
-	c, n := p.begin(cancel, &in.InHeader)
-	defer c.end()
-	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: n.Attr.Ref(), Mask: in.Mask}}})
-	if err == nil && n.Version != 0 && in.Mask&unix.R_OK != 0 {
+	n := p.nodes.get(c.nodeID)
+	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: n.Attr.Ref(), Mask: mask}}})
+	if err == nil && n.Version != 0 && mask&unix.R_OK != 0 {
 		_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_OpenVersion{OpenVersion: &wire.OpenVersion{File: n.Attr.Ref(), Version: n.Version}}})
 	}
-	return p.fs.status(err)
+	return err
 }
 
 // getXattr shows the file's attributes as they are now, since no earlier ones are kept.
-func (p *past) getXattr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	c, n := p.begin(cancel, in)
-	defer c.end()
-	c.beginGetXattr(name, len(dest))
-	value, err := c.getPastXattr(n, name)
-	if err != nil {
-		return 0, p.fs.status(err)
-	}
-	return fit(dest, value)
-}
-
-func (c *call) getPastXattr(n *pastNode, name string) ([]byte, error) {
-	untold := name == staleXattr && c.takeUntoldFlag(c.systemCall(), n.Attr)
+func (p *past) getXattr(c *call, name string, room int) ([]byte, error) {
+	n := p.nodes.get(c.nodeID)
+	c.fs.untold.beginGetXattr(c, name, room)
+	untold := name == staleXattr && c.fs.untold.takeUntoldFlag(c, c.systemCall(), n.Attr)
 	switch {
 	case name == capabilityXattr:
 		return nil, wire.NoAttribute
@@ -331,29 +303,27 @@ func (c *call) getPastXattr(n *pastNode, name string) ([]byte, error) {
 	case name == staleXattr:
 		return []byte("0"), nil
 	case name == sitesXattr && n.Version != 0:
-		handle, err := c.openPast(n, files.Flags{Read: true})
+		handle, err := n.open(c, files.Flags{Read: true})
 		if err != nil {
 			return nil, err
 		}
 		defer handle.Discard()
 		return c.fs.siteList(handle.Sites()), nil
 	case name == sitesXattr:
-		return c.getState(n.live(), name)
+		return getState(c, n.live(), name)
 	case strings.HasPrefix(name, wire.StateXattrs), n.lacksXattrs():
 		return nil, wire.NoAttribute
 	}
-	return c.getXattr(n.live(), name)
+	return getStoredXattr(c, n.live(), name)
 }
 
-func (p *past) listXattr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	c, n := p.begin(cancel, in)
-	defer c.end()
-	if n.lacksXattrs() {
-		return 0, fuse.OK
+func (p *past) listXattr(c *call) ([][]byte, error) {
+	if n := p.nodes.get(c.nodeID); !n.lacksXattrs() {
+		return listStoredXattrs(c, n.live())
 	}
-	return c.listXattr(n.live(), dest)
+	return nil, nil
 }
 
-func (p *past) readlink(in *fuse.InHeader) ([]byte, fuse.Status) {
-	return slices.Clone(p.nodes.get(in.NodeId).Entry.GetTarget()), fuse.OK
+func (p *past) readlink(c *call) ([]byte, error) {
+	return slices.Clone(p.nodes.get(c.nodeID).Entry.GetTarget()), nil
 }

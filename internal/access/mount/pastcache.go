@@ -41,7 +41,7 @@ type foundCache struct {
 	entries map[foundKey]foundEntry
 }
 
-func (c *call) foundKey(dir, ino uint64, name string) foundKey {
+func foundKeyOf(c *call, dir, ino uint64, name string) foundKey {
 	return foundKey{dir, ino, name, c.from.Uid, c.from.Gid}
 }
 

@@ -14,8 +14,6 @@ import (
 // pastBit marks the node ids of the past. No inode's number has it.
 const pastBit = 1 << 63
 
-func isPast(id uint64) bool { return id&pastBit != 0 }
-
 // A view says what a directory of the past lists.
 type view int
 
@@ -42,8 +40,9 @@ func (n *pastNode) lacksXattrs() bool { return n.Entry != nil && !n.Entry.Attr.H
 
 // live returns the inode as it is now, for the questions that are put to that.
 func (n *pastNode) live() *node {
-	live := &node{ino: n.Attr.Ino}
-	live.attr.Store(n.Attr)
+	live := whole(newNode())
+	live.Ino = n.Attr.Ino
+	live.Attr.Store(n.Attr)
 	return live
 }
 

@@ -1,38 +1,33 @@
 package mount
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"os"
-	"os/exec"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// No message makes the kernel's size smaller, and the mount is not told whether a reply has. So where it
-// matters, the mount finds the file among its caller's in /proc, or by findByChild, has a stat made of it, and looks at the result.
+// No message makes the kernel's size smaller, and the mount is not told whether a reply has. So where it matters,
+// the mount reaches the kernel's inode from outside, has a child make a stat of it, and looks at the result.
 
 const (
 	// shrinkWithin bounds the wait for the kernel to take a smaller size.
 	shrinkWithin = 30 * time.Second
-	// findWithin bounds the look into /proc, which can need a lock that a fault keeps while it waits for this very page.
+	// findWithin bounds the look among a caller's files, which can need a lock that a fault keeps while it waits for this very page.
 	findWithin = 2 * time.Second
-	// findForPagesWithin is a read's patience with findByChild, which may have to queue for the mount's root.
-	// Whoever has that locked may be waiting for this very page, which the read's failure sets free.
+	// findForPagesWithin is a read's patience with a finder, which may have to queue for the mount's root.
+	// Whoever has the root locked may be waiting for this very page, which the read's failure sets free.
 	findForPagesWithin = 10 * time.Second
 	// growWithin is how long a Grow is given to raise the size, after which it is taken to be waiting for a page.
 	growWithin = 200 * time.Millisecond
-	// starvedAfter is how long allocations may keep the kernel from taking a smaller size.
-	starvedAfter = time.Second
+	// longestPause is between looks at the kernel's size.
+	longestPause = 125 * time.Millisecond
 )
 
 var (
@@ -49,213 +44,91 @@ type smallerSize struct {
 
 // shrink returns once the kernel's size is no more than a given one, or the file has grown beyond that.
 // It waits for no page, so the caller may hold some.
-func (c *call) shrink(f *openFile, size uint64, patience time.Duration) error {
-	n, k := f.node, &f.node.cache
-	if c.fs.mapped.device == "" {
-		return errOutOfSight
-	}
+func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) error {
+	c, n := k.c, k.n
+	mayExceed := func() bool { return n.cache.Bounds().Ceiling > size }
 	c.stepAside()
-	c.awaitImposed(n, size)
-	k.shrinking.Lock()
-	defer k.shrinking.Unlock()
-	if !k.mayExceed(size) {
+	n.cache.AwaitImposed(k, size)
+	n.shrinking.Lock()
+	defer n.shrinking.Unlock()
+	if !mayExceed() {
 		return nil
 	}
-	inode, err := c.findInode(n, patience)
+	inode, err := k.find(patience)
 	if err != nil {
 		return err
 	}
 	defer inode.Close()
-	k.shrinksTo.Store(&smallerSize{f, size})
-	defer k.shrinksTo.Store(nil)
+	n.shrinksTo.Store(&smallerSize{f, size})
+	defer n.shrinksTo.Store(nil)
+	measure := func() uint64 {
+		k.voidReplies()
+		c.corrected = true
+		return inode.Size()
+	}
 	var statting atomic.Bool
 	for began := time.Now(); time.Since(began) < shrinkWithin; {
-		if !statting.Load() { // measuring would void its reply
-			if c.measure(n, inode, time.Since(began) > growWithin); !k.mayExceed(size) || f.Attr().Size > size {
-				n.starvedAt.Store(nil)
+		if !statting.Load() { // measuring would void the stat's reply
+			if n.cache.Measure(time.Since(began) > growWithin, measure); !mayExceed() || f.size() > size {
+				n.starvation.Over()
 				return nil
 			}
-			if err := c.fs.startStat(inode, &statting); err != nil {
+			ended, err := inode.Stat(caller.Statter)
+			if err != nil {
 				return errors.Join(errOutOfSight, err)
 			}
-		} else if sizeInKernel(inode) <= size { // the stat goes on to wait for the caller's pages
+			statting.Store(true)
+			c.fs.dropping.Go(func() {
+				_ = ended() // the size says whether it worked
+				statting.Store(false)
+			})
+		} else if inode.Size() <= size { // the stat goes on to wait for the caller's pages
 			statting.Store(false)
 			continue
 		}
-		if time.Since(began) > starvedAfter {
-			if n.starvedAt.Store(new(time.Now())); n.mayBeZeroing() {
-				break
-			}
+		if !n.starvation.Waiting(began, time.Now()) {
+			break
 		}
-		if !wait.Sleep(c, min(200*time.Microsecond+time.Since(began)/8, starvedAfter/8)) {
+		if !wait.Sleep(c, min(200*time.Microsecond+time.Since(began)/8, longestPause)) {
 			return wire.Interrupted
 		}
 	}
 	return errKeepsSize
 }
 
-// findInode returns an O_PATH descriptor of a node. Its patience is for findByChild.
-func (c *call) findInode(n *node, patience time.Duration) (*os.File, error) {
-	var callers, childs *os.File // one that is found too late is closed as garbage
+func (k kernelInode) wanted() caller.Wanted {
+	return caller.Wanted{Node: k.n.ID, Ino: k.c.fs.stIno(k.n.Ino)}
+}
+
+// find reaches the inode among the caller's files, or else by a finder, with which it has the given patience.
+func (k kernelInode) find(patience time.Duration) (caller.Inode, error) {
+	inodes, thread, wanted := k.c.fs.inodes, k.c.from.Pid, k.wanted()
+	var callers, finders caller.Inode // one that is found too late is closed as garbage
 	switch {
-	case inTime(findWithin, func() bool { callers = c.fs.findAmong(c.thread(), n); return callers != nil }):
+	case inTime(findWithin, func() bool { callers = inodes.Among(thread, wanted); return callers != nil }):
 		return callers, nil
-	case !inTime(patience, func() bool { childs = c.fs.findByChild(n, 2*patience); return true }):
+	case !inTime(patience, func() bool { finders = inodes.Find(findersName(wanted.Node), wanted, 2*patience); return true }):
 		return nil, errRootIsBusy
-	case childs == nil:
+	case finders == nil:
 		return nil, errOutOfSight
 	}
-	return childs, nil
+	return finders, nil
 }
 
-// measure brings the ceiling down to what the kernel has.
-func (c *call) measure(n *node, inode *os.File, grown bool) {
-	k := &n.cache
-	k.mu.Lock()
-	if k.lately = k.growing; grown {
-		k.lately = 0
+// answerStatter answers shrink's child, which must wait for nothing, since pages may be waiting for it.
+func (n *node) answerStatter() (a *wire.Attr, err error) {
+	goal := n.shrinksTo.Load()
+	if goal == nil || !n.cache.TellSmaller(goal.size, func() uint64 { a = goal.of.Attr(); return a.Size }) {
+		return nil, errno(unix.EAGAIN)
 	}
-	k.mu.Unlock()
-	c.fs.voidReplies(n)
-	c.corrected = true
-	size := sizeInKernel(inode)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.ceiling = max(size, k.lately)
-}
-
-// sizeInKernel sends no request.
-func sizeInKernel(inode *os.File) uint64 {
-	stat := unix.Statx_t{Size: 1<<63 - 1}
-	_ = unix.Statx(int(inode.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat) // a failure leaves the largest
-	return stat.Size
-}
-
-// findAmong returns an O_PATH descriptor of a node that a thread has open or mapped, or nil. That
-// sends no request either.
-func (fs *fileSystem) findAmong(t thread, n *node) *os.File {
-	for _, dir := range []string{t.path("fd/"), t.path("map_files/")} {
-		entries, _ := os.ReadDir(dir)
-		for _, entry := range entries {
-			if inode := fs.reopen(dir+entry.Name(), n); inode != nil {
-				return inode
-			}
-		}
-	}
-	return nil
-}
-
-// reopen returns an O_PATH descriptor for a link in /proc, if that leads to the node.
-func (fs *fileSystem) reopen(link string, n *node) *os.File {
-	fd, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil
-	}
-	var stat unix.Statx_t
-	err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-	if err == nil && stat.Ino == fs.stIno(n.ino) && deviceName(&stat) == fs.mapped.device && !isOtherNode(fd, n) {
-		return os.NewFile(uintptr(fd), link)
-	}
-	unix.Close(fd)
-	return nil
-}
-
-// isOtherNode tells a file's nodes apart. A FUSE file handle begins with the two halves of the node's id.
-func isOtherNode(fd int, n *node) bool {
-	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
-	if err != nil || handle.Size() < 8 {
-		return false
-	}
-	return uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32|uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:])) != n.id
-}
-
-func deviceName(stat *unix.Statx_t) string {
-	return fmt.Sprintf("%02x:%02x", stat.Dev_major, stat.Dev_minor)
-}
-
-// children is some of the mount's own processes.
-type children struct {
-	count atomic.Int32 // spares the lock, as there are seldom any
-	mu    sync.Mutex   // held while one starts, so that its request finds it here
-	pids  []uint32
-}
-
-func (s *children) has(pid uint32) bool {
-	if s.count.Load() == 0 {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Contains(s.pids, pid)
-}
-
-func (s *children) start(child *exec.Cmd) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.count.Add(1)
-	if err := child.Start(); err != nil {
-		s.count.Add(-1)
-		return err
-	}
-	s.pids = append(s.pids, uint32(child.Process.Pid))
-	return nil
-}
-
-func (s *children) wait(child *exec.Cmd) {
-	_ = child.Wait() // what it was to bring about says whether it worked
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pids = slices.DeleteFunc(s.pids, func(pid uint32) bool { return pid == uint32(child.Process.Pid) })
-	s.count.Add(-1)
-}
-
-// statCommand leaves the call to another process. If the mount were killed while a thread of its own
-// was waiting for it, that thread would keep the connection open, and so wait for ever.
-func statCommand(inode *os.File) *exec.Cmd {
-	child := exec.Command("/bin/sh", "-c", "test -f /proc/self/fd/3")
-	child.Dir, child.Env, child.ExtraFiles = "/", []string{}, []*os.File{inode}
-	return child
-}
-
-func (fs *fileSystem) startStat(inode *os.File, running *atomic.Bool) error {
-	child := statCommand(inode)
-	if err := fs.statters.start(child); err != nil {
-		return err
-	}
-	running.Store(true)
-	fs.dropping.Go(func() {
-		fs.statters.wait(child)
-		running.Store(false)
-	})
-	return nil
-}
-
-// answerOwnStat answers startStat's child, which must wait for nothing, since pages may be waiting for it.
-func (c *call) answerOwnStat(n *node, out *fuse.Attr) (status fuse.Status, own bool) {
-	if !c.fs.statters.has(c.from.Pid) {
-		return fuse.OK, false
-	}
-	goal := n.cache.shrinksTo.Load()
-	n.cache.mu.Lock()
-	defer n.cache.mu.Unlock()
-	if goal == nil {
-		return fuse.EAGAIN, true
-	}
-	attr := goal.of.Attr()
-	if attr.Size > goal.size {
-		return fuse.EAGAIN, true
-	}
-	n.cache.toldLocked(attr.Size)
-	n.cache.likely = attr.Size
-	c.fs.convertAttr(out, attr)
-	return fuse.OK, true
+	return a, nil
 }
 
 // shrinkForAppenders follows a call that has brought a descriptor up to date. The kernel puts an
 // appender's offset at its own idea of the end.
-func (c *call) shrinkForAppenders(f *openFile, size uint64) {
-	if f.node.cache.exceeds(size) && f.node.hasAppenders() {
-		_ = c.shrink(f, size, findWithin) // the bytes land in the right place all the same
+func (k kernelInode) shrinkForAppenders(f *openFile, size uint64) {
+	if k.n.cache.SeemsToExceed(size) && k.n.hasAppenders() {
+		_ = k.shrink(f, size, findWithin) // the bytes land in the right place all the same
 	}
 }
 

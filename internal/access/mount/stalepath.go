@@ -6,8 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -55,7 +54,7 @@ func (ts *stalePaths) of(t thread) *stalePath {
 
 // set gives a call's thread a stale path, or none.
 func (ts *stalePaths) set(c *call, next *stalePath) {
-	t := c.thread()
+	t := c.from.Pid
 	if next == nil && !ts.some.Load() {
 		return
 	}
@@ -69,40 +68,46 @@ func (ts *stalePaths) set(c *call, next *stalePath) {
 		ts.byThread[t] = next
 	}
 	if len(ts.byThread) > 2*ts.pruned+16 {
-		maps.DeleteFunc(ts.byThread, func(t thread, old *stalePath) bool { return old.sound.Load() || c.fs.threads.ThreadEnded(uint32(t)) })
+		maps.DeleteFunc(ts.byThread, func(t thread, old *stalePath) bool { return old.sound.Load() || c.fs.threads.Exited(t) })
 		ts.pruned = len(ts.byThread)
 	}
 	ts.some.Store(len(ts.byThread) > 0)
 }
 
+// A pathChecker keeps stale paths from leading to a change, or to an answer that is not flagged.
+type pathChecker struct {
+	following stalePaths // to the name after a symbolic link
+	flagged   stalePaths // the threads that have had a stale look-up since their last rename or link
+}
+
 // follow notes that the thread has read a symbolic link, and may go on to where it leads.
-func (c *call) follow(link *node) {
+func (p *pathChecker) follow(c *call, link *node) {
 	var next *stalePath
-	if toLink := link.stalePaths.of(c.thread()); toLink != nil {
+	if toLink := link.stalePaths.of(c.from.Pid); toLink != nil {
 		next = &stalePath{toLink: toLink}
 	}
-	c.fs.following.set(c, next)
+	p.following.set(c, next)
 }
 
 // linkBehind returns the stale path of the link that has led the thread to a name, if any. That
 // is the first name after the link, which the kernel may ask for twice, and then create.
-func (c *call) linkBehind(dir *node, name string) *stalePath {
-	next := c.fs.following.of(c.thread())
+func (p *pathChecker) linkBehind(c *call, dir *node, name string) *stalePath {
+	next := p.following.of(c.from.Pid)
 	switch {
 	case next == nil:
 		return nil
 	case next.dir == nil:
-		c.fs.following.set(c, &stalePath{dir: dir.ref(), name: name, toLink: next.toLink})
-	case next.dir.Ino != dir.ino || next.name != name:
-		c.fs.following.set(c, nil)
+		p.following.set(c, &stalePath{dir: dir.ref(), name: name, toLink: next.toLink})
+	case next.dir.Ino != dir.Ino || next.name != name:
+		p.following.set(c, nil)
 		return nil
 	}
 	return next.toLink
 }
 
 // step returns the stale path of what a look-up has found, or nil if there is no doubt.
-func (c *call) step(dir *node, name string, found *wire.Attr, stale bool, toLink *stalePath) *stalePath {
-	toDir := dir.stalePaths.of(c.thread())
+func (p *pathChecker) step(c *call, dir *node, name string, found *wire.Attr, stale bool, toLink *stalePath) *stalePath {
+	toDir := dir.stalePaths.of(c.from.Pid)
 	if !stale && toDir == nil && toLink == nil {
 		return nil
 	}
@@ -126,82 +131,84 @@ var errPathChanged = wire.Errorf(wire.Gone, "the name that led here belongs to s
 
 // revalidateToChange comes before a change to some nodes. It waits for current answers
 // for as long as the change would.
-func (c *call) revalidateToChange(nodes ...*node) fuse.Status {
-	c.fs.untold.take(c.thread()) // whatever comes of it rests on no stale answer
-	for _, n := range nodes {
-		if _, err := c.revalidate(n.stalePaths.of(c.thread()), true); err != nil {
-			return c.changeStatus(err)
+func (p *pathChecker) revalidateToChange(c *call, some ...*node) error {
+	c.fs.untold.take(c.from.Pid) // whatever comes of it rests on no stale answer
+	for _, n := range some {
+		if _, err := p.revalidate(c, n.stalePaths.of(c.from.Pid), true); err != nil {
+			return c.fs.names.changeError(c, err)
 		}
 	}
-	return c.fs.status(c.guardCaller())
+	return c.fs.locks.guardCaller(c)
 }
 
 // revalidateBothPaths is revalidateToChange for a rename or a link. A node keeps one stale path for
 // each thread, so the second path can erase the doubt on the first. That is why their look-ups take
 // no stale answer. But if the call cannot be seen they may have, and then it must start again.
-func (c *call) revalidateBothPaths(from, to *node) fuse.Status {
-	if status := c.revalidateToChange(from, to); !status.Ok() || c.fs.flagged.of(c.thread()) == nil {
-		return status
+func (p *pathChecker) revalidateBothPaths(c *call, from, to *node) error {
+	if err := p.revalidateToChange(c, from, to); err != nil || p.flagged.of(c.from.Pid) == nil {
+		return err
 	}
 	var err error
-	if !c.systemCall().followsTwoPaths() {
+	if !c.systemCall().FollowsTwoPaths() {
 		// The next try is the last, so it waits here until answers are current.
 		root := &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: &wire.Ref{Ino: wire.RootIno}}}
 		if _, err := c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: root}); err != nil {
-			return c.changeStatus(err)
+			return c.fs.names.changeError(c, err)
 		}
 		err = errPathChanged
 	}
-	c.fs.flagged.set(c, nil)
-	return c.changeStatus(err)
+	p.flagged.set(c, nil)
+	return c.fs.names.changeError(c, err)
 }
 
 // revalidateToCreate is revalidateToChange for an open, which follows a link to a free name.
-func (c *call) revalidateToCreate(dir *node, name string) fuse.Status {
-	if _, err := c.revalidate(c.linkBehind(dir, name), true); err != nil {
-		return c.changeStatus(err)
+func (p *pathChecker) revalidateToCreate(c *call, dir *node, name string) error {
+	if _, err := p.revalidate(c, p.linkBehind(c, dir, name), true); err != nil {
+		return c.fs.names.changeError(c, err)
 	}
-	return c.revalidateToChange(dir)
+	return p.revalidateToChange(c, dir)
 }
 
 // revalidateToRead comes before an open for reading. It reports whether the way to the
 // node is still possibly stale.
-func (c *call) revalidateToRead(n *node) (stale bool, status fuse.Status) {
-	t := n.stalePaths.of(c.thread())
+func (p *pathChecker) revalidateToRead(c *call, n *node) (stale bool, err error) {
+	t := n.stalePaths.of(c.from.Pid)
 	if t == nil || !c.fs.router.Current() {
-		return t != nil, fuse.OK
+		return t != nil, nil
 	}
-	stale, err := c.revalidate(t, false)
-	return stale, c.lookStatus(err)
+	stale, err = p.revalidate(c, t, false)
+	return stale, c.fs.names.lookError(c, err)
 }
 
 // revalidateToLook follows a look-up in a directory. A stat, or an open that finds nothing, may end
 // there. Once the mount no longer says that it is stale, its answer must not rest on a stale step.
 // See journal/063-changes-after-stale-look-ups.md.
-func (c *call) revalidateToLook(dir *node) fuse.Status { return c.revalidateIf(systemCall.looks, dir) }
+func (p *pathChecker) revalidateToLook(c *call, dir *node) error {
+	return p.revalidateIf(c, caller.Call.Looks, dir)
+}
 
 // revalidateToShow is the same for a question about the node at which a path ends.
-func (c *call) revalidateToShow(n *node) fuse.Status {
-	return c.revalidateIf(systemCall.looksByPath, n)
+func (p *pathChecker) revalidateToShow(c *call, n *node) error {
+	return p.revalidateIf(c, caller.Call.LooksByPath, n)
 }
 
-func (c *call) revalidateIf(applies func(systemCall) bool, n *node) fuse.Status {
-	if n.stalePaths.of(c.thread()) == nil || !applies(c.systemCall()) {
-		return fuse.OK
+func (p *pathChecker) revalidateIf(c *call, applies func(caller.Call) bool, n *node) error {
+	if n.stalePaths.of(c.from.Pid) == nil || !applies(c.systemCall()) {
+		return nil
 	}
-	stale, status := c.revalidateToRead(n)
+	stale, err := p.revalidateToRead(c, n)
 	if stale {
-		c.noteAnswer(answer{stale: true})
+		c.fs.untold.noteAnswer(c, answer{stale: true})
 	}
-	return status
+	return err
 }
 
-func (c *call) revalidate(t *stalePath, toChange bool) (stale bool, err error) {
+func (p *pathChecker) revalidate(c *call, t *stalePath, toChange bool) (stale bool, err error) {
 	if t == nil || t.sound.Load() {
 		return false, nil
 	}
 	for _, earlier := range t.earlier() {
-		if stale, err := c.revalidate(earlier, toChange); stale || err != nil {
+		if stale, err := p.revalidate(c, earlier, toChange); stale || err != nil {
 			return stale, err
 		}
 	}
@@ -218,10 +225,8 @@ func (c *call) revalidate(t *stalePath, toChange bool) (stale bool, err error) {
 		t.sound.Store(true)
 		return false, nil
 	case err == nil, errors.Is(err, wire.NotFound):
-		c.fs.following.set(c, nil)
+		p.following.set(c, nil)
 		return false, errPathChanged
 	}
 	return false, err
 }
-
-func (c *call) thread() thread { return thread(c.from.Pid) }

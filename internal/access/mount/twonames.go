@@ -1,161 +1,116 @@
 package mount
 
 import (
-	"maps"
+	"errors"
 	"path"
-	"slices"
-	"sync"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// The kernel looks up a rename's two names in turn, and ends the call by itself, with success, if both give one
-// node. They also do if another machine moves the file from the first to the second in between. So the second
-// look-up is then given a node of its own, and the kernel asks. See journal/bugs/X521-two-renames-both-win.md.
-//
-// No other look-up should be, since two nodes do not share mapped pages, a FIFO's buffer or a directory's locks.
-
-// A sighting is what a look-up found.
-type sighting struct {
-	dir      *node
-	name     string
-	removals uint64 // the directory's, when the look-up began
-
-	node, ino uint64 // zero if the name was free
-	ctime     int64
+// A namer puts package nodes' questions to the caller's system call and to the servers, and starts calls again.
+type namer struct {
+	sightings nodes.Sightings
+	retries   nodes.Retries[caller.Call]
 }
 
-func (s sighting) isAt(dir *node, name string) bool {
-	return s.dir != nil && s.dir.ino == dir.ino && s.name == name
-}
-
-// A trail is a thread's last two sightings. The kernel asks twice about a name that it knew for
-// another node, so either may be of a rename's first name.
-type trail struct{ earlier, last sighting }
-
-// sightings holds each thread's.
-type sightings [64]struct {
-	mu       sync.Mutex
-	byThread map[thread]trail
-	pruned   int // how many were left by the last pruning
-}
-
-func (all *sightings) of(t thread) trail {
-	s := &all[int(t)%len(all)]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.byThread[t]
-}
-
-func (all *sightings) add(c *call, next sighting) {
-	s := &all[int(c.thread())%len(all)]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.byThread == nil {
-		s.byThread = map[thread]trail{}
-	}
-	s.byThread[c.thread()] = trail{s.byThread[c.thread()].last, next}
-	if len(s.byThread) > 2*s.pruned+16 {
-		maps.DeleteFunc(s.byThread, func(t thread, _ trail) bool { return c.fs.threads.ThreadEnded(uint32(t)) })
-		s.pruned = len(s.byThread)
-	}
-}
-
-func (all *sightings) forget(t thread) {
-	s := &all[int(t)%len(all)]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.byThread, t)
-}
-
-// rememberFound is remember for a look-up, whose sighting it completes.
-func (c *call) rememberFound(now sighting, a *wire.Attr, stale bool) *node {
-	trail := c.fs.sightings.of(c.thread())
-	first := trail.last
-	if first.isAt(now.dir, now.name) {
-		first = trail.earlier
-	}
+// found returns the node for what a look-up has found, with one more reference.
+func (m *namer) found(c *call, now nodes.Sighting, a *wire.Attr, stale bool) *node {
 	var avoided uint64
-	if first.ino == a.Ino && c.mayBeRenaming(first, now) && (stale || !c.hasBothNames(first, a)) {
-		avoided = first.node
+	if first, ok := m.sightings.Earlier(c.from.Pid, now, a.Ino); ok && mayBeRenaming(c, first, now) && (stale || !m.hasBothNames(c, first, a)) {
+		avoided = first.Node
 	}
-	c.preferLockedNode(place{now.dir.id, now.name}, a)
-	n := c.fs.rememberApart(avoided, now.dir, now.name, a, stale)
-	now.node, now.ino, now.ctime = n.id, a.Ino, a.Ctime
-	c.fs.sightings.add(c, now)
-	return n
+	// A chdir finds a directory's locked node, since an open of "." cannot look for another.
+	// Other look-ups are left alone, as the kernel could not move that node for a rename's.
+	c.fs.nodes.PreferOpen(now.Dir, now.Name, a, func() bool {
+		return c.systemCall().Number == unix.SYS_CHDIR && c.fs.inodes.IsLocked(c.fs.stIno(a.Ino))
+	})
+	n := c.fs.nodes.Found(now.Dir, now.Name, a, stale, avoided)
+	m.sightings.Add(c.from.Pid, now, n, a)
+	return whole(n)
 }
 
-// refuseSecondNode has an open of a node that was meant for a rename start again, and find the usual one. For a file
-// it does so only once, since a call that names a descriptor cannot find another.
-//
-// Any of a directory's nodes may be a working directory. Its locks last only while it is open, so whichever is opened first keeps the others shut.
-func (c *call) refuseSecondNode(n *node) fuse.Status {
-	var rival *node
-	if family := n.family.Load(); family != 0 {
-		sisters := c.fs.sistersOf(n)
-		i := slices.IndexFunc(sisters, func(other *node) bool { return other.family.Load() == family && other.streams.Load() > 0 })
-		if i < 0 || n.streams.Load() > 0 {
-			return fuse.OK
-		}
-		rival = sisters[i]
-	}
-	if usual := n.apartFrom.Swap(nil); rival != nil {
-		c.fs.places.replace(n, rival) // or later look-ups would find this one again
-	} else if usual == nil && !n.standIn.Load() {
-		return fuse.OK
-	}
-	return c.findUsualNode()
-}
-
-// findUsualNode starts a call again, now that it has shown itself to be no rename.
-func (c *call) findUsualNode() fuse.Status {
-	c.fs.sightings.forget(c.thread())
-	return c.lookStatus(errPathChanged)
-}
-
-// standInKind returns the kind of file as which a second node is shown, or zero for its own. The kernel would open
-// a FIFO, or connect to a socket, without asking. It must ask to open a regular file or to follow a link, and
-// every request that would show the wrong kind gets findUsualNode. See journal/bugs/X820-a-second-node-for-a-fifo.md.
-func standInKind(a *wire.Attr) uint32 {
-	switch a.Mode & unix.S_IFMT {
-	case unix.S_IFIFO:
-		return unix.S_IFREG // an open may refuse to follow links
-	case unix.S_IFSOCK:
-		return unix.S_IFLNK
-	}
-	return 0
-}
-
-// mayBeRenaming reports whether two look-ups may be those of one rename's names.
-func (c *call) mayBeRenaming(from, to sighting) bool {
-	// A rename has the directory locked from before its look-ups, so this mount can have taken no name from it since.
-	if from.isAt(to.dir, to.name) || from.removals != from.dir.removals.Load() {
-		return false
-	}
+// mayBeRenaming reports whether the caller may be in a rename between two names.
+func mayBeRenaming(c *call, from, to nodes.Sighting) bool {
 	in := c.systemCall()
-	if !in.mayRename() {
-		return false
-	}
 	mayEndIn := func(address uint64, name string) bool {
 		c.stepAside() // the memory may have to be paged in
-		whole, ok := c.thread().pathAt(address)
+		whole, ok := c.thread().PathAt(address)
 		return !ok || path.Base(whole) == name
 	}
-	return mayEndIn(in.args[1], from.name) && mayEndIn(in.args[3], to.name)
+	return in.MayRename() && mayEndIn(in.Args[1], from.Name) && mayEndIn(in.Args[3], to.Name)
 }
 
 // hasBothNames reports whether a file that has just been found is known to have had an earlier sighting's name at that moment too.
-func (c *call) hasBothNames(first sighting, a *wire.Attr) bool {
+func (m *namer) hasBothNames(c *call, first nodes.Sighting, a *wire.Attr) bool {
 	if a.Mode&unix.S_IFMT == unix.S_IFDIR || a.Nlink < 2 {
 		return false
 	}
-	if a.Ctime == first.ctime {
+	if a.Ctime == first.Ctime {
 		return true
 	}
-	again, stale, err := c.lookup(first.dir, first.name)
+	again, stale, err := c.lookup(whole(first.Dir), first.Name)
 	return err == nil && !stale && again.Ino == a.Ino && again.Ctime == a.Ctime
+}
+
+// checkOpen starts an open again if it must find another node: the usual one in place
+// of one that was meant for a rename, or that by which a moved directory is locked.
+func (m *namer) checkOpen(c *call, n *node) error {
+	isLocked := func() bool { return c.fs.inodes.IsLocked(c.fs.stIno(n.Ino)) }
+	if c.fs.nodes.IsSecond(&n.Node) || n.IsDir() && c.fs.nodes.LockedApart(&n.Node, isLocked) {
+		return m.findUsualNode(c)
+	}
+	return nil
+}
+
+// refuseStandIn starts a call again if its node is shown as another kind of file.
+func (m *namer) refuseStandIn(c *call, n *node) error {
+	if n.StandsInAs() == 0 {
+		return nil
+	}
+	return m.findUsualNode(c)
+}
+
+// findUsualNode starts a call again, now that it has shown itself to be no rename.
+func (m *namer) findUsualNode(c *call) error {
+	m.sightings.Forget(c.from.Pid)
+	return m.lookError(c, errPathChanged)
+}
+
+// Once a directory has been removed or renamed over, the kernel shows the node that it had found there as empty,
+// for good, and asks nothing. So that must be the directory that was removed, the "doomed" one.
+// See journal/bugs/X522-a-live-directory-shown-empty.md.
+
+func (m *namer) doomedAt(c *call, dir *node, name string) *node {
+	return whole(m.sightings.Doomed(c.fs.nodes, c.from.Pid, &dir.Node, name))
+}
+
+// takeName sends a change that takes a name from a doomed directory, which may be nil. If another machine has removed
+// that directory, the kernel will be right to take it for dead, and so the change may act on whatever has the name now.
+func (m *namer) takeName(c *call, doomed, dir *node, name string, send func(*wire.Expect) error) (err error) {
+	defer func() {
+		m.retries.End(c.from.Pid) // so that the thread's next call is not taken for a second try
+		switch {
+		case doomed != nil && errors.Is(err, wire.Changed):
+			c.fs.nodes.Leave(&doomed.Node) // or the next try might expect it too
+			err = m.changeError(c, errPathChanged)
+		case doomed != nil && err == nil:
+			doomed.Dead.Store(true)
+		default:
+			err = inDir(err)
+		}
+	}()
+	if doomed == nil {
+		return send(nil)
+	}
+	if err = send(&wire.Expect{Dir: dir.ref(), Name: []byte(name), Ino: doomed.Ino}); !errors.Is(err, wire.Changed) {
+		return err
+	}
+	if reply, gone := c.getAttr(doomed, false); errors.Is(gone, wire.Gone) || gone == nil && !reply.Stale && reply.Attr.Nlink == 0 {
+		return send(nil)
+	}
+	return err
 }

@@ -2,13 +2,14 @@ package mount
 
 import (
 	"maps"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -33,20 +34,14 @@ type reader struct {
 }
 
 func (c *call) reader() reader {
-	id, _ := strconv.ParseUint(field(c.fs.threads.Status(c.from.Pid), "Tgid"), 10, 32)
+	id, _ := c.thread().Process()
 	switch {
 	case id == 0:
 		return reader{uid: c.from.Uid}
 	case !c.fs.seeSyscall: // its start needs the same lock
-		return reader{process: process{id: uint32(id)}}
+		return reader{process: process{id: id}}
 	}
-	return reader{process: process{uint32(id), thread(id).started()}}
-}
-
-// An entryName is a name in a directory, by its inode.
-type entryName struct {
-	dir  uint64
-	name string
+	return reader{process: process{id, caller.Thread{ID: id, Of: c.fs.threads}.Started()}}
 }
 
 // A fileState has a time as well, since the generation of a save that was never committed is used again.
@@ -68,10 +63,10 @@ type doubts struct {
 	asks       bool // for the flag, and so decides for itself
 	overflowed bool
 
-	listed map[uint64]bool      // directories
-	shown  map[entryName]uint64 // the inode that a listing had there
-	given  map[entryName]uint64 // the inode that it found there
-	known  map[uint64]knowledge // of each inode
+	listed map[uint64]bool       // directories
+	shown  map[nodes.Name]uint64 // the inode that a listing had there
+	given  map[nodes.Name]uint64 // the inode that it found there
+	known  map[uint64]knowledge  // of each inode
 }
 
 // knowledge is the zero value for an inode that was only listed.
@@ -91,7 +86,7 @@ func keep[K comparable, V any](m map[K]V, key K, value V) bool {
 }
 
 // give notes a flagged answer about a name. A description does not replace an earlier answer, which may have been copied.
-func (d *doubts) give(at entryName, a *wire.Attr, opened bool) {
+func (d *doubts) give(at nodes.Name, a *wire.Attr, opened bool) {
 	if before := d.known[a.Ino]; opened || before.flagged.ino == 0 {
 		d.overflowed = !keep(d.known, a.Ino, knowledge{flagged: stateOf(a), opened: opened}) || d.overflowed
 	}
@@ -102,7 +97,7 @@ func (d *doubts) give(at entryName, a *wire.Attr, opened bool) {
 
 // hides reports whether a flagged answer may have kept a file from the reader. The way leads from it up to the root.
 // A file that was not opened is read by its path later, so all of that must be as it was shown.
-func (d *doubts) hides(file fileState, way []entryName) bool {
+func (d *doubts) hides(file fileState, way []nodes.Name) bool {
 	switch k := d.known[file.ino]; {
 	case k.current:
 		return false
@@ -117,10 +112,10 @@ func (d *doubts) hides(file fileState, way []entryName) bool {
 			return true
 		case k.current, k.opened:
 			return false
-		case !has && d.listed[at.dir] && d.shown[at] != ino:
+		case !has && d.listed[at.Dir] && d.shown[at] != ino:
 			return true
 		}
-		ino = at.dir
+		ino = at.Dir
 	}
 	return false
 }
@@ -134,8 +129,7 @@ type doubtTable struct {
 }
 
 // withDoubts calls f with the caller's doubts, unless it asks for the flag. Only if begin is set need it have any yet.
-func (c *call) withDoubts(begin bool, f func(*doubts)) {
-	t := &c.fs.doubts
+func (t *doubtTable) withDoubts(c *call, begin bool, f func(*doubts)) {
 	if !begin && !t.some.Load() {
 		return
 	}
@@ -145,7 +139,7 @@ func (c *call) withDoubts(begin bool, f func(*doubts)) {
 	if now.Sub(t.pruned) > time.Second {
 		some := false
 		maps.DeleteFunc(t.byReader, func(r reader, d *doubts) bool {
-			over := now.Sub(d.last) > doubtKept || c.fs.threads.ThreadEnded(r.id)
+			over := now.Sub(d.last) > doubtKept || c.fs.threads.Exited(r.id)
 			some = some || !over && !d.asks
 			return over
 		})
@@ -155,7 +149,7 @@ func (c *call) withDoubts(begin bool, f func(*doubts)) {
 	d := t.byReader[who]
 	if begin {
 		if d == nil {
-			d = &doubts{listed: map[uint64]bool{}, shown: map[entryName]uint64{}, given: map[entryName]uint64{}, known: map[uint64]knowledge{}}
+			d = &doubts{listed: map[uint64]bool{}, shown: map[nodes.Name]uint64{}, given: map[nodes.Name]uint64{}, known: map[uint64]knowledge{}}
 			t.byReader[who] = d
 		}
 		d.last = now
@@ -167,44 +161,44 @@ func (c *call) withDoubts(begin bool, f func(*doubts)) {
 	}
 }
 
-func (c *call) noteAsksForFlag() {
-	c.withDoubts(true, func(d *doubts) { *d = doubts{last: d.last, asks: true} })
+func (t *doubtTable) noteAsksForFlag(c *call) {
+	t.withDoubts(c, true, func(d *doubts) { *d = doubts{last: d.last, asks: true} })
 }
 
-func (c *call) noteFlaggedListing(dir *node, shown []*wire.Entry) {
-	c.withDoubts(true, func(d *doubts) {
-		d.overflowed = !keep(d.listed, dir.ino, true) || d.overflowed
+func (t *doubtTable) noteFlaggedListing(c *call, dir *node, shown []*wire.Entry) {
+	t.withDoubts(c, true, func(d *doubts) {
+		d.overflowed = !keep(d.listed, dir.Ino, true) || d.overflowed
 		for _, e := range shown {
-			keep(d.shown, entryName{dir.ino, string(e.Name)}, e.Attr.GetIno())
+			keep(d.shown, nodes.Name{Dir: dir.Ino, Name: string(e.Name)}, e.Attr.GetIno())
 		}
 	})
 }
 
 // noteFlaggedLookup leaves out the look-ups of a change, which show the program nothing.
-func (c *call) noteFlaggedLookup(dir *node, name string, a *wire.Attr) {
-	if c.systemCall().looksByPath() {
-		c.withDoubts(true, func(d *doubts) { d.give(entryName{dir.ino, name}, a, false) })
+func (t *doubtTable) noteFlaggedLookup(c *call, dir *node, name string, a *wire.Attr) {
+	if c.systemCall().LooksByPath() {
+		t.withDoubts(c, true, func(d *doubts) { d.give(nodes.Name{Dir: dir.Ino, Name: name}, a, false) })
 	}
 }
 
-func (c *call) noteOpened(f *openFile) {
+func (t *doubtTable) noteOpened(c *call, f *openFile) {
 	if !f.Stale() {
-		c.noteCurrent(f.node.ino)
-	} else if dir, name := f.node.parent.Load(), f.node.name.Load(); dir != nil && name != nil {
+		t.noteCurrent(c, f.node.Ino)
+	} else if dir, name := f.node.parent(), f.node.name.Load(); dir != nil && name != nil {
 		a := f.Attr()
-		c.withDoubts(true, func(d *doubts) { d.give(entryName{dir.ino, *name}, a, true) })
+		t.withDoubts(c, true, func(d *doubts) { d.give(nodes.Name{Dir: dir.Ino, Name: *name}, a, true) })
 	}
 }
 
-func (c *call) noteCurrent(ino uint64) {
-	c.withDoubts(false, func(d *doubts) { keep(d.known, ino, knowledge{current: true}) })
+func (t *doubtTable) noteCurrent(c *call, ino uint64) {
+	t.withDoubts(c, false, func(d *doubts) { keep(d.known, ino, knowledge{current: true}) })
 }
 
 // beginTouch comes before a change of a file's time, and returns the function to call with its result. If the file was
 // still as the caller had been shown it, the new time is no sign of anything hidden.
-func (c *call) beginTouch(n *node) (touched func(*wire.Attr)) {
+func (t *doubtTable) beginTouch(c *call, n *node) (touched func(*wire.Attr)) {
 	var shown fileState
-	c.withDoubts(false, func(d *doubts) { shown = d.known[n.ino].flagged })
+	t.withDoubts(c, false, func(d *doubts) { shown = d.known[n.Ino].flagged })
 	if shown.ino == 0 {
 		return func(*wire.Attr) {}
 	}
@@ -212,19 +206,19 @@ func (c *call) beginTouch(n *node) (touched func(*wire.Attr)) {
 	reply, err := c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.callerWithoutGroups(), Op: get})
 	unchanged := err == nil && stateOf(reply.Attr) == shown
 	return func(after *wire.Attr) {
-		c.withDoubts(false, func(d *doubts) {
-			if k := d.known[n.ino]; unchanged && k.flagged == shown && after.Generation == shown.generation {
+		t.withDoubts(c, false, func(d *doubts) {
+			if k := d.known[n.Ino]; unchanged && k.flagged == shown && after.Generation == shown.generation {
 				k.flagged = stateOf(after)
-				d.known[n.ino] = k
+				d.known[n.Ino] = k
 			}
 		})
 	}
 }
 
 // refuseUnread comes before a removal. A change that follows its look-up is a race that a local disk has too.
-func (c *call) refuseUnread(dir *node, name string) error {
+func (t *doubtTable) refuseUnread(c *call, dir *node, name string) error {
 	doubted := false
-	if c.withDoubts(false, func(*doubts) { doubted = true }); !doubted {
+	if t.withDoubts(c, false, func(*doubts) { doubted = true }); !doubted {
 		return nil
 	}
 	lookup := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}
@@ -232,24 +226,14 @@ func (c *call) refuseUnread(dir *node, name string) error {
 	if err != nil {
 		return err
 	}
-	way := c.fs.places.wayUp(dir, name)
-	c.withDoubts(false, func(d *doubts) {
+	way := c.fs.nodes.WayUp(&dir.Node, name)
+	t.withDoubts(c, false, func(d *doubts) {
 		if d.hides(stateOf(reply.Attr), way) {
 			err = errUnread
 		}
 	})
 	if err != nil && c.reader().id == 0 { // running it again would not make it another reader
-		c.noteCurrent(reply.Attr.Ino)
+		t.noteCurrent(c, reply.Attr.Ino)
 	}
 	return err
-}
-
-// wayUp returns a name, and those of the directories above it, as the kernel last found them.
-func (t *placeTable) wayUp(dir *node, name string) (way []entryName) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for ; dir != nil && len(way) < unix.PathMax; dir, name = dir.parent.Load(), dir.place.name {
-		way = append(way, entryName{dir.ino, name})
-	}
-	return way
 }

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"strings"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 )
 
 const (
@@ -27,7 +29,7 @@ func enterInUtab(ctx context.Context, source, dir string, log *slog.Logger) {
 		return
 	}
 	entries, _ := os.ReadFile(utab) // there may be none yet
-	if os.Geteuid() != 0 || strings.Contains(string(entries), " TARGET="+escapeForTable(dir)+" ") {
+	if os.Geteuid() != 0 || strings.Contains(string(entries), " TARGET="+caller.EscapeForTable(dir)+" ") {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, utabPatience)
@@ -38,6 +40,3 @@ func enterInUtab(ctx context.Context, source, dir string, log *slog.Logger) {
 		log.Warn("umount may not wait for what is written behind; use `twinfs unmount`", "error", err, "mount_said", string(said))
 	}
 }
-
-// escapeForTable writes a path as tables of mounts do.
-var escapeForTable = strings.NewReplacer(`\`, `\134`, " ", `\040`, "\t", `\011`, "\n", `\012`).Replace

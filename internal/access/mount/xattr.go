@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/agent"
@@ -26,49 +25,30 @@ const (
 // be set, so the kernel's frequent questions about it need no server.
 const capabilityXattr = "security.capability"
 
-func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if name == capabilityXattr {
-		c := fs.begin(cancel, in, untilCtrlC)
-		defer c.end()
-		if len(dest) == 0 && c.wantsWarning(fs.nodes.get(in.NodeId)) {
-			return falseLength, fuse.OK
-		}
-		return 0, fuse.ENODATA
+func (l *live) getXattr(c *call, name string, room int) (value []byte, err error) {
+	n := c.node()
+	switch {
+	case name == capabilityXattr && room == 0 && c.inKernel(n).wantsWarning():
+		return falseCapabilities, nil
+	case name == capabilityXattr:
+		return nil, errno(unix.ENODATA)
+	case name == agent.SocketXattr:
+		return []byte(l.fs.agent), nil
 	}
-	if name == agent.SocketXattr {
-		return fit(dest, []byte(fs.agent))
+	c.fs.untold.beginGetXattr(c, name, room)
+	if name == staleXattr { // which tells of a stale path itself
+		c.fs.doubts.noteAsksForFlag(c)
+		return getState(c, n, name)
 	}
-	c := fs.begin(cancel, in, untilCtrlC)
-	defer c.end()
-	c.beginGetXattr(name, len(dest))
-	if name == staleXattr {
-		c.noteAsksForFlag()
-	}
-	get := c.getXattr
 	if strings.HasPrefix(name, wire.StateXattrs) {
-		get = c.getState
+		value, err = getState(c, n, name)
+	} else {
+		value, err = getStoredXattr(c, n, name)
 	}
-	n := fs.nodes.get(in.NodeId)
-	value, err := get(n, name)
-	if name != staleXattr { // which tells of a stale path itself
-		if status := c.revalidateToShow(n); !status.Ok() {
-			return 0, status
-		}
-	}
-	if err != nil {
-		return 0, fs.status(err)
-	}
-	return fit(dest, value)
+	return value, cmp.Or(c.fs.paths.revalidateToShow(c, n), err)
 }
 
-func fit(dest, value []byte) (uint32, fuse.Status) {
-	if len(value) > len(dest) {
-		return uint32(len(value)), fuse.ERANGE
-	}
-	return uint32(copy(dest, value)), fuse.OK
-}
-
-func (c *call) getXattr(n *node, name string) ([]byte, error) {
+func getStoredXattr(c *call, n *node, name string) ([]byte, error) {
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: &wire.GetXattr{File: n.ref(), Name: []byte(name)}}})
 	if err != nil {
 		return nil, err
@@ -76,16 +56,16 @@ func (c *call) getXattr(n *node, name string) ([]byte, error) {
 	return c.fs.ids.XattrToLocal(name, reply.Data)
 }
 
-func (c *call) getState(n *node, name string) ([]byte, error) {
+func getState(c *call, n *node, name string) ([]byte, error) {
 	// By descriptor, the answers are about what the descriptor reads.
 	in := c.systemCall()
-	if generation, open := c.fs.engine.OpenGeneration(n.ino); open && name == generationXattr && in.number == unix.SYS_FGETXATTR {
+	if generation, open := c.fs.engine.OpenGeneration(n.Ino); open && name == generationXattr && in.Number == unix.SYS_FGETXATTR {
 		return strconv.AppendUint(nil, generation, 10), nil
 	}
-	flagged := n.flagged() && !(in.getsXattrOfPath() && n.attr.Load().Mode&unix.S_IFMT == unix.S_IFDIR)
-	untold := name == staleXattr && c.takeUntoldFlag(in, n.attr.Load())
+	flagged := n.flagged() && !(in.GetsXattrOfPath() && n.Attr.Load().Mode&unix.S_IFMT == unix.S_IFDIR)
+	untold := name == staleXattr && c.fs.untold.takeUntoldFlag(c, in, n.Attr.Load())
 	// It is flagged even if the file has since turned out not to exist.
-	if name == staleXattr && (flagged || untold || c.cameByStalePath(in, n)) {
+	if name == staleXattr && (flagged || untold || c.fs.paths.cameByStalePath(c, in, n)) {
 		return []byte("1"), nil
 	}
 	reply, err := c.getAttr(n, name == sitesXattr)
@@ -99,7 +79,7 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 		return c.fs.siteList(wire.Sites(reply.Layout.GetSites())), nil
 	case staleXattr:
 		if reply.Stale {
-			c.fs.untold.take(c.thread()) // it is told now
+			c.fs.untold.take(c.from.Pid) // it is told now
 			return []byte("1"), nil
 		}
 		return []byte("0"), nil
@@ -117,78 +97,48 @@ func (fs *fileSystem) siteList(sites wire.Sites) []byte {
 	return []byte(strings.Join(names, ","))
 }
 
-func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	c := fs.begin(cancel, in, untilCtrlC)
-	defer c.end()
-	n := fs.nodes.get(in.NodeId)
-	size, status := c.listXattr(n, dest)
-	return size, cmp.Or(c.revalidateToShow(n), status)
+func (l *live) listXattr(c *call) ([][]byte, error) {
+	names, err := listStoredXattrs(c, c.node())
+	return names, cmp.Or(c.fs.paths.revalidateToShow(c, c.node()), err)
 }
 
-func (c *call) listXattr(n *node, dest []byte) (uint32, fuse.Status) {
+func listStoredXattrs(c *call, n *node) ([][]byte, error) {
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: n.ref()}}})
-	if err != nil {
-		return 0, c.fs.status(err)
-	}
-	var list []byte
-	for _, name := range reply.Names {
-		list = append(append(list, name...), 0)
-	}
-	return fit(dest, list)
+	return reply.GetNames(), err
 }
 
-func (fs *fileSystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	if name == capabilityXattr {
-		return fuse.ENOTSUP
+func (l liveChanges) setXattr(c *call, name string, set *wire.SetXattr) (err error) {
+	fs, n := l.fs, c.node()
+	switch {
+	case name == capabilityXattr:
+		if set.Remove {
+			c.inKernel(n).expectTruncation()
+		}
+		return errno(unix.ENOTSUP) // which the kernel's own removal takes for success
+	case strings.HasPrefix(name, wire.StateXattrs):
+		return errno(unix.EPERM)
+	case !set.Remove:
+		if set.Value, err = fs.ids.XattrToGrid(name, set.Value); err != nil {
+			return err
+		}
 	}
-	// The kernel's buffer is reused, and an abandoned request may outlive this call.
-	value, err := fs.ids.XattrToGrid(name, append([]byte(nil), value...))
-	if err != nil {
-		return fs.status(err)
-	}
-	return fs.setXattr(cancel, &in.InHeader, name, &wire.SetXattr{
-		Value:       value,
-		MustCreate:  in.Flags&unix.XATTR_CREATE != 0,
-		MustReplace: in.Flags&unix.XATTR_REPLACE != 0,
-	})
-}
-
-func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	if name == capabilityXattr {
-		c := fs.begin(cancel, in, untilKilled)
-		defer c.end()
-		n := fs.nodes.get(in.NodeId)
-		c.expectTruncation(n)
-		n.lostCapabilities.Store(true)
-		return fuse.ENOTSUP // which the kernel's own removal takes for success
-	}
-	return fs.setXattr(cancel, in, name, &wire.SetXattr{Remove: true})
-}
-
-func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name string, set *wire.SetXattr) fuse.Status {
-	if strings.HasPrefix(name, wire.StateXattrs) {
-		return fuse.EPERM
-	}
-	c := fs.begin(cancel, in, untilKilled)
-	defer c.end()
-	n := fs.nodes.get(in.NodeId)
-	if status := c.revalidateToChange(n); !status.Ok() {
-		return status
+	if err := fs.paths.revalidateToChange(c, n); err != nil {
+		return err
 	}
 	set.File, set.Name = n.ref(), []byte(name)
-	if mode, ok := modeSetBy(set, fs.engine.Unseen(n.ino)); ok && c.deferAttrs(n, &wire.AttrChange{Mode: &mode}) != nil {
-		return fuse.OK
+	if mode, ok := modeSetBy(set, fs.engine.Unseen(n.Ino)); ok && l.deferAttrs(c, n, &wire.AttrChange{Mode: &mode}) != nil {
+		return nil
 	}
-	if err := c.savePagesBeforeChange(n); err != nil {
-		return fs.status(err)
+	if err := l.savePagesBeforeChange(c, n); err != nil {
+		return err
 	}
 	caller := c.caller()
-	set.ByName = c.changesByName(n)
-	return fs.status(fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
+	set.ByName = l.changesByName(c, n)
+	return fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
 		_, err := fs.router.Do(c, &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: set}})
 		n.noteIfNameless(err)
 		return err
-	}))
+	})
 }
 
 // modeSetBy returns a file's new mode, if that is all that would change. It is how cp sets a mode.

@@ -11,20 +11,19 @@ package kernel
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 
 	"github.com/twinfs/twinfs/internal/testing/gridsim/sched"
 )
 
-// A Kernel is one mount's connection. It is a mount.Kernel and a mount.Threads.
+// A Kernel is one mount's connection. It is a mount.Kernel and a mount.Machine.
 type Kernel struct {
 	process  *sched.Process // the mount's
 	handlers fuse.RawFileSystem
@@ -116,28 +115,6 @@ func (k *Kernel) Prune(nodes []uint64) {
 // Shrink forgets some of the names that nothing uses, as for want of memory.
 func (k *Kernel) Shrink() { k.shrink(k.root, func(*inode) bool { return rand.IntN(2) == 0 }) }
 
-// Status implements mount.Threads.
-func (k *Kernel) Status(tid uint32) []byte {
-	t := k.threads[tid]
-	if t == nil {
-		return nil
-	}
-	return fmt.Appendf(nil, "Name:\tprogram\nGroups:\t%s\nSigPnd:\t%016x\n", strings.Trim(fmt.Sprint(t.Groups), "[]"), t.pending)
-}
-
-// Syscall implements mount.Threads.
-func (k *Kernel) Syscall(tid uint32, into []byte) []byte {
-	t := k.threads[tid]
-	if t == nil {
-		return nil
-	}
-	a := t.args
-	return fmt.Appendf(into[:0], "%d %d %d %d %d %d %d 0 0\n", t.number, a[0], a[1], a[2], a[3], a[4], a[5])
-}
-
-// ThreadEnded implements mount.Threads.
-func (k *Kernel) ThreadEnded(tid uint32) bool { return tid != 0 && k.threads[tid] == nil }
-
 // A Thread makes one system call at a time. A process is a thread with its lock owner.
 type Thread struct {
 	UID, GID uint32
@@ -146,6 +123,7 @@ type Thread struct {
 
 	kernel      *Kernel
 	id          uint32
+	role        caller.Role
 	number      int
 	args        [6]uint64
 	pending     uint64 // signals

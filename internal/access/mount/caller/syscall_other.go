@@ -1,6 +1,6 @@
 //go:build !amd64
 
-package mount
+package caller
 
 // modern has nothing to do where the older calls were never added.
-func (c systemCall) modern() systemCall { return c }
+func (c Call) modern() Call { return c }

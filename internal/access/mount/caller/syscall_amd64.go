@@ -1,25 +1,25 @@
-package mount
+package caller
 
 import "golang.org/x/sys/unix"
 
 // modern turns one of the calls that only older architectures have into the call that replaced
 // it, with the arguments that the mount looks at.
-func (c systemCall) modern() systemCall {
-	switch c.number {
+func (c Call) modern() Call {
+	switch c.Number {
 	case unix.SYS_OPEN:
-		return systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: c.args[1]}}
+		return Call{Number: unix.SYS_OPENAT, Args: [6]uint64{2: c.Args[1]}}
 	case unix.SYS_CREAT:
-		return systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC}}
+		return Call{Number: unix.SYS_OPENAT, Args: [6]uint64{2: unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC}}
 	case unix.SYS_RENAME:
-		return systemCall{number: unix.SYS_RENAMEAT, args: [6]uint64{1: c.args[0], 3: c.args[1]}}
+		return Call{Number: unix.SYS_RENAMEAT, Args: [6]uint64{1: c.Args[0], 3: c.Args[1]}}
 	case unix.SYS_ACCESS:
 		// A 32-bit mount(2) has the same number, and an address in place of the mask.
-		if c.args[1] > unix.R_OK|unix.W_OK|unix.X_OK {
-			return unknownCall
+		if c.Args[1] > unix.R_OK|unix.W_OK|unix.X_OK {
+			return Unknown
 		}
 	}
-	if number, ok := replacedBy[c.number]; ok {
-		return systemCall{number: number}
+	if number, ok := replacedBy[c.Number]; ok {
+		return Call{Number: number}
 	}
 	return c
 }

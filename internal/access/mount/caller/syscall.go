@@ -1,0 +1,179 @@
+package caller
+
+import (
+	"bytes"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// Call is the call that a thread is blocked in. It adds what FUSE withholds. Every
+// method gives the safe answer for a call that is unknown.
+type Call struct {
+	Number int
+	Args   [6]uint64
+}
+
+// Unknown is the Call of a thread that cannot be seen or traced.
+var Unknown = Call{Number: -1}
+
+// parseCall reads the call's number, its arguments, the stack pointer and the program counter.
+func parseCall(text []byte) Call {
+	call, i := Unknown, 0
+	for word := range bytes.FieldsSeq(text) {
+		switch {
+		case i == 0:
+			number, err := strconv.Atoi(string(word))
+			if err != nil {
+				return Unknown
+			}
+			call.Number = number
+		case i <= len(call.Args):
+			call.Args[i-1], _ = strconv.ParseUint(string(word), 0, 64)
+		case i > len(call.Args)+1 && string(word) != "0x0":
+			// An io_uring worker has no program counter, and shows the call that its maker was in.
+			return call.modern()
+		}
+		i++
+	}
+	return Unknown
+}
+
+// GetsXattrOfPath reports whether the call is getxattr or lgetxattr.
+func (c Call) GetsXattrOfPath() bool {
+	return c.Number == unix.SYS_GETXATTR || c.Number == unix.SYS_LGETXATTR
+}
+
+// ChangesAttrsOfPath reports whether the call sets a mode, an owner or an extended attribute, and is tried again after ESTALE.
+func (c Call) ChangesAttrsOfPath() bool {
+	switch c.Number {
+	case unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR:
+		return true
+	}
+	return false
+}
+
+// WriteFlags returns the RWF flags of a pwritev2.
+func (c Call) WriteFlags() uint64 {
+	if c.Number != unix.SYS_PWRITEV2 {
+		return 0
+	}
+	return c.Args[5]
+}
+
+// LocksOpenFile reports whether the call sets an fcntl lock that belongs to an open file.
+func (c Call) LocksOpenFile() bool {
+	return c.Number == unix.SYS_FCNTL && (c.Args[1] == unix.F_OFD_SETLK || c.Args[1] == unix.F_OFD_SETLKW)
+}
+
+// OpenFlags returns the flags of an open. Those of openat2 are not in its arguments.
+func (c Call) OpenFlags() (flags uint64, opens bool) {
+	if c.Number != unix.SYS_OPENAT {
+		return 0, false
+	}
+	return c.Args[2], true
+}
+
+// Looks reports whether the call opens, or only asks about, what a path leads to. These start
+// again after ESTALE from any request, which mkdir and its like do not.
+func (c Call) Looks() bool {
+	switch c.Number {
+	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_OPENAT, unix.SYS_READLINKAT,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR:
+		return true
+	}
+	return false
+}
+
+// MayGetXattr reports whether the call may be one that reads an extended attribute.
+func (c Call) MayGetXattr() bool {
+	return c == Unknown || c.GetsXattrOfPath() || c.Number == unix.SYS_FGETXATTR || c.Number == unix.SYS_GETXATTRAT
+}
+
+// OpensToWrite reports whether the call is an open that may change something.
+func (c Call) OpensToWrite() bool {
+	flags, _ := c.OpenFlags()
+	return flags&(unix.O_CREAT|unix.O_TRUNC|unix.O_ACCMODE) != 0
+}
+
+// LooksByPath is Looks, for a call that cannot be about a descriptor alone, as fstat is.
+func (c Call) LooksByPath() bool {
+	switch c.Number {
+	case unix.SYS_STATX:
+		return c.Args[2]&unix.AT_EMPTY_PATH == 0
+	case unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT2:
+		return c.Args[3]&unix.AT_EMPTY_PATH == 0
+	}
+	return c.Looks()
+}
+
+// FollowsTwoPaths reports whether the call is a rename, an exchange or a link.
+func (c Call) FollowsTwoPaths() bool {
+	return c.Number == unix.SYS_RENAMEAT || c.Number == unix.SYS_RENAMEAT2 || c.Number == unix.SYS_LINKAT
+}
+
+// MayRename reports whether the call may be a rename or an exchange.
+func (c Call) MayRename() bool {
+	return c == Unknown || c.Number == unix.SYS_RENAMEAT || c.Number == unix.SYS_RENAMEAT2
+}
+
+// Writes reports whether the call may write to a file, and never truncates one.
+func (c Call) Writes() bool {
+	switch c.Number {
+	case unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER, unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
+		unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		return true
+	}
+	return false
+}
+
+// Reads reports whether the call is read or one of its variants.
+func (c Call) Reads() bool {
+	switch c.Number {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
+		return true
+	}
+	return false
+}
+
+// ReadsLink reports whether the call is readlink.
+func (c Call) ReadsLink() bool { return c.Number == unix.SYS_READLINKAT }
+
+// LetsGo reports whether the call is sure to keep no hold on what its path leads to, unless a
+// later request allows that. No 32-bit call that keeps one has any of these numbers.
+func (c Call) LetsGo() bool {
+	switch c.Number {
+	case unix.SYS_OPENAT:
+		return c.Args[2]&unix.O_PATH == 0
+	case unix.SYS_SETXATTR:
+		// Elsewhere, a 32-bit open has the same number.
+		return runtime.GOARCH == "amd64" || c.Args[1]>>32 != 0 || c.Args[1]&unix.O_PATH == 0
+	case unix.SYS_LSETXATTR, unix.SYS_SETXATTRAT, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_REMOVEXATTRAT:
+		return true
+	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_STATFS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_GETXATTRAT, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_LISTXATTRAT,
+		unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,
+		unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_TRUNCATE:
+		return true
+	}
+	return false
+}
+
+// Needs returns the permissions that the call needs on a special file, if the call shows all that can come of it.
+func (c Call) Needs() (mask uint32, known bool) {
+	const creates = unix.O_CREAT | unix.O_EXCL
+	switch flags, opens := c.OpenFlags(); {
+	case c.Number == unix.SYS_CONNECT:
+		return unix.W_OK, true
+	case opens && (flags&unix.O_DIRECTORY != 0 || flags&(creates|unix.O_PATH) == creates): // it will fail
+		return 0, true
+	case !opens || flags&unix.O_PATH != 0:
+		return 0, c.LetsGo()
+	case flags&unix.O_ACCMODE == unix.O_RDONLY:
+		return unix.R_OK, true
+	case flags&unix.O_ACCMODE == unix.O_WRONLY:
+		return unix.W_OK, true
+	}
+	return unix.R_OK | unix.W_OK, true
+}

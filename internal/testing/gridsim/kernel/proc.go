@@ -1,0 +1,134 @@
+package kernel
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/testing/gridsim/sched"
+)
+
+// This file is what a mount learns from /proc, and does through its children. Threads have no memory and no table of descriptors.
+
+// Read implements caller.Threads.
+func (k *Kernel) Read(tid uint32, name string) []byte {
+	t := k.threads[tid]
+	if t == nil || name != "status" {
+		return nil
+	}
+	return fmt.Appendf(nil, "Name:\tprogram\nGroups:\t%s\nSigPnd:\t%016x\n", strings.Trim(fmt.Sprint(t.Groups), "[]"), t.pending)
+}
+
+// Syscall implements caller.Threads.
+func (k *Kernel) Syscall(tid uint32, into []byte) []byte {
+	t := k.threads[tid]
+	if t == nil {
+		return nil
+	}
+	a := t.args
+	return fmt.Appendf(into[:0], "%d %d %d %d %d %d %d 0 0\n", t.number, a[0], a[1], a[2], a[3], a[4], a[5])
+}
+
+// Exited implements caller.Threads.
+func (k *Kernel) Exited(tid uint32) bool { return tid != 0 && k.threads[tid] == nil }
+
+// Memory implements caller.Threads.
+func (k *Kernel) Memory(uint32, []byte, ...ranges.Range) bool { return false }
+
+// Mappings implements caller.Threads.
+func (k *Kernel) Mappings(uint32, uint64) []caller.Mapping { return nil }
+
+// OpenInodes implements caller.Threads.
+func (k *Kernel) OpenInodes(uint32) map[uint64]bool { return nil }
+
+// ShowsDescriptors implements caller.Threads.
+func (k *Kernel) ShowsDescriptors(uint32) bool { return true }
+
+// MayWriteTo implements caller.Threads.
+func (k *Kernel) MayWriteTo(uint32, uint64) bool { return true }
+
+// IsLocked implements caller.Inodes. Directories cannot be locked here.
+func (k *Kernel) IsLocked(uint64) bool { return false }
+
+// RoleOf implements caller.Inodes.
+func (k *Kernel) RoleOf(pid uint32) caller.Role {
+	if t := k.threads[pid]; t != nil {
+		return t.role
+	}
+	return caller.Program
+}
+
+// child starts a process of the mount's, which goes on if the mount is paused or killed.
+func (k *Kernel) child(role caller.Role, program func(*Thread) error) (wait func() error) {
+	t, result := k.NewThread(0, 0), make(chan error, 1)
+	t.role = role
+	sched.Outside(func() {
+		defer t.Exit()
+		result <- program(t)
+	})
+	return func() error { return <-result }
+}
+
+// Among implements caller.Inodes. Half of all threads hide their files, so that finders run too.
+func (k *Kernel) Among(tid uint32, wanted caller.Wanted) caller.Inode {
+	if n := k.inodes[wanted.Node]; n != nil && tid%2 == 0 {
+		return k.reach(n)
+	}
+	return nil
+}
+
+// Find implements caller.Inodes.
+func (k *Kernel) Find(path string, wanted caller.Wanted, _ time.Duration) (found caller.Inode) {
+	_ = k.child(caller.Finder, func(t *Thread) error { // found says whether it worked
+		return t.on(unix.SYS_OPENAT, [6]uint64{}, path, func(n *inode) error {
+			if n.id == wanted.Node {
+				found = k.reach(n)
+			}
+			return nil
+		})
+	})()
+	return found
+}
+
+// Touch implements caller.Inodes.
+func (k *Kernel) Touch(_ context.Context, path string) (wait func() error, err error) {
+	return k.child(caller.Finder, func(t *Thread) error {
+		return t.SetAttr(path, fuse.SetAttrInCommon{Valid: fuse.FATTR_MTIME | fuse.FATTR_MTIME_NOW})
+	}), nil
+}
+
+// A reached inode is an O_PATH descriptor.
+type reached struct {
+	kernel *Kernel
+	*inode
+}
+
+func (k *Kernel) reach(n *inode) reached {
+	n.users++
+	return reached{k, n}
+}
+
+func (r reached) Size() uint64  { return r.attr.Size }
+func (r reached) Links() uint32 { return r.attr.Nlink }
+
+func (r reached) Close() error {
+	r.kernel.put(r.inode)
+	return nil
+}
+
+func (r reached) Stat(as caller.Role) (wait func() error, err error) {
+	r.users++
+	return r.kernel.child(as, func(t *Thread) error {
+		defer r.kernel.put(r.inode)
+		return t.call(unix.SYS_FSTAT, [6]uint64{}, func() error {
+			_, err := t.getattr(r.inode)
+			return err
+		})
+	}), nil
+}

@@ -60,6 +60,18 @@ func TestTheDisksOfEveryReleaseOpenWhole(t *testing.T) {
 	}
 }
 
+func TestTheLastReleaseReadsAllThatIsWrittenBeforeAnUpgradeIsFinished(t *testing.T) {
+	u := startUpgrade(t)
+	u.Stop()
+	u.Up()
+	filled := fillWithEverything(t, u.Grid)
+	u.Stop()
+	u.Program = u.release
+	u.Up()
+	filled.check()
+	filled.use()
+}
+
 // isMarked fails unless a node's disk says that the old protocol is retired.
 func isMarked(g *gridtest.Grid, node string) error {
 	stamp, err := os.ReadFile(filepath.Join(g.Disk(node), config.StampFile))

@@ -504,7 +504,7 @@ func (r *restoration) leaveSuperseded(ctx context.Context, dir *Dir, name string
 	}
 	r.left.Add(1 + r.countBelow(t.Inode))
 	r.incomplete.Store(new(wire.Errorf(wire.NotFound, "%s was last a hard link, whose file is to be found under its other name, or may have been a file that was not kept; "+
-		"an older one stays in the trash, and can be restored by its inode, %d", t.Path, t.Inode)))
+		"an older one stays in the trash, and can be restored by its inode (--inode %d)", t.Path, wire.ShownIno(t.Inode))))
 	return nil
 }
 

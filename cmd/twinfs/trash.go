@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func init() { register(groupFiles, trashCommand) }
@@ -143,14 +144,14 @@ func trashListCommand(a *app) *cobra.Command {
 			switch {
 			case err != nil:
 			case *asJSON:
-				err = writeJSON(out, trashRow{t.Path, t.Inode, t.Mode.String(), t.Size, t.UID, t.DeletedBy, t.Deleted, t.Expires})
+				err = writeJSON(out, trashRow{t.Path, wire.ShownIno(t.Inode), t.Mode.String(), t.Size, t.UID, t.DeletedBy, t.Deleted, t.Expires})
 			default:
 				size := human.Bytes(t.Size)
 				if t.Mode.IsDir() {
 					size = "directory"
 				}
 				left := human.Duration(max(time.Until(t.Expires), 0))
-				_, err = fmt.Fprintf(out, columns, t.Deleted.Format(time.DateTime), left, t.DeletedBy, size, t.Inode, human.Printable(t.Path))
+				_, err = fmt.Fprintf(out, columns, t.Deleted.Format(time.DateTime), left, t.DeletedBy, size, wire.ShownIno(t.Inode), human.Printable(t.Path))
 			}
 			if err != nil {
 				return err
@@ -171,7 +172,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 		Args: argCount(1, 2),
 	}
 	var o client.RestoreOptions
-	cmd.Flags().Uint64Var(&o.Inode, "inode", 0, "which of the files that have had the path, from the list")
+	inode := cmd.Flags().Uint64("inode", 0, "which of the files that have had the path, from the list")
 	since := cmd.Flags().String("since", "", "only what was deleted within this time, such as 2h")
 	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		if *since != "" {
@@ -184,6 +185,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 		if len(args) == 2 {
 			o.To = gridPath(args[1])
 		}
+		o.Inode = wire.InoOfShown(*inode)
 		done, err := c.Restore(ctx, gridPath(args[0]), o)
 		if err == nil || done.Files > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "restored %s\n", human.Count(done.Files, "file"))

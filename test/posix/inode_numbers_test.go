@@ -83,4 +83,9 @@ func TestInodeNumbersAreTheSameEverywhereAndSurviveNarrowing(t *testing.T) {
 	if found := g.Run("find", "/p", "-inum", fmt.Sprint(numbers["runs/1"])); strings.TrimSpace(found) != "/p/d/runs/1" {
 		t.Errorf("twinfs find -inum found %q", found)
 	}
+	g.Run("rm", "/p/d/runs/1")
+	if listed := g.Run("trash", "list", "/p"); !strings.Contains(listed, fmt.Sprint(" ", numbers["runs/1"], " ")) {
+		t.Errorf("the trash lacks %d:\n%s", numbers["runs/1"], listed)
+	}
+	g.Run("trash", "restore", "/p/d/runs/1", "--inode", fmt.Sprint(numbers["runs/1"]))
 }

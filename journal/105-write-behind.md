@@ -18,7 +18,7 @@ their files that have no other name.
 So whoever looks sees all that the holder has answered, or else a prefix to which nothing will be added. The client answers by running
 [the servers' own rules](../internal/meta/namespace/shadow.go) on a *shadow*, its copy of the covered keys. If the rules read a key that the
 shadow lacks, a server answers. The servers' side is [delegation.go](../internal/meta/namespace/delegation.go), and the client's begins at
-[writebehind.go](../internal/client/metaclient/writebehind.go).
+[changes.go](../internal/client/leases/changes.go).
 
 | question | chosen, and why |
 |---|---|

@@ -52,6 +52,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [83. Exclusive leases on directories](083-directory-leases.md). A mount that is alone in filling a directory commits each file with its first save.
 - [124. Listing a held directory](124-listing-a-held-directory.md). Why mounts at a dead site stayed slow, and how a holder learns the names of a large directory.
 - [125. Measuring the goals for saves](125-measuring-the-goals-for-saves.md). Where the slowest saves wait, and what is slower than it was.
+- [145. One table of operations](145-one-table-of-operations.md). What a request reads, writes and may be cached as is said once.
+- [146. One directory lease](146-one-directory-lease.md). Holds and delegations are two scopes of one lease in the client, which is a state machine with transcripts.
 - [144. The waiter pays](144-the-waiter-pays.md). A live holder's answered work is never dropped; whoever waits gets `EBUSY`, and an administrator can evict.
 - [105. Write-behind](105-write-behind.md). A mount that asks for it answers `mkdir`, `rename` and `unlink` at once, under a delegation.
 - [121. Unmounting as a barrier](121-unmounting.md). The kernel does not wait, so a helper of `umount` does.

@@ -8,16 +8,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // flush is close(2). The kernel sends one for every copy of a descriptor, and does not
 // say which is the last. So each saves, as in NFS.
 func (f *openFile) flush(c *call, lockOwner uint64) error {
-	kind := metaclient.CloseReadOnly
+	kind := leases.CloseReadOnly
 	if f.writable {
-		kind = metaclient.CloseWritable
+		kind = leases.CloseWritable
 	}
 	earlier := c.barrier(kind, &f.losses)
 	var err error
@@ -44,7 +44,7 @@ func (f *openFile) flush(c *call, lockOwner uint64) error {
 // the caller what others have saved.
 func (f *openFile) sync(c *call) error {
 	defer c.fs.timeSave(f, time.Now())
-	earlier := c.barrier(metaclient.Sync, &f.losses)
+	earlier := c.barrier(leases.Sync, &f.losses)
 	err := f.node.pages.Load().Save(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
 		f.catchUp(c)
@@ -88,8 +88,8 @@ func (l liveChanges) savePagesBeforeChange(c *call, n *node) error {
 }
 
 // barrier is the changes that the call is to make safe, if the mount writes behind.
-func (c *call) barrier(kind metaclient.BarrierKind, mark *metaclient.LossMark) metaclient.Barrier {
-	return c.fs.router.Barrier(c.callerWithoutGroups, kind, mark)
+func (c *call) barrier(kind leases.BarrierKind, mark *leases.Mark) leases.Barrier {
+	return c.fs.router.Leases().Barrier(c.callerWithoutGroups, kind, mark)
 }
 
 // saveBeforeRename saves the file that has a name, or the open files below the directory
@@ -133,14 +133,14 @@ func (l liveChanges) saveBeforeRename(c *call, dir *node, name string, toDir *no
 
 // checkReplacement refuses to put a file that has lost bytes in the place of another.
 func (l liveChanges) checkReplacement(c *call, fromDir *node, from string, toDir *node, to string) error {
-	if !c.fs.engine.HasUnheardLosses() {
+	if !c.fs.router.Leases().Losses().AnyUnheard() {
 		return nil
 	}
 	moved, err := c.lookupBeforeChange(fromDir, from)
 	if moved == nil {
 		return err
 	}
-	loss := c.fs.engine.CheckReplacement(moved.Ino)
+	loss := c.fs.router.Leases().Losses().Unheard(moved.Ino)
 	if loss == nil {
 		return nil
 	}

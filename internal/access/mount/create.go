@@ -10,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -25,7 +26,7 @@ type newFile struct {
 	name   string
 	call   caller.Call
 	caller *wire.Caller
-	losses uint64 // of the mount's, before it was made
+	losses leases.Mark // of the mount's, before it was made
 
 	began, answered time.Time
 }
@@ -36,7 +37,7 @@ func (l liveChanges) makeRegular(c *call, name string, create *wire.Create) (sta
 	if err := fs.paths.revalidateToCreate(c, dir, name); err != nil {
 		return stat{}, err
 	}
-	made := &newFile{thread: c.from.Pid, name: name, began: time.Now(), call: c.systemCall(), losses: fs.router.Losses()}
+	made := &newFile{thread: c.from.Pid, name: name, began: time.Now(), call: c.systemCall(), losses: fs.router.Leases().Losses().Mark()}
 	flags, opens := made.call.OpenFlags()
 	secondTry := fs.names.retries.End(c.from.Pid)
 	if secondTry || !opens || create.Mode&unix.S_ISGID != 0 || groupsMatter(dir.Attr.Load(), c.from.Uid) {
@@ -99,7 +100,7 @@ func (made *newFile) open(c *call, flags uint32) (*openFile, error) {
 	n.Attr.Store(handle.Attr())
 	f := newOpenFile(c, n, handle, flags)
 	f.maker.Store(made.thread)
-	f.losses.Store(made.losses)
+	f.losses = made.losses
 	f.clock.Add(stages.Kernel, inKernel)
 	f.clock.Add(stages.Open, time.Since(made.began)-inKernel)
 	return f, nil

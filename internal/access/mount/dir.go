@@ -7,8 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/client/files"
-	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -23,8 +22,8 @@ type dirStream struct {
 	mu     sync.Mutex
 	cursor cursor
 	stale  atomic.Bool
-	losses metaclient.LossMark // of changes that were written behind
-	unmade files.LossMark      // of files whose creation was deferred
+	losses leases.Mark // of changes that were written behind
+	unmade leases.Mark // of files whose creation was deferred
 }
 
 // note flags the directory, if an answer was, until this open of it has closed.
@@ -53,8 +52,8 @@ func (l *live) openDir(c *call) (listing, error) {
 	if err != nil {
 		return nil, inDir(err)
 	}
-	s := &dirStream{node: n, grant: reply.Grant, unmade: fs.engine.LossMark()}
-	s.losses.Store(fs.router.Losses())
+	s := &dirStream{node: n, grant: reply.Grant, unmade: fs.router.Leases().Losses().Mark()}
+	s.losses = fs.router.Leases().Losses().Mark()
 	s.note(stale || reply.Stale)
 	fs.untold.take(c.from.Pid) // the stream has it
 	n.Streams.Add(1)
@@ -71,7 +70,7 @@ func (s *dirStream) release() {
 // sync commits the directory's deferred files, and what has been written behind.
 func (s *dirStream) sync(c *call) error {
 	err := c.fs.engine.SyncDir(c, s.node.Ino, &s.unmade)
-	return cmp.Or(c.barrier(metaclient.Sync, &s.losses).Wait(c), err)
+	return cmp.Or(c.barrier(leases.Sync, &s.losses).Wait(c), err)
 }
 
 func (s *dirStream) list(c *call, offset uint64, add func(dirEntry) bool) error {

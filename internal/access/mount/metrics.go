@@ -97,7 +97,7 @@ func (w watched) Figures(sheet monitor.Sheet) {
 	sheet.Counter("twinfs_mount_recalls_total", "Callbacks that the primary has recalled.", float64(cached.Recalls))
 	sheet.Gauge("twinfs_mount_metadata_bytes", "The size of the cached answers.", float64(cached.Bytes))
 	sheet.Gauge("twinfs_mount_callbacks", "Subjects that the primary is to recall before they change.", float64(cached.Callbacks))
-	behind := w.router.WriteBehindStats()
+	behind := w.router.Leases().Stats()
 	sheet.Counter("twinfs_mount_written_behind_total", "Changes that were answered before they were committed.", float64(behind.Answered))
 	sheet.Counter("twinfs_mount_lost_changes_total", "Changes that were written behind, and then could not be made.", float64(behind.Lost))
 	sheet.Counter("twinfs_mount_delegations_total", "Times that a user of the mount has begun to write behind.", float64(behind.Delegations))

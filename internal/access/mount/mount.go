@@ -139,7 +139,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		fs.serve()
 		machine.Close()
 	}()
-	if o.Router.WritesBehind() && !o.ReadOnly {
+	if o.Router.Leases().WritesBehind() && !o.ReadOnly {
 		enterInUtab(ctx, o.Name, dir, o.Log)
 	}
 	o.Log.Info("mounted", "dir", dir)
@@ -150,7 +150,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	select {
 	case <-served:
 	case <-ctx.Done():
-		o.Router.SuspendWriteBehind() // for good: programs that are in the mount can use it until the process ends
+		o.Router.Leases().Suspend() // for good: programs that are in the mount can use it until the process ends
 		err = Detach(dir)
 		if drained := fs.drain(served); !drained {
 			o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
@@ -158,7 +158,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	}
 	last, cancel := context.WithTimeout(context.Background(), LastChangesTime)
 	defer cancel()
-	return errors.Join(err, fs.saveUnmapped(last), o.Router.Drain(last))
+	return errors.Join(err, fs.saveUnmapped(last), o.Router.Leases().Drain(last))
 }
 
 // drain lets the calls in progress on a detached mount finish, and reports

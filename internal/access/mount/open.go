@@ -13,7 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
-	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -27,7 +27,7 @@ type openFile struct {
 	appends  bool
 	mappable bool          // for writing, which needs the right to read too
 	maker    atomic.Uint32 // the thread whose open made the file, if one did
-	losses   metaclient.LossMark
+	losses   leases.Mark
 
 	atEnd      atomic.Bool // the last read found nothing
 	refused    pagecache.Refusal
@@ -145,7 +145,7 @@ func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *op
 		Handle: handle, node: n, opener: c.from.Pid, uid: c.from.Uid, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
 		appends: kernelFlags&unix.O_APPEND != 0, released: make(chan struct{}),
 	}
-	f.losses.Store(fs.router.Losses())
+	f.losses = fs.router.Leases().Losses().Mark()
 	fs.untold.take(c.from.Pid) // the handle has it
 	fs.doubts.noteOpened(c, f)
 	n.open.add(f)

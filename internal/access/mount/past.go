@@ -13,7 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/history"
-	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -36,13 +36,13 @@ type pastFile struct {
 	handle *files.Handle
 	node   *pastNode
 	stale  bool
-	losses metaclient.LossMark
+	losses leases.Mark
 }
 
 // A pastStream is an open directory of the past, which is listed as it is opened.
 type pastStream struct {
 	entries []dirEntry
-	losses  metaclient.LossMark
+	losses  leases.Mark
 }
 
 func (p *past) changes() changes             { return readOnly{} }
@@ -181,7 +181,7 @@ func (p *past) openDir(c *call) (listing, error) {
 		entries = append(entries, entry)
 	}
 	stream := &pastStream{entries: entries}
-	stream.losses.Store(p.fs.router.Losses())
+	stream.losses = p.fs.router.Leases().Losses().Mark()
 	return stream, nil
 }
 
@@ -213,7 +213,7 @@ func (s *pastStream) list(_ *call, offset uint64, add func(dirEntry) bool) error
 	return nil
 }
 
-func (s *pastStream) sync(c *call) error { return c.barrier(metaclient.Sync, &s.losses).Wait(c) }
+func (s *pastStream) sync(c *call) error { return c.barrier(leases.Sync, &s.losses).Wait(c) }
 func (s *pastStream) release()           {}
 
 func (p *past) open(c *call, kernelFlags uint32) (file, caching, error) {
@@ -229,7 +229,7 @@ func (p *past) open(c *call, kernelFlags uint32) (file, caching, error) {
 		return nil, caching{}, err
 	}
 	f := &pastFile{handle: handle, node: n, stale: handle.Stale()}
-	f.losses.Store(p.fs.router.Losses())
+	f.losses = p.fs.router.Leases().Losses().Mark()
 	if f.stale {
 		n.staleOpens.Add(1)
 	}
@@ -264,10 +264,10 @@ func (f *pastFile) seek(c *call, from int64, toHole bool) (int64, error) {
 
 // flush has nothing to save, but a close or an fsync is a barrier like any other.
 func (f *pastFile) flush(c *call, _ uint64) error {
-	return c.barrier(metaclient.CloseReadOnly, &f.losses).Wait(c)
+	return c.barrier(leases.CloseReadOnly, &f.losses).Wait(c)
 }
 
-func (f *pastFile) sync(c *call) error { return c.barrier(metaclient.Sync, &f.losses).Wait(c) }
+func (f *pastFile) sync(c *call) error { return c.barrier(leases.Sync, &f.losses).Wait(c) }
 
 func (f *pastFile) release(*call) {
 	if f.stale {

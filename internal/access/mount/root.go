@@ -46,7 +46,7 @@ func restrictions(o Options) (options []string) {
 		options = append(options, "ro")
 	}
 	// This one only tells whoever reads the table of mounts, as an unmount does, that nothing is written behind.
-	if o.ReadOnly || !o.Router.WritesBehind() {
+	if o.ReadOnly || !o.Router.Leases().WritesBehind() {
 		options = append(options, "dirsync")
 	}
 	if o.NoExec {

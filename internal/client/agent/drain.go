@@ -42,12 +42,12 @@ func (s *Server) drain(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	resume := s.o.Router.SuspendWriteBehind()
+	resume := s.o.Router.Leases().Suspend()
 	defer resume()
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	var answer drained
-	if err := s.o.Router.Drain(ctx); err != nil {
+	if err := s.o.Router.Leases().Drain(ctx); err != nil {
 		answer = drained{Failure: err.Error(), Lost: !errors.Is(err, wire.Unreachable)}
 	}
 	json.NewEncoder(w).Encode(answer)

@@ -104,7 +104,7 @@ func (s *Server) caller(r *http.Request) *wire.Caller {
 // session is the first call of every command that is given a path on the mount. That may go on to list
 // the trash or the quotas, which cover directories that it does not name, and so recall no delegation.
 func (s *Server) session(w http.ResponseWriter, r *http.Request) {
-	s.o.Router.AwaitAnswered(r.Context())
+	s.o.Router.Leases().AwaitOrdered(r.Context())
 	id, caller := s.o.Dialer.Cred.Identity(), s.caller(r)
 	json.NewEncoder(w).Encode(Session{
 		Grid: s.o.Dialer.Grid.ID, Root: s.o.Root, UID: caller.Uid, GID: caller.Gid,

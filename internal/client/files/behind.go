@@ -24,7 +24,7 @@ func (e *Engine) ChangeAttrs(ctx context.Context, caller *wire.Caller, file *wir
 		p = v.toPass(caller)
 	}
 	if p != nil {
-		if allowed := e.router.LetPass(caller, file, p); allowed {
+		if allowed := e.router.Leases().LetPass(caller, file, p); allowed {
 			return p.pass(ctx, change.Mtime != nil || change.MtimeNow, do)
 		}
 	}
@@ -37,7 +37,7 @@ func (e *Engine) ChangeAttrs(ctx context.Context, caller *wire.Caller, file *wir
 // maxPassed bounds the bytes that a change may pass, since another client's look then waits for their save.
 const maxPassed = 4 << 20
 
-// passed is unsaved bytes that a change of attributes goes ahead of. It implements metaclient.Deferred.
+// passed is unsaved bytes that a change of attributes goes ahead of. It implements leases.Work.
 type passed struct {
 	vnode *vnode
 	dirty *dirtySet

@@ -72,20 +72,19 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	}
 	c.lease = e.newFileLease(c.create.Ino)
 	c.create.RangeLease = c.lease.ID()
-	if plain != nil && plain.Write {
-		c.tryDeferring(*plain)
-	}
-	if c.Deferred() {
+	c.mu.Lock() // it can be sent as soon as the leases know of it
+	defer c.mu.Unlock()
+	if example := e.router.Leases().BeginCreate(caller, c.create, c, plain != nil && plain.Write); example != nil {
+		c.openDeferred(example, *plain)
 		return c, nil
 	}
 	c.expect(&wire.Attr{Mode: c.create.Mode &^ (n.Umask & 0o777), Uid: caller.GetUid(), Gid: caller.GetGid()})
 	c.state, c.lease.term = sentAlone, e.router.BeginTerm()
-	e.router.Holds().BeginCreate(c.create, c)
 	wanted, withdraw := context.WithCancel(e.workers.Context())
 	c.withdraw = withdraw
 	e.workers.SpawnAlways(func() {
 		defer withdraw()
-		c.decide(e.router.Holds().CreateAndHold(wanted, session, caller, c.create))
+		c.decide(e.router.Leases().Create(wanted, session, caller, c.create))
 	})
 	return c, nil
 }
@@ -98,15 +97,9 @@ func (c *Creation) expect(like *wire.Attr) {
 	}
 }
 
-// tryDeferring opens the file before it exists, if a hold allows that.
-func (c *Creation) tryDeferring(f Flags) {
+// openDeferred opens the file before it exists, as a hold allows.
+func (c *Creation) openDeferred(example *wire.Attr, f Flags) {
 	e := c.engine
-	c.mu.Lock() // it can be sent as soon as the router knows of it
-	defer c.mu.Unlock()
-	example := e.router.Holds().Defer(c.caller, c.create, c)
-	if example == nil {
-		return
-	}
 	c.expect(example)
 	c.create.ShownTime = c.attr.Ctime
 	c.create.Answered = true
@@ -114,7 +107,7 @@ func (c *Creation) tryDeferring(f Flags) {
 	e.vnodes.retain(&v.vnode)                   // for the creation itself
 	_ = e.vnodes.open(&v.vnode, c.caller, true) // which cannot fail
 	c.handle = v.newHandle(e.newAccess(c.caller, true), f)
-	c.handle.created, c.handle.made, c.handle.losses = true, c, e.LossMark()
+	c.handle.created, c.handle.made, c.handle.losses = true, c, e.losses.Mark()
 	c.handle.access.bind(&wire.Reply{Attr: c.attr, Grant: c.session.Grant()})
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -131,10 +124,10 @@ func (c *Creation) Attr() *wire.Attr { return c.attr }
 // Deferred reports whether the file can be opened before it is committed.
 func (c *Creation) Deferred() bool { return c.handle != nil }
 
-// Done implements metaclient.Deferred.
+// Done implements leases.Work.
 func (c *Creation) Done() <-chan struct{} { return c.done }
 
-// Send implements metaclient.Deferred. It does not wait for the file's bytes, which
+// Send implements leases.Work. It does not wait for the file's bytes, which
 // may have to queue for the link.
 func (c *Creation) Send() {
 	c.mu.Lock()
@@ -198,7 +191,7 @@ func (c *Creation) decide(reply *wire.Reply, err error) {
 		c.lease.state = leaseEnded // no vnode has it yet
 		c.lease.End()
 	}
-	c.engine.router.Holds().EndCreate(c.create, c, err)
+	c.engine.router.Leases().EndCreate(c.create.Ino, err)
 	close(c.done)
 }
 
@@ -219,7 +212,7 @@ func (c *Creation) tellHandle(withSave bool) {
 		}
 		c.engine.log.Warn("a new file is lost", "directory", c.create.Dir.GetIno(), "name", string(c.create.Name), "error", c.err)
 		h.failed = c.err
-		c.engine.losses.add(c.create.Dir.GetIno(), c.err)
+		c.engine.losses.Add(c.create.Dir.GetIno(), c.err)
 		v.failOpen(c.err)
 	case withSave: // which brings the vnode up to date by itself
 		h.access.bind(c.reply)
@@ -289,7 +282,7 @@ func (c *Creation) Abandon() {
 		c.leave()
 	}
 	c.lease.End()
-	c.engine.router.Holds().ForgetUnseen(c.create.Ino)
+	c.engine.router.Leases().ForgetUnseen(c.create.Ino)
 }
 
 // Unseen returns the attributes of a new file of which no server knows more than this client, or else nil.
@@ -300,7 +293,7 @@ func (e *Engine) Unseen(ino uint64) *wire.Attr {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.deferred == nil && !(v.isAsMade() && e.router.Holds().IsUnseen(ino)) {
+	if v.deferred == nil && !(v.isAsMade() && e.router.Leases().IsUnseen(ino)) {
 		return nil
 	}
 	return v.show(v.base.attr)

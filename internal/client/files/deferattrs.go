@@ -26,14 +26,14 @@ type deferredAttrs struct {
 	committed bool
 }
 
-// Send implements metaclient.Deferred.
+// Send implements leases.Work.
 func (a *deferredAttrs) Send() {
 	a.vnode.mu.Lock()
 	defer a.vnode.mu.Unlock()
 	a.vnode.want(a.dirty)
 }
 
-// Done implements metaclient.Deferred.
+// Done implements leases.Work.
 func (a *deferredAttrs) Done() <-chan struct{} { return a.dirty.done }
 
 // DeferAttrs makes a change of attributes part of the handle's next save, and returns the result.
@@ -43,7 +43,7 @@ func (h *Handle) DeferAttrs(ctx context.Context, caller *wire.Caller, change *wi
 	if h.made == nil {
 		return nil
 	}
-	v, holds := h.vnode.shared(), h.vnode.engine.router.Holds()
+	v, holds := h.vnode.shared(), h.vnode.engine.router.Leases()
 	v.mu.Lock()
 	worthWaiting := h.mayDefer(caller, change)
 	v.mu.Unlock()
@@ -157,7 +157,7 @@ func (s *save) commitAttrsFirst(ctx context.Context) error {
 	a.addTo(body, true)
 	_, err := s.vnode.engine.router.Do(ctx, &wire.Request{Caller: access.caller, Op: &wire.Request_Save{Save: body}})
 	if a.committed = err == nil; a.committed {
-		s.vnode.engine.router.Holds().AttrsWentAhead(body.File.Ino)
+		s.vnode.engine.router.Leases().AttrsWentAhead(body.File.Ino)
 	}
 	return err
 }

@@ -23,7 +23,7 @@
 //   - One write call lands in one dirty set, and a dirty set commits whole or not at all.
 //   - A vnode's dirty sets commit in order. When one fails, the next is dropped too,
 //     and every handle that wrote to either stays failed. One fails only for good, or for its own writer (saver.go).
-//     The inode remembers the loss (losses.go).
+//     The inode remembers the loss (leases.Losses).
 //   - Only written bytes wait for a save, and under a hold a new file's creation (create.go)
 //     and attributes (deferattrs.go). Every other change is committed before
 //     it returns, and saves the file's written bytes first, so nothing is reordered.
@@ -51,6 +51,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
@@ -94,7 +95,7 @@ type Engine struct {
 	clock  Clock
 	limits limits
 	stores storelist.Copy
-	losses lossTable
+	losses *leases.Losses
 	// unawaited has the dirty sets whose saves go on without their callers, each with its caller's uid.
 	unawaited sync.Map
 
@@ -121,6 +122,7 @@ func New(o Options) *Engine {
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
 	})
+	e.losses = o.Router.Leases().Losses()
 	e.vnodes = newVnodeTable(e.newVnode)
 	e.space = &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)}
 	e.space.shares.limit = cmp.Or(o.UserSpool, DefaultUserSpool)

@@ -51,7 +51,7 @@ func (v *vnode) noteGivenUp() {
 	for _, h := range v.writers {
 		if h.savedIn != 0 && v.engine.leaptSince(h.savedIn) {
 			h.savedIn = 0
-			v.engine.losses.add(v.ino, errGivenUp)
+			v.engine.losses.Add(v.ino, errGivenUp)
 		}
 	}
 }

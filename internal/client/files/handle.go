@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files/locks"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -46,7 +47,7 @@ type NewFile struct {
 type Handle struct {
 	writer
 	made   *Creation // if the file was made for it, by Make
-	losses LossMark
+	losses leases.Mark
 	locks  locks.Holder
 }
 
@@ -188,7 +189,7 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	h.access.bind(opened)
 	v.mu.Lock()
 	v.noteGivenUp() // first, as that happened before this handle was open
-	h.doubts, h.losses = v.doubts, v.engine.LossMark()
+	h.doubts, h.losses = v.doubts, v.engine.losses.Mark()
 	v.onlyWrites = v.private && f.writes() && !f.Read
 	v.users.add(h)
 	v.mu.Unlock()

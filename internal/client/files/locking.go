@@ -79,8 +79,8 @@ func (f lockedFile) CallerLeft() { f.vnode.kind.withdrawSaves() }
 
 func (f lockedFile) WatchLosses() func() error {
 	e := f.vnode.engine
-	mark := e.LossMark()
-	return func() error { return e.losses.since(f.vnode.ino, &mark) }
+	mark := e.losses.Mark()
+	return func() error { return e.losses.Since(f.vnode.ino, &mark) }
 }
 
 func (f lockedFile) ShowStale(ctx context.Context, allowed func() bool) bool {

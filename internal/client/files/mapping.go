@@ -46,7 +46,7 @@ func (f mappedFile) Lose(err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.moves++
-	v.engine.losses.add(v.ino, err)
+	v.engine.losses.Add(v.ino, err)
 	for _, h := range v.writers {
 		h.failed = cmp.Or(h.failed, err)
 	}

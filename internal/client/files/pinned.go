@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -110,4 +111,4 @@ func (v *pinnedFile) admit(edit) error                       { return nil }
 func (v *pinnedFile) edited(*dirtySet, edit)                 {}
 func (v *pinnedFile) abandoned()                             {}
 func (v *pinnedFile) dropped(*dirtySet, error)               {}
-func (v *pinnedFile) loss(*LossMark, bool) error             { return nil }
+func (v *pinnedFile) loss(*leases.Mark, bool) error          { return nil }

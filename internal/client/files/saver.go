@@ -275,6 +275,6 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 	}
 	s.dirty.finish(err)
 	if !v.private {
-		v.engine.router.Holds().ForgetUnseen(v.ino)
+		v.engine.router.Leases().ForgetUnseen(v.ino)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/work"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -136,22 +137,22 @@ func (v *sharedFile) endSave(s *save, reply *wire.Reply, err error) {
 	v.queued = time.Duration(reply.SequencedIn - reply.AwaitedReceipts)
 	e.primaryClock.note(reply, s.asked, e.clock.Now())
 	if reply.Attr.GetSize() == 0 && d.truncates() {
-		e.losses.supersede(v.ino)
+		e.losses.Supersede(v.ino)
 	}
 }
 
 // dropped remembers a loss. A dirty set with only a truncation or the like had a caller waiting.
 func (v *sharedFile) dropped(d *dirtySet, err error) {
 	if len(d.buffers) > 0 || d.attrs != nil {
-		v.engine.losses.add(v.ino, err)
+		v.engine.losses.Add(v.ino, err)
 	}
 }
 
-func (v *sharedFile) loss(mark *LossMark, fsync bool) error {
+func (v *sharedFile) loss(mark *leases.Mark, fsync bool) error {
 	if fsync {
-		return v.engine.losses.report(v.ino, mark)
+		return v.engine.losses.Report(v.ino, mark)
 	}
-	return v.engine.losses.since(v.ino, mark)
+	return v.engine.losses.Since(v.ino, mark)
 }
 
 // callerLeft lists the save until it ends, for its user's next unlock to wait for.
@@ -166,7 +167,7 @@ func (v *sharedFile) callerLeft(h *writer, d *dirtySet) {
 }
 
 func (v *sharedFile) abandoned() {
-	v.engine.router.Holds().ForgetUnseen(v.ino)
+	v.engine.router.Leases().ForgetUnseen(v.ino)
 	if l := v.lease; l != nil {
 		l.state = leaseEnded
 		l.End()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/locks"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -65,7 +66,7 @@ type fileKind interface {
 	// withdrawSaves is for a handle whose user can no longer be told of any save.
 	withdrawSaves()
 	// loss fails if written bytes have been dropped since a mark. An fsync has each loss reported only once.
-	loss(mark *LossMark, fsync bool) error
+	loss(mark *leases.Mark, fsync bool) error
 
 	// The rest are called with vnode.mu held.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/work"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -92,17 +93,17 @@ func (h *Handle) Sync(ctx context.Context) error {
 func (h *Handle) SyncWrite(ctx context.Context) error {
 	err := h.Save(ctx)
 	if v := h.vnode; err != nil && ctx.Err() == nil {
-		_ = v.engine.losses.report(v.ino, &h.losses) // err says it better
+		_ = v.engine.losses.Report(v.ino, &h.losses) // err says it better
 	}
 	return err
 }
 
 // SyncDir is fsync(2) of a directory, whose new files may be waiting for their first saves.
-func (e *Engine) SyncDir(ctx context.Context, dir uint64, mark *LossMark) error {
-	if err := e.router.Holds().CommitIn(ctx, dir); err != nil {
+func (e *Engine) SyncDir(ctx context.Context, dir uint64, mark *leases.Mark) error {
+	if err := e.router.Leases().CommitIn(ctx, dir); err != nil {
 		return err
 	}
-	return e.losses.report(dir, mark)
+	return e.losses.Report(dir, mark)
 }
 
 // confirm waits until the file is where the mode requires. It may have lost a copy since it was saved,

@@ -9,21 +9,19 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// What a client has answered under a hold or a delegation is lost unless it reaches the primary before
-// a recall runs out. All changes share one stream, on which none can overtake. So answered work
+// What a client has answered under a hold or a delegation keeps others waiting until it reaches
+// the primary. All changes share one stream, on which none can overtake. So answered work
 // and a backlog are never there together:
 //
 //   - Nothing is answered while the unfinished changes are more than the path has lately carried in a moment.
 //   - A save that would make them more first waits until all that has been answered is committed.
 
 const (
-	// leastRoom takes 3 s at 250 kbit/s, and the shortest recall waits for 5 s.
+	// leastRoom takes 3 s at 250 kbit/s.
 	leastRoom = 96 << 10
 	// The room grows to the bytes that were committed in one drainPeriod. Only changes that were prompt
 	// count, since those that end together after a stall say nothing of the path.
 	drainPeriod, promptChange = 250 * time.Millisecond, 500 * time.Millisecond
-	// answeredSize stands for a change that has been answered, and is not yet a request.
-	answeredSize = 192
 )
 
 // ErrBacklog refuses a save that would take a deferred creation or deferred attributes into a backlog.
@@ -80,43 +78,11 @@ func (r *Router) yieldToAnswered(ctx context.Context, req *wire.Request) error {
 	switch {
 	case save == nil && req.GetSetXattr() == nil, req.Delegated.GetBehind():
 		return nil
-	case save != nil && save.IfCtime != nil, req.GetCreate() != nil && r.holds.isDeferredWork(req):
+	case save != nil && save.IfCtime != nil, req.GetCreate() != nil && r.leases.IsDeferredWork(req):
 		if len(save.Uploads) > 0 {
 			return ErrBacklog
 		}
 		return nil
 	}
-	r.AwaitAnswered(ctx)
-	return r.holds.commitAnswered(ctx)
-}
-
-// commitAnswered returns once all the creations and attributes that have been deferred have their outcomes.
-func (t *Holds) commitAnswered(ctx context.Context) error {
-	var creations []Deferred
-	var changed []unseenFile
-	t.mu.Lock()
-	for f := range t.deferred {
-		creations = append(creations, f)
-	}
-	for _, f := range t.unseen {
-		if f.attrs != nil {
-			changed = append(changed, *f)
-		}
-	}
-	t.mu.Unlock()
-	for _, f := range changed {
-		f.attrs.Send()
-	}
-	if err := commit(ctx, creations); err != nil {
-		return err
-	}
-	for _, f := range changed {
-		select {
-		case <-f.attrs.Done():
-		case <-f.attrsAhead:
-		case <-ctx.Done():
-			return gaveUp(ctx)
-		}
-	}
-	return nil
+	return r.leases.CommitAnswered(ctx)
 }

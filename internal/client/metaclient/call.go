@@ -68,14 +68,8 @@ func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 	return c.reply, c.err
 }
 
-func (c *Call) ended() bool {
-	select {
-	case <-c.done:
-		return true
-	default:
-		return false
-	}
-}
+// Done is closed once the call has its outcome.
+func (c *Call) Done() <-chan struct{} { return c.done }
 
 // explain shares out the time of a change that has ended.
 func (c *Call) explain(clock *stages.Clock) {

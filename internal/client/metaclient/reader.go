@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/cache"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -19,8 +20,7 @@ type askFunc func(ctx context.Context, req *wire.Request, current bool) (*wire.R
 
 // A reader answers reads: from a shadow or a hold if it can, else from the cache, else from a server.
 type reader struct {
-	holds    *Holds
-	behind   *writeBehind
+	leases   *leases.Keeper
 	followed *followedLinks
 	// makeWay ends the hold or the delegation for which a request was refused.
 	makeWay     func(ctx context.Context, req *wire.Request, refusal *wire.Reply) error
@@ -36,11 +36,11 @@ func (r *reader) read(ctx context.Context, req *wire.Request, current bool) (*wi
 	if link := req.GetReadLink(); link != nil {
 		r.followed.note(req.Caller, link.File.GetIno(), time.Now())
 	}
-	free, missed := r.holds.search(req)
+	free, missed := r.leases.Search(req)
 	if free {
 		return &wire.Reply{Failure: wire.FailureOf(wire.NotFound)}, wire.NotFound
 	}
-	if err := r.holds.commitNoticed(ctx, req); err != nil {
+	if err := r.leases.CommitNoticed(ctx, req); err != nil {
 		return nil, err
 	}
 	reply, err := r.query(ctx, req, current, r.cache != nil)
@@ -85,7 +85,7 @@ func (r *reader) fetchListing(asked time.Time, req *wire.Request) {
 func (r *reader) query(ctx context.Context, req *wire.Request, current, cached bool) (*wire.Reply, error) {
 	var held heldCounts
 	for {
-		way, err := r.behind.route(ctx, req)
+		way, err := r.leases.Route(ctx, req)
 		if err == nil {
 			var reply *wire.Reply
 			reply, err = r.follow(ctx, way, current, cached)
@@ -93,7 +93,7 @@ func (r *reader) query(ctx context.Context, req *wire.Request, current, cached b
 				return reply, err
 			}
 			if held.total == starvedAfter {
-				defer r.behind.suspend()()
+				defer r.leases.Suspend()()
 			}
 			err = r.makeWay(ctx, req, reply)
 		}
@@ -109,12 +109,12 @@ func (r *reader) query(ctx context.Context, req *wire.Request, current, cached b
 	}
 }
 
-func (r *reader) follow(ctx context.Context, way route, current, cached bool) (*wire.Reply, error) {
+func (r *reader) follow(ctx context.Context, way leases.Route, current, cached bool) (*wire.Reply, error) {
 	switch {
-	case way.answer != nil:
-		return way.answer, way.answer.Failure.Err()
-	case way.uncached || !cached:
-		return r.ask(ctx, way.req, current)
+	case way.Answer != nil:
+		return way.Answer, way.Answer.Failure.Err()
+	case way.Uncached || !cached:
+		return r.ask(ctx, way.Request, current)
 	}
-	return r.readThroughCache(ctx, way.req, current)
+	return r.readThroughCache(ctx, way.Request, current)
 }

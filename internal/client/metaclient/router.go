@@ -8,8 +8,7 @@
 // The Router itself only joins these parts, each of which is handed what it needs of the others:
 //
 //	reader         answers reads from a hold, the cache or a server
-//	Holds          the directories in which the client may create files by itself
-//	writeBehind    if it is asked for: those in which it may answer any change by itself
+//	leases.Keeper  the directories in which the client may answer changes by itself
 //	rangeLeases    the ranges in which it may buffer writes
 //	sessionKeeper  keep-alives, and inode numbers
 //	lockQuestions  lets go of closed files' locks when the primary asks
@@ -31,7 +30,7 @@
 //     should deliver it late: each batch carries a deadline, as an echo of the primary's own clock.
 //   - Every wait is bounded; the bounds are the constants in dispatcher.go.
 //
-// Lock order: the dispatcher's, that of Holds or of rangeLeases, the cache's.
+// Lock order: the dispatcher's, that of leases.Keeper or of rangeLeases, the cache's.
 //
 // Why it is built this way:
 //   - journal/009-stale-reads.md
@@ -52,6 +51,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/cache"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -83,8 +83,7 @@ type Router struct {
 	dispatcher *dispatcher
 	cache      *cache.Cache
 	reader     *reader
-	holds      *Holds
-	behind     *writeBehind // nil unless it writes behind
+	leases     *leases.Keeper
 	ranges     *rangeLeases
 	keeper     *sessionKeeper
 	questions  *lockQuestions
@@ -110,27 +109,31 @@ func New(o Options) *Router {
 
 func start(o Options, conns []*conn) *Router {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	w, leases := wait.NewWorkers(), new(leaseChannel)
-	d := newDispatcher(o, conns, leases)
-	r := &Router{dispatcher: d, workers: w, cache: cache.New(cache.Options{Bytes: o.CacheBytes, Send: leases.ring})}
-	caches := o.CacheBytes > 0
-
-	r.ranges = newRangeLeases(r.cache, &leases.grantor)
-	leases.cache, leases.ranges = r.cache, r.ranges
-	r.holds = newHolds(r.cache, r.Do, d.query, func(f func(iter.Seq[*wire.Request])) {
-		if caches && !o.WriteBehind && leases.grantor.Load() != nil {
-			d.whileQueued(f)
-		}
-	}, d.backlog.hasRoom, w.Spawn, o.Log)
-	if o.WriteBehind && caches {
-		r.behind = &writeBehind{
-			start: d.start, query: d.query, session: d.session, sites: r.Sites, hasRoom: d.backlog.hasRoom, cache: r.cache, spawn: w.Spawn, log: o.Log,
-			users: map[uint32]*user{}, atWork: map[*user]bool{},
-		}
+	w, channel := wait.NewWorkers(), new(leaseChannel)
+	d := newDispatcher(o, conns, channel)
+	r := &Router{dispatcher: d, workers: w, cache: cache.New(cache.Options{Bytes: o.CacheBytes, Send: channel.ring})}
+	caches, scope := o.CacheBytes > 0, leases.Nothing
+	if caches && o.WriteBehind {
+		scope = leases.Everything
+	} else if caches {
+		scope = leases.NewNames
 	}
-	r.reader = &reader{holds: r.holds, behind: r.behind, followed: &d.followed, makeWay: r.MakeWay,
+
+	r.ranges = newRangeLeases(r.cache, &channel.grantor)
+	channel.cache, channel.ranges = r.cache, r.ranges
+	r.leases = leases.New(leases.Config{
+		Scope: scope, Cache: r.cache, Log: o.Log, Do: r.Do, Query: d.query, Session: r.checkedSession,
+		Spawn: w.Spawn, HasRoom: d.backlog.hasRoom, Sites: r.Sites,
+		Start: func(ctx context.Context, req *wire.Request) leases.Call { return d.start(ctx, req) },
+		WhileQueued: func(f func(iter.Seq[*wire.Request])) {
+			if channel.grantor.Load() != nil {
+				d.whileQueued(f)
+			}
+		},
+	})
+	r.reader = &reader{leases: r.leases, followed: &d.followed, makeWay: r.MakeWay,
 		refuseStale: o.RefuseStale, ask: d.query, spawn: w.Spawn, listings: make(chan struct{}, maxListings)}
-	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.behind.lostLately, log: o.Log, wake: wait.NewNotifier()}
+	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.leases.LostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
 	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) {}
 	d.onBacklog = r.yieldToAnswered
@@ -138,13 +141,12 @@ func start(o Options, conns []*conn) *Router {
 		r.reader.cache = r.cache
 		d.onChange = func(req *wire.Request) {
 			r.cache.Changing(leaseclock.Now(), req)
-			r.holds.changing(req)
+			r.leases.Changing(req)
 		}
 	}
 
 	w.Spawn(d.run)
 	w.Spawn(r.keeper.refill)
-	w.Spawn(r.holds.watch)
 	w.Spawn(func(ctx context.Context) { r.ranges.reportEnds(ctx, d.start) })
 	w.Spawn(r.ranges.speakWhileSaving)
 	w.Spawn(r.questions.answer)
@@ -156,8 +158,7 @@ func start(o Options, conns []*conn) *Router {
 func (r *Router) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
 	defer cancel()
-	_ = r.Drain(ctx) // what is left is logged
-	r.holds.endOwn(ctx, 0)
+	r.leases.Close(ctx) // what is left is logged
 	for _, ending := range r.ranges.sendEnds(ctx, r.Start) {
 		_, _ = ending.Wait(ctx) // at worst the next writer waits for a recall to run out
 	}
@@ -179,7 +180,7 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	if req.Class() == wire.Read {
 		return r.reader.read(ctx, req, false)
 	}
-	if err := r.holds.commitNoticed(ctx, req); err != nil {
+	if err := r.leases.CommitNoticed(ctx, req); err != nil {
 		return nil, err
 	}
 	var doubt Doubt
@@ -191,14 +192,14 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 func (r *Router) persist(ctx context.Context, req *wire.Request, doubt *Doubt) (*wire.Reply, error) {
 	mayMoveOn, held, waited := req.Session == 0, heldCounts{}, time.Duration(0)
 	for {
-		reply, err := r.attempt(ctx, req)
+		reply, err := r.leases.Change(ctx, req)
 		doubt.Note(err)
 		switch {
 		case mayMoveOn && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)):
 			mayMoveOn = false
 		case errors.Is(err, wire.Held) && held.count(reply):
 			if held.total == starvedAfter {
-				defer r.behind.suspend()()
+				defer r.leases.Suspend()()
 			}
 			if err := r.MakeWay(ctx, req, reply); err != nil {
 				return nil, err
@@ -214,46 +215,12 @@ func (r *Router) persist(ctx context.Context, req *wire.Request, doubt *Doubt) (
 	}
 }
 
-func (r *Router) attempt(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
-	if r.behind != nil && req.Class() == wire.Change {
-		return r.behind.change(ctx, req)
-	}
-	return r.dispatcher.start(ctx, req).Wait(ctx)
-}
-
-// MakeWay has the holder of a directory, for which a request was refused with Held, commit its work
-// there and let go. Do does so by itself.
-func (r *Router) MakeWay(ctx context.Context, req *wire.Request, refusal *wire.Reply) error {
-	end := &wire.Request{Caller: req.Caller}
-	if recall := refusal.GetRecall(); recall != nil {
-		if own, err := r.behind.makeWay(ctx, req, recall); own {
-			return err
-		}
-		end.Op = &wire.Request_EndDelegation{EndDelegation: recall}
-	} else {
-		if own := !r.holds.isDeferredWork(req) && r.holds.endOwn(ctx, refusal.GetAttr().GetIno()); own {
-			return nil // if ctx has ended, the next attempt says so
-		}
-		end.Op = &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: refusal.GetAttr().Ref()}}
-	}
-	switch _, err := r.Do(ctx, end); {
-	case err == nil, errors.Is(err, wire.Gone):
-		return nil
-	case ctx.Err() != nil:
-		return gaveUp(ctx)
-	case errors.Is(err, wire.Unknown): // of no concern to the caller, whose own request did nothing
-		return wire.Errorf(wire.ReadOnly, "%v", err)
-	default:
-		return err
-	}
-}
-
 // Start queues a request. One caller's changes reach the primary in the order that they were
 // started. It blocks only to open a session, while too many are in flight, or
 // to keep a lock or an unlock behind the changes that have been answered.
 func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
-	if r.behind != nil && req.GetSetLock() != nil {
-		ordered, err := r.behind.beforeLock(ctx, req)
+	if req.GetSetLock() != nil {
+		ordered, err := r.leases.BeforeLock(ctx, req)
 		if err != nil {
 			c := r.dispatcher.newCall(req)
 			c.complete(nil, err)
@@ -272,7 +239,7 @@ func (r *Router) DoBeforeChange(ctx context.Context, read *wire.Request) (*wire.
 
 // DoAfresh is Do for a read that a server must answer, as it is about where copies are.
 func (r *Router) DoAfresh(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
-	if err := r.holds.commitNoticed(ctx, read); err != nil {
+	if err := r.leases.CommitNoticed(ctx, read); err != nil {
 		return nil, err
 	}
 	return r.reader.query(ctx, read, false, false)
@@ -308,8 +275,8 @@ func (r *Router) announce(ctx context.Context, pinned bool) {
 	}
 }
 
-// Holds returns the client's holds on directories.
-func (r *Router) Holds() *Holds { return r.holds }
+// Leases returns the client's leases on directories.
+func (r *Router) Leases() *leases.Keeper { return r.leases }
 
 // OnLockQuestion names the function that releases the locks of all the files that have been
 // closed so far. It is called when another client has been refused one of this client's locks.

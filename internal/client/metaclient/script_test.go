@@ -264,3 +264,12 @@ func (g *grid) apply(req *wire.Request, reply *wire.Reply) error {
 	}
 	return nil
 }
+
+func (c *Call) ended() bool {
+	select {
+	case <-c.Done():
+		return true
+	default:
+		return false
+	}
+}

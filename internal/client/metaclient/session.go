@@ -97,6 +97,9 @@ type LockEpoch struct {
 // change if locks have been lost that the check did not know of.
 func (s *Session) LockEpoch() LockEpoch { return LockEpoch{s, s.lockEpoch.Load()} }
 
+// LockEpochNumber is that of LockEpoch.
+func (s *Session) LockEpochNumber() uint64 { return s.lockEpoch.Load() }
+
 // Ended reports whether the locks that were taken in the epoch are known to be gone.
 func (e LockEpoch) Ended() bool { return e.Session.Ended() || e.Session.lockEpoch.Load() > e.Number }
 

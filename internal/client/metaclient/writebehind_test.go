@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -36,8 +37,8 @@ func TestAClientsOwnDelegationsStarveNoRequest(t *testing.T) {
 				return &wire.Reply{Failure: wire.FailureOf(wire.Held), Recall: &wire.EndDelegation{Id: begun}}
 			}
 			synctest.Wait()
-			start, ask := r.behind.start, r.reader.ask
-			r.behind.start = func(ctx context.Context, req *wire.Request) *Call {
+			start, ask := r.leases.Start, r.reader.ask
+			r.leases.Start = func(ctx context.Context, req *wire.Request) leases.Call {
 				if op := req.GetDelegate(); op != nil {
 					begun = op.Id
 				}
@@ -84,8 +85,8 @@ func TestP7ARequestMakesWayThroughAnyNumberOfDirectories(t *testing.T) {
 					}
 					return &wire.Reply{Failure: wire.FailureOf(wire.Held), Recall: &wire.EndDelegation{Id: 1000 + met, Dir: 100 + met%dirs}}
 				}
-				start, ask := r.behind.start, r.reader.ask
-				r.behind.start = func(ctx context.Context, sent *wire.Request) *Call {
+				start, ask := r.leases.Start, r.reader.ask
+				r.leases.Start = func(ctx context.Context, sent *wire.Request) leases.Call {
 					if sent.GetSave() != nil {
 						if refusal := refuse(); refusal != nil {
 							c := r.dispatcher.newCall(sent)

@@ -234,7 +234,7 @@ func (r *run) watchLosses(ctx context.Context) {
 		if router == nil || m.state() != "running" {
 			continue
 		}
-		if lost := router.WriteBehindStats().Lost; lost > known[router] {
+		if lost := router.Leases().Stats().Lost; lost > known[router] {
 			apart := func(e faults.Episode) bool { return e.Refusals || slices.Contains(e.Hung, m.Name) }
 			r.suspect(time.Now().Add(-noticedWithin), apart, "%s lost %d changes, though it was within reach", m.Name, lost-known[router])
 			known[router] = lost

@@ -181,28 +181,28 @@ func (d *dispatcher) whyReadOnly(now time.Time) error {
 }
 
 // changeAnswered ends a change, or queues it again if the server is not the one to run it.
-func (d *dispatcher) changeAnswered(c *Call, reply *wire.Reply, now time.Time) {
+func (r streamer) changeAnswered(c *Call, reply *wire.Reply, now time.Time) {
 	l, err := c.at, reply.Failure.Err()
 	l.release(c)
 	deposed := errors.Is(err, wire.Deposed)
 	switch {
 	case deposed, errors.Is(err, wire.WrongServer), errors.Is(err, wire.ReadOnly):
 		c.inDoubt = c.inDoubt || deposed
-		d.changes.unsent = append(d.changes.unsent, c)
+		r.d.changes.unsent = append(r.d.changes.unsent, c)
 		if l.refused.IsZero() {
 			l.refused = now
 		}
 	case errors.Is(err, wire.SessionExpired):
-		d.sessions.end(c.session)
+		r.d.sessions.end(c.session)
 		if c.mayHaveHappened() {
 			err = wire.Errorf(wire.Unknown, "the session expired with the change in flight")
 		}
-		d.finish(c, reply, err)
+		r.d.finish(c, reply, err)
 	case errors.Is(err, wire.Unauthorized) && c.mayHaveHappened():
 		// A server refuses a credential before it looks for the outcome of an earlier attempt.
-		d.finish(c, reply, wire.Errorf(wire.Unknown, "a change in flight could not be sent again: %v", err))
+		r.d.finish(c, reply, wire.Errorf(wire.Unknown, "a change in flight could not be sent again: %v", err))
 	default:
-		d.finish(c, reply, d.markIfShown(c, l.availability.GetEpoch(), err, now))
+		r.d.finish(c, reply, r.markIfShown(c, l.availability.GetEpoch(), err, now))
 	}
 }
 
@@ -230,10 +230,10 @@ func (d *dispatcher) failChanges(cause error) {
 }
 
 // expireChanges gives up the changes that a primary has left unanswered for too long.
-func (d *dispatcher) expireChanges(now time.Time) {
-	for _, c := range d.changes.inOrder() {
-		if now.Sub(later(later(c.started, c.spared), d.changes.copying)) >= d.changeLimit {
-			d.giveUp(c, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", d.changeLimit))
+func (w watcher) expireChanges(now time.Time) {
+	for _, c := range w.d.changes.inOrder() {
+		if now.Sub(later(later(c.started, c.spared), w.d.changes.copying)) >= w.d.changeLimit {
+			w.d.giveUp(c, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", w.d.changeLimit))
 		}
 	}
 }
@@ -271,32 +271,32 @@ type provisional struct {
 }
 
 // noteProvisional keeps the provisional replies of a batch from a primary.
-func (d *dispatcher) noteProvisional(from *conn, replies []*wire.Reply) {
+func (r streamer) noteProvisional(replies []*wire.Reply) {
 	var last *wire.Position
 	for _, reply := range replies {
-		if reply.AwaitsCopy && from.calls[reply.Id] != nil {
-			d.changes.copying = time.Now()
+		if reply.AwaitsCopy && r.l.calls[reply.Id] != nil {
+			r.d.changes.copying = time.Now()
 		}
-		if c := from.calls[reply.Id]; c != nil && c.class == wire.Change && reply.OnceCommitted != nil {
-			d.changes.provisional = append(d.changes.provisional, provisional{c, reply})
-			if near := d.servers.farFollower(from); near != nil && last.Compare(reply.OnceCommitted) != 0 {
+		if c := r.l.calls[reply.Id]; c != nil && c.class == wire.Change && reply.OnceCommitted != nil {
+			r.d.changes.provisional = append(r.d.changes.provisional, provisional{c, reply})
+			if near := r.d.servers.farFollower(r.l); near != nil && last.Compare(reply.OnceCommitted) != 0 {
 				last = reply.OnceCommitted
 				near.out.awaited = append(near.out.awaited, last)
 				near.out.ready.Notify()
 			}
 		}
 	}
-	d.finishCommitted()
+	r.finishCommitted()
 }
 
 // finishCommitted ends the calls whose records are known to be committed. Within an epoch there
 // is one history, so that is true of every record up to the one that a server has named.
-func (d *dispatcher) finishCommitted() {
-	for _, p := range d.changes.provisional {
+func (r streamer) finishCommitted() {
+	for _, p := range r.d.changes.provisional {
 		record := p.reply.OnceCommitted
-		if !p.call.finished && record.Epoch == d.changes.committed.GetEpoch() && record.Seq <= d.changes.committed.GetSeq() {
-			d.finish(p.call, p.reply, nil)
+		if !p.call.finished && record.Epoch == r.d.changes.committed.GetEpoch() && record.Seq <= r.d.changes.committed.GetSeq() {
+			r.d.finish(p.call, p.reply, nil)
 		}
 	}
-	d.changes.provisional = slices.DeleteFunc(d.changes.provisional, func(p provisional) bool { return p.call.finished })
+	r.d.changes.provisional = slices.DeleteFunc(r.d.changes.provisional, func(p provisional) bool { return p.call.finished })
 }

@@ -124,9 +124,9 @@ func newDispatcher(o Options, conns []*conn, leases *leaseChannel) *dispatcher {
 // run keeps the connections until ctx ends.
 func (d *dispatcher) run(ctx context.Context) {
 	for _, l := range d.servers.conns {
-		d.workers.Go(func() { d.maintain(ctx, l) })
+		d.workers.Go(func() { streamer{d, l}.maintain(ctx) })
 	}
-	d.watch(ctx)
+	watcher{d}.watch(ctx)
 	d.workers.Wait()
 }
 

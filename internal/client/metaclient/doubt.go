@@ -16,8 +16,8 @@ var errShown = errors.New("a site that was cut off may have shown an earlier att
 
 // markIfShown is for a change that a primary has refused. Within one epoch no record is cut,
 // and no flagged read shows a lock.
-func (d *dispatcher) markIfShown(c *Call, epoch uint64, refusal error, now time.Time) error {
-	if refusal == nil || !c.mayHaveHappened() || c.req.GetSetLock() != nil || epoch == c.epoch || !d.servers.mayHaveFlagged(c.started, now) {
+func (r streamer) markIfShown(c *Call, epoch uint64, refusal error, now time.Time) error {
+	if refusal == nil || !c.mayHaveHappened() || c.req.GetSetLock() != nil || epoch == c.epoch || !r.d.servers.mayHaveFlagged(c.started, now) {
 		return refusal
 	}
 	return fmt.Errorf("%w; %w", refusal, errShown)

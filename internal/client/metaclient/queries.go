@@ -118,21 +118,21 @@ func (d *dispatcher) fallBack(c *Call, now time.Time) (*conn, error) {
 var ErrUnknownWhileStale = wire.Errorf(wire.Unreachable, "a server that is not current does not have the file")
 
 // queryAnswered reports whether the query has to go elsewhere.
-func (d *dispatcher) queryAnswered(from *conn, c *Call, reply *wire.Reply, now time.Time) bool {
+func (r streamer) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bool {
 	err := reply.Failure.Err()
 	if c.only == nil && sendsElsewhere(err) {
-		from.backOffUntil = now.Add(tick)
-		from.probe(now)
-		d.takeBack(c)
+		r.l.backOffUntil = now.Add(tick)
+		r.l.probe(now)
+		r.d.takeBack(c)
 		return true
 	}
 	if errors.Is(err, wire.SessionExpired) {
-		d.sessions.end(c.session)
+		r.d.sessions.end(c.session)
 	}
 	if reply.Stale && errors.Is(err, wire.Gone) {
-		err = fmt.Errorf("%w: %s", ErrUnknownWhileStale, from.name)
+		err = fmt.Errorf("%w: %s", ErrUnknownWhileStale, r.l.name)
 	}
-	d.finish(c, reply, err)
+	r.d.finish(c, reply, err)
 	return false
 }
 
@@ -142,16 +142,16 @@ func sendsElsewhere(err error) bool {
 
 // answeredCall returns the call that a reply is for, or nil. An answer that comes after its query was taken
 // back will do, if the server could be asked now. Otherwise, while all servers are slow, none would ever be in time.
-func (d *dispatcher) answeredCall(from *conn, reply *wire.Reply) *Call {
-	late := from.late[reply.Id]
-	delete(from.late, reply.Id)
-	switch c := from.calls[reply.Id]; {
+func (r streamer) answeredCall(reply *wire.Reply) *Call {
+	late := r.l.late[reply.Id]
+	delete(r.l.late, reply.Id)
+	switch c := r.l.calls[reply.Id]; {
 	case c != nil:
 		return c
 	case late == nil || late.finished || sendsElsewhere(reply.Failure.Err()):
-	case late.class == wire.Read && (!reply.Stale || d.servers.isBestLeft(from)):
+	case late.class == wire.Read && (!reply.Stale || r.d.servers.isBestLeft(r.l)):
 		return late
-	case late.class == wire.ForPrimary && from == d.servers.primary():
+	case late.class == wire.ForPrimary && r.l == r.d.servers.primary():
 		return late
 	}
 	return nil
@@ -159,11 +159,11 @@ func (d *dispatcher) answeredCall(from *conn, reply *wire.Reply) *Call {
 
 // takeBackQueries moves queries off a silent server. Its changes stay until
 // there is another primary to send them to.
-func (d *dispatcher) takeBackQueries(l *conn) {
+func (w watcher) takeBackQueries(l *conn) {
 	for _, c := range l.calls {
 		if c.class != wire.Change {
 			l.late[c.id] = c
-			d.takeBack(c)
+			w.d.takeBack(c)
 		}
 	}
 }
@@ -171,20 +171,20 @@ func (d *dispatcher) takeBackQueries(l *conn) {
 // leaveHungDisks deals with the queries that wait at servers whose disks hang. Such a server
 // answers pings, so it is never suspected. They go to one that is as good, if there is one.
 // The limit is on the disk's wait and not on each query's, since one system call makes many.
-func (d *dispatcher) leaveHungDisks(now time.Time) {
-	for _, l := range d.servers.conns {
+func (w watcher) leaveHungDisks(now time.Time) {
+	for _, l := range w.d.servers.conns {
 		if l.diskHung() == 0 {
 			continue
 		}
-		replaceable := slices.ContainsFunc(d.servers.conns, l.canYieldTo)
+		replaceable := slices.ContainsFunc(w.d.servers.conns, l.canYieldTo)
 		for _, c := range l.calls {
 			switch waited := now.Sub(c.started); {
 			case c.class == wire.Change || waited < pingAfter:
-			case c.class == wire.Read && replaceable, c.class == wire.ForPrimary && l != d.servers.primary():
+			case c.class == wire.Read && replaceable, c.class == wire.ForPrimary && l != w.d.servers.primary():
 				l.backOffUntil = now.Add(suspectAfter)
-				d.takeBack(c)
+				w.d.takeBack(c)
 			case l.diskHung() >= hungLimit && waited >= suspectAfter:
-				d.finish(c, nil, wire.Errorf(wire.Unreachable, "the disk of %s does not answer, and no other server can", l.name))
+				w.d.finish(c, nil, wire.Errorf(wire.Unreachable, "the disk of %s does not answer, and no other server can", l.name))
 			}
 		}
 	}
@@ -203,19 +203,19 @@ func (l *conn) canYieldTo(other *conn) bool {
 	return other.role() >= wire.Availability_FOLLOWER || l.role() <= wire.Availability_STALE && compareStale(other.availability, l.availability) >= 0
 }
 
-func (d *dispatcher) expireQueries(now time.Time) {
+func (w watcher) expireQueries(now time.Time) {
 	expire := func(c *Call, progressed time.Time) {
 		waited := now.Sub(c.started)
 		if c.class != wire.Change && !c.finished && (now.Sub(later(c.started, progressed)) >= queryLimit || waited >= changeLimit) {
-			d.finish(c, nil, wire.Errorf(wire.Unreachable, "no metadata server answered in %v", waited.Round(time.Second)))
+			w.d.finish(c, nil, wire.Errorf(wire.Unreachable, "no metadata server answered in %v", waited.Round(time.Second)))
 		}
 	}
-	for _, c := range d.queries.unsent {
-		expire(c, d.servers.crowded)
+	for _, c := range w.d.queries.unsent {
+		expire(c, w.d.servers.crowded)
 	}
-	for _, l := range d.servers.conns {
+	for _, l := range w.d.servers.conns {
 		for _, c := range l.calls {
-			expire(c, later(d.servers.crowded, l.pulse.Flowed()))
+			expire(c, later(w.d.servers.crowded, l.pulse.Flowed()))
 		}
 	}
 }

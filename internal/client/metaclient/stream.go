@@ -31,22 +31,28 @@ const (
 	redialledAfter = 3 * maxBackoff
 )
 
+// A streamer keeps one server's stream. Only it acts on that server's replies.
+type streamer struct {
+	d *dispatcher
+	l *conn
+}
+
 // maintain keeps a stream to the server open until ctx ends.
-func (d *dispatcher) maintain(ctx context.Context, l *conn) {
-	defer l.server.close()
+func (r streamer) maintain(ctx context.Context) {
+	defer r.l.server.close()
 	backoff, patience := minBackoff, idleDelay
 	for {
 		began := time.Now()
-		served := d.runStream(ctx, l)
+		served := r.runStream(ctx)
 		if time.Since(began) > maxBackoff {
 			backoff = minBackoff
 		}
 		if served {
 			patience = idleDelay
 		}
-		if d.canWait() {
-			l.server.close() // gRPC would go on dialling by itself
-			if !d.delayRedial(ctx, rand.N(patience)) {
+		if r.canWait() {
+			r.l.server.close() // gRPC would go on dialling by itself
+			if !r.delayRedial(ctx, rand.N(patience)) {
 				return
 			}
 			patience = idleBackoff
@@ -61,8 +67,8 @@ func (d *dispatcher) maintain(ctx context.Context, l *conn) {
 
 // delayRedial waits for as long as the client can wait, up to a limit, so that a crowd of
 // clients does not dial a server all at once. It reports false if ctx ended.
-func (d *dispatcher) delayRedial(ctx context.Context, limit time.Duration) bool {
-	for until := time.Now().Add(limit); time.Now().Before(until) && d.canWait(); {
+func (r streamer) delayRedial(ctx context.Context, limit time.Duration) bool {
+	for until := time.Now().Add(limit); time.Now().Before(until) && r.canWait(); {
 		if !wait.Sleep(ctx, min(maxBackoff/2, time.Until(until))) {
 			return false
 		}
@@ -72,54 +78,54 @@ func (d *dispatcher) delayRedial(ctx context.Context, limit time.Duration) bool 
 
 // canWait reports whether the client is idle, and has a primary should that change,
 // or may still expect to hear of one.
-func (d *dispatcher) canWait() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (r streamer) canWait() bool {
+	r.d.mu.Lock()
+	defer r.d.mu.Unlock()
 	now := time.Now()
-	return d.idle(now) && (d.servers.writable.since.IsZero() || now.Sub(d.servers.writable.noticed) < idleFailover)
+	return r.d.idle(now) && (r.d.servers.writable.since.IsZero() || now.Sub(r.d.servers.writable.noticed) < idleFailover)
 }
 
 // runStream runs one stream until it breaks or the dispatcher closes it. It reports whether
 // the server said anything on it.
-func (d *dispatcher) runStream(ctx context.Context, l *conn) (served bool) {
+func (r streamer) runStream(ctx context.Context) (served bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	out := &outbox{ready: wait.NewNotifier(), cancel: cancel}
-	d.mu.Lock()
-	l.out = out
-	d.mu.Unlock()
+	r.d.mu.Lock()
+	r.l.out = out
+	r.d.mu.Unlock()
 
-	s, err := l.server.open(ctx)
+	s, err := r.l.server.open(ctx)
 	if err == nil {
-		d.workers.Go(func() { d.transmit(ctx, s, out) })
+		r.d.workers.Go(func() { r.transmit(ctx, s, out) })
 	}
 	for err == nil {
 		var batch *wire.Replies
 		if batch, err = s.Recv(); err == nil {
 			served = true
-			d.receive(l, out, batch)
+			r.receive(out, batch)
 		}
 	}
 
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if l.out == out {
-		if l.availability != nil {
-			d.log.Info("lost a metadata server", "server", l.name, "error", err)
-			d.probeAll(time.Now())
+	r.d.mu.Lock()
+	defer r.d.mu.Unlock()
+	if r.l.out == out {
+		if r.l.availability != nil {
+			r.d.log.Info("lost a metadata server", "server", r.l.name, "error", err)
+			r.d.probeAll(time.Now())
 		}
-		if errors.Is(err, transport.ErrIncompatible) && !errors.Is(l.err, transport.ErrIncompatible) {
-			d.log.Error("cannot work with a metadata server", "error", err)
+		if errors.Is(err, transport.ErrIncompatible) && !errors.Is(r.l.err, transport.ErrIncompatible) {
+			r.d.log.Error("cannot work with a metadata server", "error", err)
 		}
-		d.closeStream(l, err)
-		d.reconsider(time.Now())
+		r.d.closeStream(r.l, err)
+		r.d.reconsider(time.Now())
 	}
 	return served
 }
 
 // transmit sends whatever has gathered in the outbox. It never waits for more:
 // batches form by themselves while the last one is being sent.
-func (d *dispatcher) transmit(ctx context.Context, s stream, out *outbox) {
+func (r streamer) transmit(ctx context.Context, s stream, out *outbox) {
 	// A failed Send breaks the stream, and Recv reports why.
 	send := func(batch *wire.Requests) bool {
 		batch.Echo = out.echo.Load()
@@ -132,11 +138,11 @@ func (d *dispatcher) transmit(ctx context.Context, s stream, out *outbox) {
 			return
 		case <-out.ready:
 		}
-		d.mu.Lock()
-		requests, ping, atWork, leases := out.requests, out.ping, out.atWork, d.leases.requests(out)
+		r.d.mu.Lock()
+		requests, ping, atWork, leases := out.requests, out.ping, out.atWork, r.d.leases.requests(out)
 		awaited, receipts := out.awaited, out.receipts
 		out.requests, out.awaited, out.receipts, out.ping, out.atWork = nil, nil, nil, false, false
-		d.mu.Unlock()
+		r.d.mu.Unlock()
 		if len(awaited)+len(receipts) > 0 && !send(&wire.Requests{Awaited: awaited, Receipts: receipts}) {
 			return
 		}
@@ -173,35 +179,35 @@ func batchLen(requests []*wire.Request) int {
 }
 
 // receive takes in a batch from the stream that out belongs to.
-func (d *dispatcher) receive(l *conn, out *outbox, batch *wire.Replies) {
+func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	now := time.Now()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if l.out != out {
+	r.d.mu.Lock()
+	defer r.d.mu.Unlock()
+	if r.l.out != out {
 		return
 	}
 	if batch.Lease != nil {
-		d.leases.receive(out, batch.Lease)
+		r.d.leases.receive(out, batch.Lease)
 	}
 	if batch.LockQuestion != 0 {
-		d.onLockQuestion(lockQuestion{l.name, batch.LockQuestion})
+		r.d.onLockQuestion(lockQuestion{r.l.name, batch.LockQuestion})
 	}
-	was := l.role()
-	news := l.state == suspect || batch.Availability != nil || len(d.changes.unsent) > 0
+	was := r.l.role()
+	news := r.l.state == suspect || batch.Availability != nil || len(r.d.changes.unsent) > 0
 	switch {
-	case l.silent() && d.servers.writable.prolonged(now):
-		l.probationEnds = now.Add(probation)
-		d.wakeWatcher()
-	case !l.probationEnds.IsZero() && !now.Before(l.probationEnds):
-		l.probationEnds, news = time.Time{}, true
+	case r.l.silent() && r.d.servers.writable.prolonged(now):
+		r.l.probationEnds = now.Add(probation)
+		r.d.wakeWatcher()
+	case !r.l.probationEnds.IsZero() && !now.Before(r.l.probationEnds):
+		r.l.probationEnds, news = time.Time{}, true
 	}
-	l.hear(batch.Availability, now)
-	l.stretch = time.Duration(batch.KeepAliveStretch)
-	d.changes.lastSync = time.Duration(batch.LastSync)
+	r.l.hear(batch.Availability, now)
+	r.l.stretch = time.Duration(batch.KeepAliveStretch)
+	r.d.changes.lastSync = time.Duration(batch.LastSync)
 	if batch.Availability != nil {
-		d.leases.follow(d.servers.grantor())
+		r.d.leases.follow(r.d.servers.grantor())
 	}
-	if l.takesChanges() { // otherwise the wait for another primary has begun
+	if r.l.takesChanges() { // otherwise the wait for another primary has begun
 		out.echo.Store(batch.Stamp)
 		if batch.EchoWanted {
 			out.ping = true
@@ -209,26 +215,26 @@ func (d *dispatcher) receive(l *conn, out *outbox, batch *wire.Replies) {
 		}
 	}
 	for _, reply := range batch.Replies {
-		c := d.answeredCall(l, reply)
+		c := r.answeredCall(reply)
 		switch {
 		case c == nil: // given up
 		case c.class == wire.Change:
-			d.changeAnswered(c, reply, now)
-			news = news || !l.refused.IsZero()
+			r.changeAnswered(c, reply, now)
+			news = news || !r.l.refused.IsZero()
 		default:
-			requeued := d.queryAnswered(l, c, reply, now)
+			requeued := r.queryAnswered(c, reply, now)
 			news = news || requeued
 		}
 	}
-	if batch.Committed.Compare(d.changes.committed) > 0 {
-		d.changes.committed = batch.Committed
+	if batch.Committed.Compare(r.d.changes.committed) > 0 {
+		r.d.changes.committed = batch.Committed
 	}
-	d.noteProvisional(l, batch.Provisional)
-	if l.role() < was {
-		d.probeAll(now)
+	r.noteProvisional(batch.Provisional)
+	if r.l.role() < was {
+		r.d.probeAll(now)
 	}
 	if news {
-		d.reconsider(now)
+		r.d.reconsider(now)
 	}
 }
 

@@ -24,9 +24,12 @@ func (d *dispatcher) reconsider(now time.Time) {
 	d.advanceQueries(now)
 }
 
+// A watcher is the goroutine that acts on the passing of time.
+type watcher struct{ d *dispatcher }
+
 // watch notices silence and ends waits. With nothing in flight it wakes only
 // to ping the primary.
-func (d *dispatcher) watch(ctx context.Context) {
+func (w watcher) watch(ctx context.Context) {
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
 	var swept time.Time
@@ -34,35 +37,35 @@ func (d *dispatcher) watch(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-d.wake:
+		case <-w.d.wake:
 		case <-timer.C:
 		}
 		now := time.Now()
-		d.mu.Lock()
-		d.listen(now)
-		d.leaveHungDisks(now)
-		if len(d.changes.pending) > 0 {
-			d.leases.renew()
+		w.d.mu.Lock()
+		w.listen(now)
+		w.leaveHungDisks(now)
+		if len(w.d.changes.pending) > 0 {
+			w.d.leases.renew()
 		}
 		if now.Sub(swept) >= time.Second {
 			swept = now
-			d.expireQueries(now)
-			d.expireChanges(now)
+			w.expireQueries(now)
+			w.expireChanges(now)
 		}
-		d.reconsider(now)
-		pause := d.pause(now)
-		d.watcherIdle = pause > tick
-		d.mu.Unlock()
+		w.d.reconsider(now)
+		pause := w.pause(now)
+		w.d.watcherIdle = pause > tick
+		w.d.mu.Unlock()
 		timer.Reset(pause)
 	}
 }
 
 // listen pings the servers that should have spoken, and suspects those that
 // have not answered.
-func (d *dispatcher) listen(now time.Time) {
-	d.runDeferredProbe(now)
-	for _, l := range d.servers.conns {
-		if now.Sub(d.worked) < workLasts {
+func (w watcher) listen(now time.Time) {
+	w.runDeferredProbe(now)
+	for _, l := range w.d.servers.conns {
+		if now.Sub(w.d.worked) < workLasts {
 			l.declareAtWork(now)
 		}
 		l.renewEcho(now)
@@ -70,16 +73,16 @@ func (d *dispatcher) listen(now time.Time) {
 		case l.state == suspect:
 		case !l.asked.IsZero():
 			if !now.Before(l.suspectDue()) {
-				d.log.Info("a metadata server is silent", "server", l.name)
+				w.d.log.Info("a metadata server is silent", "server", l.name)
 				l.state = suspect
-				d.takeBackQueries(l)
-				d.probeAll(now)
+				w.takeBackQueries(l)
+				w.d.probeAll(now)
 			}
 		case !l.probationEnds.IsZero() && !now.Before(l.probationEnds):
 			l.probe(now)
 		case len(l.calls) > 0 && !now.Before(l.pingDue()):
 			// If this one is gone, the next choice should not cost another second.
-			for _, other := range d.servers.conns {
+			for _, other := range w.d.servers.conns {
 				if now.Sub(other.heard) >= pingAfter {
 					other.probe(now)
 				}
@@ -91,15 +94,15 @@ func (d *dispatcher) listen(now time.Time) {
 }
 
 // pause returns how long the watcher may sleep.
-func (d *dispatcher) pause(now time.Time) time.Duration {
-	if len(d.queries.unsent) > 0 || len(d.changes.pending) > 0 {
+func (w watcher) pause(now time.Time) time.Duration {
+	if len(w.d.queries.unsent) > 0 || len(w.d.changes.pending) > 0 {
 		return tick
 	}
 	pause := idlePing
-	if !d.probeDue.IsZero() {
-		pause = min(pause, d.probeDue.Sub(now))
+	if !w.d.probeDue.IsZero() {
+		pause = min(pause, w.d.probeDue.Sub(now))
 	}
-	for _, l := range d.servers.conns {
+	for _, l := range w.d.servers.conns {
 		switch {
 		case len(l.calls) > 0:
 			return tick
@@ -151,13 +154,13 @@ func (d *dispatcher) probeAll(now time.Time) {
 }
 
 // runDeferredProbe pings the servers that have not spoken since probeAll put that off.
-func (d *dispatcher) runDeferredProbe(now time.Time) {
-	if d.probeDue.IsZero() || now.Before(d.probeDue) && d.idle(now) {
+func (w watcher) runDeferredProbe(now time.Time) {
+	if w.d.probeDue.IsZero() || now.Before(w.d.probeDue) && w.d.idle(now) {
 		return
 	}
-	d.probeDue = time.Time{}
-	for _, l := range d.servers.conns {
-		if l.heard.Before(d.probeWanted) {
+	w.d.probeDue = time.Time{}
+	for _, l := range w.d.servers.conns {
+		if l.heard.Before(w.d.probeWanted) {
 			l.probe(now)
 		}
 	}

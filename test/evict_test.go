@@ -24,7 +24,7 @@ type collapsedHolder struct {
 	collapsed atomic.Bool
 }
 
-func collapseAHolder(t *testing.T, g *gridtest.Grid) *collapsedHolder {
+func collapseAHolder(t *testing.T, g *gridtest.Grid, changes int) *collapsedHolder {
 	h := &collapsedHolder{near: filepath.Join(g.Mount(gridtest.South), "job")}
 	rate := func() float64 {
 		if h.collapsed.Load() {
@@ -40,7 +40,7 @@ func collapseAHolder(t *testing.T, g *gridtest.Grid) *collapsedHolder {
 		succeed(t, errors.Join(os.Symlink(target, h.dir+"/first"), unix.Unlink(h.dir+"/first")))
 	}
 	h.collapsed.Store(true)
-	for ; h.answered < 40; h.answered++ {
+	for ; h.answered < changes; h.answered++ {
 		succeed(t, os.Symlink(target, fmt.Sprint(h.dir, "/", h.answered)))
 	}
 	return h
@@ -84,7 +84,7 @@ func TestX162AHolderOnACollapsedPathLosesNothingInASwitchover(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2")
-	h := collapseAHolder(t, g)
+	h := collapseAHolder(t, g, 40)
 	seen := h.look(t)
 	awaitSlowHolder(t, g)
 	g.Run("switchover", gridtest.South)
@@ -100,7 +100,7 @@ func TestX164AnAdministratorEvictsAHolder(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2")
 	primary := g.Status().Primary
-	h := collapseAHolder(t, g)
+	h := collapseAHolder(t, g, 40)
 	seen := h.look(t)
 	client := awaitSlowHolder(t, g)
 	if out, err := g.Try("evict", "1.999"); err == nil {
@@ -117,5 +117,21 @@ func TestX164AnAdministratorEvictsAHolder(t *testing.T) {
 	}
 	if log := fileText(t, filepath.Join(g.Disk(primary), audit.ActsFile)); !strings.Contains(log, "evict:") || !strings.Contains(log, client) {
 		t.Error("the primary's audit log has no record of the eviction")
+	}
+}
+
+// The path is mended only once the other mount has been refused.
+func TestX162AWaiterIsRefusedAfterAMinuteAndTheHolderLosesNothing(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	h := collapseAHolder(t, g, 200)
+	if entries, err := os.ReadDir(h.near); !errors.Is(err, unix.EBUSY) {
+		t.Errorf("the other mount saw %d of %d answered changes, and got %v", len(entries), h.answered, err)
+	}
+	h.collapsed.Store(false)
+	succeed(t, h.sync())
+	if n := <-h.look(t); n != h.answered {
+		t.Errorf("afterwards it saw %d of %d answered changes", n, h.answered)
 	}
 }

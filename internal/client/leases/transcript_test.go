@@ -232,6 +232,10 @@ func (t *testWork) Send() {
 
 // open does what files.Engine.Make does.
 func (w *world) open(req *wire.Request, p string, finish func(step)) {
+	if w.scope == Everything {
+		w.call(req, finish)
+		return
+	}
 	create := req.GetCreate()
 	work := &testWork{w: w, path: p, req: req, then: func(err error) { w.names.endCreate(create.Ino, err) }}
 	if example := w.names.beginCreate(req.Caller, create, work, true); example != nil {

@@ -2,9 +2,12 @@ package posix
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -83,4 +86,61 @@ with open(sys.argv[1], "w", buffering=1) as log:
 	must(t, expect(versions(), 0))
 	shell(t, `echo more >>"$1"`, log.here)
 	must(t, expect(versions(), 1))
+}
+
+// The logs' timers are spread out, so that the cut finds saves at every stage: some committed and unanswered, some unsent.
+func TestX1401LogsWhoseSavesACutInterruptsLoseAndRepeatNothing(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2", "--rtt=40ms")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	job := script(`exec python3 -c "$1" "$2" "$3"`, `import os, sys, threading, time
+here, there = sys.argv[1:]
+done, failures = threading.Event(), []
+def log(i):
+    try:
+        fd, want = os.open(f"{here}/{i}", os.O_WRONLY | os.O_CREAT | os.O_APPEND), b""
+        time.sleep(i / 50)
+        while not done.wait(0.5):
+            line = b"line at %d\n" % len(want)
+            try:
+                want += line[:os.write(fd, line)]
+            except OSError:
+                pass  # refused during the cut
+        os.close(fd)
+        with open(f"{there}/{i}", "rb") as saved:
+            got = saved.read()
+        assert got == want, (got, want)
+    except Exception as failure:
+        failures.append((i, failure))
+logs = [threading.Thread(target=log, args=[i]) for i in range(200)]
+for thread in logs: thread.start()
+while not all(os.path.getsize(f"{there}/{i}") if os.path.exists(f"{there}/{i}") else 0 for i in (0, 199)): time.sleep(0.1)
+print(flush=True)
+sys.stdin.read()
+done.set()
+for thread in logs: thread.join()
+sys.exit(f"{len(failures)} logs are wrong: {failures[0]!r}" if failures else 0)`, dir.here, dir.there)
+	var complaints strings.Builder
+	job.Stderr = &complaints
+	input, err := job.StdinPipe()
+	must(t, err)
+	output, err := job.StdoutPipe()
+	must(t, err)
+	must(t, job.Start())
+	bufio.NewScanner(output).Scan()
+
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	gridtest.Eventually(t, "the mount to refuse changes", func() error {
+		return expect(errors.Is(os.Mkdir(dir.here+"/probe", 0o755), unix.EROFS), true)
+	})
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(dir.here+"/healed", 0o755) })
+	must(t, input.Close())
+	if err := job.Wait(); err != nil {
+		t.Fatalf("%v: %s", err, &complaints)
+	}
 }

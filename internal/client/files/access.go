@@ -5,13 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/files/fetch"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
-
-// renewAfter is well within a grant's life. It is timed by the client's own
-// clock, which need not agree with the one that grants expire by.
-const renewAfter = 2 * time.Minute
 
 // An access is a handle's right to its file: who opened it, and the grant that
 // stands in for the permission check from then on.
@@ -75,7 +72,7 @@ func (p *access) held() *wire.Grant {
 // tried, as it may still be good.
 func (p *access) fresh(ctx context.Context) *wire.Grant {
 	p.mu.Lock()
-	due := p.clock.Now().Sub(p.got) > renewAfter
+	due := p.clock.Now().Sub(p.got) > fetch.RenewAfter
 	if due {
 		p.got = p.clock.Now() // one caller renews; the others need not wait for it
 	}

@@ -9,7 +9,7 @@
 // each of which streams to the stores as one blob while the program writes.
 //
 //	Handle ──▶ vnode ──▶ dirtySet ──▶ writeBuffer ── uploader ──▶ stores
-//	             ├─────▶ base ◀────── contents, prefetcher ◀───── stores
+//	             ├─────▶ base ◀────── fetch.Reader ◀───────────── stores
 //	             └─────▶ lease, locks.Table
 //
 // To follow a save, read write.go (a write becomes an edit and a buffer), upload.go (the buffer becomes a blob),
@@ -49,6 +49,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/client/files/fetch"
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/leases"
@@ -103,13 +104,12 @@ type Engine struct {
 	savesInBackground func() bool // once protocol 5 is retired
 	primaryClock      primaryClock
 
-	workers    *wait.Workers
-	vnodes     *vnodeTable
-	space      *space
-	uploads    *uploader
-	contents   *contentReader
-	prefetcher *prefetcher
-	mappings   *mmap.Mappings
+	workers  *wait.Workers
+	vnodes   *vnodeTable
+	space    *space
+	uploads  *uploader
+	contents *fetch.Reader
+	mappings *mmap.Mappings
 }
 
 // New returns an Engine, which must be closed before its Router is.
@@ -127,8 +127,7 @@ func New(o Options) *Engine {
 	e.space = &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)}
 	e.space.shares.limit = cmp.Or(o.UserSpool, DefaultUserSpool)
 	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits, moves: make(chan struct{}, movesAtOnce)}
-	e.contents = &contentReader{blobs: blobs, cache: cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), grid: o.Dialer.Grid.ID, workers: e.workers}
-	e.prefetcher = &prefetcher{router: o.Router, contents: e.contents, workers: e.workers}
+	e.contents = fetch.NewReader(o.Router, blobs, cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), o.Dialer.Grid.ID, e.workers)
 	e.mappings = mmap.New(o.Router, e.workers, o.Spool)
 	o.Router.SetOpenFiles(func() []*wire.Hold {
 		if o.RootIsOpen {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/client/files/fetch"
 	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -57,7 +58,7 @@ type reader struct {
 	access     *access
 	flags      Flags
 	doubts     uint64 // the vnode's count when it was opened; guarded by vnode.mu
-	readStreak readStreak
+	readStreak fetch.Streak
 	standIns   locks.StandIns
 }
 
@@ -144,7 +145,7 @@ func (e *Engine) siteLacks(reply *wire.Reply, err error) bool {
 	if err != nil {
 		return errors.Is(err, metaclient.ErrUnknownWhileStale)
 	}
-	return reply.Stale && reply.Layout != nil && !wire.Sites(reply.Layout.Sites).Has(e.contents.blobs.Site())
+	return reply.Stale && reply.Layout != nil && !wire.Sites(reply.Layout.Sites).Has(e.uploads.blobs.Site())
 }
 
 // errFoundWhileCurrent is ESTALE, so that the caller looks the name up again. The site was cut

@@ -199,7 +199,7 @@ func (h *reader) fetch(ctx context.Context, p []byte, x piece, nearby bool) erro
 			return &lostPiece{x, errFreed}
 		}
 	}
-	err := h.source(blob).read(ctx, p, x.at, nearby)
+	err := h.source(blob).Read(ctx, p, x.at, nearby)
 	if errors.Is(err, wire.Damaged) || errors.Is(err, wire.Unreachable) || errors.Is(err, wire.Unauthorized) {
 		return &lostPiece{x, err}
 	}

@@ -1,60 +1,15 @@
 package files
 
 import (
-	"context"
-	"sync"
-
-	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
-	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/client/files/fetch"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
-
-const (
-	minStreak = 128 << 10 // bytes read in order before reading ahead begins
-	maxAhead  = 16 << 20
-	aheadStep = 2 << 20 // planned at once, beyond what the reader has just used up
-)
-
-// A readStreak follows a handle's reads, to notice when they are sequential.
-type readStreak struct {
-	mu      sync.Mutex
-	next    int64 // where the furthest read of the readStreak ended
-	bytes   int64
-	fetched int64 // how far reading ahead has got
-}
-
-// advance notes a read, and returns the range to read ahead. The kernel sends a
-// sequential reader's requests several at a time, so near enough is in order.
-func (s *readStreak) advance(off, end int64) (from, length int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if slack := 16 * min(end-off, 1<<20); off-s.next > slack || s.next-off > slack {
-		s.next, s.bytes, s.fetched = end, 0, 0
-		return 0, 0
-	}
-	s.bytes += max(end-max(s.next, off), 0)
-	s.next = max(s.next, end)
-	s.fetched = max(s.fetched, s.next)
-	window, have := min(4*s.bytes, maxAhead), s.fetched-s.next
-	if s.bytes < minStreak || window-have < window/16 {
-		return 0, 0
-	}
-	return s.fetched, min(window-have, aheadStep+end-off)
-}
-
-func (s *readStreak) reached(from, to int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.fetched == from {
-		s.fetched = to
-	}
-}
 
 // readAhead starts to fetch what a sequential reader will want next, as far as
 // the cache has room.
 func (h *reader) readAhead(off, end int64) {
-	from, length := h.readStreak.advance(off, end)
+	from, length := h.readStreak.Advance(off, end)
 	if length == 0 {
 		return
 	}
@@ -73,12 +28,12 @@ func (h *reader) readAhead(off, end int64) {
 		case x.length >= blockcache.Medium/4 || dense(x):
 			size = blockcache.Medium
 		}
-		if !h.source(x.blob).prefetch(size, x.at, x.length) {
+		if !h.source(x.blob).Prefetch(size, x.at, x.length) {
 			to = x.off
 			break
 		}
 	}
-	h.readStreak.reached(from, max(from, to))
+	h.readStreak.Reached(from, max(from, to))
 }
 
 // density returns a test of whether the pieces use enough of one piece's block
@@ -101,51 +56,18 @@ func density(pieces []piece) func(piece) bool {
 	}
 }
 
-// A contentReader reads blobs from the stores, through the cache.
-type contentReader struct {
-	blobs   *storeclient.Client
-	cache   *blockcache.Cache
-	grid    string // its ID
-	workers *wait.Workers
+func (h *reader) source(blob *wire.Blob) *fetch.Source {
+	return h.vnode.engine.contents.Source(h.access.ref().GetIno(), blob, h.access.fresh)
 }
 
-// A source is a blob on the stores, with the right to read it. Only these name blobs to the
-// cache, so nobody gets from there what a server has not let them open.
-type source struct {
-	contents *contentReader
-	ino      uint64
-	blob     *wire.Blob
-	grant    func(context.Context) *wire.Grant
-}
-
-func (h *reader) source(blob *wire.Blob) *source {
-	return &source{h.vnode.engine.contents, h.access.ref().GetIno(), blob, h.access.fresh}
-}
-
-func (s *source) name() blockcache.Blob { return blockcache.Name(s.contents.grid, s.ino, s.blob) }
-
-// ReadAt implements blockcache.Source.
-func (s *source) ReadAt(ctx context.Context, p []byte, at int64) error {
-	grant := s.grant(ctx)
-	if !grant.MayRead(s.blob, uint64(at), uint64(len(p))) {
-		return wire.ErrHidden // as each store would say. The cache then asks for just what is wanted.
+// ReadingIn says that the file is about to be read, and where it was found.
+func (h *reader) ReadingIn(dir *wire.Ref, name string) {
+	if pieces, end, _ := h.vnode.locate(0, blockcache.Whole+1); len(pieces) > 0 && end <= blockcache.Whole {
+		h.vnode.engine.contents.ReadingIn(h.access.caller, dir, name, h.source(pieces[0].blob))
 	}
-	return s.contents.blobs.ReadAt(ctx, grant, s.ino, s.blob, p, at)
 }
 
-// Go implements blockcache.Source.
-func (s *source) Go(work func(context.Context)) {
-	s.contents.workers.SpawnAlways(func() { work(s.contents.workers.Context()) })
-}
-
-// read goes through the cache, unless the bytes came with the layout.
-func (s *source) read(ctx context.Context, p []byte, at int64, nearby bool) error {
-	if len(s.blob.Inline) > 0 {
-		return s.contents.blobs.ReadAt(ctx, nil, s.ino, s.blob, p, at)
-	}
-	return s.contents.cache.ReadAt(ctx, s.name(), s, p, at, nearby)
-}
-
-func (s *source) prefetch(blockSize, at, length int64) (hadRoom bool) {
-	return s.contents.cache.Prefetch(s.name(), s, blockSize, at, length)
+// Prefetch is fetch.Reader's.
+func (e *Engine) Prefetch(entries []*wire.Entry, limit int) (started int, all bool) {
+	return e.contents.Prefetch(entries, limit)
 }

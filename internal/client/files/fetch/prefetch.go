@@ -1,4 +1,4 @@
-package files
+package fetch
 
 import (
 	"bytes"
@@ -7,9 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
-	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -31,13 +29,6 @@ const (
 	// scanIdle ends a scan, and its credit and listing with it.
 	scanIdle = 10 * time.Second
 )
-
-type prefetcher struct {
-	router   *metaclient.Router
-	contents *contentReader
-	workers  *wait.Workers
-	scans    [61]scan // of the directories that were read in last; two that share a slot only lose the gain
-}
 
 // A scan is one user's reading of small files in one directory.
 type scan struct {
@@ -63,17 +54,11 @@ type listed struct {
 	afresh  bool // it is not from the router's cache
 }
 
-// ReadingIn says that the file is about to be read, and where it was found.
-func (h *reader) ReadingIn(dir *wire.Ref, name string) {
-	p, caller := h.vnode.engine.prefetcher, h.access.caller
-	pieces, end, _ := h.vnode.locate(0, blockcache.Whole+1)
-	if len(pieces) == 0 || end > blockcache.Whole {
-		return
-	}
-	blob := pieces[0].blob
-	missed := blob != nil && len(blob.Inline) == 0 && !p.contents.cache.Has(h.source(blob).name())
+// ReadingIn says that a small file is about to be read, and where it was found. Its first blob is nil if it is unsaved.
+func (p *Reader) ReadingIn(caller *wire.Caller, dir *wire.Ref, name string, first *Source) {
+	missed := first.blob != nil && len(first.blob.Inline) == 0 && !p.cache.Has(first.name())
 	s := &p.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(p.scans))]
-	if credit := s.note(dir.GetIno(), caller.GetUid(), h.access.ref().GetIno(), missed); credit > 0 {
+	if credit := s.note(dir.GetIno(), caller.GetUid(), first.ino, missed); credit > 0 {
 		p.workers.SpawnAlways(func() { s.finish(p.prefetchNear(s, caller, dir, []byte(name), credit)) })
 	}
 }
@@ -111,7 +96,7 @@ func (s *scan) finish(credit int, more bool) {
 }
 
 // prefetchNear starts a batch. It returns the credit that is left, which may be a debt.
-func (p *prefetcher) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name []byte, credit int) (left int, more bool) {
+func (p *Reader) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name []byte, credit int) (left int, more bool) {
 	if !s.page.serves(name) {
 		credit -= listingCost
 		s.page = p.listNear(caller, dir, name, s.page == nil)
@@ -123,7 +108,7 @@ func (p *prefetcher) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, n
 	if found {
 		next++
 	}
-	started, all := p.fetch(slices.Concat(s.page.entries[next:], s.page.entries[:next]), credit)
+	started, all := p.Prefetch(slices.Concat(s.page.entries[next:], s.page.entries[:next]), credit)
 	return credit - started, !all || !s.page.last
 }
 
@@ -137,14 +122,14 @@ func (p *listed) serves(name []byte) bool {
 		return false
 	}
 	at, _ := p.find(name)
-	old := time.Now().Add(-renewAfter).Unix() // the clocks may differ, which costs only a listing
+	old := time.Now().Add(-RenewAfter).Unix() // the clocks may differ, which costs only a listing
 	return (p.last || len(p.entries)-at > laterPage/4) &&
 		(p.afresh || !slices.ContainsFunc(p.entries, func(e *wire.Entry) bool { return e.Grant != nil && e.Grant.Dated < old }))
 }
 
 // listNear returns a page that serves a name, or nil. A directory's first page is often in the
 // router's cache. Others start at the name, where no other listing would, so they are kept out of it.
-func (p *prefetcher) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFirst bool) *listed {
+func (p *Reader) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFirst bool) *listed {
 	request := func(after []byte, limit uint32) *wire.Request {
 		list := &wire.ReadDir{Dir: dir, After: after, Limit: limit, Attrs: true, Open: true}
 		return &wire.Request{Caller: caller, Op: &wire.Request_ReadDir{ReadDir: list}}
@@ -167,11 +152,7 @@ func (p *prefetcher) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, t
 
 // Prefetch starts to fetch the contents of up to so many small files, from entries that have
 // layouts and grants. Those at one store share a message. It reports whether it came to the end.
-func (e *Engine) Prefetch(entries []*wire.Entry, limit int) (started int, all bool) {
-	return e.prefetcher.fetch(entries, limit)
-}
-
-func (p *prefetcher) fetch(entries []*wire.Entry, limit int) (started int, all bool) {
+func (p *Reader) Prefetch(entries []*wire.Entry, limit int) (started int, all bool) {
 	var span uint64
 	for _, entry := range entries {
 		if !entry.Grant.GetRead() || entry.Attr.GetSize() > blockcache.Whole {
@@ -181,15 +162,15 @@ func (p *prefetcher) fetch(entries []*wire.Entry, limit int) (started int, all b
 			if len(blob.Inline) > 0 || blob.Size > blockcache.Whole {
 				continue
 			}
-			from := &source{p.contents, entry.Attr.Ino, blob, func(context.Context) *wire.Grant { return entry.Grant }}
+			from := p.Source(entry.Attr.Ino, blob, func(context.Context) *wire.Grant { return entry.Grant })
 			span += blob.Size
 			if span > maxPrefetch {
 				return started, false
 			}
-			if p.contents.cache.Has(from.name()) {
+			if p.cache.Has(from.name()) {
 				continue
 			}
-			if started >= limit || !from.prefetch(blockcache.Large, 0, int64(blob.Size)) {
+			if started >= limit || !from.Prefetch(blockcache.Large, 0, int64(blob.Size)) {
 				return started, false
 			}
 			started++

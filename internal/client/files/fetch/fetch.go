@@ -1,0 +1,76 @@
+// Package fetch reads saved bytes from the stores, through the client's cache, and fetches ahead of
+// a program that reads a file in order (streak.go) or works through a directory's small files (prefetch.go).
+package fetch
+
+import (
+	"context"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// RenewAfter is well within a grant's life. It is timed by the client's own
+// clock, which need not agree with the one that grants expire by.
+const RenewAfter = 2 * time.Minute
+
+// A Reader reads blobs from the stores, through the cache.
+type Reader struct {
+	router  *metaclient.Router
+	blobs   *storeclient.Client
+	cache   *blockcache.Cache
+	grid    string // its ID
+	workers *wait.Workers
+	scans   [61]scan // of the directories that were read in last; two that share a slot only lose the gain
+}
+
+// NewReader returns a client's Reader.
+func NewReader(router *metaclient.Router, blobs *storeclient.Client, cache *blockcache.Cache, grid string, workers *wait.Workers) *Reader {
+	return &Reader{router: router, blobs: blobs, cache: cache, grid: grid, workers: workers}
+}
+
+// Source returns one of a file's blobs. The function gives a grant for the file.
+func (r *Reader) Source(ino uint64, blob *wire.Blob, grant func(context.Context) *wire.Grant) *Source {
+	return &Source{r, ino, blob, grant}
+}
+
+// A Source is a blob on the stores, with the right to read it. Only these name blobs to the
+// cache, so nobody gets from there what a server has not let them open.
+type Source struct {
+	contents *Reader
+	ino      uint64
+	blob     *wire.Blob
+	grant    func(context.Context) *wire.Grant
+}
+
+func (s *Source) name() blockcache.Blob { return blockcache.Name(s.contents.grid, s.ino, s.blob) }
+
+// ReadAt implements blockcache.Source.
+func (s *Source) ReadAt(ctx context.Context, p []byte, at int64) error {
+	grant := s.grant(ctx)
+	if !grant.MayRead(s.blob, uint64(at), uint64(len(p))) {
+		return wire.ErrHidden // as each store would say. The cache then asks for just what is wanted.
+	}
+	return s.contents.blobs.ReadAt(ctx, grant, s.ino, s.blob, p, at)
+}
+
+// Go implements blockcache.Source.
+func (s *Source) Go(work func(context.Context)) {
+	s.contents.workers.SpawnAlways(func() { work(s.contents.workers.Context()) })
+}
+
+// Read goes through the cache, unless the bytes came with the layout.
+func (s *Source) Read(ctx context.Context, p []byte, at int64, nearby bool) error {
+	if len(s.blob.Inline) > 0 {
+		return s.contents.blobs.ReadAt(ctx, nil, s.ino, s.blob, p, at)
+	}
+	return s.contents.cache.ReadAt(ctx, s.name(), s, p, at, nearby)
+}
+
+// Prefetch starts to fetch a range, in blocks of a size.
+func (s *Source) Prefetch(blockSize, at, length int64) (hadRoom bool) {
+	return s.contents.cache.Prefetch(s.name(), s, blockSize, at, length)
+}

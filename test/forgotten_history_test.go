@@ -3,12 +3,19 @@ package test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -19,6 +26,7 @@ var northgatesVoters = []string{"northgate-meta1", "northgate-meta2", theWitness
 func (g *copyGrid) northgateGoesOnAlone() (since map[string][]byte) {
 	g.fill("shared", 2)
 	g.waitForOneCopyAtEachSite()
+	g.waitForKeepers(g.allStores()...)
 	for _, voter := range northgatesVoters {
 		g.SaveDisk(voter, "old")
 		g.WaitHealthy()
@@ -31,6 +39,25 @@ func (g *copyGrid) northgateGoesOnAlone() (since map[string][]byte) {
 	}
 	g.Kill(northgatesVoters...)
 	return since
+}
+
+// waitForKeepers waits until the witness's disk says that just these stores remember the membership.
+func (g *copyGrid) waitForKeepers(stores ...string) {
+	witness := &voter.Process{Node: g.Config().Voters()[membership.Witness], FS: vfs.Default, Log: slog.New(slog.DiscardHandler)}
+	slices.Sort(stores)
+	gridtest.Eventually(g.t, "the keepers to be named", func() error {
+		log, err := witness.LoadMembership()
+		m := log.GetBase().GetMembership()
+		named := slices.Concat(membership.KeepersAt(m.GetKeepers(), 0), membership.KeepersAt(m.GetKeepers(), 1))
+		if slices.Sort(named); !slices.Equal(named, stores) || len(m.GetFormerKeepers()) > 0 {
+			return errors.Join(err, fmt.Errorf("they are %v, after %v", named, m.GetFormerKeepers()))
+		}
+		return nil
+	})
+}
+
+func (g *copyGrid) allStores() []string {
+	return slices.Concat(g.storesAt(gridtest.North), g.storesAt(gridtest.South))
 }
 
 // waitsForTheStores expects the status to come to give a reason, and Southmere to refuse a change.
@@ -166,6 +193,7 @@ func TestAfterAPowerCutThatMostOfASitesStoresDoNotSurviveAnOperatorGoesOn(t *tes
 	g := startCopyGrid(t)
 	g.fill("old", 4)
 	g.waitForOneCopyAtEachSite()
+	g.waitForKeepers(g.allStores()...)
 	g.Kill(gridtest.North, gridtest.South, theWitness)
 	g.Start(gridtest.North, theWitness, "southmere-meta1", "southmere-meta2", "southmere-store1")
 	g.waitsForTheStores("southmere-store2 and southmere-store3")

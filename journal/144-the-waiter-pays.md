@@ -27,6 +27,8 @@ changes were then lost ([X162](bugs/X162-a-very-long-backlog-is-lost.md)). A mod
 - A recall knew its holder by the stream. After a failover or a new stream, a live holder got 1.5 s. Clients now name their unfinished leases first on a new stream,
   and are believed if the journal gives the lease to their account.
 - That word first failed on a path of 80 kbit/s. It shared a TLS record of 16 KiB with the changes behind it, and could not be read for 1.6 s. It now gets 10 ms of head start.
+- The same word let an evicted client take its directory back on another stream, even with a revoked credential. An eviction now ends its account's other recalls of that directory,
+  and for ten minutes the account is not believed. A revoked credential never is.
 - A holder cannot let go while it is asking for a directory, and that request could queue behind the project change that waited for it. Such a request is now refused.
 
 **What is left of "one user cannot stop another".** Until an administrator acts, a modified client can keep others out of any directory where it may write (but for

@@ -94,12 +94,27 @@ func TestX164APretendedBacklogEndsWithAnEviction(t *testing.T) {
 	s.want("listed at once", len(s.table.SlowHolders(s.now)), 0)
 	s.sendsFor(mallory, 5*time.Second)
 	s.want("listed", s.table.SlowHolders(s.now), []SlowHolder{{uint32(mallory.id), "mallory", 5 * time.Second, 10}})
-	s.table.Evict(uint32(mallory.id))
+	s.table.Evict(s.now, uint32(mallory.id))
 	s.sendsFor(mallory, time.Second)
 	s.resumes("rival")
 	s.want("its refusal", rival.Refusal(), nil)
 	s.wait(time.Hour)
 	s.want("another hold", s.table.MayHold(s.now, mallory, 11, 2), false)
+}
+
+func TestX164AnEvictedHolderCannotReclaimOnAnotherStream(t *testing.T) {
+	s, unfinished := newStory(t), &wire.LeaseRequest{Unfinished: []uint64{uint64(holdA)}}
+	first, before, after := s.mount("mallory"), s.mount("mallory"), s.mount("mallory")
+	s.caches(first, holdA)
+	s.wants("rival", "mallory")
+	before.BeginDelay()
+	after.BeginDelay()
+	s.say(before, unfinished)
+	s.sendsFor(first, 5*time.Second)
+	s.table.Evict(s.now, uint32(first.id))
+	s.say(after, unfinished)
+	s.wait(10 * time.Millisecond)
+	s.resumes("rival")
 }
 
 func TestX164APretendedBacklogDoesNotPutOffAChangeOfAccounts(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/leases"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -32,12 +33,21 @@ func (c *Client) HandleLease(p *Primary, req *wire.LeaseRequest) {
 	if h == nil || h.table.Epoch != req.Epoch {
 		return // the availability tells it that this epoch is over
 	}
+	if len(req.Unfinished) > 0 && (p == nil || !p.admits(c.Peer)) {
+		req.Unfinished = nil // a revoked credential can commit nothing, so nobody is to wait for it
+	}
 	for _, want := range req.Wanted {
 		if want.On != nil && !h.seal.CheckDependencies(c.Peer.Holder(), want.On) {
 			want.On.AsOf = nil // which no table grants
 		}
 	}
 	h.table.Handle(h.lease.now(), h.lease.end(), h.Holder, req)
+}
+
+func (p *Primary) admits(peer auth.Identity) bool {
+	view := p.database.View(metadb.Latest)
+	defer view.Close()
+	return namespace.Admit(view, peer) == nil
 }
 
 func (c *Client) joinLeases(p *Primary) {

@@ -168,6 +168,7 @@ func TestX1045AReadBesideAnAllocationDoesNotHang(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--stores=2")
 	north := g.Client(gridtest.North)
+	const truncating = ^uint32(0)
 	usual, old := g.AddMount(gridtest.North), g.AddMount(gridtest.North, "--old-kernel")
 	for name, c := range map[string]struct {
 		mount string
@@ -178,6 +179,7 @@ func TestX1045AReadBesideAnAllocationDoesNotHang(t *testing.T) {
 		"lengthening on an old kernel": {old, os.O_RDWR, 0},
 		"a descriptor that only reads": {usual, os.O_RDONLY, 0},
 		"punching":                     {usual, os.O_RDONLY, unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE},
+		"truncating (X1602)":           {usual, os.O_RDONLY, truncating},
 		"zeroing":                      {usual, os.O_RDWR, unix.FALLOC_FL_ZERO_RANGE},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -187,12 +189,17 @@ func TestX1045AReadBesideAnAllocationDoesNotHang(t *testing.T) {
 			read := func() {
 				began := time.Now()
 				_, err := unix.Pread(int(reader.Fd()), make([]byte, 99999), 0)
-				if time.Since(began) > 20*time.Second || err != nil && c.mode != unix.FALLOC_FL_ZERO_RANGE {
+				if time.Since(began) > 20*time.Second || err != nil && c.mode&unix.FALLOC_FL_ZERO_RANGE == 0 {
 					t.Errorf("a read took %v, and gave %v", time.Since(began), err)
 				}
 			}
 			allocate := func() {
-				err := unix.Fallocate(int(f.Fd()), c.mode, 0, 1)
+				var err error
+				if c.mode == truncating {
+					err = f.Truncate(2000)
+				} else {
+					err = unix.Fallocate(int(f.Fd()), c.mode, 0, 1)
+				}
 				if err != nil && err != unix.EINTR {
 					t.Errorf("an allocation gave %v", err)
 				}

@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -96,5 +97,48 @@ func TestX142ALockThatWasGivenInACutFailsNoReadNeedlessly(t *testing.T) {
 	}
 	if _, err := former.ReadAt(make([]byte, 3), 0); err != nil {
 		t.Errorf("after its range was unlocked: %v", err)
+	}
+}
+
+// The pages are the node's, whichever descriptor fills them.
+func TestX1601NoOtherDescriptorShowsAWriterToTheHolderOfAStandIn(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	early, late := dir.join("early"), dir.join("late")
+	holders, others := map[twins]*os.File{}, map[twins]*os.File{}
+	for _, file := range []twins{early, late} {
+		save(t, file.there, "old")
+		others[file] = open(t, file.here, os.O_RDONLY)
+	}
+	holders[early] = open(t, early.here, os.O_RDONLY)
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	gridtest.Eventually(t, "flagged answers", func() error { return expect(xattr(t, late.here, "user.twinfs.stale"), "1") })
+	holders[late] = open(t, late.here, os.O_RDONLY)
+	for file, holder := range holders {
+		must(t, flock(holder, unix.LOCK_SH))
+		gridtest.Eventually(t, "the other site to save", func() error { return os.WriteFile(file.there, []byte("new"), 0o644) })
+	}
+	g.Heal()
+	for file, holder := range holders {
+		gridtest.Eventually(t, "the mount to see the save", func() error {
+			now, err := os.ReadFile(file.here)
+			return errors.Join(err, expect(string(now), "new"))
+		})
+		got := make([]byte, 3)
+		must(t, others[file].Sync())
+		if _, err := others[file].ReadAt(got, 0); err == nil && string(got) != "new" || err != nil && file == late {
+			t.Errorf("%s: the other descriptor read %q, %v", file.here, got, err)
+		}
+		if _, err := holder.ReadAt(got, 0); !errors.Is(err, unix.EIO) {
+			t.Errorf("%s: the holder read %q, %v", file.here, got, err)
+		}
+		must(t, flock(holder, unix.LOCK_UN))
+		for _, f := range []*os.File{holder, others[file]} {
+			_, err := f.ReadAt(got, 0)
+			must(t, errors.Join(err, expect(string(got), "new")))
+		}
 	}
 }

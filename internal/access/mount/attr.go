@@ -142,7 +142,7 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 // truncate drops no page. While the kernel truncates it writes none back, and would keep this call waiting.
 func (l liveChanges) truncate(c *call, f *openFile, change attrChange) (stat, error) {
 	n, k := c.node(), c.inKernel(c.node())
-	defer k.beginResize(false)()
+	defer k.beginResize(true)()
 	if err := n.pages.Load().Save(c); err != nil {
 		return stat{}, err
 	}

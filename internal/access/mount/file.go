@@ -37,9 +37,12 @@ func (f *openFile) read(c *call, t transfer, into []byte) (int, error) {
 	}
 	read := f.readDirect
 	if t.cached {
-		read = f.readPages
+		read = f.pageSource().readPages
 	}
 	n, err := read(c, t, into)
+	if err == nil && t.cached {
+		err = f.node.checkStandIns()
+	}
 	if err != nil {
 		return 0, files.BeyondReach(err, f.Stale())
 	}
@@ -147,6 +150,9 @@ func (f *openFile) writeBytes(c *call, t transfer, data []byte) error {
 	f.node.cache.Reaches(t.offset + uint64(len(data)))
 	if t.cached {
 		f.node.cache.Written()
+		if f.node.checkStandIns() != nil { // a page at either end may be locked until the reply
+			c.fs.dropping.Go(func() { c.fs.kernel.DropPages(f.node.ID, ranges.All) })
+		}
 		if pages != nil {
 			if !c.fs.unlocksWritten {
 				data = bytes.Clone(data) // the drop outlasts the request's buffer

@@ -29,6 +29,7 @@ type openFile struct {
 	maker    atomic.Uint32 // the thread whose open made the file, if one did
 	losses   leases.Mark
 
+	direct     atomic.Bool // its reads and writes bypass the page cache
 	atEnd      atomic.Bool // the last read found nothing
 	refused    pagecache.Refusal
 	emptying   atomic.Bool              // its open truncates, and may not have returned
@@ -100,7 +101,8 @@ func (l *live) open(c *call, flags uint32) (_ file, _ caching, err error) {
 	if err != nil {
 		return nil, caching{}, err
 	}
-	return f, caching{keepPages: true, direct: f.bypassesCache(c)}, nil
+	f.direct.Store(f.bypassesCache(c))
+	return f, caching{keepPages: true, direct: f.direct.Load()}, nil
 }
 
 func (l *live) openExisting(c *call, kernelFlags uint32) (_ *openFile, err error) {
@@ -171,6 +173,8 @@ func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *op
 // fcntl can make an appender of any writer. The mount joins the parts only if it can trace the caller (see gather).
 func (f *openFile) bypassesCache(c *call) bool {
 	switch {
+	case c.fs.direct && f.node.flagged(): // see flaggedpages.go
+		return true
 	case !f.writable:
 		return false
 	case f.appends:

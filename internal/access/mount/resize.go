@@ -22,10 +22,10 @@ type resize struct {
 	end    context.CancelFunc
 }
 
-// beginResize returns the function to call just before the reply. See pagecache.Starvation for what zeroes.
-func (k kernelInode) beginResize(zeroes bool) (answered func()) {
+// beginResize returns the function to call just before the reply. See pagecache.Starvation for a resize that waits for pages.
+func (k kernelInode) beginResize(waitsForPages bool) (answered func()) {
 	r := &resize{thread: k.c.from.Pid}
-	k.n.starvation.Resizing(zeroes)
+	k.n.starvation.Resizing(waitsForPages)
 	r.over, r.end = context.WithCancel(context.Background())
 	k.n.resizing.Store(r)
 	return func() { time.AfterFunc(takenIn, r.end) }

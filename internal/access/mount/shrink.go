@@ -67,6 +67,7 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 		return inode.Size()
 	}
 	var statting atomic.Bool
+	stats := 0
 	for began := time.Now(); time.Since(began) < shrinkWithin; {
 		if !statting.Load() { // measuring would void the stat's reply
 			if n.cache.Measure(time.Since(began) > growWithin, measure); !mayExceed() || f.size() > size {
@@ -77,6 +78,7 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 			if err != nil {
 				return errors.Join(errOutOfSight, err)
 			}
+			stats++
 			statting.Store(true)
 			c.fs.dropping.Go(func() {
 				_ = ended() // the size says whether it worked
@@ -86,7 +88,7 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 			statting.Store(false)
 			continue
 		}
-		if !n.starvation.Waiting(began, time.Now()) {
+		if !n.starvation.Waiting(began, time.Now(), stats-1) {
 			break
 		}
 		if !wait.Sleep(c, min(200*time.Microsecond+time.Since(began)/8, longestPause)) {

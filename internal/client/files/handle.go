@@ -256,6 +256,9 @@ func (h *reader) Stale() bool {
 	return h.flags.Stale || h.vnode.doubts > h.doubts
 }
 
+// CheckStandIns fails if the file has changed under a lock that the handle was given while its site was cut off.
+func (h *reader) CheckStandIns() error { return h.standIns.Check() }
+
 // BeyondReach is for a call on an open file. If that is flagged and no longer exists, it may
 // never have been committed, or have been deleted long before it was opened. That is EIO, where ESTALE
 // would say that it had been replaced.

@@ -92,7 +92,10 @@ func (s *script) steps() map[string]func(n uint64) {
 		"follows-refusal":  func(size uint64) { s.say("%v", s.refusal.Explains(&s.Cache, size)) },
 		"allocate":         func(zeroes uint64) { s.allocate(zeroes != 0) },
 		"read-has-waited": func(ms uint64) {
-			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now))
+			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, int(ms/100)))
+		},
+		"slow-read-has-waited": func(ms uint64) {
+			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, 1))
 		},
 		"read-is-done": func(uint64) { s.starvation.Over() },
 	}

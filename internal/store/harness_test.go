@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -75,6 +76,8 @@ type node struct {
 	received     atomic.Int64
 
 	freezesAtCommit atomic.Bool // once, between a large copy's last byte and its receipt
+
+	noRoomForMilestones atomic.Bool
 }
 
 // alone keeps a rig from running beside the others. On a busy machine they can starve its stores until a
@@ -212,6 +215,9 @@ func (n *node) serve(l net.Listener) {
 func (n *node) meddle(op errorfs.Op) error {
 	if op.Kind == errorfs.OpRename && strings.HasPrefix(op.Path, "/data/blobs/") && n.freezesAtCommit.Swap(false) {
 		n.frozen.Store(true)
+	}
+	if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, milestoneFile) && n.noRoomForMilestones.Load() {
+		return syscall.ENOSPC
 	}
 	for op.Kind == errorfs.OpFileReadAt && n.readsHang.Load() {
 		time.Sleep(5 * time.Millisecond)

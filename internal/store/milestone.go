@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -19,6 +20,8 @@ const milestoneFile = "milestone"
 // milestones is what the store remembers of the grid's history.
 type milestones struct {
 	file sync.Mutex // held from reading or writing the file until saved says what it has
+	// failing means that the last write failed, as on a disk that another program has filled.
+	failing atomic.Bool
 
 	mu      sync.Mutex
 	latest  *wire.Milestone // nil if it has been told of none
@@ -37,7 +40,7 @@ func (m *milestones) last() *wire.Milestone {
 func (m *milestones) update(change func(held *wire.Milestone) *wire.Milestone) *wire.Milestone {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.latest = change(m.latest); !m.latest.EqualVT(m.saved) {
+	if m.latest = change(m.latest); !m.latest.EqualVT(m.saved) || m.failing.Load() {
 		m.news.Notify()
 	}
 	return m.latest
@@ -74,6 +77,10 @@ func (s *server) remember(ctx context.Context, order *wire.Remember) (*wire.Mile
 		return nil, wire.Errorf(wire.Unreachable, "the store's disk takes no writes")
 	}
 	latest := s.milestones.update(func(held *wire.Milestone) *wire.Milestone { return membership.Remembered(held, order) })
+	// Even if it has this milestone: the primary may be asking whether its site could record the next one alone.
+	if s.milestones.failing.Load() {
+		return nil, wire.Errorf(wire.Unreachable, "the store cannot write its milestone")
+	}
 	for {
 		saved, changed := s.milestones.onDisk()
 		if membership.Covers(saved, order.Milestone) || !membership.Covers(latest, order.Milestone) {
@@ -142,7 +149,9 @@ func (s *server) saveMilestones(ctx context.Context) {
 		case <-m.news:
 		}
 		if s.fitToRegister() {
-			s.choreFailed(ctx, "the membership could not be recorded", s.saveMilestone())
+			err := s.saveMilestone()
+			m.failing.Store(err != nil)
+			s.choreFailed(ctx, "the membership could not be recorded", err)
 		}
 	}
 }

@@ -58,6 +58,23 @@ func TestAStoreAnswersAnOrderToRememberOnlyFromItsDisk(t *testing.T) {
 	}
 }
 
+// A primary that is about to drop the other site asks for the milestone that the store has already.
+func TestX1664AStoreThatCannotWriteAMilestoneDoesNotSayThatItCould(t *testing.T) {
+	r := newRig(t, 0)
+	n := r.nodes[0]
+	ancestry := &wire.Ancestry{Version: 11, Epochs: []*wire.Milestone{{Epoch: 1, Version: 10, Boot: 7}}}
+	remembers := func(seq uint64) bool {
+		milestone := &wire.Milestone{Epoch: 1, Version: 11, Boot: 7, Committed: &wire.Position{Epoch: 1, Seq: seq}}
+		_, err := r.tryCommand(0, &wire.StoreCommand{Remember: &wire.Remember{Milestone: milestone, Ancestry: ancestry}})
+		return err == nil
+	}
+	r.eventually("the milestone is written", func() bool { return remembers(1) })
+	n.noRoomForMilestones.Store(true)
+	r.eventually("the store refuses", func() bool { return !remembers(2) })
+	n.noRoomForMilestones.Store(false)
+	r.eventually("the store agrees again", func() bool { return remembers(2) })
+}
+
 func TestAMilestoneOfRelease020IsReadAndADamagedOneIsNot(t *testing.T) {
 	plain := &wire.Milestone{Epoch: 3, Version: 7, Boot: 9}
 	old := fmt.Sprintf("3 7 9 %d\n", wire.Checksum(0, []byte("3 7 9")))

@@ -15,3 +15,4 @@
   Stores hold blobs under inode numbers, and the witness only a record's number. In this story both disks are lost, so no disk that is left ever had the name.
   A third copy would move the story to three lost disks. What can be done is to say so, and to keep the bytes: the grid waits for `twinfs promote`, which is the operator's word that those changes are given up.
 - **Tests:** `TestX1001...` in `internal/testing/sim` and `internal/meta/repair`. The first replaces one that erased the stores' knowledge after the save, which no fix could pass.
+- **Attacked,** by reasoning: I looked for another disk with the names. A server that follows while it is out of sync may have some, and is used if it is promoted, but no save waits for it. The proof stands for a change that is promised on two machines.

@@ -11,3 +11,4 @@
   A local disk gives the same state for that order: the file is whole at the path that `../../f` named when it was saved. No answer contradicts that order, and nothing that was confirmed is undone, so no promise is touched.
   The save cannot be told from one by an absolute path, since the kernel resolves `..` by itself. To order every such pair the other way, each move must stop all changes, which is what was tried.
 - **Test:** `TestX1260...` in `meta/namespace` pins that order. [The limits](../../docs/limits.md#1-success-means-safe-at-both-sites) tell users.
+- **Attacked,** by reasoning: I looked for an answer that shows the move before the save's path is resolved. Once any call on that mount has shown it, `..` leads to the new parent; and a local disk does not resolve a path in one step either. The proof stands.

@@ -32,3 +32,5 @@ The cut-off site cannot tell 3 from 1, so it shows the record. The writer cannot
 **Test.** `TestX860...` pins the refusal. [The limits](../../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up) tell users.
 
 **Found by** X535's fixer, by reading.
+
+**Attacked,** by reasoning. Having the writer wait, or ask the witness, does not tell run 2 from run 3, since the witness hears nothing of that site in either. The proof stands.

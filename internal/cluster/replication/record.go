@@ -291,9 +291,11 @@ func (p *primary) wantedKeepers(now time.Duration) (wanted []*wire.Keeper) {
 		}
 	}
 	// A store that was given up may come back. It stays while its site has few others, or all would rest on those.
+	// But one other could not outnumber it, and every restart of the grid would wait for it.
+	live := [2]int{len(membership.KeepersAt(wanted, 0)), len(membership.KeepersAt(wanted, 1))}
 	byName := func(a, b *wire.Keeper) int { return strings.Compare(a.GetName(), b.GetName()) }
 	for _, keeper := range slices.SortedFunc(slices.Values(givenUp), byName) {
-		if len(membership.KeepersAt(wanted, int(keeper.Site))) < fewKeepers {
+		if site := int(keeper.Site); live[site] != 1 && len(membership.KeepersAt(wanted, site)) < fewKeepers {
 			wanted = append(wanted, keeper)
 		}
 	}

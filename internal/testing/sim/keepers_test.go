@@ -96,6 +96,21 @@ func TestASiteOfTwoStoresRestartsWithOneOfThemEmpty(t *testing.T) {
 	})
 }
 
+func TestX1663ASiteOfTwoStoresRestartsWithoutOneThatWasGivenUp(t *testing.T) {
+	tell(t, func(s story) {
+		s.ListStores(false, 2)
+		s.keepersAre(storeCount - 1)
+		s.KillStores(0)
+		s.Run(goneAfter + site)
+		s.Kill(all...)
+		s.powerCutAtTheStores()
+		s.Start(all...)
+		s.expect(s.writesWithin(site), "a primary")
+		s.StartStores(0)
+		s.keepersAre(storeCount - 1)
+	})
+}
+
 // Southmere's stores never hear that the rejoin was committed, nor of anything later.
 func TestOldDisksFindOutOfARejoinThatTheirStoresNeverSawCommitted(t *testing.T) {
 	tell(t, func(s story) {

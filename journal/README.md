@@ -14,6 +14,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [7. Who may become primary](007-promotion.md). Only the server with the newest journal becomes primary.
 - [69. Split brain: preventing it, and keeping both histories when that fails](069-split-brain.md). An empty witness vouches for nobody, and a split brain stops the grid until an operator chooses.
 - [135. The stores remember the membership](135-the-stores-remember.md). Old disks are found out by the stores, at no cost to a failover; and orphans wait 30 days.
+- [175. Attacking the keepers](175-attacking-the-keepers.md). No second writer; two needless read-only spells; what slow stores cost a failover.
 - [6. The journal carries keys and values, not operations](006-physical-records.md). The journal carries keys and values, not operations.
 - [38. The journal crosses the link twice](038-journal-crosses-twice.md). Each far server gets its own stream, since a relay saved 12% of the bytes and no time.
 - [9. Stale reads: what a server without a lease shows](009-stale-reads.md). A server without a lease shows even its uncommitted records, flagged as stale. Flagged reads do not go backwards while the better server restarts.
@@ -69,6 +70,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [40. Counting usage, and keeping deleted files](040-quotas-and-trash.md). Usage is counted in each change's own transaction.
 - [113. Earlier versions](113-earlier-versions.md). A version is a copy of the root of a file's extents, and only what ends is recorded.
 - [140. The safety net](140-the-safety-net.md). A removal that follows a stale read cannot be refused, so the bytes are kept: which, for how long, and at whose cost.
+- [174. Attacking the safety net](174-attacking-the-safety-net.md). A restart emptied it, a short trash cut it short, and a symbolic link gets round it.
 - [15. Cheap syncs, and telling a torn tail from damage](015-journal-segments.md). Cheap syncs, and telling a torn tail from damage.
 - [55. Batched look-ups, from all four servers](055-batched-look-ups.md). What limited the rate of look-ups, with four servers on one machine.
 - [16. A multi-version overlay for records that Pebble does not have yet](016-multi-version-overlay.md). Reading records that are in memory, and not yet in the key-value store.

@@ -18,3 +18,4 @@
   So some deleted file has to go, and in the first run it may be the open one. What the reader gets is an error, never other bytes. No promise is broken: the fifth is about files that exist, and this one
   was deleted or replaced by someone who had the right to. NFS gives `ESTALE` in the same case even with no cut.
 - **Test:** `TestX402...` in `internal/meta/sessions` pins that the deleted file stays while there is room, that it goes at a full site, and that a file with a name stays.
+- **Attacked,** by reasoning: could the server that answers the open pin the file? Step 2 is too strong: a server that learns of new files is in touch with the primary, and could report for a client with no session. But one that is cut off knows every older file, a full site cannot keep them all, and the reader of a deleted file gets an error and loses nothing. The conclusion stands.

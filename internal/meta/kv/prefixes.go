@@ -19,6 +19,7 @@ const (
 	OrphanCalendar Prefix = 'o' // the ages of the deletion queues' places, which may be out of date; see catalog/orphans.go
 	StorelessTable Prefix = 'z' // site: its stores have all been dead for long enough to go on without it
 	AbsenceTable   Prefix = 'a' // when metadata servers have lately been out of sync; see namespace/absence.go
+	CaughtTable    Prefix = 'k' // inode, and a version or zero: a safety net is to keep that; see namespace/safetynet.go
 	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go
 )
 

@@ -41,8 +41,10 @@ func loadAbsences(r kv.Reader) (absences []absence, err error) {
 }
 
 // NoteAbsence records whether some metadata server is out of sync, and forgets the absences that ended a day
-// before today. It writes only if that changes something. The primary calls it whenever absent changes, and now and then.
-func NoteAbsence(tx kv.Txn, env catalog.Env, absent bool, today int64) error {
+// ago. It writes only if that changes something. The primary calls it whenever absent changes, and now and then.
+//
+// Files are dated by the time of day, which may step. So an absence begins by the earlier of that and the steady clock, and ends by the later.
+func NoteAbsence(tx kv.Txn, env catalog.Env, absent bool, steady int64) error {
 	before, err := loadAbsences(tx)
 	if err != nil || len(before) == 0 && !absent {
 		return err
@@ -56,7 +58,7 @@ func NoteAbsence(tx kv.Txn, env catalog.Env, absent bool, today int64) error {
 		}
 		catchingUp = catchingUp || behind
 	}
-	after := nextAbsences(slices.Clone(before), env.Now, today, absent, catchingUp)
+	after := nextAbsences(slices.Clone(before), min(env.Now, steady), max(env.Now, steady), absent, catchingUp)
 	switch {
 	case slices.Equal(before, after):
 	case len(after) == 0:
@@ -71,18 +73,18 @@ func NoteAbsence(tx kv.Txn, env catalog.Env, absent bool, today int64) error {
 	return nil
 }
 
-func nextAbsences(absences []absence, now, today int64, absent, catchingUp bool) []absence {
+func nextAbsences(absences []absence, earlier, later int64, absent, catchingUp bool) []absence {
 	last := len(absences) - 1
 	switch wasAbsent := last >= 0 && absences[last].until == ongoing; {
 	case absent && last >= 0 && (wasAbsent || catchingUp):
-		absences[last] = absence{min(absences[last].from, now-absenceLead), ongoing} // the clock may have been set back
+		absences[last] = absence{min(absences[last].from, earlier-absenceLead), ongoing} // the clock may have been set back
 	case absent:
-		absences = append(absences, absence{now - absenceLead, ongoing})
+		absences = append(absences, absence{earlier - absenceLead, ongoing})
 	case wasAbsent:
-		absences[last].until = max(now, absences[last].from+absenceLead)
+		absences[last].until = max(later, absences[last].from+absenceLead)
 	}
 	if !catchingUp {
-		absences = slices.DeleteFunc(absences, func(a absence) bool { return a.until < today-absenceEcho })
+		absences = slices.DeleteFunc(absences, func(a absence) bool { return a.until < earlier-absenceEcho })
 	}
 	if len(absences) > maxAbsences { // to take two for one only keeps more
 		absences[1].from = min(absences[0].from, absences[1].from)

@@ -288,6 +288,9 @@ func endRecord(tx kv.Txn, env catalog.Env, due Due, isDue func(record) (bool, er
 			return err
 		}
 		heir, err := heirOf(tx, legacy{ino: idOf(key), dir: idOf(key), project: e.project, keptFrom: e.keptFrom}, env.Now)
+		if heir == 0 && e.why == removed && hasCaughtPart(tx, e.ino) {
+			heir = e.safetyNetAfter(env.Now)
+		}
 		if err != nil {
 			return err
 		} else if heir != 0 {

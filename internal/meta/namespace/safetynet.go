@@ -107,6 +107,58 @@ func (c *call) catchesContents(n *inode, edits []*wire.Edit) (catches, always bo
 	return catches, catches && always, err
 }
 
+// A project's own trash and history come first, but may keep things for less time than a safety net. So what
+// the net would have taken is marked, and passes to the net for the rest of that time once it is due in the project.
+
+// caughtKey is the mark of one of a file's versions, or with zero of its removal.
+func caughtKey(ino uint64, version int64) []byte { return kv.CaughtTable.Key(ino, uint64(version)) }
+
+// markOfAll is the value of a removal's mark if everything that was in the directory has been marked too.
+var markOfAll = []byte{1}
+
+// markIfCaught is for an inode that is going to a project's trash.
+func (c *call) markIfCaught(before *inode, asked bool) error {
+	caught, err := c.catchesRemoval(before, asked)
+	if caught && asked {
+		c.tx.Put(caughtKey(before.ino, 0), markOfAll)
+	} else if caught {
+		c.tx.Put(caughtKey(before.ino, 0), nil)
+	}
+	return err
+}
+
+func unmarkCaught(tx kv.Txn, ino uint64, version int64) {
+	if _, marked := tx.Get(caughtKey(ino, version)); marked {
+		tx.Delete(caughtKey(ino, version))
+	}
+}
+
+// hasCaughtPart reports whether a file's removal is marked, or any of its versions, which would end with it.
+func hasCaughtPart(r kv.Reader, ino uint64) (has bool) {
+	r.Scan(caughtKey(ino, 0), caughtKey(ino+1, 0), func(_, _ []byte) bool { has = true; return false })
+	return has
+}
+
+// safetyNetAfter returns the net that would take over a marked record, or zero if it has had its time there.
+func (r record) safetyNetAfter(now int64) uint64 {
+	if quota.IsSafetyNet(r.project) || r.keptFrom < now-quota.SafetyNetTime {
+		return 0
+	}
+	return quota.SafetyNet(r.uid)
+}
+
+// passesToSafetyNet returns the net that takes over an inode which is due in a project's trash, or zero.
+func (n *inode) passesToSafetyNet(tx kv.Txn, now int64) uint64 {
+	net := record{uid: n.uid, project: n.project, keptFrom: n.deleted}.safetyNetAfter(now)
+	if net == 0 || !hasCaughtPart(tx, n.ino) {
+		return 0
+	}
+	if mark, _ := tx.Get(caughtKey(n.ino, 0)); n.isDir() && !bytes.Equal(mark, markOfAll) {
+		noteUnrecorded(tx, n.ino, n.deleted)
+	}
+	return net
+}
+
 func leadsToSafetyNet(r kv.Reader, dir uint64) bool {
 	n := firstOnTrail(r, dir)
 	return n != nil && quota.IsSafetyNet(n.project)
@@ -130,14 +182,14 @@ type caught struct {
 }
 
 // Surplus returns the oldest things in a user's safety net, up to a number of them, without which the net
-// would be within the user's limits and within maxBytes.
-func Surplus(r kv.Reader, uid uint32, maxBytes int64, most int) (surplus []Due, err error) {
+// would be within the user's limits and within maxBytes and maxItems.
+func Surplus(r kv.Reader, uid uint32, maxBytes, maxItems int64, most int) (surplus []Due, err error) {
 	user := quota.Subject{Kind: wire.Quota_USER, ID: uint64(uid)}
 	net, netErr := quota.Load(r.Get, quota.Project(quota.SafetyNet(uid)))
 	account, accountErr := quota.Load(r.Peek, user)
 	limits, err := account.Limits(r.Peek, user)
 	left := net.Usage
-	fits := func() bool { return left.Bytes <= maxBytes && !left.Exceeds(limits) }
+	fits := func() bool { return left.Bytes <= maxBytes && left.Items() <= maxItems && !left.Exceeds(limits) }
 	if err := cmp.Or(err, netErr, accountErr); err != nil || fits() {
 		return nil, err
 	}

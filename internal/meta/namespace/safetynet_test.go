@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 const netOwner = 1001
@@ -26,7 +27,7 @@ func (g *grid) absent(is bool) {
 }
 
 func (g *grid) trimSafetyNet(uid uint32, maxBytes int64) {
-	surplus, err := Surplus(g.keys, uid, maxBytes, 1000)
+	surplus, err := Surplus(g.keys, uid, maxBytes, math.MaxInt64, 1000)
 	g.must(err)
 	for _, due := range surplus {
 		g.finish(func(tx kv.Txn) (bool, error) { return Evict(tx, g.env, due) })
@@ -40,6 +41,7 @@ func (g *grid) wantNothingKept() {
 	for _, table := range []byte{trashTable, trailTable, formerTable, versionTable, expiryTable, orphanTable, 'V', 'R', 'W'} {
 		equal(g, fmt.Sprintf("the keys of table %c", table), g.count(table), 0)
 	}
+	g.each(caughtKey(0, 0)[0], func(key, _ []byte) { equal(g, "a mark's being left", kv.CaughtTable.Owns(key), false) })
 	g.must(quota.EachSafetyNet(g.keys, func(uid uint32, used quota.Usage) bool {
 		g.Errorf("the safety net of %d has %+v", uid, used)
 		return true
@@ -141,6 +143,105 @@ func TestTheSafetyNetKeepsWhatAStaleCopyIsWrittenOver(t *testing.T) {
 	}
 }
 
+func TestX1661AProjectsShorterTrashDoesNotShortenTheSafetyNet(t *testing.T) {
+	for name, keep := range map[string]func(*grid){
+		"trash":    func(g *grid) { g.keepTrash("p", time.Hour) },
+		"versions": func(g *grid) { g.keepVersions("p", time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGrid(t)
+			c := g.root.as(netOwner, netOwner)
+			expireAfter := func(d time.Duration) {
+				g.pass(d)
+				g.absent(false)
+				g.expireTrash()
+				g.expireHistory()
+				g.reclaimAll()
+				g.check()
+			}
+			c.create("p", typeDir|0o755)
+			keep(g)
+			c.create("p/dav", typeDir|0o755)
+			c.write("p/dav/f", "precious")
+			c.write("p/meant", "old")
+			g.absent(true)
+			c.create("p/d", typeDir|0o755)
+			for _, name := range []string{"p/d/removed", "p/overwritten", "p/both"} {
+				c.write(name, "confirmed")
+			}
+			g.absent(false)
+			c.overwrite("p/overwritten", "stale")
+			c.overwrite("p/both", "stale")
+			c.ok(c.removeOf("p/d/removed", false))
+			c.ok(c.removeOf("p/d", true))
+			c.ok(c.removeOf("p/meant", false))
+			c.removeRecoverably("p/dav/f")
+			c.removeRecoverably("p/dav")
+			expireAfter(25 * time.Hour)
+			c.ok(c.removeOf("p/both", false)) // too late to be caught itself
+
+			expireAfter(5 * 24 * time.Hour)
+			equal(t, "the trash", c.trash(""), "/p/d/removed /p/d /p/dav/f /p/dav /p/both")
+			for _, f := range c.ok(&wire.TrashQuery{Dir: c.ref("")}).Trash.Files {
+				equal(t, string(f.Path)+"'s being partly kept", f.Partial, string(f.Path) == "/p/d")
+			}
+			g.uses(netOwnersQuota, int64(len("stale")), 2)
+			for _, name := range []string{"p/overwritten", "p/both"} {
+				entry := c.historyOf(name)[0]
+				first := c.ok(&wire.OpenVersion{File: entry.Attr.Ref(), Version: entry.Versions[0].Until})
+				equal(t, name+"'s first version", textOf(first.Layout), "confirmed")
+			}
+
+			expireAfter(3 * 24 * time.Hour)
+			g.update(func(tx kv.Txn) error { tx.Delete(trailMark(c.stat("p").Ino)); return nil }) // which lasts as long as its directory
+			g.wantNothingKept()
+		})
+	}
+}
+
+// A program at the cut-off site copies latest/f, which is run1's there, and then removes it, which is run2's.
+func TestX1662TheSafetyNetTakesAFileThatASymbolicLinkCameToLeadTo(t *testing.T) {
+	knownbug.Open(t, "X1662")
+	g := newGrid(t)
+	c := g.root.as(netOwner, netOwner)
+	pointAt := func(dir string) {
+		link := c.createOf("next", typeSymlink|0o777)
+		link.Target = []byte(dir)
+		c.ok(link)
+		c.ok(c.renameOf("next", "latest"))
+	}
+	for _, dir := range []string{"run1", "run2"} {
+		c.create(dir, typeDir|0o755)
+		c.write(dir+"/f", dir)
+	}
+	pointAt("run1")
+	g.absent(true)
+	pointAt("run2")
+	g.absent(false)
+	c.ok(c.removeOf("run2/f", false))
+	equal(t, "the trash", c.trash(""), "/run2/f")
+}
+
+func TestX1666AClockThatStepsDuringAnAbsenceHidesNothingFromTheSafetyNet(t *testing.T) {
+	g := newGrid(t)
+	c := g.root.as(netOwner, netOwner)
+	g.pass(10 * time.Hour)
+	steady := g.env.Now
+	noteAfterStep := func(step time.Duration, absent bool) {
+		steady += int64(time.Second)
+		g.env.Now = steady + int64(step)
+		g.update(func(tx kv.Txn) error { return NoteAbsence(tx, g.env, absent, steady) })
+	}
+	c.write("early", "confirmed") // as the server falls silent
+	noteAfterStep(time.Hour, true)
+	g.env.Now = steady
+	c.write("late", "confirmed")
+	noteAfterStep(-time.Hour, false)
+	c.ok(c.removeOf("early", false))
+	c.ok(c.removeOf("late", false))
+	equal(t, "the trash", c.trash(""), "/early /late")
+}
+
 func TestAWholeGridsChangesWriteNothingForTheSafetyNet(t *testing.T) {
 	g := newGrid(t)
 	c := g.root
@@ -229,7 +330,7 @@ func TestWhatWasRestoredMeanwhileIsNotEvicted(t *testing.T) {
 	c := g.root.as(netOwner, netOwner)
 	file := c.write("f", "precious")
 	c.removeRecoverably("f")
-	surplus, err := Surplus(g.keys, netOwner, 0, 10)
+	surplus, err := Surplus(g.keys, netOwner, 0, 0, 10)
 	g.must(err)
 	c.ok(c.restoreOf(file, "f"))
 	g.keepTrash("", time.Hour)

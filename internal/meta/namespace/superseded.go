@@ -22,8 +22,12 @@ func lostLinksKey(dir uint64) []byte { return kv.LostLinksTable.Key(dir) }
 
 func (c *call) markLostLink(dir uint64, unrecorded int64) {
 	if _, marked := c.r.Get(lostLinksKey(dir)); !marked || unrecorded != 0 {
-		c.tx.Put(lostLinksKey(dir), codec.NewWriter(10).Int(unrecorded))
+		noteUnrecorded(c.tx, dir, unrecorded)
 	}
+}
+
+func noteUnrecorded(tx kv.Txn, dir uint64, at int64) {
+	tx.Put(lostLinksKey(dir), codec.NewWriter(10).Int(at))
 }
 
 // isPartial reports whether a deleted directory may have had files of which no former entry tells.

@@ -61,6 +61,9 @@ func (c *call) dispose(n, before *inode, recoverable bool) error {
 		return nil
 	default: // a removal passes any limit, but a replacement must not, or its own bytes would too
 		n.project = project
+		if err := c.markIfCaught(before, recoverable); err != nil {
+			return err
+		}
 	}
 	n.deleted, n.deletedBy = c.keptFrom(), c.who.UID
 	c.tx.Put(n.trashKey(), nil)
@@ -97,6 +100,7 @@ func (c *call) keptFrom() int64 { return max(c.env.Now, c.env.Now+c.env.GrantSke
 func (n *inode) leaveTrash(tx kv.Txn) {
 	tx.Delete(n.trashKey())
 	tx.Delete(n.trailKey())
+	unmarkCaught(tx, n.ino, 0)
 	n.deleted, n.deletedBy = 0, 0
 }
 
@@ -131,6 +135,9 @@ func Expire(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 			return err
 		}
 		heir, err := heirOf(tx, legacy{ino: n.ino, dir: n.parent, project: n.project, keptFrom: n.deleted, usage: n.charge().Usage}, env.Now)
+		if heir == 0 && err == nil && !n.isTop() {
+			heir = n.passesToSafetyNet(tx, env.Now)
+		}
 		switch {
 		case err != nil:
 			return err
@@ -355,13 +362,17 @@ func (c *call) listTrash(places *pathCache, namesakes *namesakes, project uint64
 				page.Withheld = append(page.Withheld, &wire.Trashed{Parent: n.parent, Deleted: n.deleted})
 			}
 		default:
+			stay := account.Retention
+			if stay < quota.SafetyNetTime && hasCaughtPart(c.r, n.ino) {
+				stay = quota.SafetyNetTime
+			}
 			page.Files = append(page.Files, &wire.Trashed{
 				Attr: &wire.Attr{
 					Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Size: n.contents.Size, Stored: n.contents.Stored, Mtime: n.mtime,
 					HasXattrs: n.hasXattrs || n.access != nil,
 				},
 				Parent: n.parent, Path: []byte(at.join(n.name)), Superseded: namesakes.superseded(n), Partial: isPartial(c.r, n),
-				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + account.Retention,
+				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + stay,
 			})
 		}
 		return true

@@ -173,7 +173,7 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 			written += e.GetLength()
 		}
 	}
-	kept, project, sampled := n.kept, uint64(0), false
+	kept, project, sampled, marked := n.kept, uint64(0), false, false
 	unfinished := op.Continues && wire.OnlyExtends(op.Edits, n.contents.Size) // so the next contents hold all of these
 	if !n.isOrphan() && n.contents.Generation > 0 {
 		k, err := c.keeperOf(n)
@@ -190,7 +190,7 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 			k = keeper{quota.SafetyNet(n.uid), spacing(quota.Account{Retention: quota.SafetyNetTime})}
 		}
 		if always || !unfinished && c.wantsVersion(n, &kept, k, op.Edits) {
-			project = k.project
+			project, marked = k.project, caught
 		} else {
 			sampled = k.project != 0
 		}
@@ -206,6 +206,9 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 	})
 	if unfinished && n.stamps.filled == since && n.kept.count == 0 && c.owns(n) {
 		n.stamps.filled = n.stamps.saved // a new file has no history until its writer is done
+	}
+	if marked && n.kept.newest != kept.newest {
+		c.tx.Put(caughtKey(n.ino, n.kept.newest), nil)
 	}
 	if err == nil && sampled {
 		err = n.noteSampled(c.tx, since)
@@ -319,6 +322,7 @@ func (n *inode) chargeNewest(tx *quota.Txn, displaced uint64) error {
 // drop ends one of the file's versions. The caller stores the file.
 func (n *inode) drop(tx *quota.Txn, v *version) error {
 	v.remove(tx, v.key())
+	unmarkCaught(tx, n.ino, v.until)
 	n.kept.count--
 	return catalog.DropVersion(tx, n.ino, uint64(v.until))
 }
@@ -358,7 +362,11 @@ func expireVersion(tx *quota.Txn, key, value []byte, now int64, isDue func(recor
 			ino: n.ino, dir: n.parent, project: v.project, keptFrom: v.keptFrom,
 			usage: quota.Usage{Bytes: v.bytes}, moved: n.stamps.named > v.keptFrom,
 		}
-		if heir, err := heirOf(tx, l, now); err != nil {
+		heir, err := heirOf(tx, l, now)
+		if _, caught := tx.Get(caughtKey(n.ino, v.until)); caught && heir == 0 {
+			heir = v.safetyNetAfter(now)
+		}
+		if err != nil {
 			return err
 		} else if heir != 0 {
 			v.passTo(tx, key, heir)

@@ -82,6 +82,8 @@ type forSessions struct {
 
 func (s forSessions) Committed() uint64 { return s.database.Committed() }
 
+func (s forSessions) MetadataFull() bool { return s.lease.replica.Availability().Full }
+
 // forRepair implements repair.Primary.
 type forRepair struct {
 	transactions

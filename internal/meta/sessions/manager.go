@@ -63,6 +63,8 @@ type Primary interface {
 	AgreedToday(ctx context.Context) int64
 	// Committed is the number of the newest committed record.
 	Committed() uint64
+	// MetadataFull reports whether new files are refused for want of room on a metadata server's disk.
+	MetadataFull() bool
 }
 
 // A Manager keeps the sessions for one epoch.

@@ -15,39 +15,49 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A site is short of room once less than one part in shortBelow is free.
-const shortBelow = 5
+const (
+	// A site is short of room once less than one part in shortBelow is free.
+	shortBelow = 5
+	// While the metadata's disks are full, all safety nets together may have one item for every liveItemsEach that users are charged for.
+	liveItemsEach = 20
+	// fewItems take so little room that something else must have filled the disks. They are always kept.
+	fewItems = 10_000
+)
 
-// trimSafetyNets gives up the oldest things in each safety net that is over its owner's limits, or its share of a site's room.
+// trimSafetyNets gives up the oldest things in each safety net that is over its owner's limits, or its share of the room for bytes or metadata.
 func (m *Manager) trimSafetyNets(ctx context.Context) error {
 	var owners []uint32
-	var sizes []int64
+	var sizes, items []int64
+	roomForItems := int64(math.MaxInt64)
 	var stores []*wire.StoreInfo
 	err := m.primary.View(ctx, func(r kv.Reader) error {
 		err := quota.EachSafetyNet(r, func(uid uint32, used quota.Usage) bool {
-			owners, sizes = append(owners, uid), append(sizes, used.Bytes)
+			owners, sizes, items = append(owners, uid), append(sizes, used.Bytes), append(items, used.Items())
 			return true
 		})
 		if err == nil && len(owners) > 0 {
 			stores, err = catalog.Stores(r)
+		}
+		if err == nil && len(owners) > 0 && m.primary.MetadataFull() {
+			roomForItems, err = itemsOnFullDisks(r)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	share := fairShare(sizes, roomForSafetyNets(stores))
+	maxBytes, maxItems := fairShare(sizes, roomForSafetyNets(stores)), fairShare(items, roomForItems)
 	for _, uid := range owners {
-		err = errors.Join(err, m.trimSafetyNet(ctx, uid, share))
+		err = errors.Join(err, m.trimSafetyNet(ctx, uid, maxBytes, maxItems))
 	}
 	return err
 }
 
-func (m *Manager) trimSafetyNet(ctx context.Context, uid uint32, maxBytes int64) error {
+func (m *Manager) trimSafetyNet(ctx context.Context, uid uint32, maxBytes, maxItems int64) error {
 	for {
 		var surplus []namespace.Due
 		err := m.primary.View(ctx, func(r kv.Reader) (err error) {
-			surplus, err = namespace.Surplus(r, uid, maxBytes, perRound)
+			surplus, err = namespace.Surplus(r, uid, maxBytes, maxItems, perRound)
 			return err
 		})
 		if err != nil || len(surplus) == 0 {
@@ -65,25 +75,35 @@ func (m *Manager) trimSafetyNet(ctx context.Context, uid uint32, maxBytes int64)
 // that is as much as is still free. So the nets shrink as the site fills, well before a save would be refused, and
 // what they have given up is not asked of them again in the minute or so that the stores take to delete it.
 //
-// A store that is down counts with the room that it last had, so that a passing fault empties no net.
+// A store that is down counts with the room that it last had, so that a passing fault empties no net,
+// even if all the others are full. One that is draining or given up will take no save, and does not count.
 func roomForSafetyNets(stores []*wire.StoreInfo) int64 {
 	var free, capacity [2]uint64
-	var up, open [2]bool
 	for _, s := range stores {
-		free[s.Site], capacity[s.Site] = free[s.Site]+s.Free, capacity[s.Site]+s.Capacity
-		if s.State == wire.StoreInfo_UP {
-			up[s.Site], open[s.Site] = true, open[s.Site] || !s.Full
+		if s.State == wire.StoreInfo_UP || s.State == wire.StoreInfo_DOWN {
+			capacity[s.Site] += s.Capacity
+			if !s.Full {
+				free[s.Site] += s.Free
+			}
 		}
 	}
 	room := uint64(math.MaxInt64)
 	for site := range free {
-		if up[site] && !open[site] {
-			return 0
-		} else if free[site] < capacity[site]/shortBelow {
+		if free[site] < capacity[site]/shortBelow {
 			room = min(room, free[site])
 		}
 	}
 	return int64(room)
+}
+
+// itemsOnFullDisks returns how many items all safety nets together may have while new files are refused for want of room for metadata.
+func itemsOnFullDisks(r kv.Reader) (int64, error) {
+	var live int64
+	err := quota.Each(r, wire.Quota_USER, 0, func(_ quota.Subject, a quota.Account) bool {
+		live += a.Items()
+		return true
+	})
+	return max(live/liveItemsEach, fewItems), err
 }
 
 // fairShare returns the most that any one of some sizes may be, if their sum is to fit in room.

@@ -1,9 +1,15 @@
 package sessions
 
 import (
+	"context"
+	"fmt"
 	"math"
+	"sync"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -16,12 +22,16 @@ func TestRoomForSafetyNets(t *testing.T) {
 		stores []*wire.StoreInfo
 		room   int64
 	}{
-		"no stores":             {nil, math.MaxInt64},
-		"a fifth is free":       {[]*wire.StoreInfo{store(0, up, 200), store(1, up, 900)}, math.MaxInt64},
-		"one site is short":     {[]*wire.StoreInfo{store(0, up, 900), store(1, up, 199)}, 199},
-		"one store is full":     {[]*wire.StoreInfo{store(0, up, 0), store(0, up, 900)}, math.MaxInt64},
-		"a site is down":        {[]*wire.StoreInfo{store(0, down, 900), store(1, up, 900)}, math.MaxInt64},
-		"all that are up, full": {[]*wire.StoreInfo{store(0, up, 0), store(0, down, 900)}, 0},
+		"no stores":         {nil, math.MaxInt64},
+		"a fifth is free":   {[]*wire.StoreInfo{store(0, up, 200), store(1, up, 900)}, math.MaxInt64},
+		"one site is short": {[]*wire.StoreInfo{store(0, up, 900), store(1, up, 199)}, 199},
+		"one store is full": {[]*wire.StoreInfo{store(0, up, 0), store(0, up, 900)}, math.MaxInt64},
+		"a site is down":    {[]*wire.StoreInfo{store(0, down, 900), store(1, up, 900)}, math.MaxInt64},
+		"all are full":      {[]*wire.StoreInfo{store(0, up, 0), store(0, down, 0)}, 0},
+		// X1660: the one store with room is restarted, or a full one is the first of its site to return.
+		"all that are up, full": {[]*wire.StoreInfo{store(0, up, 0), store(0, down, 900)}, math.MaxInt64},
+		"the room is given up":  {[]*wire.StoreInfo{store(0, up, 10), store(0, wire.StoreInfo_GONE, 900)}, 10},
+		"the room is draining":  {[]*wire.StoreInfo{store(0, up, 10), store(0, wire.StoreInfo_DRAINING, 900)}, 10},
 	} {
 		if got := roomForSafetyNets(test.stores); got != test.room {
 			t.Errorf("%s: got %d, want %d", name, got, test.room)
@@ -34,5 +44,46 @@ func TestTheLargestSafetyNetsGiveWayFirst(t *testing.T) {
 		if got := fairShare([]int64{1000, 10, 50}, room); got != want {
 			t.Errorf("with room for %d, the share is %d, want %d", room, got, want)
 		}
+	}
+}
+
+// fullDisks is a primary whose disk for metadata may be full.
+type fullDisks struct {
+	*quotaRig
+	full bool
+	mu   sync.Mutex // evictions run side by side
+}
+
+func (d *fullDisks) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.quotaRig.Update(ctx, do)
+}
+
+func (d *fullDisks) MetadataFull() bool { return d.full }
+
+func TestX1665SafetyNetsGiveWayWhenTheMetadatasDisksAreFull(t *testing.T) {
+	r := newQuotaRig(t)
+	disks, root := &fullDisks{quotaRig: r}, &wire.Ref{Ino: wire.RootIno}
+	r.primary = disks
+	remove := func(name []byte) {
+		r.do(&wire.Request{Op: &wire.Request_Remove{Remove: &wire.Remove{Dir: root, Name: name, Recoverable: true}}})
+	}
+	remove([]byte{ada % 256})
+	for i := range uint64(fewItems) { // each is a file and a former entry
+		name := fmt.Append(nil, "scratch", i)
+		r.do(&wire.Request{Op: &wire.Request_Create{Create: &wire.Create{Dir: root, Name: name, Ino: r.hers + 1000 + i}}})
+		remove(name)
+	}
+	for _, want := range []int64{2 * fewItems, fewItems - 2} {
+		if err := r.trimSafetyNets(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		items := map[uint32]int64{}
+		err := quota.EachSafetyNet(&r.keys, func(uid uint32, used quota.Usage) bool { items[uid] = used.Items(); return true })
+		if err != nil || items[0] != want || items[ada] != 2 {
+			t.Fatalf("with full disks %v, the nets have %v: %v", disks.full, items, err)
+		}
+		disks.full = true
 	}
 }

@@ -34,6 +34,9 @@ func (u Usage) Exceeds(l Limits) bool {
 	return bytes > 0 && u.Bytes > bytes || files > 0 && u.Files > files || Limit{Hard: files}.isFullWith(u.Records)
 }
 
+// Items returns how many things take room on the metadata servers' disks.
+func (u Usage) Items() int64 { return u.Files + u.Records }
+
 // Less returns what is left of u without v.
 func (u Usage) Less(v Usage) Usage {
 	u.add(v, -1)

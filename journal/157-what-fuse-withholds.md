@@ -7,7 +7,7 @@ FIFOs [are refused](155-callers-that-cannot-be-seen.md). These are the rest. `te
 
 | caveat | why it is not the mount's | what else was thought of (reasoned) |
 |---|---|---|
-| `syncfs` saves nothing | The kernel sends `FUSE_SYNCFS` only for virtiofs and `fuseblk`. | A `fuseblk` mount needs root and a block device. |
+| `syncfs` saves nothing | The kernel sends no request: `--debug` showed none on Linux 7.3. From memory, it does so only for virtiofs and `fuseblk`. | A `fuseblk` mount needs root and a block device. |
 | `>` empties a file whose save then fails | A local disk empties it at the open too. The test runs on both. | Putting the truncation off would let it erase another machine's later save. |
 | `RWF_APPEND` by AIO or `io_uring` overwrites | The kernel picks its own end as the offset, and sends the open file's flags. That is byte for byte the `pwrite` of a rank that fills the block after its own. | Refusing such writes would fail parallel writers. |
 | SQLite's WAL across machines | A load or store in a mapped page sends nothing. Bytes may stay unseen until a sync or an unlock, and WAL reads its index with neither. | Letting only one machine map a file for writing breaks `numpy.memmap`. Going by the name `-shm` is a guess. |

@@ -106,6 +106,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [156. Rooms in the mount](156-rooms-in-the-mount.md). Handlers, trees, and rules with no I/O. It did not get smaller.
 - [157. What FUSE withholds](157-what-fuse-withholds.md). Why each remaining caveat is not the mount's to cure.
 - [159. Inode numbers that survive narrowing](159-inode-numbers.md). Ranges are spread by the golden ratio; why numbers are not handed out densely.
+- [158. Outside suites](158-outside-suites.md). pjdfstest, xfstests, IOR and fsx, on earlier builds.
 - [23. Which flush is the close](023-which-flush-is-the-close.md) (superseded). A shell's `>` must not publish an empty file.
 - [22. Permissions in the mount: what the servers check, and what the kernel skips](022-permissions-in-the-mount.md). Servers check permissions, and the kernel does not. Watches on closed directories, and what is planted in sticky ones.
 - [91. One cache of contents, and the kernel's pages](091-content-cache.md). Contents in memory, on a local disk and in the kernel's pages.

@@ -13,9 +13,13 @@ func TestX1490AFlaggedReaderOutlastsItsFile(t *testing.T) {
 	// open returns a handle that a cut-off server opened, of a file that the current one does not have.
 	open := func(t *testing.T, f Flags) *Handle {
 		e := g.engine(t)
-		made := g.create(t, e, []byte("first"))
-		check(t, made.Close(ctx))
-		h := reopen(t, e, made, f)
+		var h *Handle
+		waitUntil(t, "the file to be saved inline", func() bool { // no store would serve it under the false number
+			made := g.create(t, e, []byte("first"))
+			check(t, made.Close(ctx))
+			h = reopen(t, e, made, f)
+			return isSelfContained(h.vnode.base.pages[0].Layout)
+		})
 		s, err := h.access.reopen(ctx, 0)
 		check(t, err)
 		s.attr, s.stale = s.attr.CloneVT(), true

@@ -20,7 +20,7 @@ emptied it, it has its parent's owner and group, its parent's mode or the usual 
 | `If-Unmodified-Since` misses a save in the same second | Refused on a change. On a read the request says only a second, and cannot be told from one that means any version of that second |
 | After a `PUT`, an open writer's `fsync` goes to a nameless file | No fault: a `PUT` is a rename, and a local disk does the same. The name has what the later of the two changes to it put there |
 | A planted link is followed | Refused in a sticky directory that all may write, as by `fs.protected_symlinks`. Elsewhere a local disk follows it too |
-| A listing leaves out what its caller may not read, links that lead nowhere, and special files | They are not objects that the caller could get |
+| A listing leaves out what its caller may not read, links that lead nowhere, and special files | They are not objects that the caller could get. Overturned for the first: [X1700](bugs/X1700-listings-left-out-what-could-not-be-read.md) |
 
 **Still passed over:** a `PUT`'s `Content-Type` over WebDAV, since every file is served as an attachment; `X-OC-Mtime` on a `COPY`, where the answer's lack of `accepted` is that protocol's refusal;
-unknown parameters in a WebDAV address, which transfer services add; and `x-amz-acl: private` on a folder, which at Amazon covers only the empty marker.
+unknown parameters in a WebDAV address, which transfer services add; and `x-amz-acl: private` on a folder, which at Amazon covers only the empty marker (since done: [X1701](bugs/X1701-private-was-ignored-on-a-folder.md)).

@@ -62,13 +62,19 @@ func (w *world) certificate(site string) string {
 	return path
 }
 
+// environment is for a program that is to have a user's key.
+func (w *world) environment(user, home string) []string {
+	return []string{
+		"HOME=" + home, "PATH=" + os.Getenv("PATH"), "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_MAX_ATTEMPTS=1",
+		"AWS_ACCESS_KEY_ID=" + w.keys[user].ID, "AWS_SECRET_ACCESS_KEY=" + w.keys[user].Secret, "AWS_DEFAULT_REGION=" + w.keys[user].Region,
+	}
+}
+
 // run runs a program with Ada's key.
 func (w *world) run(t *testing.T, env []string, program string, args ...string) string {
 	t.Helper()
 	cmd, home := exec.CommandContext(t.Context(), program, args...), t.TempDir()
-	cmd.Dir, cmd.Env = home, append(env,
-		"HOME="+home, "PATH="+os.Getenv("PATH"), "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_MAX_ATTEMPTS=1",
-		"AWS_ACCESS_KEY_ID="+w.keys["ada"].ID, "AWS_SECRET_ACCESS_KEY="+w.keys["ada"].Secret, "AWS_DEFAULT_REGION="+w.keys["ada"].Region)
+	cmd.Dir, cmd.Env = home, append(env, w.environment("ada", home)...)
 	output, err := cmd.CombinedOutput()
 	if err != nil {
 		t.Fatalf("%s %q: %v\n%s", program, args, err, output)

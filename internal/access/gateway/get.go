@@ -221,9 +221,13 @@ func (x *exchange) gather(l *listing) error {
 }
 
 // shownAs returns what a listing has for one of a directory's entries, or nil if it is left out.
+// A link that the caller may not follow shows as a file that cannot be read. Were it left out, a mirror would delete its copy.
+// A shared folder never includes symbolic links, so its visitors are shown none.
 func (x *exchange) shownAs(dir *client.Dir, info *client.Info) (_ *client.Info, err error) {
-	if info.Type() == fs.ModeSymlink {
-		if info, err = dir.Stat(x.ctx, info.Name()); leadsNowhere(err) {
+	if link := info; link.Type() == fs.ModeSymlink {
+		if info, err = dir.Stat(x.ctx, link.Name()); errors.Is(err, wire.AccessDenied) && x.link == nil {
+			return link, nil
+		} else if leadsNowhere(err) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err

@@ -243,7 +243,11 @@ func (x *exchange) putFolder(t target, r record, tags map[string]string) error {
 // makeFolder makes one attempt at putFolder.
 func (x *exchange) makeFolder(dir *client.Dir, name string, t target, xattrs map[string][]byte) error {
 	if t.ifVersion == (client.Version{}) {
-		if _, err := dir.Make(x.ctx, name, newDirectory(xattrs)); !errors.Is(err, fs.ErrExist) {
+		folder := newDirectory(xattrs)
+		if t.private {
+			folder.Mode = fs.ModeDir | 0o700
+		}
+		if _, err := dir.Make(x.ctx, name, folder); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
@@ -264,6 +268,11 @@ func (x *exchange) makeFolder(dir *client.Dir, name string, t target, xattrs map
 	implied := bytes.Equal(had[folderXattr], marshal(impliedFolder))
 	if t.ifAbsent && !implied {
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+	}
+	if t.private {
+		if err := x.makeFolderPrivate(entry, had[folderXattr] != nil); err != nil {
+			return err
+		}
 	}
 	// The kind is set first, so that the directory is not pruned under the rest.
 	version := entry.Info().Version()
@@ -288,6 +297,24 @@ func (x *exchange) makeFolder(dir *client.Dir, name string, t target, xattrs map
 		}
 	}
 	return x.unlessStale(nil)
+}
+
+// makeFolderPrivate closes a directory of the user's own. Some clients send "private" with everything,
+// so a directory that was not made through S3, and that colleagues may be working in, is not closed.
+func (x *exchange) makeFolderPrivate(entry *client.Entry, madeByS3 bool) error {
+	info := entry.Info()
+	open := info.Mode()&0o077 != 0
+	refusal := wire.Errorf(wire.AccessDenied, "the folder %s is another user's, or is shared and was not made through S3, so it is not made private; "+
+		"send the ACL %s, or none", info.Name(), neutralACL)
+	if open && !madeByS3 || x.privileged && info.UID() != 0 {
+		return refusal
+	}
+	err := entry.SetAttrs(x.ctx, client.Attrs{Mode: new(info.Mode() &^ (fs.ModeDir | 0o077))})
+	if errors.Is(err, wire.NotPermitted) {
+		return refusal
+	}
+	x.partlyMade = x.partlyMade || err == nil && open
+	return err
 }
 
 // deleteFolder deletes the object that a directory is. One that still has keys in it stays for them.

@@ -2,8 +2,10 @@ package s3
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
+	"net/http"
 	"strings"
 	"time"
 
@@ -147,7 +149,8 @@ func (w *walk) contents(dir *client.Dir, base string) error {
 	return visitDue(func(string) bool { return true })
 }
 
-// visit lists one entry of a directory. What the caller may not look into is left out.
+// visit lists one entry of a directory. Nothing is left out for want of rights, since a program that
+// mirrors a listing deletes what the listing lacks.
 func (w *walk) visit(dir *client.Dir, info *client.Info, key string) (err error) {
 	if time.Now().After(w.deadline) {
 		return slowDown(`the listing passes over too many files; give a longer prefix, or the delimiter "/"`)
@@ -160,14 +163,37 @@ func (w *walk) visit(dir *client.Dir, info *client.Info, key string) (err error)
 	case info.IsDir(), info.Mode().IsRegular():
 		w.add(key, entry)
 	case info.Type() == fs.ModeSymlink && key > w.after: // one to a directory could lead round in a circle
-		if entry, err = w.x.lookUp(dir, info.Name()); err == nil && entry.Info().Mode().IsRegular() {
-			w.add(key, entry)
-		}
+		err = w.link(dir, entry, key)
 	}
-	if w.x.isAbsent(err) || errors.Is(err, wire.AccessDenied) { // not a revocation, which must fail the page
+	switch {
+	case w.x.isAbsent(err):
+		return nil
+	case !errors.Is(err, wire.AccessDenied):
+		return err
+	case w.room == 0: // the refusal belongs to the next page
+		w.truncated = true
 		return nil
 	}
-	return err
+	return s3err.APIError{
+		Code: "AccessDenied", HTTPStatusCode: http.StatusForbidden,
+		Description: fmt.Sprintf(`you may not read the directory %q, so the listing would not be whole; give another prefix, or the delimiter "/"`, key),
+	}
+}
+
+// link lists a symbolic link that leads to a file. One that the caller may not follow is listed
+// with its own size and time, and is then like any file that the caller may not read.
+func (w *walk) link(dir *client.Dir, link *client.Entry, key string) error {
+	switch target, err := w.x.lookUp(dir, link.Info().Name()); {
+	case errors.Is(err, wire.AccessDenied):
+		if !w.x.presigned { // which never follows one
+			w.add(key, link)
+		}
+	case err != nil:
+		return err
+	case target.Info().Mode().IsRegular():
+		w.add(key, target)
+	}
+	return nil
 }
 
 // names yields, in order of name, the entries of a directory that can have keys for this page.

@@ -319,7 +319,10 @@ class Rights(Case):
             self.put(key)
         self.refused("AccessDenied", self.get, "private/f", bob)
         self.refused("AccessDenied", bob.list_objects, Bucket="partly", Prefix="private/")
-        self.assertEqual([o["Key"] for o in bob.list_objects(Bucket="partly")["Contents"]], ["open"])
+        for listing in (bob.list_objects, bob.list_objects_v2, bob.list_object_versions):
+            self.refused("AccessDenied", listing, Bucket="partly")
+        page = bob.list_objects(Bucket="partly", Delimiter="/")
+        self.assertEqual(([o["Key"] for o in page["Contents"]], page["CommonPrefixes"]), (["open"], [{"Prefix": "private/"}]))
 
     def test_a_forged_record_hides_no_flag(self):
         got = north.get_object(Bucket="forged", Key="f", ChecksumMode="ENABLED")

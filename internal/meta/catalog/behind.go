@@ -16,9 +16,11 @@ func (k *txnContext) behind(site int) bool { return k.totals().behind.Has(site) 
 
 // canSpare reports whether a store has room to keep a replaced copy of some size. One that is short of
 // space, or could not take the like again, or the largest blob that may be owed, keeps none, or its site might never catch up.
+// Only the room that repair may use counts.
 func (k *txnContext) canSpare(s *Store, size uint64) bool {
 	largestOwed := min(k.totals().bytes, wire.MaxBlob)
-	return !s.Full && s.Free >= max(min(s.Capacity/10, 4*wire.MaxBlob), min(s.Capacity, max(size, largestOwed)))
+	forRepair := max(min(s.Capacity/10, 4*wire.MaxBlob), max(size, largestOwed))
+	return !s.Full && s.Free >= min(s.Capacity, forRepair+wire.RoomForSaves(s.Capacity))
 }
 
 // Missed reports whether a file was last saved without a site, which does not have all its

@@ -150,16 +150,34 @@ func explainStores(r *Report, site string) {
 		r.why("%s down.", are(down))
 		r.todo("Start %s again. Copies on a store that stays away are made anew on the others.", human.List(down))
 	}
-	var full []string
+	var full, cramped []string
 	for _, n := range r.Nodes {
-		if n.Role == "store" && n.Site == site && n.State == Up && n.Full {
+		switch {
+		case n.Role != "store" || n.Site != site || n.State != Up:
+		case n.Full:
 			full = append(full, n.Name)
+		case n.isCramped():
+			cramped = append(cramped, n.Name)
 		}
 	}
 	if len(full) > 0 {
 		r.why("%s full.", are(full))
-		r.todo("Delete files, or add a store at %s.", site)
 	}
+	if len(cramped) > 0 {
+		r.why("%s nearly full. What is left there is kept for saves, so repair cannot use it.", are(cramped))
+	}
+	if short := len(full) + len(cramped); short > 0 {
+		r.todo("Delete files, or add a store at %s.", site)
+		if short == len(r.names("store", site, Up)) {
+			r.risk("%s has no room to catch up, or to replace a copy that is lost.", site)
+		}
+	}
+}
+
+// isCramped reports whether repair may have stopped at a store. It stops with up to a blob's room unused.
+func (n Node) isCramped() bool {
+	kept := wire.RoomForSaves(n.Capacity)
+	return n.Free < kept+min(kept, wire.MaxBlob)
 }
 
 func explainWitness(r *Report) {

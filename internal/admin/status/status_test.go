@@ -25,7 +25,8 @@ type scenario struct {
 	cut        [][2]string
 	recovering []string
 	full       []string
-	stores     int // at each site; zero stands for two
+	cramped    []string // with 3% free
+	stores     int      // at each site; zero stands for two
 	backlog    *wire.Backlog
 	waitingFor string
 	journals   map[string]uint64
@@ -87,6 +88,9 @@ func (s *scenario) Ask(ctx context.Context, server string, _ *wire.Request) (*wi
 			continue
 		}
 		store := &wire.StoreInfo{Name: n.Name, Site: uint32(site), Capacity: 4 << 30, Free: 1 << 30, Full: among(s.full, n.Name)}
+		if among(s.cramped, n.Name) {
+			store.Free = store.Capacity / 32
+		}
 		if !s.hears(server, n.Name) {
 			status.SilentStores |= uint32(wire.SiteSet(site))
 			if !s.unnoticed {
@@ -132,6 +136,8 @@ var faults = []struct {
 		TwoSite, list{"southmere-store2 is down", "Start southmere-store2 again", "a store that does not answer", "could not take saves alone"}},
 	{"a site's stores fill", scenario{primary: north1, full: list{"southmere"}},
 		TwoSite, list{"southmere-store1 and southmere-store2 are full", "No store at southmere can take a copy", "add a store at southmere"}},
+	{"X1703: a site is too full to catch up", scenario{primary: north1, cramped: list{"southmere"}, backlog: &wire.Backlog{SingleSiteFiles: 9}},
+		TwoSite, list{"southmere-store1 and southmere-store2 are nearly full", "southmere has no room to catch up", "add a store at southmere"}},
 	{"a store comes back empty", scenario{primary: north1, backlog: &wire.Backlog{StoresInSurvey: 1}},
 		TwoSite, list{"Older files are still being copied", "1 store are still being counted"}},
 	{"a site restarts before it is missed", scenario{primary: north1, recovering: list{"southmere"}},

@@ -108,7 +108,10 @@ Without --lose, it only says what would be lost.`,
 		if err != nil {
 			return err
 		}
-		signed, unsigned := revocations.Signed(grid)
+		signed, err := revocations.Signed(grid)
+		if err != nil {
+			return err
+		}
 		accounts := &registry{ctx: ctx, grid: grid, router: router, out: cmd.OutOrStdout()}
 		plan, err := status.PlanPromotion(ctx, grid, router, args[0], *lose)
 		if errors.Is(err, status.ErrHoldsLease) && *lose != "" { // an earlier run may have been stopped before it had revoked
@@ -119,9 +122,6 @@ Without --lose, it only says what would be lost.`,
 		fmt.Fprintln(cmd.OutOrStdout(), plan.Loss())
 		if *lose == "" {
 			return fmt.Errorf("nothing was done, as the loss is not confirmed; to accept it, add --lose %s", plan.Lose)
-		}
-		if unsigned != nil {
-			return fmt.Errorf("nothing was done: %w", unsigned)
 		}
 		report, err := plan.Force(ctx, router, signed)
 		for errors.Is(err, status.ErrNotYet) && len(revoked) > 0 && ctx.Err() == nil {

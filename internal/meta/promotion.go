@@ -32,11 +32,11 @@ type promotionList struct {
 	signed atomic.Pointer[[]byte] // what was last saved in this run
 }
 
-// keep saves a list, unless it has just been saved.
+// keep saves a list, unless it is empty or has just been saved.
 func (l *promotionList) keep(holder *voter.Process, signed []byte) error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
-	if bytes.Equal(l.last(), signed) {
+	if len(signed) == 0 || bytes.Equal(l.last(), signed) {
 		return nil
 	}
 	if _, err := revocations.Open(holder.Dialer.Cred, signed); err != nil {
@@ -56,7 +56,7 @@ func (l *promotionList) last() []byte {
 	return nil
 }
 
-// revokeAgain is for a forced promotion's first record. There is no list if release 0.2.0 took the order.
+// revokeAgain is for a forced promotion's first record. There is no list if release 0.2.0 took the order, or the authority is lost.
 func revokeAgain(holder *voter.Process, tx kv.Txn) error {
 	signed, err := durable.ReadFile(holder.FS, filepath.Join(holder.Node.Data, promotionFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -74,7 +74,7 @@ func revokeAgain(holder *voter.Process, tx kv.Txn) error {
 // takeRevocations keeps an order's list. It refuses an order from an administrator whom the list revokes,
 // since a promotion spares the credential that ordered it.
 func (s *server) takeRevocations(from auth.Identity, signed []byte) error {
-	list, err := revocations.OpenNew(s.holder.Dialer.Cred, signed, time.Now())
+	list, err := revocations.Demand(s.grid, s.holder.Dialer.Cred, signed)
 	if err != nil {
 		return wire.Errorf(wire.Invalid, "%v", err)
 	}

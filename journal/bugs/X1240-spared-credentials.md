@@ -9,3 +9,4 @@
 - **Cost:** a restore or a promotion needs `authority.pem`, as the renewals after it already did, and clocks within an hour. So does revoking an administrator.
 - **Left:** the list is only as new as the authority's folder, so one that is put back from an old copy forgets. Revocations that release 0.2.0 made in another folder must be made again.
 - **Tests:** `TestX1240...` in `test` and `revocations`.
+- **Attacked:** one or both metadata servers were killed as the promotion's membership was proposed, in three runs. The revocation held in each. The need for the authority was a fault: [X1704](X1704-no-recovery-without-the-authority.md).

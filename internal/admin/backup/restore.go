@@ -62,7 +62,7 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 		return nil, err
 	}
 	defer holder.Close()
-	vouched, err := revocations.OpenNew(holder.Dialer.Cred, signed, time.Now())
+	vouched, err := revocations.Demand(grid, holder.Dialer.Cred, signed)
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,11 @@ const SignatureLasts = time.Hour
 // SignedName is the file in which a signed list travels to another folder.
 const SignedName = "revocations.signed"
 
-const howToSign = "run `twinfs credential sign-revocations` in the folder that has authority.pem, and copy " + SignedName + " to beside cluster.toml"
+// LostName is the file by which an operator says that no list can be signed any more.
+const LostName = "authority.lost"
+
+const howToSign = "run `twinfs credential sign-revocations` in the folder that has authority.pem, and copy " + SignedName + " to beside cluster.toml. " +
+	"If every copy of authority.pem is lost, instead make an empty file " + LostName + " beside cluster.toml on that site's metadata servers"
 
 // RunsTheGrid reports whether a holder's credentials may outlast a restore or a forced promotion.
 func RunsTheGrid(holder string) bool {
@@ -88,14 +92,14 @@ func Export(grid *config.Grid) (string, error) {
 }
 
 // Signed returns the list for a restore or a forced promotion. It signs one if it can read the authority,
-// and otherwise looks for one that was exported.
+// and otherwise looks for one that was exported. With neither it returns nil, which OpenNew refuses.
 func Signed(grid *config.Grid) ([]byte, error) {
 	if _, err := auth.LoadAuthority(grid.AuthorityPath()); err == nil {
 		return Sign(grid)
 	}
 	signed, err := os.ReadFile(filepath.Join(grid.Dir, SignedName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.New("this could undo the revocation of an administrator or a node; first " + howToSign)
+		return nil, nil
 	}
 	return signed, err
 }
@@ -114,10 +118,26 @@ func Open(cred *auth.Credential, signed []byte) (s Statement, err error) {
 
 // OpenNew is Open, but refuses a list that may lack later revocations.
 func OpenNew(cred *auth.Credential, signed []byte, now time.Time) (Statement, error) {
+	if len(signed) == 0 {
+		return Statement{}, errors.New("this could undo the revocation of an administrator or a node; first " + howToSign)
+	}
 	s, err := Open(cred, signed)
 	if err == nil && now.Sub(s.Time).Abs() > SignatureLasts {
 		err = fmt.Errorf("the list of revocations was signed at %s, over an hour from this machine's time; check the clocks, and %s",
 			s.Time.Format(time.RFC3339), howToSign)
 	}
 	return s, err
+}
+
+// Demand is OpenNew for a metadata server that is being restored or promoted. The same disaster may have taken the
+// authority, and the server must then make do with an old list, or none. A credential alone cannot say that
+// the authority is lost, since it may be one that was revoked. It takes a file on the server's own machine.
+func Demand(grid *config.Grid, cred *auth.Credential, signed []byte) (Statement, error) {
+	switch _, err := os.Stat(filepath.Join(grid.Dir, LostName)); {
+	case err != nil:
+		return OpenNew(cred, signed, time.Now())
+	case len(signed) == 0:
+		return Statement{}, nil
+	}
+	return Open(cred, signed)
 }

@@ -34,3 +34,7 @@ These are still dropped by a call that is not their writer's. Their writer's `cl
 - Stores through a mapping, once the kernel has written them back, if a read or a recall begins their save and that fails.
 - The bytes of a new file whose creation or attributes were answered under a hold and are still uncommitted, which is for a tenth of a second. Other machines wait for that outcome.
 - A request that is sent again after a cut, and then refused. A cut-off site may have shown it, so the router calls its outcome unknown (X535).
+
+## Measured
+
+A cut met 200 logs whose timers were spread out (`TestX1401Logs...`). None lost or repeated a line. With the router's part switched off, 10 of them failed at `close`.

@@ -29,3 +29,8 @@ A creation that is answered under a hold carries its time too, so a stat of a ne
 ## What it leaves
 
 If a fault or a storm delays the save until 5 s after the stat, the file gets the save's own time. Keeping the old one would hide the change from backups, and failing the `close` would lose bytes for the sake of a time.
+
+## Measured
+
+Two rebases of 25 commits each finished, at the far site and at a centre, on a busy machine. With their set-up they took 69 s and 256 s, nearly all of it round trips.
+The `fstat` before each `close` took 0.1 ms at the centre, and saved nothing.

@@ -6,5 +6,5 @@
 - **Fix:** a read that reaches such appends first takes a lease on the whole file, so that nobody can come before them (`files/appends.go`).
 - **Tried first:** saving them, which was [X1098](X1098-a-read-dropped-appends.md).
 - **Cost:** a round trip or two for that read, and for another machine's next append. As a cut begins, such a read waits until the mount has noticed.
-- **Left:** [X1099](X1099-a-read-append-moves-in-a-cut.md).
+- **Left:** [X1099](X1099-a-read-append-moves-in-a-cut.md), whose fix replaced this one.
 - **Test:** `TestX1087...` in `test`.

@@ -8,4 +8,4 @@
   A keep-alive would not do: it needs no commit, so a primary on the mount's side of the cut still answers it.
 - **Test:** `TestX1400...` in `test/posix`. The tester's 120 unlocks through three cuts dropped nothing, where 54 had.
 - **Cost:** one more commit, for an unlock that has other files to save.
-- **Left:** [X1401](X1401-a-cut-during-an-unlocks-saves.md).
+- **Left:** [X1401](X1401-a-cut-during-an-unlocks-saves.md), whose fix replaced this one.

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -106,6 +107,22 @@ func TestX1701APrivateFolderIsClosedOrRefused(t *testing.T) {
 		succeed(t, err)
 		if codeOf(refusal) != c.code || info.Mode().Perm() != c.mode {
 			t.Errorf("%s: got %s and mode %v, want %s and %v", c.key, codeOf(refusal), info.Mode(), c.code, c.mode)
+		}
+	}
+}
+
+func TestX1705ADirectoryThatHidesItsNamesOutlastsItsLastKey(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w, ctx := newWorld(t), t.Context()
+	grid, ada := w.ClientOf("ada", gridtest.North), w.connect(t, w.keys["ada"])
+	for mode, stays := range map[fs.FileMode]bool{0o711: true, 0o710: true, 0o751: true, 0o750: false, 0o700: false} {
+		succeed(t, grid.MkdirAll(ctx, "/ada/partly/drop", 0o755))
+		succeed(t, errors.Join(grid.Chmod(ctx, "/ada/partly", mode), grid.Chmod(ctx, "/ada/partly/drop", mode)))
+		succeed(t, putObject(ctx, ada, "drop/secret-name", ""))
+		succeed(t, deleteObject(ctx, ada, "drop/secret-name"))
+		if _, err := grid.Stat(ctx, "/ada/partly/drop"); (err == nil) != stays {
+			t.Errorf("with mode %v, looking for it gives %v", mode, err)
 		}
 	}
 }

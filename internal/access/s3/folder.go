@@ -157,7 +157,9 @@ func (x *exchange) isAsMade(bucket *client.Dir, name string, entry *client.Entry
 		if err != nil || len(xattrs) > 0 || info.UID() != above.UID() || info.GID() != above.GID() {
 			return false, err
 		}
-		if info.Mode() == above.Mode() {
+		// Whoever may pass through the parent could list the directory that is made next.
+		hidesNames := (info.Mode()&0o011)<<2&^info.Mode() != 0
+		if info.Mode() == above.Mode() && !hidesNames {
 			wantMode = above.Mode() &^ fs.ModeDir
 		}
 	}

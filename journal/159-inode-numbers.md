@@ -24,3 +24,5 @@ Numbers stay below 2^53, and so exact as doubles, for a grid's first two million
 The past's numbers are hashes of the path within the view. They were hashed from the kernel's node id of the parent, which differs between mounts.
 
 Logs keep the stored numbers, as do ETags, which must not change.
+
+Checked afterwards on a grid with mounts: across a forced promotion and then a restore, no file changed its number, and 969 numbers were distinct in 32 bits and as doubles.

@@ -26,3 +26,5 @@ The placing is greedy, so it can refuse a file that some cleverer packing would 
 
 Background repair leaves a thirty-second of each store. That has a price: a site that is over 97% full does not catch up, or replace a dead store's copies, until it is given room.
 Compaction and destaging are exempt, as one frees room and the other belongs to saves.
+
+When all of a site's disks hang, the site is not dropped. A save then got `EIO` after 71 s. With its stores paused for 22 s in every 24, it was never dropped, and each save succeeded.

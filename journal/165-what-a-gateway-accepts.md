@@ -24,3 +24,7 @@ emptied it, it has its parent's owner and group, its parent's mode or the usual 
 
 **Still passed over:** a `PUT`'s `Content-Type` over WebDAV, since every file is served as an attachment; `X-OC-Mtime` on a `COPY`, where the answer's lack of `accepted` is that protocol's refusal;
 unknown parameters in a WebDAV address, which transfer services add; and `x-amz-acl: private` on a folder, which at Amazon covers only the empty marker (since done: [X1701](bugs/X1701-private-was-ignored-on-a-folder.md)).
+
+**Attacked afterwards.** A WebDAV `PUT` over a file of mode 0600 kept that mode, and under a default ACL it got the mode that `cp` did. An S3 object of mode 0644 in a new bucket is refused to others by the tests.
+After a `PUT`, an open writer's file had no links and kept its own bytes, as after `mv`. So those three proofs stood. In 150 races of a folder's `PUT` with the deletion of its last key, no folder was lost.
+The refused headers stopped nothing in botocore 1.43, two releases of `aws` or rclone 1.60, but for a copy that names its source's expected owner.

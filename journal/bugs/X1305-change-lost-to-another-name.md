@@ -11,3 +11,4 @@
 - **Rejected:** forwarding changes from the old file to the new. An old descriptor's `fchmod` would then publish the new contents. Refusing to overwrite a file with several links would break `twinfs sync` over a `cp -al` snapshot.
 - **Test:** `TestX1305...` in `internal/meta/namespace` pins what happens.
 - **Measured:** with a second link, constant PUTs and a round trip of 60 ms, a tester lost 37% of `chmod`s.
+- **Attacked:** 60 times, with a second link and an open descriptor, a `chmod` at the other site began as soon as a `PUT` had returned. Each found the new file. The proof stood.

@@ -8,3 +8,4 @@
   through probes and restarts, until an incarnation has been granted. Release 0.2.0 ignores the number and the index's new key, and its primary needs no change.
 - **Cost:** no sync. After a power cut in mid-upload the comparison starts a few serials earlier.
 - **Test:** `TestX1424...` in `internal/store/disk`.
+- **Attacked,** by reading: an upload that is given up leaves its mark until the next frame, which only makes the store vouch for less. No order of events was found that vouches for more.

@@ -36,6 +36,6 @@ another's sticky one), and out of the paths through it if it writes behind. That
 tried, nobody gets a delegation, and mounts that write behind are as slow as strict ones. By giving a directory back just in time and taking it again, it can make others wait for most of the time.
 A client that lies can pass a limit by 2,048 empty files for each delegation that it had open when any quota changed.
 
-A client of 0.2.0 sends neither word, and does not mark its deferred creations. It is waited for on the stream that it had, as before, but without the limit.
+A client of 0.2.0 sends neither word, and does not mark its deferred creations. At first it was waited for all the same; now it leases nothing ([X1720](bugs/X1720-an-older-mount-kept-a-directory-for-ever.md)).
 
 **Cost.** One key is written with each lease, and one is read for each answered change.

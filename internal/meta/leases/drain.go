@@ -61,11 +61,9 @@ func (h *Holder) EndDelay(now time.Duration) {
 }
 
 // backlogEnds returns when no more of a holder's work is to be expected, unless it makes progress first.
+// The end of its stream does not bring that forward, since the client may be about to go on with another.
 func (h *Holder) backlogEnds() time.Duration {
-	switch {
-	case h.state == departed:
-		return 0
-	case h.backlog.delays.Load() > 0:
+	if h.state != departed && h.backlog.delays.Load() > 0 {
 		return math.MaxInt64
 	}
 	return time.Duration(h.backlog.goesOnTo.Load())

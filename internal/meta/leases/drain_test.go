@@ -139,3 +139,43 @@ func TestARecallIsRepeatedUntilItsHolderAnswers(t *testing.T) {
 	s.sendsFor(ada, 5*repeatAfter)
 	s.want("recalled", s.table.Outbox(ada).Recalled, []uint64{uint64(holdA)})
 }
+
+// A holder whose programs all wait for its backlog asks for no renewal, so only its changes show that it is live.
+func TestX1721AnsweredWorkOutlastsABrokenStream(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		s := newStory(t)
+		ada := s.mount("ada")
+		s.want("granted", s.caches(ada, holdA), true)
+		s.wants("rival", "ada")
+		s.sendsFor(ada, 10*time.Second)
+		ada.BeginDelay()
+		ada.Progress(s.now)
+		s.table.Leave(s.now, ada)
+		s.wait(wire.CacheLease)
+		s.resumes()
+		if returns {
+			again := s.mount("ada")
+			s.say(again, &wire.LeaseRequest{Unfinished: []uint64{uint64(holdA)}})
+			s.sendsFor(again, 10*time.Second)
+			s.resumes()
+			s.say(again, &wire.LeaseRequest{Finished: []uint64{uint64(holdA)}})
+		} else {
+			s.wait(holdGrace)
+		}
+		s.resumes("rival")
+	}
+}
+
+// The administrator's path is the quicker, so the change reaches a new primary before the holder's word does.
+func TestX1722AChangeOfProjectsWaitsForTheLastPrimarysHolders(t *testing.T) {
+	s := &story{T: t, table: New[string](0, Config{Epoch: 2, Resumable: func() {}})}
+	projects := []uint64{uint64(wire.ProjectsSubject)}
+	s.want("admitted", s.admits("project", wire.ProjectsSubject), false)
+	s.wait(wire.CacheLease)
+	ada := s.mount("ada")
+	s.say(ada, &wire.LeaseRequest{Unfinished: projects})
+	s.sendsFor(ada, 10*time.Second)
+	s.resumes()
+	s.say(ada, &wire.LeaseRequest{Released: projects})
+	s.resumes("project")
+}

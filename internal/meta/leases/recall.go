@@ -115,8 +115,8 @@ func (t *Table[C]) recall(now time.Duration, s wire.Subject, ends Ending) {
 	case ends.Delegation && s == ends.Subject:
 		// Its holder may have been waiting for a primary that takes changes for just as long as this client has.
 		await(nil, now+wire.CacheLease+holdGrace)
-	case s.IsHold():
-		// Whoever held the directory under the last primary must first find this one.
+	case s.Drains():
+		// Whoever answered work under the last primary must first find this one.
 		await(nil, t.began+wire.CacheLease+holdGrace)
 	}
 }

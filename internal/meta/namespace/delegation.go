@@ -172,6 +172,9 @@ func (c *call) delegate(op *wire.Delegate) error {
 		return err
 	}
 	begins := !c.lasts(op.Id)
+	if _, isInode := c.r.Get(inodeKey(op.Id)); begins && isInode { // which may be a directory that another client holds
+		return wire.Errorf(wire.Invalid, "number %d is an inode's", op.Id)
+	}
 	given := &wire.Delegation{
 		Principal:    &wire.Principal{Uid: c.who.UID, Gid: c.who.GID, Groups: c.who.Groups, GroupsLeftOut: c.who.GroupsLeftOut},
 		OwnSignature: c.ownSignature(c.session), Now: c.env.Now, Retired: gate.Retired(c.r),
@@ -311,19 +314,23 @@ func (c *call) endDelegation(op *wire.EndDelegation) error {
 		return err
 	}
 	// This keeps the directory from being delegated again at once, even if its holder has just
-	// exchanged that delegation for another. It is a client's word, and must reach no other's hold.
-	if dir, err := loadInode(c.r, op.Dir); err == nil && c.isDelegated(dir) {
+	// exchanged that delegation for another. It is a client's word, and must reach no other's hold. Nor may the
+	// recall wait for any other's client, which could then keep everyone from ending the directory's delegation.
+	session := sessionOf(c.r, op.Id)
+	if dir, err := loadInode(c.r, op.Dir); err == nil && c.isDelegated(dir) && sessionOf(c.r, dir.delegation) == session {
 		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Dir))
+		if err := c.recallLease(session, RecalledLease{Subject: wire.HoldSubject(op.Dir), Dir: op.Dir}); err != nil {
+			return err
+		}
 	}
 	if !c.lasts(op.Id) {
 		return nil
 	}
-	session := sessionOf(c.r, op.Id)
 	count, err := loadNumber(c.r, key(delegationTable, session, nil))
 	if err != nil {
 		return err
 	}
-	_, isInode := c.r.Get(inodeKey(op.Id)) // its holder chose the number, which may be a held directory's
+	_, isInode := c.r.Get(inodeKey(op.Id)) // its holder chose the number, and a primary of protocol 5 lets that be a held directory's
 	switch {
 	case !op.Vacate || session != c.session || isInode:
 		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Id))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -146,6 +147,8 @@ func TestEndingADelegationLeavesOthersHoldsAlone(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	// Only a primary of release 0.2.0 begins a delegation that has an inode's number.
+	g.update(func(tx kv.Txn) error { tx.Put(delegationKey(ada.session, held), nil); return nil })
 	end(held, &wire.EndDelegation{Vacate: true})
 	equal(t, "forgotten with no recall", table.vacated, false)
 	for dir, want := range map[uint64]bool{held: false, h.dir.Ino: true} {

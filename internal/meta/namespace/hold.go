@@ -53,6 +53,9 @@ func (c *call) hold(dir *inode) error {
 	if c.rests == nil || c.env.Callbacks == nil || c.checkNotHeld(dir) != nil || !c.mayShut(dir) || !c.env.Callbacks.MayHold(dir.ino) {
 		return nil
 	}
+	if c.lasts(dir.ino) { // its maker has given a delegation the same number, and their recalls could not be told apart
+		return nil
+	}
 	a, err := loadActivity(c.r.Get, dir.ino)
 	if err != nil || len(a.reserved) > 0 { // a holder would take a reserved name for free
 		return err
@@ -79,7 +82,11 @@ func (c *call) hold(dir *inode) error {
 
 // mayShut reports whether a caller who can write in a directory may keep others waiting for it. Such a caller
 // could rename all its entries away anyway, unless it is sticky and another's.
-func (c *call) mayShut(dir *inode) bool { return dir.mode&sticky == 0 || c.owns(dir) }
+//
+// A client of protocol 5 may not. It never answers the recall of a lease that it has forgotten, and would be waited for without end.
+func (c *call) mayShut(dir *inode) bool {
+	return !c.env.Peer.OldProtocol && (dir.mode&sticky == 0 || c.owns(dir))
+}
 
 // recallLease tells the primary whose lease a change takes away.
 func (c *call) recallLease(session uint64, l RecalledLease) error {

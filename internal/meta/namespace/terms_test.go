@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -84,4 +85,63 @@ func TestX164NobodyLeasesAnothersStickyDirectory(t *testing.T) {
 		ada.ok(&wire.EndHold{Dir: ada.ref(dir), Vacate: true})
 		equal(t, "delegated "+dir, ada.delegate(dir) != nil, want)
 	}
+}
+
+func TestX1720AClientOfTheLastReleaseLeasesNoDirectory(t *testing.T) {
+	_, ada, _ := newGroupGrid(t)
+	ada.peer.OldProtocol = true
+	equal(t, "held", ada.createAndHold("/shared/file"), false)
+	equal(t, "delegated", ada.delegate("/other") != nil, false)
+}
+
+// recallTable notes whose lease it is told that a change takes.
+type recallTable struct {
+	*willingTable
+	account string
+}
+
+func (r *recallTable) Recall(l RecalledLease) { r.account = l.Account }
+
+// Whoever a recall waits for can keep everybody else from ending the directory's lease.
+func TestX1723OnlyItsHolderIsWaitedForUnderADelegatedDirectory(t *testing.T) {
+	g, ada, _ := newGroupGrid(t)
+	g.addUsers("mallory")
+	mallory := g.connect(auth.RoleUser, "mallory")
+	mallory.create("/own", typeDir|0o755)
+	adas, own := ada.delegate("/shared"), mallory.delegate("/own")
+	for _, end := range []struct {
+		by *client
+		id uint64
+	}{{mallory, mallory.session<<32 | mallory.next()}, {mallory, own.id}, {ada, ada.session<<32 | ada.next()}} {
+		table := &recallTable{willingTable: new(willingTable)}
+		g.callbacks = table
+		req := end.by.request(new(wire.Access))
+		req.Op = &wire.Request_EndDelegation{EndDelegation: &wire.EndDelegation{Id: end.id, Dir: adas.dir.Ino}}
+		_, err := end.by.send(req)
+		g.must(err)
+		recalls := slices.Contains(table.touched, wire.HoldSubject(adas.dir.Ino))
+		equal(t, "recalls the directory", recalls, end.by == ada)
+		if recalls {
+			equal(t, "whose clients are waited for", table.account, "user/ada")
+		}
+	}
+}
+
+// Their recalls would have one subject, so that ending the delegation would take the hold's callback without a wait.
+func TestX1724NoDelegationHasTheNumberOfAHeldDirectory(t *testing.T) {
+	g, ada, _ := newGroupGrid(t)
+	g.addUsers("mallory")
+	mallory := g.connect(auth.RoleUser, "mallory")
+	mallory.create("/own", typeDir|0o755)
+	held := mallory.create("/held", typeDir|0o777).Attr.Ino
+	equal(t, "held", ada.createAndHold("/held/file"), true)
+	req := mallory.request(new(wire.Access))
+	req.Op = &wire.Request_Delegate{Delegate: &wire.Delegate{Id: held, First: true, Dirs: []*wire.Ref{mallory.ref("/own")}}}
+	_, err := mallory.send(req)
+	failsWith(t, err, wire.Invalid)
+
+	later := mallory.createOf("/later", typeDir|0o777)
+	later.Ino = mallory.delegate("/own").id
+	mallory.ok(later)
+	equal(t, "held", ada.createAndHold("/later/file"), false)
 }

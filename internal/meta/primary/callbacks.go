@@ -33,8 +33,8 @@ func (c *Client) HandleLease(p *Primary, req *wire.LeaseRequest) {
 	if h == nil || h.table.Epoch != req.Epoch {
 		return // the availability tells it that this epoch is over
 	}
-	if len(req.Unfinished) > 0 && (p == nil || !p.admits(c.Peer)) {
-		req.Unfinished = nil // a revoked credential can commit nothing, so nobody is to wait for it
+	if len(req.Unfinished) > 0 && (p == nil || !p.mayHaveLeases(c.Peer)) {
+		req.Unfinished = nil
 	}
 	for _, want := range req.Wanted {
 		if want.On != nil && !h.seal.CheckDependencies(c.Peer.Holder(), want.On) {
@@ -44,10 +44,12 @@ func (c *Client) HandleLease(p *Primary, req *wire.LeaseRequest) {
 	h.table.Handle(h.lease.now(), h.lease.end(), h.Holder, req)
 }
 
-func (p *Primary) admits(peer auth.Identity) bool {
+// mayHaveLeases reports whether a peer's answered work could be worth waiting for. A revoked credential can commit
+// nothing. A token with scopes is given no lease, and must not pass for another client of its account.
+func (p *Primary) mayHaveLeases(peer auth.Identity) bool {
 	view := p.database.View(metadb.Latest)
 	defer view.Close()
-	return namespace.Admit(view, peer) == nil
+	return peer.Scopes == nil && namespace.Admit(view, peer) == nil
 }
 
 func (c *Client) joinLeases(p *Primary) {

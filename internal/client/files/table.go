@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -166,7 +167,23 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 		})
 		spare = spare[:room]
 	}
-	return append(holds, spare...)
+	return fitToMessage(append(holds, spare...))
+}
+
+// maxHoldsBytes leaves the rest of a message ample room.
+const maxHoldsBytes = transport.MaxMessage - 2<<20
+
+// fitToMessage takes whole grants, which only a server of protocol 5 makes necessary, out of a list that could
+// not be sent with them. Those holds still count until that protocol is retired, and again once their grants are renewed.
+func fitToMessage(holds []*wire.Hold) []*wire.Hold {
+	if (&wire.KeepAlive{Holds: holds}).SizeVT() > maxHoldsBytes {
+		for _, h := range holds {
+			if h.SizeVT() > maxHoldsBytes/len(holds) {
+				h.Grant = nil
+			}
+		}
+	}
+	return holds
 }
 
 // An openFile sums up the vnodes of one inode.

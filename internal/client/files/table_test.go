@@ -3,6 +3,7 @@ package files
 import (
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -63,6 +64,25 @@ func TestX580AHoldSaysIfAHandleStaysAtItsGeneration(t *testing.T) {
 	for _, h := range table.openFiles() {
 		if h.Pinned != (h.Ino == 2) {
 			t.Errorf("a hold is %v", h)
+		}
+	}
+}
+
+// A server of protocol 5 gives grants with no proof, so those go into the list whole.
+func TestX1725TheListOfOpenFilesFitsAMessageWhateverTheirGrants(t *testing.T) {
+	for _, files := range []uint64{100, 6000} {
+		table := newVnodeTable(func(ino uint64, _ bool) *vnode { return &vnode{ino: ino} })
+		for ino := range files {
+			table.acquire(ino, false).opener = &access{grant: &wire.Grant{Ino: ino, Read: true, Hidden: make([]byte, min(ino, 1)*3<<10)}}
+		}
+		holds := table.openFiles()
+		if size := (&wire.KeepAlive{Holds: holds}).SizeVT(); size >= transport.MaxMessage || len(holds) != int(files) {
+			t.Errorf("%d files make %d holds of %d bytes", files, len(holds), size)
+		}
+		for _, h := range holds {
+			if h.Grant == nil && (files == 100 || h.Ino == 0) {
+				t.Errorf("of %d files, number %d lacks a grant that would fit", files, h.Ino)
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ type base struct {
 	sites   wire.Sites
 	held    uint64                 // the oldest layout version among the pages
 	seen    uint64                 // the newest layout version that the vnode has ever had
-	pages   []page                 // in order of from
+	pages   []page                 // in order, and none overlaps another
 	moved   map[blobKey]*wire.Blob // newer copies of blobs, learned from later generations
 
 	outdated bool // it is unsure, and attributes of a later change have been seen under its number
@@ -56,11 +56,15 @@ func (b *base) isRival(a *wire.Attr, stale bool) bool {
 func (b *base) add(from int64, layout *wire.Layout) {
 	if !layout.Withheld {
 		p := page{from, int64(cmp.Or(layout.MoreFrom, math.MaxInt64)), layout}
-		b.pages = slices.DeleteFunc(b.pages, func(old page) bool { return p.from <= old.from && old.to <= p.to })
-		if old, found := b.pageAt(from); found && old.to > p.to { // whose end must not be hidden behind the new one
-			b.pages = slices.Insert(b.pages, b.pagesUpTo(p.to), page{p.to, old.to, old.Layout})
+		first, last := b.pagesUpTo(p.from-1), b.pagesUpTo(p.to)
+		replacement := []page{p}
+		if old, found := b.pageAt(p.to); found {
+			replacement = append(replacement, page{p.to, old.to, old.Layout})
 		}
-		b.pages = slices.Insert(b.pages, b.pagesUpTo(from), p)
+		if first > 0 { // or a read that begins in that page would not come to the new one
+			b.pages[first-1].to = min(b.pages[first-1].to, p.from)
+		}
+		b.pages = slices.Replace(b.pages, first, last, replacement...)
 	}
 	b.sites, b.held = wire.Sites(layout.Sites), layout.Version
 	b.seen = max(b.seen, layout.Version)

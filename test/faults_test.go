@@ -29,7 +29,11 @@ func survives(t *testing.T, names ...string) {
 
 func survivesWith(t *testing.T, workers int, chosen []faults.Fault) {
 	t.Helper()
-	g := gridtest.Start(t, "--set=grace=10s")
+	judgeUnderFaults(t, gridtest.Start(t, "--set=grace=10s"), workers, chosen)
+}
+
+func judgeUnderFaults(t *testing.T, g *gridtest.Grid, workers int, chosen []faults.Fault) {
+	t.Helper()
 	recorder := check.NewRecorder(io.Discard)
 	if err := check.RunLab(t.Context(), g.Dir, check.Options{Seed: 1, Workers: workers, Faults: chosen, Out: t.Output()}, recorder); err != nil {
 		t.Fatal(err)

@@ -192,3 +192,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [171. Runs at scale up to release 0.2.0](171-runs-at-scale-up-to-0.2.0.md). A thousand nodes, 220 million files and an hour's soak, in full.
 - [172. Checks and audits up to release 0.2.0](172-checks-up-to-0.2.0.md). Each audit's seeds and outcome, and what each found and missed.
 - [173. The fixes of release 0.2.0, and what they cost](173-what-the-fixes-of-0.2.0-cost.md). By round of testing.
+- [186. What left the operators' manual](186-what-left-the-operators-manual.md). Rehearsals of each fault, past measurements of repair, and fine points for implementers.

@@ -193,3 +193,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [172. Checks and audits up to release 0.2.0](172-checks-up-to-0.2.0.md). Each audit's seeds and outcome, and what each found and missed.
 - [173. The fixes of release 0.2.0, and what they cost](173-what-the-fixes-of-0.2.0-cost.md). By round of testing.
 - [186. What left the operators' manual](186-what-left-the-operators-manual.md). Rehearsals of each fault, past measurements of repair, and fine points for implementers.
+- [185. Fine points that left the manual](185-fine-points.md). The exact rules behind the users' pages, and a run of Ceph's S3 tests.

@@ -1,7 +1,7 @@
 package test
 
 // Twelve situations in which other replicated file systems have lost data. The
-// table in docs/repair.md names further tests for each.
+// table in journal/186-what-left-the-operators-manual.md names further tests for each.
 
 import (
 	"bytes"

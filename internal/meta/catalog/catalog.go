@@ -22,7 +22,7 @@
 // to be on a disk that answers; and trusted if it is both. asKnown applies the table to a blob.
 // An inline blob needs no copies, since it is in the journal of every server that is in sync.
 //
-// docs/repair.md puts these rules on one page.
+// docs/repair.md gives these rules in brief.
 //
 // The keys, with numbers in big-endian order:
 //

@@ -171,6 +171,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [89. An audit of failing disks and of limits](089-audit-of-disks-and-limits.md). An independent record of clients through failing disks, and a review of the changed fault tests.
 - [100. Auditing one round trip from either site](100-auditing-one-round-trip.md). Far replies recorded through faults, and a returning site that a busy grid never let back in.
 - [117. The last audit before the first release](117-last-audit.md). Both kinds of mount, the gateways, S3 and versions, recorded together through faults. Later: the audit after that release, and the wrong flagged read that it found.
+- [182. Auditing the changes since release 0.2.0](182-auditing-after-0.2.0.md). New promises, an upgrade under load, and what the record showed.
 - [81. Differential testing against a local disk](081-differential-testing.md). Random calls on several mounts find the old mount's wrong answers within 48 cases, and found three in the new.
 - [64. What random faults missed](064-what-random-faults-missed.md). Fifty million calls had shown no loss; stricter judges and reading then found many.
 - [80. A broken invariant stops one server, or one request](080-broken-invariants.md). Servers check themselves, and one bug must not stop all four in turn.

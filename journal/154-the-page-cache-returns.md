@@ -26,3 +26,5 @@ L7's two rules already made the page cache right, for old kernels.
 | read 16 MiB by 4 KiB: first; again | 375, 309; 304, 265 | 104, 82; 7, 7 |
 
 **Costs.** A read through `O_RDWR` takes a [mapping lease](094-mapping-leases.md), and its pages get twins in the spool. A write through it is copied once more.
+
+**Undone** the same day: see [176](176-reads-bypass-the-page-cache-again.md).

@@ -193,5 +193,6 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [171. Runs at scale up to release 0.2.0](171-runs-at-scale-up-to-0.2.0.md). A thousand nodes, 220 million files and an hour's soak, in full.
 - [172. Checks and audits up to release 0.2.0](172-checks-up-to-0.2.0.md). Each audit's seeds and outcome, and what each found and missed.
 - [173. The fixes of release 0.2.0, and what they cost](173-what-the-fixes-of-0.2.0-cost.md). By round of testing.
+- [176. Reads bypass the page cache again](176-reads-bypass-the-page-cache-again.md). False zeros beside a truncation, and the cures that failed.
 - [186. What left the operators' manual](186-what-left-the-operators-manual.md). Rehearsals of each fault, past measurements of repair, and fine points for implementers.
 - [185. Fine points that left the manual](185-fine-points.md). The exact rules behind the users' pages, and a run of Ceph's S3 tests.

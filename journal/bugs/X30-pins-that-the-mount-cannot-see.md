@@ -1,4 +1,4 @@
-# X30. What is put into a pinned page of a mapping can vanish (partly fixed; the rest is not the mount's to cure)
+# X30. What is put into a pinned page of a mapping can vanish (open)
 
 **Found by** a developer, while working on related bugs.
 
@@ -31,3 +31,5 @@ So they lose the bytes as another machine's write does.
 `close` still puts at both sites all that the mapping shows: the bytes never enter the file, and the program can see that they are missing.
 
 **Test.** `TestX30...`, in `test/posix`, has five cases that keep the bytes, and pins four that do not.
+
+**Open again** from Linux 6.6, for another mapping and for a write to the pinned pages, since [descriptors are direct again](../176-reads-bypass-the-page-cache-again.md).

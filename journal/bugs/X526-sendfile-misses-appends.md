@@ -31,3 +31,5 @@
 `sendfile`, `splice` and `copy_file_range` send no request, as the paused mount showed. They give a true prefix, and `docs/posix.md` lets another machine's bytes stay unseen until the reader's `open`, `fsync`, `fstat` or lock. Promise 2 is about opens.
 
 **Tests.** `TestX526...`: AIO sees appends, and `sendfile` is pinned.
+
+From Linux 6.6, AIO without `O_DIRECT` is like `sendfile` again, since [reads are direct again](../176-reads-bypass-the-page-cache-again.md).

@@ -68,9 +68,9 @@ func submitAIO(t *testing.T, op, flags uint64, f *os.File, buffer []byte, offset
 	return event[2]
 }
 
-func followByAIO(t *testing.T, flags int) {
+func followByAIO(t *testing.T, flags int, mountFlags ...string) {
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
-	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t).join("log")
+	file := twins{g.AddMount(gridtest.South, mountFlags...), g.Mount(gridtest.North)}.fresh(t).join("log")
 	save(t, file.there, "")
 	reader, writer := open(t, file.here, flags), open(t, file.there, os.O_WRONLY|os.O_APPEND)
 	for i, letter := range []string{"a", "b", "c"} {
@@ -106,5 +106,5 @@ func TestX526SoDoesOneThroughADescriptorThatCanWrite(t *testing.T) {
 func TestX526SoDoesOneThroughThePageCache(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
-	followByAIO(t, os.O_RDONLY)
+	followByAIO(t, os.O_RDONLY, "--old-kernel")
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -161,6 +162,19 @@ func wantResident(memory []byte) error {
 func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSavedUnlessItsPagesAreTakenBack(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
+	pinWhile(t, false)
+}
+
+// The kernel drops all of a file's pages whenever a direct descriptor is mapped, and those that a direct write touches.
+func TestX30AMappingOrAWriteOnANewKernelKeepsPinnedPages(t *testing.T) {
+	knownbug.Open(t, "X30")
+	gridtest.Long(t)
+	t.Parallel()
+	pinWhile(t, true)
+}
+
+// pinWhile runs either the two cases that are an open bug, or all the others.
+func pinWhile(t *testing.T, openBug bool) {
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	data := bytes.Repeat([]byte("input "), 16<<10)
 	// The input is read through a third mount, which is held up meanwhile.
@@ -170,6 +184,9 @@ func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSavedUnlessItsPagesAreTakenB
 			"nothing": false, "another mapping": false, "another open": false, "a write here": false, "an msync": false,
 			"a chmod": true, "an unlock": true, "a rename": true, "a write elsewhere": true,
 		} {
+			if openBug != (kind == "a new kernel" && (meanwhile == "another mapping" || meanwhile == "a write here")) {
+				continue
+			}
 			t.Run(kind+", "+meanwhile, func(t *testing.T) {
 				dir := twins{here, g.Mount(gridtest.North)}.fresh(t)
 				must(t, os.WriteFile(slow.dir+"/in", data, 0o644))

@@ -10,7 +10,7 @@
 //   - The kernel may cache no name and no attribute: every time-out is zero, so
 //     each step of each path is looked up as the calling user, by a server or in the
 //     router's cache, which is kept current by leases.
-//   - Descriptors that can read use the page cache, unless they append. Before a call that brings
+//   - Reads and writes bypass the page cache where they can. Before a call that brings
 //     a reader up to date returns, the kernel has no older page and no smaller size: see package pagecache.
 //   - A node id is the inode's number, which is never used twice. The exception is
 //     an inode that the kernel must be shown as a new one: see package nodes.

@@ -101,7 +101,7 @@ func (l *live) open(c *call, flags uint32) (_ file, _ caching, err error) {
 	if err != nil {
 		return nil, caching{}, err
 	}
-	f.direct.Store(f.bypassesCache(c))
+	f.direct.Store(f.bypassesCache(c, flags))
 	return f, caching{keepPages: true, direct: f.direct.Load()}, nil
 }
 
@@ -166,21 +166,30 @@ func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *op
 	return f
 }
 
-// bypassesCache chooses direct I/O for a new descriptor. See journal/154-the-page-cache-returns.md.
+// bypassesCache chooses direct I/O for a new descriptor. See journal/176-reads-bypass-the-page-cache-again.md.
 //
-// A descriptor that could be mapped should use the page cache, because the kernel drops all of a file's pages,
-// pinned or not, whenever a direct descriptor is mapped. But the page cache cuts an append at a page's end, and
-// fcntl can make an appender of any writer. The mount joins the parts only if it can trace the caller (see gather).
-func (f *openFile) bypassesCache(c *call) bool {
+// The page cache cuts a write after a partial page, and each part may be saved alone. And no message keeps
+// a read of it from giving zeros that the file never had:
+//
+//  1. Another machine shortens the file. A read gets the last page, which is filled out with zeros, and waits for the next.
+//  2. The file grows. The mount drops the page, and the kernel takes the larger size.
+//  3. The read goes on. Only now does it look at the size, and it copies that much from the old page.
+//
+// So the page cache is used only where direct I/O is no cure, or is worse.
+func (f *openFile) bypassesCache(c *call, kernelFlags uint32) bool {
 	switch {
-	case c.fs.direct && f.node.flagged(): // see flaggedpages.go
+	case f.writable && f.appends:
 		return true
-	case !f.writable:
+	case !c.fs.direct:
 		return false
-	case f.appends:
+	case f.node.flagged(), f.writable && !f.mappable: // for the first, see flaggedpages.go
 		return true
+	case c.systemCall() == caller.Unknown:
+		// An untraced reader's pinned buffer would be lost (see storeIfMapped), and an untraced writer's appends torn (see gather).
+		return f.writable
 	}
-	return c.fs.direct && (!f.mappable || c.systemCall() == caller.Unknown)
+	// O_DIRECT passes the cache anyway, and without the flag the kernel asks for the size before AIO reads beyond its own.
+	return kernelFlags&unix.O_DIRECT == 0
 }
 
 // forgetOpen undoes newOpenFile, for a file that has been saved and unlocked.

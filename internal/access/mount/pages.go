@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"os"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
@@ -33,10 +34,18 @@ func (fs *fileSystem) removeMapper(n *node) {
 	}
 }
 
-// dropRanges has the kernel write back and forget some pages, none of which the caller may hold.
+// dropRanges has the kernel write back and forget some pages, for a write through the page cache. That
+// write may hold a page at either end, which must not be among them.
 func (k kernelInode) dropRanges(set ranges.Set) {
+	if len(set) == 0 {
+		return
+	}
+	k.c.stepAside()
+	if pages := k.n.pages.Load(); pages != nil {
+		pages.Drop(context.WithoutCancel(k.c), set)
+		return
+	}
 	for _, r := range set {
-		k.c.stepAside()
 		k.c.fs.kernel.DropPages(k.n.ID, r)
 	}
 }
@@ -76,7 +85,8 @@ func (k kernelInode) dropRefused(offset, length uint64) {
 // the write, but a mapping may have filled it again since, and an append may land elsewhere.
 func (k kernelInode) dropOverwritten(written ranges.Range) {
 	if k.n.cache.Paged() {
-		k.dropRanges(ranges.Set{written})
+		k.c.stepAside()
+		k.c.fs.kernel.DropPages(k.n.ID, written)
 	}
 	k.catchUpSisters()
 }

@@ -309,7 +309,9 @@ func (s *transcript) byDescriptor(verb string, d *descriptor, w []string) (said 
 	case "fgetxattr":
 		return s.getXattr(in, w[0])
 	case "read", "load": // a load is through a mapping, and does not ask for the size
-		if verb == "read" && !d.direct {
+		if verb == "load" {
+			d = &descriptor{node: d.node, handle: d.handle, flags: d.flags}
+		} else if !d.direct {
 			_, status := s.m.getAttr(in, fuse.FUSE_GETATTR_FH)
 			check(status)
 		}
@@ -394,6 +396,8 @@ func (s *transcript) run(words []string) (said any) {
 		s.who.Uid, s.who.Gid = uint32(number(words[1])), uint32(number(words[1]))
 	case "thread":
 		s.who.Pid = uint32(number(words[1]))
+	case "old-kernel": // until the case ends
+		s.useDirectIO(false)
 	case "traced", "untraced":
 		s.untraced = words[0] == "untraced"
 	default:
@@ -407,6 +411,12 @@ func (s *transcript) run(words []string) (said any) {
 	return nil
 }
 
+func (s *transcript) useDirectIO(direct bool) {
+	for _, m := range s.mounts {
+		m.fs.(*handlers).fs.direct = direct
+	}
+}
+
 var moment = regexp.MustCompile(`@\d[\w.-]+`)
 
 func TestTranscripts(t *testing.T) {
@@ -418,6 +428,7 @@ func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, file string) {
 		datadriven.RunTest(t, file, func(t *testing.T, d *datadriven.TestData) string {
 			s := &transcript{t: t, dir: path.Base(d.Pos), cwd: map[*fakeMachine]uint64{}, mounts: mounts, fds: map[string]*descriptor{}, who: fuse.Caller{Pid: 2}}
+			defer s.useDirectIO(true)
 			must(t, admin.Mkdir(t.Context(), s.dir, 0o777))
 			must(t, admin.LimitProject(t.Context(), s.dir, client.Limits{Files: new(int64(1000))}))
 			must(t, admin.SetTrash(t.Context(), s.dir, time.Hour))

@@ -39,13 +39,19 @@ const (
 // Its lock comes after Pages.mu, and is not held while waiting.
 type mapLeases struct {
 	opener atomic.Pointer[File] // the latest, which lends its vnode and its right to write
-	waited wait.Notifier        // a read of pages that were given has begun to wait
 
 	mu      sync.Mutex
 	current *mapLease
 	waiting map[*ranges.Range]struct{}
+	drops   map[*drop]struct{}
 	watches map[*watch]struct{}
 	closed  bool
+}
+
+// A drop is some pages that the kernel is being asked to forget.
+type drop struct {
+	of  ranges.Set
+	met wait.Notifier // a read of some of them has begun to wait
 }
 
 // A watch collects the parts of a range that are given to the kernel.
@@ -176,8 +182,12 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 			next = p.ask(l)
 		}
 		l, first := m.current, !work.IsClosed(m.current.begun)
-		if _, known := m.waiting[&pages]; !known && l.given.Overlaps(ranges.Set{pages}) {
-			m.waited.Notify()
+		if _, known := m.waiting[&pages]; !known && !first {
+			for d := range m.drops {
+				if d.of.Overlaps(ranges.Set{pages}) {
+					d.met.Notify()
+				}
+			}
 		}
 		m.waiting[&pages] = struct{}{}
 		if first {
@@ -292,38 +302,52 @@ func (p *Pages) takeBack(ctx context.Context, l *mapLease) {
 	defer m.mu.Unlock()
 	for patience := crowdedAfter; len(l.given) > 0 && ctx.Err() == nil; patience = min(2*patience, lapseAfter) {
 		l.crowdedAt = time.Now().Add(patience)
+		given := l.given
 		m.mu.Unlock()
-		p.dropGiven(ctx, l)
+		p.Drop(ctx, given)
 		m.mu.Lock()
 		l.given, l.late = l.late, nil
 	}
 	l.crowdedAt = time.Time{}
 }
 
-// dropGiven drops the pages that a lease has given.
+// Drop has the kernel write back and forget some pages.
 //
-// It leaves out those that are being read again. They hold nothing, and are locked until the
-// next lease begins. If the kernel meets one that was not yet known of, that attempt is left
-// to finish by itself, and another starts.
-func (p *Pages) dropGiven(ctx context.Context, l *mapLease) {
-	for m := &p.leases; ; {
+// It leaves out those whose read is waiting for the next lease. They hold nothing, will be filled after this call
+// began, and are locked until then. If the kernel meets one that was not yet known of, that attempt is left to finish
+// by itself, and another starts. A recall must not wait for such a page, and nor must a write through the page cache:
+//
+//  1. The kernel fills some whole pages and part of another, keeps that last page locked, and sends the write.
+//  2. The lease is recalled. Its whole pages are taken back, and a read locks them again and waits.
+//  3. The recall waits for the last page, the write for the whole pages, and the read for the recall.
+func (p *Pages) Drop(ctx context.Context, pages ranges.Set) {
+	if len(pages) == 0 {
+		return
+	}
+	m, d := &p.leases, &drop{of: pages, met: wait.NewNotifier()}
+	defer func() {
 		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.drops, d)
+	}()
+	for {
+		m.mu.Lock()
+		m.drops[d] = struct{}{}
 		locked := make([]ranges.Range, 0, len(m.waiting))
 		for r := range m.waiting {
 			locked = append(locked, *r)
 		}
-		given := l.given.Without(ranges.New(locked...))
 		m.mu.Unlock()
 
 		dropped := make(chan struct{})
 		p.workers.SpawnAlways(func() {
 			defer close(dropped)
-			for _, r := range given {
+			for _, r := range pages.Without(ranges.New(locked...)) {
 				p.dropPages(r)
 			}
 		})
 		select {
-		case <-m.waited:
+		case <-d.met:
 		case <-dropped:
 			return
 		case <-ctx.Done():

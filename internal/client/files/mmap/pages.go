@@ -138,7 +138,7 @@ type dirtyPage struct {
 func (m *Mappings) NewPages(h Opening, dropPages func(ranges.Range)) *Pages {
 	p := &Pages{
 		Mappings: m, dropPages: dropPages, twins: newTwins(m.scratch), dirty: map[int64]*dirtyPage{},
-		leases: mapLeases{waited: wait.NewNotifier(), waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
+		leases: mapLeases{drops: map[*drop]struct{}{}, waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
 	}
 	p.Join(h)
 	return p

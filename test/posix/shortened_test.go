@@ -1,0 +1,122 @@
+package posix
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// besideATruncator has readers and a writer use a file on one mount, while another mount empties it and appends.
+// Nobody writes a zero or leaves a hole, so no read may give a zero.
+func besideATruncator(t *testing.T, flags int, sizes []int, mountFlags ...string) {
+	g := gridtest.Start(t, "--stores=2")
+	file := twins{g.AddMount(gridtest.North, mountFlags...), g.Mount(gridtest.South)}.fresh(t).join("f")
+	save(t, file.here, "")
+	var busy sync.WaitGroup
+	var bytesRead atomic.Int64
+	until := time.Now().Add(12 * time.Second)
+	repeat := func(path string, flags int, pause time.Duration, step func(fd int) error) {
+		fd, err := unix.Open(path, flags|unix.O_CLOEXEC, 0)
+		must(t, err)
+		busy.Go(func() {
+			defer func() { _ = unix.Close(fd) }() // only the reads are judged
+			for ; time.Now().Before(until) && !t.Failed(); time.Sleep(pause) {
+				if err := step(fd); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	write := func(fd int) error {
+		_, err := unix.Pwrite(fd, bytes.Repeat([]byte("x"), sizes[rand.N(len(sizes))]), 0)
+		return err
+	}
+	repeat(file.here, flags, 2*time.Millisecond, write)
+	repeat(file.there, os.O_WRONLY|os.O_APPEND, 2*time.Millisecond, func(fd int) error {
+		return []func(int) error{write, write, unix.Fsync, func(fd int) error { return unix.Ftruncate(fd, 0) }}[rand.N(4)](fd)
+	})
+	for range 3 {
+		buf := make([]byte, 128<<10)
+		repeat(file.here, os.O_RDONLY, 0, func(fd int) error {
+			n, err := unix.Pread(fd, buf, 0)
+			if err != nil {
+				return err
+			}
+			bytesRead.Add(int64(max(n, 0)))
+			if at := bytes.IndexByte(buf[:max(n, 0)], 0); at >= 0 {
+				t.Errorf("a read of %d bytes has zeros from %d on", n, at)
+			}
+			return nil
+		})
+	}
+	ended := make(chan struct{})
+	go func() { busy.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(time.Until(until) + 15*time.Second):
+		t.Error("a call hangs")
+		must(t, unix.Unmount(filepath.Dir(filepath.Dir(file.here)), unix.MNT_FORCE|unix.MNT_DETACH)) // which aborts the calls
+		<-ended
+	}
+	if bytesRead.Load() == 0 {
+		t.Error("nothing was read")
+	}
+}
+
+func TestX1680AWriteDoesNotHangBesideReadersAndARecall(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	besideATruncator(t, os.O_RDWR, []int{10, 4096, 20000})
+}
+
+func TestX1681AnAppendToAShortenedFileShowsNoZeros(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	besideATruncator(t, os.O_WRONLY|os.O_APPEND, []int{10, 5000})
+}
+
+func TestX1682NorDoesOneThroughThePageCache(t *testing.T) {
+	knownbug.Open(t, "X1682")
+	gridtest.Long(t)
+	t.Parallel()
+	besideATruncator(t, os.O_WRONLY|os.O_APPEND, []int{10, 5000}, "--old-kernel")
+}
+
+func oneWriteIsOneSave(t *testing.T, mountFlags ...string) {
+	g := gridtest.Start(t, "--stores=2", "--mounts=0")
+	file := g.AddMount(gridtest.North, mountFlags...) + "/f"
+	save(t, file, filled('a', 500_000))
+	generation := func() int {
+		n, err := strconv.Atoi(xattr(t, file, "user.twinfs.generation"))
+		must(t, err)
+		return n
+	}
+	before := generation()
+	_, err := open(t, file, os.O_RDWR|os.O_SYNC).WriteAt(make([]byte, 70_001), 107_332)
+	must(t, err)
+	must(t, expect(generation(), before+1))
+}
+
+func TestX1740AnUnalignedSynchronousWriteIsOneSave(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	oneWriteIsOneSave(t)
+}
+
+func TestX1683SoIsOneThroughThePageCache(t *testing.T) {
+	knownbug.Open(t, "X1683")
+	gridtest.Long(t)
+	t.Parallel()
+	oneWriteIsOneSave(t, "--old-kernel")
+}

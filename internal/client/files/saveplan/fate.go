@@ -71,5 +71,9 @@ func RetryDelay(err error, failures int) time.Duration {
 	if errors.Is(err, wire.ReadOnly) {
 		return time.Second // such an attempt sends nothing
 	}
-	return min(time.Second<<min(failures-1, 6), longestDelay)
+	longest := longestDelay
+	if errors.Is(err, wire.NeedsRepair) { // nothing tells the client when the copy is back
+		longest = usualDelay
+	}
+	return min(time.Second<<min(failures-1, 6), longest)
 }

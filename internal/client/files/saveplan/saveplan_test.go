@@ -106,6 +106,9 @@ func TestDelays(t *testing.T) {
 			t.Errorf("after %v in the queue: got %v, want %v", queued, got, want)
 		}
 	}
+	if got := RetryDelay(wire.NeedsRepair, 1000); got != BackgroundDelay(0) {
+		t.Errorf("X1684: a file that lacks a copy is tried again after %v", got)
+	}
 	for failures, want := range map[int]time.Duration{1: time.Second, 3: 4 * time.Second, 1000: time.Minute} {
 		if quota, cut := RetryDelay(wire.OverQuota, failures), RetryDelay(wire.ReadOnly, failures); quota != want || cut != time.Second {
 			t.Errorf("after %d failures: got %v at a quota and %v in a cut", failures, quota, cut)

@@ -140,3 +140,31 @@ its clean-up was changed to pass over each other's buckets. **244 passed, 549 fa
 - Versions count against the owner, group and project that the file had, as deleted bytes, and not as files. A version counts for the bytes that were overwritten or cut off while it was the newest, up to its size. It counts no less than the dead bytes of mostly dead uploads that it keeps from being compacted. So an append costs only its own bytes, a truncation frees nothing, and at a limit **an overwrite fails with `EDQUOT`**. `twinfs versions discard PATH` frees your files' versions at once. Those of a deleted file go a minute or so after it leaves the trash. Restoring works at any limit, unless the file has changed owner, group or project since.
 - A limit on files also bounds the history: 16 versions or former names for each file that it allows, and 65,536 more. Beyond that, making a file fails with `EDQUOT` until some expire, versions are discarded, or the limit is raised. Files can still be changed, removed and restored. From half of that, a file that has lost 100 names in a burst can lose only one more in each thousandth of the keeping time: a quicker rename, or removal of one of several hard links, fails with `EDQUOT`. Its quick changes count towards the 100, but a name under which one was kept can always be lost.
 - `twinfs fsck` checks versions and counts their copies, `twinfs status` counts a file as single-site while any version of it is, and `twinfs backup` includes them. [Salvage](../docs/recovery.md) brings back only the newest contents of each file from a history that was given up. Times are by the primary's clock, so `@TIME` and `rollback` are only as right as that was. [The journal](113-earlier-versions.md) says how it works, and what it costs.
+
+## Mounts
+
+- [test/posix](../test/posix) checks this page on real mounts. [test/differential](../test/differential) compares random calls on several with a local disk, and [test/hpc](../test/hpc) runs MPI-IO, HDF5, netCDF-4, numpy and zarr across both sites.
+- Root mounts directly, and admits all users. Anyone else needs `fusermount3`. Mounts are `nosuid,nodev`, and `dirsync` unless they write behind. `twinfs unmount`, `umount` or SIGTERM unmounts. `mount -o remount,ro` makes it read-only; no other option can change while it runs. If a mount is killed, its programs get `ENOTCONN`, what they had not closed or synced is lost, and the same command mounts it again. It runs `/bin/sh` to tell the kernel that a file has shrunk, and `touch` to find where an untraced append ends.
+- **Success means saved.** A change that returns success is on disk at both sites ([promises](../docs/promises.md) has the limits). That includes creating, truncating, `fallocate`, `chmod`, `chown` and `utimes`, of open files too. Only written bytes wait. So may the creation of a file without `O_EXCL`, for a tenth of a second, in a directory that no other machine is using; any machine that looks sees the file all the same. There, the mode and times that a process gives to a small file that it has just made may wait likewise. Check what `close` returns.
+- **Written bytes are saved** by every `close` of any copy of the descriptor, a child's included; by `fsync` and `msync`; by an `O_SYNC` or `O_DIRECT` write, but for those stored through a mapping; by an unlock; and before the same mount renames or links the file, renames a directory above where it last found it, or changes its size or attributes. The call fails if they cannot be. Giving up an exclusive lock on a whole file also saves what its user wrote under it to other files. Under any other lock, or after stores through a mapping, `fsync` or `msync` those files first. Bytes may be saved earlier, when another machine changes the file or after a `stat`. The times that a `stat` shows are those that are saved, unless a fault delays the save by 5 s.
+- **Dropped bytes are not forgotten.** Once they are dropped, the writer's descriptor stays failed, and the file cannot be renamed or linked while that is open. As in Linux, `fsync` gives `EIO` once through each descriptor of that mount that was open at the time, and if none has, through the next that is opened, unless the file has been emptied since. Until their `fsync`, those that can write also fail at `close`. Giving up or weakening an exclusive lock reports what was dropped under it. A rename that would put such a file in another's place fails until an `fsync` has reported the loss. An `fsync` of a directory commits its new names, and reports one that was lost. Until then that directory cannot replace another, or be exchanged.
+- **Several machines can write one file.** Writes, stores through mappings, truncations and `utimes` take effect in the order in which they were made, whoever closes last. Only two machines' overlapping stores have no order. A mount that is dead, frozen or cut off holds up the others for 1.5 s. Its bytes are still saved when it returns, unless another has saved a change to the same range; then its `close` fails with `EIO`. They leave alone an `mtime` that was set meanwhile, but do clear set-ID bits. The Go client's writes count as made at their `Sync` or `Close`. Disjoint ranges all survive, down to single bytes of a mapped page. Appended records of up to 1020 KiB are neither lost nor torn, and land in the order of their saves. But if the mount cannot trace a program, a fault inside a `writev` of over 256 parts can split it, once a part has been saved. A read that reaches its own mount's unsaved ones saves them first, and gives `EIO` if it cannot. `O_EXCL` has one winner.
+- **Programs that lock can read at a site that is cut off.** A descriptor that only reads is given a shared lock there, and is flagged. That lock keeps no writer out. If the file changes after the cut has healed, reads under it give `EIO`. So do those of other descriptors that were open before the cut, if its own was.
+- **Only death interrupts a change.** Other signals wait, so there is no `EINTR` for something that may have happened. A call that changes nothing also gives way to a handled SIGINT or SIGTERM, and the wait for a lock to any signal.
+- A file's inode number is the same on every mount, and is never reused. Two files share its low 32 bits, or its value as a double, no more often than by chance. `--ino32` shows only those bits, for programs that get `EOVERFLOW`. Logs and ETags use another number.
+- A listing has every entry that stays in the directory exactly once, in order of name, in bounded memory.
+- `user.twinfs.generation`, `user.twinfs.sites` and `user.twinfs.stale` can be read on any file, by path or descriptor. They are not listed and cannot be set. By descriptor the generation is the one being read (from Linux 5.11); by path, the newest. By path, `user.twinfs.stale` also covers the same thread's last call, if that was within a second, and about that file or one in that directory.
+- Ranks that write in order, or at a steady stride, seldom wait for one another. A write that follows no pattern in a file that others are writing waits for one commit, and one over another machine's unsaved bytes also waits for their save.
+- `numpy.memmap` and other shared mappings need `flush()` (`msync`) or a `close` after the last store. The first page that a machine touches waits for one commit. Machines that only map a file are not in each other's way, but a `write` has the others save and drop its pages.
+- If an untraced program looks at a FIFO or a socket, and next uses a name that another machine has just given it, an `inotify` watch hears nothing, and `AT_STATX_DONT_SYNC` shows another kind of file. Other calls work, or fail with `ESTALE` or `ELOOP`.: Repeat the call.
+- Reading does not update `atime`, and a write's `mtime` is that of the next `stat` or save.: It would make each read and write a change at both sites.
+- `fallocate` sets no space aside; the range stays a hole.: Every write goes to new space.
+- If another machine has shortened a file, and `fallocate` keeps a read of it waiting for a second, further ones give `EINTR` until the read is done. Beside `FALLOC_FL_ZERO_RANGE` or a truncation, that read can give `EIO`.: The kernel takes no smaller size during those calls.
+- `O_TMPFILE` and `security.capability` give `EOPNOTSUPP`.: Every inode starts with a name; mounts grant no privileges.
+- Renaming a directory, or linking a file, between [projects](../docs/quotas.md) gives `EXDEV`. `EDQUOT` for bytes usually comes from `close` or `fsync`.: A tree cannot be recounted in one step; bytes count when they are saved.
+- `open_by_handle_at` gives `ESTALE` once the kernel has forgotten the file, so a mount is not for exporting by NFS.: An inode's number alone gives no access to it.
+- Times lie between the years 1677 and 2262.: They are 64-bit nanoseconds.
+- Waiting for a lock is not first come, first served, and `EDEADLK` is never reported.: Waiters ask again; servers keep no queue.
+- Beyond 8,191 entries, `seekdir` to an old position in a directory that has since changed may be off by the entries changed nearby.: Only some positions are remembered.
+- Reads and writes bypass the kernel's page cache, so each is a trip to the mount, which has a cache of its own: give them large buffers. Mappings, `sendfile` and `splice` use the kernel's pages. So does `O_RDONLY` in an untraced program, and everything but `O_APPEND` before Linux 6.6. There, reading through `O_RDWR` counts as mapping the file. A `read` into a shared mapping of a file on the same mount waits for a save.
+- Earlier builds passed pjdfstest, IOR and fsx, and all but 19 of the quick xfstests that apply. [The journal](158-outside-suites.md) has each run, and why those fail.

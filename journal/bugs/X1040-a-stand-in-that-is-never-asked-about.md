@@ -12,3 +12,5 @@
 `inotify` and `AT_STATX_DONT_SYNC` send only the look-up. That cannot be told from a rename's second one, and any answer that suits them lets two renames both win.
 
 **Tests.** `TestX1040...` pins the refusal, the stand-in's kind, and that a second try works.
+
+**Attacked,** by reading only: no flaw was found in the proof.

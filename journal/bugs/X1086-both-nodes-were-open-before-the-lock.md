@@ -13,3 +13,5 @@
 ([041](../041-what-a-mount-may-reuse.md)); with two and a refusal, so does the mount, as above. (3) So there are two nodes, each with its own locks. It takes a second machine to move the directory, and such a lock never excluded that one.
 
 **Tests.** `TestX1086...` pins both locks, and that opens by the new name exclude each other.
+
+**Attacked,** by reading only: no flaw was found in the proof.

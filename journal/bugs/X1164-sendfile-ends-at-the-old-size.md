@@ -8,3 +8,5 @@
 - **No fault, for the rest:** if the other's was saved first, the end has moved. The kernel compares the offset with its own size and sends no request for it, as in X526, and a size cannot be raised while a page is being filled.
   What is sent is a true prefix, and a reader is promised another machine's bytes only after its `open`, `fsync`, `fstat` or lock.
 - **Tests:** `TestX1164...` in `test`.
+
+**Attacked,** by reading only: the proof stands for a file that only grows. Beside a truncation the prefix is not always true ([X1682](X1681-zeros-beside-a-truncation.md)).

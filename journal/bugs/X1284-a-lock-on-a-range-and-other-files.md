@@ -8,3 +8,5 @@
   write to them has them saved first, and a later `fsync` shows them. Nothing in a lock request says which other files it guards, so the only rule that covers every program is to save all of a user's files at every unlock.
   SQLite unlocks several times in a transaction, and each would then wait for that user's checkpoints, and fail on their quotas.
 - **Tests:** `TestX1284...` in `test/posix` pin it.
+
+**Attacked,** by reading only: no flaw was found in the proof.

@@ -6,3 +6,5 @@
 - **Fix:** the reader records which bytes came by later calls. What the first call saw is judged as strictly as any read. The rest must be from saves that had begun and were not refused, and some save must overlap the read.
 - **Tests:** three rows of the judge's table, in `internal/testing/check`.
 - **Cost of the page cache that this shows:** the first read at the end of a file can now bring newer bytes. In 0.2.0 that took a second one. The kernel's question has no offset, so the mount cannot tell the two apart.
+
+**Checked,** by reading: one system call is judged as before, and a local disk can give what the later ones are allowed. That allowance asks only that *some* save overlaps the read. The cost above is gone from Linux 6.6, since [reads are direct again](../176-reads-bypass-the-page-cache-again.md).

@@ -30,3 +30,5 @@ In a cut: (1) the mount gets two look-ups, which are byte for byte those of two 
 (4) `vfs_rename` returns 0 for one inode before it calls the file system. Nothing is written, so promise 3 holds, and the outcome is that of the same rename just before the cut.
 
 **Tests.** `TestX190...`: one for the refusal, and one that pins the rename in a cut.
+
+**Attacked,** by reading only: no flaw was found in the proof.

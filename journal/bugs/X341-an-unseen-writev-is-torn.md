@@ -14,3 +14,5 @@ Without a bound it would starve other machines. It also had them wait up to a se
 **Fix.** Such an append takes the whole file's lease, which changes hands only when the kernel's lock on the inode shows that no call is under way ([152](../152-appends-are-shown-once-saved.md)). That holds through the page cache too.
 **Cost.** A fork and two commits at each hand-over, for callers that cannot be traced and records of over 1 MiB.
 **Test.** `TestX341...`, in `test/posix`.
+
+**Attacked** with two mounts' `writev` calls of 2 MB in 500 parts: none of 16 was torn. No kernel before 6.6 was at hand.

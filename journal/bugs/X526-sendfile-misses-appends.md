@@ -33,3 +33,5 @@
 **Tests.** `TestX526...`: AIO sees appends, and `sendfile` is pinned.
 
 From Linux 6.6, AIO without `O_DIRECT` is like `sendfile` again, since [reads are direct again](../176-reads-bypass-the-page-cache-again.md).
+
+**Attacked,** by reading and with followers of two mounts' appends: the proof stands for a file that only grows. Beside a truncation, what is sent can have false zeros ([X1682](X1681-zeros-beside-a-truncation.md)).

@@ -54,5 +54,5 @@ Without the fifth, deleting 60% of a roomy grid would have been enough to lose s
 - Contents that lasted under ten minutes, in a file that had been overwritten in place 100 times in a burst, if the stale copy is written during the absence itself.
 - A file with no sound copy. At first it did, and `TestScenario9ARottenSource...` failed: replacing a rotten file no longer made the grid healthy.
 - Anything, until protocol 5 is retired: release 0.2.0 would charge a net's files to their owners.
-- Some files around a clock's step, and those behind a changed symbolic link: see [the attack on it](174-attacking-the-safety-net.md).
+- Some files around a clock's step, or a restart of the primary: see [the attack on it](174-attacking-the-safety-net.md), and [183](183-rerouted-absences.md).
 - A save can still get `ENOSPC` if it fills all that is free before evicted bytes have been deleted, which takes a grace period or two.

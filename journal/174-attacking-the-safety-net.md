@@ -6,7 +6,7 @@
 |---|---|
 | Can a passing fault empty it? | It could: [X1660](bugs/X1660-a-restarting-store-emptied-every-safety-net.md), fixed |
 | Is it a loss that a project's shorter trash wins? | Yes, since turning a trash on made files less safe: [X1661](bugs/X1661-a-short-trash-shortened-the-safety-net.md), fixed |
-| Can a path lead to another file, with nothing above that file changed? | Yes, by a symbolic link: [X1662](bugs/X1662-a-symbolic-link-changed-during-a-cut.md), open |
+| Can a path lead to another file, with nothing above that file changed? | Yes, by a symbolic link: [X1662](bugs/X1662-a-symbolic-link-changed-during-a-cut.md), since fixed |
 | Can what it keeps make saves fail? | For a week, by filling the metadata's disks: [X1665](bugs/X1665-safety-nets-filled-the-metadata-disks.md), fixed. For bytes, until the stores have deleted what was evicted; that is a clear refusal, and was left |
 | Does it depend on the clock? | It did: [X1666](bugs/X1666-a-stepped-clock-hid-files-from-the-safety-net.md), mostly fixed |
 

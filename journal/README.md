@@ -70,7 +70,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [40. Counting usage, and keeping deleted files](040-quotas-and-trash.md). Usage is counted in each change's own transaction.
 - [113. Earlier versions](113-earlier-versions.md). A version is a copy of the root of a file's extents, and only what ends is recorded.
 - [140. The safety net](140-the-safety-net.md). A removal that follows a stale read cannot be refused, so the bytes are kept: which, for how long, and at whose cost.
-- [174. Attacking the safety net](174-attacking-the-safety-net.md). A restart emptied it, a short trash cut it short, and a symbolic link gets round it.
+- [174. Attacking the safety net](174-attacking-the-safety-net.md). A restart emptied it, a short trash cut it short, and a symbolic link got round it.
+- [183. An absence in which links changed](183-rerouted-absences.md). Then any file may have been missed, and the net keeps them all.
 - [15. Cheap syncs, and telling a torn tail from damage](015-journal-segments.md). Cheap syncs, and telling a torn tail from damage.
 - [55. Batched look-ups, from all four servers](055-batched-look-ups.md). What limited the rate of look-ups, with four servers on one machine.
 - [16. A multi-version overlay for records that Pebble does not have yet](016-multi-version-overlay.md). Reading records that are in memory, and not yet in the key-value store.

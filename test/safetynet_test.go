@@ -111,3 +111,21 @@ func TestTheSafetyNetGivesWayToLiveFiles(t *testing.T) {
 	}
 	g.Run("fsck")
 }
+
+// The shell follows the link, and rm never sees it.
+func TestX1662WhatIsRemovedBehindALinkThatChangedDuringACutCanBeRestored(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	north, south := g.Mount(gridtest.North), g.Mount(gridtest.South)
+	shell(t, north, "for d in run1 run2; do mkdir $d; echo $d > $d/f; done; ln -s run1 latest")
+	time.Sleep(35 * time.Second) // the net takes whatever changed in the 30 s before an absence
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	shell(t, north, "ln -sfn run2 latest")
+	shell(t, south, "grep -x run1 latest/f")
+	healUntilCurrent(t, g, south)
+	shell(t, south, "cd latest && rm f")
+	g.Run("trash", "restore", "/run2/f")
+	shell(t, north, "grep -x run2 run2/f")
+}

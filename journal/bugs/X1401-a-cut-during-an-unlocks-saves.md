@@ -6,3 +6,4 @@
 - **Cause:** a save that fails drops its edits, whoever began it.
 - **Fix:** only a writer's own call drops its bytes. Any other save that fails is kept and tried again, under the same request number if its outcome is unknown ([149](../149-only-a-writer-drops-its-bytes.md)).
 - **Tests:** `TestX1401...` in `test/posix`, and `TestUnaskedSaves` in `internal/client/files`.
+- **Left:** [X1760](X1760-others-calls-still-drop-some-bytes.md).

@@ -6,4 +6,4 @@
 - **Failed:** taking pages only from a reader that is not flagged. Its first failed read flagged it, and the kernel's second try then filled its pages with the older generation.
 - **Tests:** `TestX1601...`, in `test` and `test/posix`.
 - **Cost:** descriptors from before the cut get `EIO` while one of them holds an outdated stand-in. A flagged mapping or `sendfile` gets `EIO` while another descriptor has a generation that the site lacks; before Linux 6.6, so does a flagged `read`.
-- **Left,** by reasoning: if the holder and a writer on the same mount both opened the file before the cut, the holder can see a write in the moment between the kernel's copy and the drop that follows it.
+- **Left,** by reasoning: if the holder and a writer on the same mount both opened the file before the cut, the holder can see a write in the moment between the kernel's copy and the drop that follows it. That is [X1764](X1764-a-stand-in-and-the-same-mounts-writer.md).

@@ -33,3 +33,11 @@ So they lose the bytes as another machine's write does.
 **Test.** `TestX30...`, in `test/posix`, has five cases that keep the bytes, and pins four that do not.
 
 **Open again** from Linux 6.6, for another mapping and for a write to the pinned pages, since [descriptors are direct again](../176-reads-bypass-the-page-cache-again.md).
+
+## An attack on the proof
+
+**It stands only for the pages that another machine changes.** Step 1 fails for the rest, which are therefore open, and the marked test asks for their bytes.
+
+- **This machine's own calls need no drop.** They need the stores written back, and `msync` does that and keeps the pinned bytes, as the test shows. No FUSE message asks for it, but a child of the mount's could call `sync_file_range`.
+  `fsync` would not do, as it takes the inode's lock, which a `chmod` or a rename holds. That is reasoned, and not built.
+- **Another machine's write of one byte loses every page.** A mapping lease covers the whole file. With ranges, only the written pages would have to go.

@@ -16,3 +16,4 @@ Without a bound it would starve other machines. It also had them wait up to a se
 **Test.** `TestX341...`, in `test/posix`.
 
 **Attacked** with two mounts' `writev` calls of 2 MB in 500 parts: none of 16 was torn. No kernel before 6.6 was at hand.
+**Left:** [X1761](X1761-a-lapsed-lease-splits-a-record.md).

@@ -166,14 +166,15 @@ func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSavedUnlessItsPagesAreTakenB
 }
 
 // The kernel drops all of a file's pages whenever a direct descriptor is mapped, and those that a direct write touches.
-func TestX30AMappingOrAWriteOnANewKernelKeepsPinnedPages(t *testing.T) {
+// The mount has them all dropped when it saves their stores.
+func TestX30PinnedPagesThatNoOtherMachineChangesAreKept(t *testing.T) {
 	knownbug.Open(t, "X30")
 	gridtest.Long(t)
 	t.Parallel()
 	pinWhile(t, true)
 }
 
-// pinWhile runs either the two cases that are an open bug, or all the others.
+// pinWhile runs the cases that are an open bug, and wants their bytes saved. Or it runs all but two, and pins what is lost.
 func pinWhile(t *testing.T, openBug bool) {
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	data := bytes.Repeat([]byte("input "), 16<<10)
@@ -184,7 +185,8 @@ func pinWhile(t *testing.T, openBug bool) {
 			"nothing": false, "another mapping": false, "another open": false, "a write here": false, "an msync": false,
 			"a chmod": true, "an unlock": true, "a rename": true, "a write elsewhere": true,
 		} {
-			if openBug != (kind == "a new kernel" && (meanwhile == "another mapping" || meanwhile == "a write here")) {
+			direct := kind == "a new kernel" && (meanwhile == "another mapping" || meanwhile == "a write here")
+			if direct != openBug && !takenBack {
 				continue
 			}
 			t.Run(kind+", "+meanwhile, func(t *testing.T) {
@@ -222,7 +224,11 @@ func pinWhile(t *testing.T, openBug bool) {
 				}
 				must(t, errors.Join(err, slow.process.Process.Signal(unix.SIGCONT)))
 				must(t, errors.Join(reader.Wait(), unix.Msync(memory, unix.MS_SYNC), out.Close()))
-				if takenBack { // the mapping and the file agree that the bytes are not there, and a second read is saved
+				if openBug && meanwhile == "a write elsewhere" { // the page that was written to cannot be kept
+					copy(memory, data[:os.Getpagesize()])
+					must(t, unix.Msync(memory, unix.MS_SYNC))
+				}
+				if takenBack && !openBug { // the mapping and the file agree that the bytes are not there, and a second read is saved
 					wantContents(t, dir.join("out").there, string(memory))
 					must(t, expect(bytes.Count(memory[1:], []byte{0}), len(data)-1))
 					must(t, errors.Join(readWhole(in, memory), unix.Msync(memory, unix.MS_SYNC)))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func TestUnaskedSaves(t *testing.T) {
@@ -244,5 +245,23 @@ func TestThePrimarysClock(t *testing.T) {
 		if got, known := c.at(local(10_000)); got != local(row.want).UnixNano() || known != row.known {
 			t.Errorf("%s: got %v, %v", name, time.Duration(got-start.UnixNano()), known)
 		}
+	}
+}
+
+func TestX1761ARecordIsNotTornWhenItsLeaseLapses(t *testing.T) {
+	knownbug.Open(t, "X1761")
+	g := startGrid(t)
+	here, there := g.engine(t), g.engine(t)
+	ctx, mine := t.Context(), g.create(t, here, nil)
+	theirs := reopen(t, there, mine, readWrite)
+	fence, _, reach := heldFence()
+	check(t, mine.AppendPart(ctx, []byte("a "), fence))
+	check(t, mine.Flush(ctx))
+	mine.vnode.shared().lease.Lapse() // as if the mount were frozen
+	check(t, errors.Join(theirs.Append(ctx, []byte("theirs\n")), theirs.Flush(ctx)))
+	err := mine.AppendPart(ctx, []byte("record\n"), fence)
+	close(reach)
+	if errors.Join(err, mine.Flush(ctx)) == nil {
+		wantSaved(t, there, mine, []byte("a record\ntheirs\n"))
 	}
 }

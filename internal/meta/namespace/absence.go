@@ -12,7 +12,10 @@ import (
 
 // An absence is a span of time in which some metadata server was out of sync. That server may have told
 // its clients of files as they were before the span. The safety net needs the recent absences.
-type absence struct{ from, until int64 }
+type absence struct {
+	from, until int64
+	rerouted    bool // a path may have come to lead to any file; see reroute.go
+}
 
 const (
 	// ongoing is the end of an absence that has not ended.
@@ -35,7 +38,7 @@ func loadAbsences(r kv.Reader) (absences []absence, err error) {
 	}
 	fields := codec.NewReader(value)
 	for fields.More() {
-		absences = append(absences, absence{fields.Int(), fields.Int()})
+		absences = append(absences, absence{fields.Int(), fields.Int(), fields.Int() != 0})
 	}
 	return absences, fields.Close("list of absences")
 }
@@ -44,7 +47,7 @@ func loadAbsences(r kv.Reader) (absences []absence, err error) {
 // ago. It writes only if that changes something. The primary calls it whenever absent changes, and now and then.
 //
 // Files are dated by the time of day, which may step. So an absence begins by the earlier of that and the steady clock, and ends by the later.
-func NoteAbsence(tx kv.Txn, env catalog.Env, absent bool, steady int64) error {
+func NoteAbsence(tx kv.Txn, env catalog.Env, absent bool, steady, lastReroute int64) error {
 	before, err := loadAbsences(tx)
 	if err != nil || len(before) == 0 && !absent {
 		return err
@@ -59,27 +62,38 @@ func NoteAbsence(tx kv.Txn, env catalog.Env, absent bool, steady int64) error {
 		catchingUp = catchingUp || behind
 	}
 	after := nextAbsences(slices.Clone(before), min(env.Now, steady), max(env.Now, steady), absent, catchingUp)
-	switch {
-	case slices.Equal(before, after):
-	case len(after) == 0:
-		tx.Delete(absencesKey)
-	default:
-		w := codec.NewWriter(20 * len(after))
-		for _, a := range after {
-			w = w.Int(a.from).Int(a.until)
-		}
-		tx.Put(absencesKey, w)
+	if last := len(after) - 1; absent && lastReroute >= after[last].from {
+		after[last].rerouted = true
+	}
+	if !slices.Equal(before, after) {
+		storeAbsences(tx, after)
 	}
 	return nil
+}
+
+func storeAbsences(tx kv.Txn, absences []absence) {
+	if len(absences) == 0 {
+		tx.Delete(absencesKey)
+		return
+	}
+	w := codec.NewWriter(21 * len(absences))
+	for _, a := range absences {
+		var rerouted int64
+		if a.rerouted {
+			rerouted = 1
+		}
+		w = w.Int(a.from).Int(a.until).Int(rerouted)
+	}
+	tx.Put(absencesKey, w)
 }
 
 func nextAbsences(absences []absence, earlier, later int64, absent, catchingUp bool) []absence {
 	last := len(absences) - 1
 	switch wasAbsent := last >= 0 && absences[last].until == ongoing; {
 	case absent && last >= 0 && (wasAbsent || catchingUp):
-		absences[last] = absence{min(absences[last].from, earlier-absenceLead), ongoing} // the clock may have been set back
+		absences[last].from, absences[last].until = min(absences[last].from, earlier-absenceLead), ongoing // the clock may have been set back
 	case absent:
-		absences = append(absences, absence{earlier - absenceLead, ongoing})
+		absences = append(absences, absence{from: earlier - absenceLead, until: ongoing})
 	case wasAbsent:
 		absences[last].until = max(later, absences[last].from+absenceLead)
 	}
@@ -88,6 +102,7 @@ func nextAbsences(absences []absence, earlier, later int64, absent, catchingUp b
 	}
 	if len(absences) > maxAbsences { // to take two for one only keeps more
 		absences[1].from = min(absences[0].from, absences[1].from)
+		absences[1].rerouted = absences[0].rerouted || absences[1].rerouted
 		absences = absences[1:]
 	}
 	return absences

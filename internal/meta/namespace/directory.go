@@ -145,6 +145,9 @@ func (c *call) tryOpen(n *inode) *wire.Reply {
 
 // attach gives n a free name. The caller stores n.
 func (c *call) attach(n, dir *inode, name []byte) error {
+	if err := c.noteReroute(n); err != nil {
+		return err
+	}
 	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
 	n.links++
 	if n.misplacedIn(dir) {

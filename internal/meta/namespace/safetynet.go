@@ -37,6 +37,9 @@ func (c *call) missedIn(n *inode, since int64) (*absence, error) {
 	if len(absences) == 0 || err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(absences, func(a absence) bool { return a.rerouted }) {
+		return &absences[0], nil
+	}
 	// An old file is also new to a reader if a directory above it has moved.
 	oldest, changed := &absences[0], max(n.ctime, n.stamps.saved)
 	for climbed := 0; changed < oldest.from && climbed < pathCacheDepth; climbed++ {

@@ -23,7 +23,7 @@ func (g *grid) pass(d time.Duration) { g.env.Now += int64(d) }
 // absent tells the rules, a minute from now, whether a server is out of sync.
 func (g *grid) absent(is bool) {
 	g.pass(time.Minute)
-	g.update(func(tx kv.Txn) error { return NoteAbsence(tx, g.env, is, g.env.Now) })
+	g.update(func(tx kv.Txn) error { return NoteAbsence(tx, g.env, is, g.env.Now, g.lastReroute.Load()) })
 }
 
 func (g *grid) trimSafetyNet(uid uint32, maxBytes int64) {
@@ -201,25 +201,85 @@ func TestX1661AProjectsShorterTrashDoesNotShortenTheSafetyNet(t *testing.T) {
 
 // A program at the cut-off site copies latest/f, which is run1's there, and then removes it, which is run2's.
 func TestX1662TheSafetyNetTakesAFileThatASymbolicLinkCameToLeadTo(t *testing.T) {
-	knownbug.Open(t, "X1662")
+	repoint := func(c *client) { c.pointAt("run2", "view/latest") }
+	nothing := func(*client) {}
+	for name, test := range map[string]struct {
+		unnoted, during, after func(*client)
+		kept                   string
+	}{
+		"during the absence":           {nothing, repoint, nothing, "/run2/f"},
+		"before the absence was noted": {repoint, nothing, nothing, "/run2/f"},
+		"by moving a directory": {
+			nothing, func(c *client) { c.ok(c.renameOf("view", "old")); c.ok(c.renameOf("staged", "view")) }, nothing, "/run2/f",
+		},
+		"after the absence": {nothing, nothing, repoint, ""},
+		"other changes keep nothing": {
+			nothing, func(c *client) { c.create("d", typeDir|0o755); c.ok(c.renameOf("run1/f", "d/f")) }, nothing, "",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, c := gridWithLinks(t)
+			g.pass(50 * time.Minute)
+			test.unnoted(c)
+			g.pass(-50 * time.Second) // so it is noted after 10 s
+			g.absent(true)
+			test.during(c)
+			g.absent(false)
+			test.after(c)
+			c.overwrite("run2/g", "stale")
+			equal(t, "an overwritten file's being kept", g.count(versionTable) > 0, test.kept != "")
+			c.ok(c.removeOf("run2/f", false))
+			equal(t, "the trash", c.trash("run2"), test.kept)
+		})
+	}
+}
+
+func (c *client) pointAt(target, name string) {
+	link := c.createOf("next", typeSymlink|0o777)
+	link.Target = []byte(target)
+	c.ok(link)
+	c.ok(c.renameOf("next", name))
+}
+
+func gridWithLinks(t *testing.T) (*grid, *client) {
 	g := newGrid(t)
 	c := g.root.as(netOwner, netOwner)
-	pointAt := func(dir string) {
-		link := c.createOf("next", typeSymlink|0o777)
-		link.Target = []byte(dir)
-		c.ok(link)
-		c.ok(c.renameOf("next", "latest"))
-	}
-	for _, dir := range []string{"run1", "run2"} {
+	for _, dir := range []string{"run1", "run2", "view", "staged"} {
 		c.create(dir, typeDir|0o755)
-		c.write(dir+"/f", dir)
 	}
-	pointAt("run1")
+	for _, file := range []string{"run1/f", "run2/f", "run2/g"} {
+		c.write(file, file)
+	}
+	c.pointAt("run1", "view/latest")
+	c.pointAt("run2", "staged/latest")
+	return g, c
+}
+
+func TestX1762ARestartDoesNotHideAChangedLinkFromTheSafetyNet(t *testing.T) {
+	knownbug.Open(t, "X1762")
+	g, c := gridWithLinks(t)
+	g.pass(time.Hour)
+	c.pointAt("run2", "view/latest")
+	g.lastReroute = new(LastReroute) // the primary restarts
+	g.pass(-50 * time.Second)
 	g.absent(true)
-	pointAt("run2")
 	g.absent(false)
 	c.ok(c.removeOf("run2/f", false))
-	equal(t, "the trash", c.trash(""), "/run2/f")
+	equal(t, "the trash", c.trash("run2"), "/run2/f")
+}
+
+func TestX1763AClockThatJumpsAheadAndBackHidesNothingFromTheSafetyNet(t *testing.T) {
+	knownbug.Open(t, "X1763")
+	g := newGrid(t)
+	c := g.root.as(netOwner, netOwner)
+	g.absent(true)
+	g.pass(time.Hour)
+	c.write("f", "confirmed")
+	g.pass(-time.Hour)
+	g.absent(false)
+	g.pass(2 * time.Hour)
+	c.ok(c.removeOf("f", false))
+	equal(t, "the trash", c.trash(""), "/f")
 }
 
 func TestX1666AClockThatStepsDuringAnAbsenceHidesNothingFromTheSafetyNet(t *testing.T) {
@@ -230,7 +290,7 @@ func TestX1666AClockThatStepsDuringAnAbsenceHidesNothingFromTheSafetyNet(t *test
 	noteAfterStep := func(step time.Duration, absent bool) {
 		steady += int64(time.Second)
 		g.env.Now = steady + int64(step)
-		g.update(func(tx kv.Txn) error { return NoteAbsence(tx, g.env, absent, steady) })
+		g.update(func(tx kv.Txn) error { return NoteAbsence(tx, g.env, absent, steady, 0) })
 	}
 	c.write("early", "confirmed") // as the server falls silent
 	noteAfterStep(time.Hour, true)
@@ -249,6 +309,7 @@ func TestAWholeGridsChangesWriteNothingForTheSafetyNet(t *testing.T) {
 	c.write("f", "one")
 	c.overwrite("f", "two")
 	c.ok(c.removeOf("f", false))
+	c.pointAt("f", "link")
 	g.wantNothingKept()
 	_, noted := g.keys.Get(absencesKey)
 	equal(t, "an absence's being noted", noted, false)
@@ -395,20 +456,20 @@ func TestX1542AReplacementThatSendsAFileBackToItsProjectPassesNoLimit(t *testing
 
 func TestAbsences(t *testing.T) {
 	const now, hour = int64(1000 * time.Hour), int64(time.Hour)
-	old, recent := absence{now - 30*hour, now - 25*hour}, absence{now - 3*hour, now - 2*hour}
-	begun := absence{now - absenceLead, ongoing}
+	old, recent := absence{now - 30*hour, now - 25*hour, false}, absence{now - 3*hour, now - 2*hour, false}
+	begun := absence{now - absenceLead, ongoing, false}
 	for name, test := range map[string]struct {
 		before             []absence
 		absent, catchingUp bool
 		after              []absence
 	}{
 		"one begins":                   {[]absence{recent}, true, false, []absence{recent, begun}},
-		"one goes on":                  {[]absence{{old.from, ongoing}}, true, false, []absence{{old.from, ongoing}}},
-		"the clock is set back":        {[]absence{{now + hour, ongoing}}, true, false, []absence{begun}},
-		"one ends":                     {[]absence{{old.from, ongoing}}, false, true, []absence{{old.from, now}}},
+		"one goes on":                  {[]absence{{old.from, ongoing, false}}, true, false, []absence{{old.from, ongoing, false}}},
+		"the clock is set back":        {[]absence{{now + hour, ongoing, false}}, true, false, []absence{begun}},
+		"one ends":                     {[]absence{{old.from, ongoing, false}}, false, true, []absence{{old.from, now, false}}},
 		"one is forgotten":             {[]absence{old, recent}, false, false, []absence{recent}},
 		"not while a site catches up":  {[]absence{old}, false, true, []absence{old}},
-		"that site is cut off again":   {[]absence{old}, true, true, []absence{{old.from, ongoing}}},
+		"that site is cut off again":   {[]absence{old}, true, true, []absence{{old.from, ongoing, false}}},
 		"too many are taken for fewer": {slices.Repeat([]absence{recent}, maxAbsences), true, false, append(slices.Repeat([]absence{recent}, maxAbsences-1), begun)},
 	} {
 		if got := nextAbsences(test.before, now, now, test.absent, test.catchingUp); !slices.Equal(got, test.after) {

@@ -24,7 +24,7 @@ func (p *Primary) noteAbsences() {
 			continue
 		}
 		err := p.own.Update(p.ctx, func(tx kv.Txn, env catalog.Env) error {
-			return namespace.NoteAbsence(tx, env, absent, p.clocks.Steady().Now)
+			return namespace.NoteAbsence(tx, env, absent, p.clocks.Steady().Now, p.rules.LastReroute.Load())
 		})
 		if err == nil {
 			noted, nextReview = absent, p.clocks.Now()+reviewAbsencesEvery

@@ -129,17 +129,28 @@ func TestSealsCoverEveryField(t *testing.T) {
 	if seal.CheckGrant(grant) || seal.CheckGrant(nil) || seal.CheckReceipt(receipt) || seal.CheckReceipt(&wire.Receipt{Ino: 7}) || seal.CheckReceipt(nil) {
 		t.Error("something unsealed passed")
 	}
+	// The proof of an open is a seal of its own, which the primary checks apart from the grant.
+	accepted := func(g *wire.Grant, changed string) bool {
+		if strings.HasSuffix(changed, ".open_proof") {
+			return seal.CheckOpenProof(g.OpenProof, g.Holder, g.Ino)
+		}
+		return seal.CheckGrant(g)
+	}
+	grant.OpenProof = seal.OpenProof(grant.Holder, grant.Ino)
 	seal.SealGrant(grant)
 	seal.SealReceipt(receipt)
+	if !accepted(grant, ".open_proof") {
+		t.Error("a true proof of an open was refused")
+	}
 	eachChange(grant.ProtoReflect(), func(field string) {
-		if seal.CheckGrant(grant) {
+		if accepted(grant, field) {
 			t.Errorf("%s is not sealed", field)
 		}
 	})
-	plain := &wire.Grant{Ino: 7, Holder: "user/u"} // which has no second seal to fall back on
+	plain := &wire.Grant{Ino: 7, Holder: "user/u", OpenProof: grant.OpenProof} // which has no second seal to fall back on
 	seal.SealGrant(plain)
 	eachChange(plain.ProtoReflect(), func(field string) {
-		if seal.CheckGrant(plain) != strings.Contains(field, ".hidden") { // those are empty, and so unchanged
+		if accepted(plain, field) != strings.Contains(field, ".hidden") { // those are empty, and so unchanged
 			t.Errorf("a grant that hides nothing was misjudged after a change to %s", field)
 		}
 	})

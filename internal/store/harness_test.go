@@ -77,7 +77,8 @@ type node struct {
 
 	freezesAtCommit atomic.Bool // once, between a large copy's last byte and its receipt
 
-	noRoomForMilestones atomic.Bool
+	noRoomForMilestones    atomic.Bool // not even in place
+	noRoomForNewMilestones atomic.Bool
 }
 
 // alone keeps a rig from running beside the others. On a busy machine they can starve its stores until a
@@ -216,7 +217,8 @@ func (n *node) meddle(op errorfs.Op) error {
 	if op.Kind == errorfs.OpRename && strings.HasPrefix(op.Path, "/data/blobs/") && n.freezesAtCommit.Swap(false) {
 		n.frozen.Store(true)
 	}
-	if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, milestoneFile) && n.noRoomForMilestones.Load() {
+	creates, overwrites := op.Kind == errorfs.OpCreate, op.Kind == errorfs.OpFileWriteAt
+	if strings.Contains(op.Path, milestoneFile) && ((creates || overwrites) && n.noRoomForMilestones.Load() || creates && n.noRoomForNewMilestones.Load()) {
 		return syscall.ENOSPC
 	}
 	for op.Kind == errorfs.OpFileReadAt && n.readsHang.Load() {

@@ -2,25 +2,19 @@ package store
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 
-	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// milestoneFile, in the data folder, names the last membership and the last commit that a primary told the
-// store of. Voters that have all gone back in time learn from it that they have. See package membership.
-const milestoneFile = "milestone"
-
-// milestones is what the store remembers of the grid's history.
+// milestones is what the store remembers of the grid's history: the last membership and the last commit that a
+// primary told it of. Voters that have all gone back in time learn from it that they have. See package membership.
 type milestones struct {
 	file sync.Mutex // held from reading or writing the file until saved says what it has
-	// failing means that the last write failed, as on a disk that another program has filled.
+	// failing means that the last write failed, as on a disk that was full before it had the slots.
 	failing atomic.Bool
 
 	mu      sync.Mutex
@@ -95,44 +89,13 @@ func (s *server) remember(ctx context.Context, order *wire.Remember) (*wire.Mile
 	}
 }
 
-// milestoneText keeps to release 0.2.0's three numbers if they say it all, as they do until protocol 5 is retired.
-func milestoneText(m *wire.Milestone) string {
-	line := fmt.Sprint(m.Epoch, m.Version, m.Boot)
-	if m.Rejoining || m.Committed != nil {
-		line += fmt.Sprintf(" %d %d %t", m.Committed.GetEpoch(), m.Committed.GetSeq(), m.Rejoining)
-	}
-	return fmt.Sprintf("%s %d\n", line, wire.Checksum(0, []byte(line)))
-}
-
-// parseMilestone returns nil unless the text is a milestone's, with its checksum.
-func parseMilestone(text string) *wire.Milestone {
-	m := &wire.Milestone{Committed: &wire.Position{}}
-	if _, err := fmt.Sscan(text, &m.Epoch, &m.Version, &m.Boot, &m.Committed.Epoch, &m.Committed.Seq, &m.Rejoining); err != nil {
-		m.Committed = nil
-	}
-	if text != milestoneText(m) {
-		return nil
-	}
-	return m
-}
-
-// readMilestone returns nil if the disk has none that can be read.
-func (s *server) readMilestone() *wire.Milestone {
-	file, err := s.FS.Open(s.FS.PathJoin(s.Dir, milestoneFile))
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, 256)) // a short read does not match
-	return parseMilestone(string(text))
-}
-
 // loadMilestone takes the disk's word if that is new, as after a start or a change of disks.
 func (s *server) loadMilestone() {
 	m := &s.milestones
 	m.file.Lock()
 	defer m.file.Unlock()
-	found := s.readMilestone()
+	defer m.news.Notify() // so that the slots are allocated before they are needed
+	found := milestoneDisk{s.FS, s.Dir}.read()
 	if saved, _ := m.onDisk(); !found.EqualVT(saved) {
 		m.setSaved(found)
 		m.update(func(held *wire.Milestone) *wire.Milestone { return membership.Learned(held, held, found) })
@@ -160,11 +123,15 @@ func (s *server) saveMilestone() error {
 	m := &s.milestones
 	m.file.Lock()
 	defer m.file.Unlock()
+	disk := milestoneDisk{s.FS, s.Dir}
+	if err := disk.allocate(); err != nil {
+		return err
+	}
 	latest := m.last()
 	if saved, _ := m.onDisk(); latest.EqualVT(saved) {
 		return nil
 	}
-	if err := durable.Replace(s.FS, s.FS.PathJoin(s.Dir, milestoneFile), []byte(milestoneText(latest))); err != nil {
+	if err := disk.write(latest); err != nil {
 		return err
 	}
 	m.setSaved(latest)

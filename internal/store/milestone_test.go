@@ -75,6 +75,27 @@ func TestX1664AStoreThatCannotWriteAMilestoneDoesNotSayThatItCould(t *testing.T)
 	r.eventually("the store agrees again", func() bool { return remembers(2) })
 }
 
+// The disk fills before the store has been given any milestone, as it may before protocol 5 is retired.
+func TestX1742AFullStoreRecordsItsMilestone(t *testing.T) {
+	r := newRig(t, 0)
+	n := r.nodes[0]
+	r.eventually("room is set aside", func() bool {
+		_, err := n.fs.Stat("/data/" + slotsFile)
+		return err == nil
+	})
+	n.noRoomForNewMilestones.Store(true)
+	for version := uint64(11); version <= 13; version++ {
+		want := &wire.Milestone{Epoch: 1, Version: version, Boot: 7, Committed: &wire.Position{Epoch: 1, Seq: 5}}
+		ancestry := &wire.Ancestry{Version: version, Epochs: []*wire.Milestone{{Epoch: 1, Version: 10, Boot: 7}}}
+		if got := r.command(0, &wire.StoreCommand{Remember: &wire.Remember{Milestone: want, Ancestry: ancestry}}).Milestone; !got.EqualVT(want) {
+			t.Fatalf("it answered %v", got)
+		}
+		if r.restart(n); !n.shown.Load().EqualVT(want) {
+			t.Fatalf("after a power cut it has %v", n.shown.Load())
+		}
+	}
+}
+
 func TestAMilestoneOfRelease020IsReadAndADamagedOneIsNot(t *testing.T) {
 	plain := &wire.Milestone{Epoch: 3, Version: 7, Boot: 9}
 	old := fmt.Sprintf("3 7 9 %d\n", wire.Checksum(0, []byte("3 7 9")))

@@ -43,13 +43,13 @@ func TestX1540ACopyOfThePastIsWholeOrFails(t *testing.T) {
 	must(bob, "rm p/public/bob.csv p/group/bob.csv; rm -r p/public/run")
 
 	for _, test := range []struct{ view, complaint string }{
-		{"p/public/.twinfs-versions/@" + then, "bob.csv"},
+		{"p/public/.twinfs-versions/@" + then, history.WithheldName},
 		{"p/group/.twinfs-versions/@" + then, history.WithheldName},
 		{"p/public/.twinfs-versions/run@*", history.WithheldName},
 	} {
 		for _, copier := range []string{"cp -r . $out", "cp -r * $out", "tar cf $out/all.tar . || { tar xf $out/all.tar -C $out; exit 1; }"} {
 			script := "out=$(mktemp -d $PWD/out/XXXXXX); trap 'cat $out/ada.csv' EXIT; cd " + test.view + "; " + copier
-			if out, ok := shellAs(ada, top, script); ok || !strings.Contains(out, test.complaint) || !strings.HasSuffix(out, "\na\n") {
+			if out, ok := shellAs(ada, top, script); ok || !strings.Contains(out, test.complaint) || strings.Contains(out, "bob.csv") || !strings.HasSuffix(out, "\na\n") {
 				t.Errorf("%s: succeeded: %v, with: %s", script, ok, out)
 			}
 		}
@@ -77,9 +77,9 @@ func TestX1540WhatPutsATreeBackSaysWhatOthersFilesItLeft(t *testing.T) {
 	succeed(t, bob.Remove(ctx, "/p/deleted"))
 	succeed(t, writeInPlace(ctx, bob, "/p/overwritten", []byte("new"), 0o644))
 	out, err := g.Try("--credential=ada", "versions", "rollback", "/p", "--to", then)
-	for _, name := range []string{"/p/deleted", "/p/overwritten"} {
-		if err == nil || !strings.Contains(out, name+": what it had then is another user's") {
-			t.Errorf("the rollback does not name %s: %s: %v", name, out, err)
+	for _, complaint := range []string{"others have removed or renamed 1 file here", "/p/overwritten: what it had then is another user's"} {
+		if err == nil || !strings.Contains(out, complaint) || strings.Contains(out, "/p/deleted") {
+			t.Errorf("the rollback should say %q, and no deleted file's name: %s: %v", complaint, out, err)
 		}
 	}
 

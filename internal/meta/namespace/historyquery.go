@@ -3,7 +3,6 @@ package namespace
 import (
 	"bytes"
 	"cmp"
-	"math"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
@@ -107,13 +106,7 @@ func (l *historyListing) addFormer(key, value []byte) error {
 	}
 	entry := &wire.HistoryEntry{From: e.from, Until: e.until, Removed: e.why != moved}
 	l.page.Entries = append(l.page.Entries, entry)
-	switch {
-	case !l.pastInScope(e.ino):
-		return nil
-	case !l.concerns(e.record):
-		if l.couldListAt(e.until) {
-			entry.Name = e.name
-		}
+	if !l.concerns(e.record) || !l.pastInScope(e.ino) {
 		return nil
 	}
 	entry.Name, entry.By = e.name, e.by
@@ -129,26 +122,6 @@ func (l *historyListing) addFormer(key, value []byte) error {
 	}
 	return l.describe(entry, n)
 }
-
-// couldListAt reports whether the caller is known to have been able to list the directory just before a time,
-// so that the names of that time are no secret. Earlier modes and memberships of groups are not kept. So the
-// directories on the way must not have changed since, and must let the caller in without the help of a group.
-func (l *historyListing) couldListAt(t int64) bool {
-	alone := *l.call
-	alone.who.GID, alone.who.Groups = noGroup, nil
-	l.places.find(l.dir.ino)
-	want := mayRead | mayExec
-	for dir := l.dir; dir != nil && dir.ctime < t && alone.permits(dir, want); dir = l.places.known[dir.parent].dir {
-		if dir.ino == wire.RootIno {
-			return !l.who.Anonymous
-		}
-		want = mayExec
-	}
-	return false
-}
-
-// noGroup is a number that no group has.
-const noGroup = math.MaxUint32
 
 // reaches reports whether the caller may have a handle on a file that has left the directory's
 // entry: a look-up could find it where it is now, or could have where it was deleted.

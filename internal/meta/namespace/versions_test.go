@@ -166,42 +166,11 @@ func TestAFormerEntryLeadsOnlyWhereALookUpWould(t *testing.T) {
 	if e := m.historyOf("shared/moved")[0]; e.Attr != nil || e.NowDir != nil {
 		t.Errorf("Mallory is shown %v", e)
 	}
-	if e := m.historyOf("shared/hers")[0]; e.Attr != nil || e.By != 0 || e.Versions != nil {
+	if e := m.historyOf("shared/hers")[0]; e.Attr != nil || e.Name != nil || e.By != 0 || e.Versions != nil {
 		t.Errorf("Mallory is shown %v", e)
 	}
 	equal(t, "where Ada's is", string(ada.historyOf("shared/moved")[0].NowName), "moved")
 	equal(t, "the deleted file", textOf(ada.ok(&wire.Open{File: ada.historyOf("shared/hers")[0].Attr.Ref(), Read: true}).Layout), "x")
-}
-
-func TestAFormerNameIsShownOnlyToThoseWhoCouldHaveListedIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		outer, inner uint32 // the modes at the time of the removal
-		openedUp     string
-		shown        bool
-	}{
-		"open to all":         {0o711, 0o755, "", true},
-		"opened up since":     {0o755, 0o700, "a/b", false},
-		"the way was shut":    {0o700, 0o755, "a", false},
-		"not to be listed":    {0o755, 0o711, "", false},
-		"open to a group":     {0o755, 0o750, "", false},
-		"the way, to a group": {0o750, 0o755, "", false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newGrid(t)
-			g.keepVersions("", time.Hour)
-			ada, newcomer := g.root.as(1001, 500), g.root.as(1002, 500)
-			ada.create("a", typeDir|test.outer)
-			ada.create("a/b", typeDir|test.inner)
-			ada.write("a/b/f", "x")
-			ada.ok(ada.removeOf("a/b/f", false))
-			if test.openedUp != "" {
-				ada.ok(ada.chmodOf(test.openedUp, 0o755))
-			}
-			e := newcomer.historyOf("a/b/f")[0]
-			equal(t, "the name's being shown", e.Name != nil, test.shown)
-			equal(t, "the file", e.Attr, nil)
-		})
-	}
 }
 
 func TestVersionsGoWithAFileThatIsDeletedForGood(t *testing.T) {

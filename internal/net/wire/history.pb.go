@@ -172,7 +172,7 @@ func (x *HistoryPage) GetPartial() bool {
 // A time of zero is from before the file was in a project.
 type HistoryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A former entry that is not the caller's to see has only its span and removed, and its name if the caller could have listed that.
+	// A former entry that is not the caller's to see has only its span and removed.
 	Name    []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	From    int64  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Until   int64  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`      // zero for a present entry

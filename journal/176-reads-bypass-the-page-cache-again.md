@@ -15,7 +15,7 @@ and a deadlock ([X1680](bugs/X1680-a-cached-write-hung-for-ever.md)). On ext4 th
 | Such a read can also sleep on a later, locked page. | Wait 100 ms for those too, and show a cached write's bytes in pages that are read meanwhile. | Zeros in 5 of 8, and one call that hung for 15 s. |
 | A write that lengthens the file has the kernel ignore sizes, and then waits for a page whose read needs a smaller one. | Fail the read after a second. | `EIO` and pauses of 1 to 3 s, in place of 30 s. |
 
-The sleeping read may be waiting for a page that the mount cannot release until the size has changed, so waiting cannot be made sound. None of these cures is kept.
+The sleeping read may be waiting for a page that the mount cannot release until the size has changed, so waiting cannot be made sound. None of these cures is kept, but [a patch](patches/176-cures-for-false-zeros.patch) on b05fe3bb has them.
 Not tried: storing the new bytes in the old page before dropping it, and answering a short read with an error that the kernel retries.
 
 **Chosen.** The rule of release 0.2.0: from Linux 6.6, `read` and `write` are direct. `O_RDWR|O_DIRECT` keeps today's treatment, so its AIO still sees appends.

@@ -1,4 +1,4 @@
-// Package figures measures what docs/benchmarks.md, docs/scale.md and docs/repair.md publish, and keeps the results.
+// Package figures measures what docs/benchmarks.md and the journal publish, and keeps the results.
 //
 // An Experiment starts grids of its own, loads them by running the commands of twinfs-test,
 // and records figures. One that needs only mounts can be given those of any file system instead.

@@ -49,19 +49,20 @@ type patience struct {
 }
 
 // awaitDrop charges for time in which a site had no stores, and reports whether it may still be dropped.
+// That wait takes in the usual patience, so that a save fails within a minute if the drop never comes.
 func (p *patience) awaitDrop(took time.Duration) bool {
 	p.forDrop += took
-	return p.forDrop <= wire.StorelessWait
+	return p.spent+p.forDrop <= wire.StorelessWait
 }
 
 // spend charges for an attempt and the pause after it, and reports whether there may be another.
 func (p *patience) spend(attempt, pause time.Duration, onlySlow bool) bool {
 	if onlySlow {
-		p.spent, p.slowly = 0, p.slowly+attempt+pause
+		p.spent, p.forDrop, p.slowly = 0, 0, p.slowly+p.forDrop+attempt+pause
 	} else {
 		p.spent += min(attempt, maxAttemptCharge) + pause
 	}
-	return p.spent <= p.limit && p.slowly <= slowPatience
+	return p.spent <= p.limit && p.spent+p.forDrop <= max(p.limit, wire.StorelessWait) && p.slowly <= slowPatience
 }
 
 // onlySlow reports whether a store that has not been answering in time gives signs of life.

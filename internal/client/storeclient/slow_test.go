@@ -51,3 +51,28 @@ func TestX1451AJammedPeerIsKeptUntilItsWaitIsOver(t *testing.T) {
 		t.Error("the wait has no end")
 	}
 }
+
+// A site that has no stores is not always dropped, as when the witness is down.
+func TestX1771WaitingForADropTakesInTheUsualPatience(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, until time.Duration // while a drop is expected
+		slowUntil   time.Duration // while a store is only slow
+		want        time.Duration
+	}{
+		"no drop is expected":     {want: defaultPatience},
+		"it never comes":          {until: time.Hour, want: wire.StorelessWait},
+		"it is expected late":     {from: 10 * time.Second, until: time.Hour, want: wire.StorelessWait},
+		"it is no more expected":  {until: 45 * time.Second, want: wire.StorelessWait},
+		"it came early":           {until: 20 * time.Second, want: 20*time.Second + defaultPatience},
+		"a slow store then fails": {until: 55 * time.Second, slowUntil: time.Minute, want: time.Minute + defaultPatience},
+		"a store stays slow":      {until: time.Hour, slowUntil: time.Hour, want: slowPatience + 11*time.Second},
+	} {
+		left, now := patience{limit: defaultPatience}, time.Duration(0)
+		for now >= c.from && now < c.until && left.awaitDrop(time.Second) || left.spend(0, time.Second, now < c.slowUntil) {
+			now += time.Second
+		}
+		if now != c.want {
+			t.Errorf("%s: it gave up after %v, not %v", name, now, c.want)
+		}
+	}
+}

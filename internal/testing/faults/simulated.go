@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/revocations"
@@ -30,6 +31,8 @@ type Simulator interface {
 	RemoveFolder(node, name string) error
 	// Replace gives a node's place to a new machine, as `twinfs node replace` does. It starts nothing.
 	Replace(node string) error
+	// HasMilestone reports whether a store's raw disk names any membership.
+	HasMilestone(store string) bool
 }
 
 // Simulated lists the faults that need a Simulator, or more time than a real grid can be given.
@@ -324,28 +327,53 @@ func disaster(n *Injector) {
 		step()
 	}
 	n.wait(0, 10*time.Second)
-	if witnessWiped {
-		n.promoteIfThreeAreEmpty(other)
+	if witnessWiped || n.emptiedStores(site) != nil {
+		n.promoteIfNobodyCanVouch(other)
 	}
 }
 
-// promoteIfThreeAreEmpty ends the faults, and stands in for the operator whom three empty voters wait for.
+// promoteIfNobodyCanVouch ends the faults, and stands in for the operator in the two cases that docs/limits.md leaves to one:
+// three voters are empty, or three have restarted and a site that is in sync has lost its stores' disks.
 // After anything less, the grid must recover by itself.
-func (n *Injector) promoteIfThreeAreEmpty(survivor string) {
+func (n *Injector) promoteIfNobodyCanVouch(survivor string) {
 	n.endFaults()
 	n.sleep(n.settle + 10*time.Second) // for each voter that can catch up to do so
 	reply, _ := n.router.Ask(n.ctx, n.nodes(config.RoleMeta, survivor)[0], &wire.Request{Op: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}})
-	empty := 0
+	var empty, restarted int
 	for _, voter := range reply.GetStatus().GetVoters() {
 		if voter.GetBlank() {
 			empty++
 		}
+		if voter.GetRecovering() {
+			restarted++
+		}
 	}
-	if empty >= 3 {
-		n.promote(survivor)
-		n.awaitMode(status.TwoSite)
-		n.releaseOrphans()
+	if empty < 3 {
+		stores := n.emptiedStores(n.other(survivor))
+		if restarted < 3 || stores == nil || wire.Sites(reply.GetStatus().GetSites()) != wire.BothSites {
+			return
+		}
+		n.awaitStatus("the status to name the empty stores", func(r *status.Report) bool {
+			why := strings.Join(r.Why, " ")
+			return r.Mode == status.ReadOnly && slices.ContainsFunc(stores, func(store string) bool { return strings.Contains(why, store) })
+		})
 	}
+	n.promote(survivor)
+	n.awaitMode(status.TwoSite)
+	n.releaseOrphans()
+}
+
+// emptiedStores returns a site's stores whose disks know of no membership, if at least half are such.
+func (n *Injector) emptiedStores(site string) []string {
+	s, ok := n.cluster.(Simulator)
+	if !ok {
+		return nil
+	}
+	stores := n.nodes(config.RoleStore, site)
+	if empty := slices.DeleteFunc(slices.Clone(stores), s.HasMilestone); 2*len(empty) >= len(stores) {
+		return empty
+	}
+	return nil
 }
 
 // chaos draws a few kinds of step, and takes them in any order and at any pace. It destroys no

@@ -1,11 +1,14 @@
 package gridsim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/provision"
@@ -76,6 +79,19 @@ func (c *cluster) Replace(name string) error {
 	m := c.machine(name)
 	m.node.Address = fmt.Sprintf("%s-%d:7400", name, time.Now().Unix())
 	return errors.Join(c.harm([]string{name}, func(m *machine) { m.changeDisk(simdisk.New()) }), provision.Replace(grid, m.node))
+}
+
+func (c *cluster) HasMilestone(store string) bool {
+	disk := c.machine(store).disk.Copy()
+	return slices.ContainsFunc(disk.Files(dataDir), func(name string) bool {
+		if !strings.HasPrefix(path.Base(name), "milestone") {
+			return false
+		}
+		file, _ := disk.Open(name) // it has just been listed
+		defer file.Close()
+		text, _ := io.ReadAll(file)
+		return bytes.ContainsAny(text, "123456789") // and is not just room set aside
+	})
 }
 
 // harm is eachServer for a fault that destroys what is on disks.

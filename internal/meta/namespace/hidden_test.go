@@ -62,6 +62,21 @@ func TestG6WhatWasCutOffIsHiddenOnlyFromThoseWhoOpenLater(t *testing.T) {
 	}
 }
 
+func TestG6WhatWasCutOffIsInNoReplyOnceProtocol5IsRetired(t *testing.T) {
+	c := newGrid(t).root
+	c.create("f", 0o600)
+	c.ok(c.appendOf(c.ref("f"), nil, "public secret"))
+	saved := c.cut("f", 6)
+	after := c.ok(&wire.Open{File: c.ref("f"), Read: true})
+	renewed := c.ok(&wire.Open{File: c.ref("f"), Held: after.Grant})
+	for name, reply := range map[string]*wire.Reply{"the save": saved, "a later open": after, "its renewal": renewed} {
+		blob := reply.Layout.Blobs[0]
+		if textOf(reply.Layout) != "public" || wire.Checksum(0, blob.Inline) != blob.Checksum || bytes.Contains(blob.Inline, []byte("secret")) {
+			t.Errorf("%s gave %v", name, reply)
+		}
+	}
+}
+
 func TestX210AllThatIsGoneFromAFileWithManyGapsIsHidden(t *testing.T) {
 	c := newGrid(t).root
 	c.create("f", 0o600)

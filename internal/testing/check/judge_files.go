@@ -104,8 +104,12 @@ func (j *judge) withoutReadingOn(calls []*Call, saves map[uint64]*Call) []*Call 
 		if c.Op != Read || !c.InPlace || len(c.Records) == 0 {
 			continue
 		}
-		// The later calls are another read. Nothing that they saw can have been refused, or be from after this one.
-		impossible := func(value uint64) bool { s := saves[value]; return s == nil || s.refused() || j.before(c, s) }
+		// The later calls are another read. They found bytes beyond the first call's end, so the saves that
+		// they saw were made after that call's, though not after this read.
+		impossible := func(value uint64) bool {
+			s := saves[value]
+			return s == nil || s.refused() || j.before(c, s) || j.orderedBy(s) < j.owed(c)
+		}
 		if seen := len(c.Records) - c.ReadOn; c.ReadOn > 0 && seen >= 0 && !slices.ContainsFunc(c.Records[seen:], impossible) && j.changedDuring(c, calls) {
 			first := *c
 			first.Records = c.Records[:seen]

@@ -102,6 +102,7 @@ var histories = []struct {
 	{"a mount does by a second call, and saves in place overlap", sound, calls(at(1, 5, Save, 7, inPlace(16)), at(4, 7, Save, 8, inPlace(32)), at(3, 8, Read, 7, holds(8), inPlace(0), readsOn), at(9, 10, Read, 8))},
 	{"one call shows the same", Current, calls(at(1, 5, Save, 7, inPlace(16)), at(4, 7, Save, 8, inPlace(32)), at(3, 8, Read, 7, holds(8), inPlace(0)), at(9, 10, Read, 8))},
 	{"a second call shows more, though nothing has changed", Whole, calls(at(1, 2, Save, 8, replacing(32)), at(3, 4, Save, 7, replacing(16)), at(5, 6, Read, 7, holds(8), inPlace(0), readsOn))},
+	{"a second call shows a replaced save's end, beside another save", Whole, calls(at(1, 2, Save, 8, replacing(32)), at(3, 4, Save, 7, replacing(16)), at(5, 8, Save, 9, replacing(16)), at(6, 7, Read, 7, holds(8), inPlace(0), readsOn))},
 	{"a mount does, after that save", Whole, calls(at(1, 2, Save, 7, replacing(16)), at(3, 4, Save, 8, replacing(32)), at(5, 6, Read, 7, holds(8), inPlace(0)))},
 	{"a truncation leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
 	{"a replacement leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Save, 8, replacing(16)), at(105, 106, Read, 8, holds(7), stale)).in(refusals)},

@@ -283,7 +283,12 @@ func TestCommitsThatOnlyAJoinerHasStopTheGrid(t *testing.T) {
 
 // A site, its stores' milestones and the witness go back to a backup, again and again. Whatever comes of that, no
 // server may give up a commit unasked, and one order at most must mend the grid.
-func TestAnyDisksFromBackups(t *testing.T) {
+func TestAnyDisksFromBackups(t *testing.T) { restoreAnyDisks(t, true) }
+
+// The same must hold if the stores stay as they are.
+func TestAnyVotersDisksFromBackups(t *testing.T) { restoreAnyDisks(t, false) }
+
+func restoreAnyDisks(t *testing.T, storesToo bool) {
 	eachSeed(t, func(c *chaos) error {
 		c.referee.amnesia = true
 		c.Until(10*time.Second, c.Healthy)
@@ -303,7 +308,9 @@ func TestAnyDisksFromBackups(t *testing.T) {
 				c.Start(lower, lower+1)
 			default:
 				c.RollBack(lower, lower+1, W)
-				c.storesForget(allStores[lower.Site()*storesPerSite:][:storesPerSite]...)
+				if storesToo {
+					c.storesForget(allStores[lower.Site()*storesPerSite:][:storesPerSite]...)
+				}
 				c.Heal()
 				c.Cut(membership.AtSite(1-lower.Site()), membership.AtSite(lower.Site())|Witness)
 				c.Start(all...)

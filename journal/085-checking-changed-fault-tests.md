@@ -172,3 +172,29 @@ For one commit CI let it finish before those grids started. That was undone, sin
 In the same run, `TestAnIdleStoreStepsAsideForItsDiskSaysWhyAndComesBack` had `fsck` find every copy and no bad disk. That is right once the store has been given up and
 its copies replaced, which that test allows after 6 s, so `fsck` must have run some 5 s late. The grid itself did not stall. A new process closes its copies of parallel tests' open files,
 and such a close can wait 5 s for a broken grid. That this was the delay is inferred. The process is now made before the fault, and held until its turn; the checks are the same.
+
+## After release 0.2.0
+
+Somebody who wrote none of them read every edit and deletion of a test or judge from 8ccd8fbc to 4f5900a9. No real grid was run for this.
+The rows are the changes that were more than mechanical.
+
+| change | outcome |
+|---|---|
+| The judge's allowance for a read's later calls (X1600) | **Weaker, and restored.** While any save overlapped the read, it excused the end of a save that had been replaced long before. That save must now be recent enough itself. A new history fails without this |
+| `TestAnyDisksFromBackups`, whose stores now forget too | **Another workload, and the old one is restored** beside it, on the same 300 seeds. The two-history stories and X960 need old stores to begin, and check the same from there |
+| G6's unit test, which now speaks protocol 5 | **Restored** for protocol 6 |
+| The undo tests, now transcripts | As strict, but for a question about capabilities that has room for the answer, which is **restored.** X1044's table tested a guess that is gone |
+| F11 and X200 open their input with `O_DIRECT` | **Weaker, and not restored.** That was for a page cache which has gone again. A plain descriptor pins its buffer once more, by another path in the kernel, and only F11's racing workers try it. The ordered cases should run both ways |
+| X1098 | **A weaker promise.** A read of an unsaved append as a cut begins had to succeed, and must now give `EIO`. The close and the contents are still checked |
+| `disaster` (X1770) | **A weaker promise.** With a site's stores wiped and three voters restarted, the grid had to recover alone, and now gets an operator. The excuse is limited to that case, and the status must name the stores |
+| `TestL2…`, the delegation's backlog, X162, X164 | **Another contract.** A live holder is no longer cut off after a minute, nor penalised. The new tests bound the waiter at a minute, and still end a silent holder's turn. A change of accounts no longer waits |
+| Uploads and wide jobs in `files`, without the background timer | The same load and checks as before. But no client runs so, and the two tests of a full spool never meet the timer |
+| The limit on grids, `gridtest/slots.go` | It skips nothing, and changes no test's own load. **The neighbours' load is capped,** and a crowd is what showed the open fault above |
+| `.ci/run` | Every step that decided the outcome still runs. With stubs for its programs, each of 20 planted failures failed the run, for 4 and for 32 processors. A package may now take 30 minutes, not 18. The two minutes of new seeds share the machine with more, and so may try fewer. The open bugs' tests, which only informed, are not run |
+| X30, X190, X402, X403, X526, X860, X1001, X1040, X1086, X1260, X1284, X1305; X114, X1085, X1102, X1470 | These were marked, and decided nothing. They now pass because they ask for less or for something else: what does happen, or that a file can be restored. Part of X30 pins a loss, and a marked test still wants it cured |
+| Saves at a site whose stores are all dead: the status, the operator's test, F4 | Another contract: such a save waits, and must succeed. The refusal is still tested, where the other site cannot go on alone |
+| X1120, X1126, X1490, X1664; tests newly marked long | As strict. Only the rigs changed, and CI runs the long tests |
+| `TestRoomForSafetyNets`, X1420, `test_a_private_directory` | As strict. Each demanded a wrong value, and now checks both sides of the right one |
+| X1540, `TestAFormerEntry…` | Stricter than in 0.2.0. The name is hidden in every case |
+| Tests of 0.1.0's nodes and clients: X243, X955, X956, X963, X1004, X1121, X1165, X1241 | Gone, since this build shares no protocol with that release |
+| The audit's excuses for a background save, and for a follower's read | New with the features. The first is limited to an exact length, and two planted lies test it. The second covers only the new role |

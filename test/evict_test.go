@@ -36,13 +36,25 @@ func collapseAHolder(t *testing.T, g *gridtest.Grid, changes int) *collapsedHold
 	t.Cleanup(func() { h.collapsed.Store(false) })
 	succeed(t, os.Mkdir(h.dir, 0o755))
 	target := strings.Repeat("x", 4000)
-	for began := time.Now(); time.Since(began) < time.Second; { // which makes room for a backlog
-		succeed(t, errors.Join(os.Symlink(target, h.dir+"/first"), unix.Unlink(h.dir+"/first")))
-	}
-	h.collapsed.Store(true)
-	for ; h.answered < changes; h.answered++ {
-		succeed(t, os.Symlink(target, fmt.Sprint(h.dir, "/", h.answered)))
-	}
+	// A mount answers only as much as its path has just carried in a quarter of a second. If the machine
+	// stalls then, the calls wait for the path, and leave no backlog. So each try checks that they did not wait.
+	gridtest.Eventually(t, "a backlog of answered changes", func() error {
+		for began := time.Now(); time.Since(began) < time.Second; { // which makes room for a backlog
+			succeed(t, errors.Join(os.Symlink(target, h.dir+"/first"), unix.Unlink(h.dir+"/first")))
+		}
+		h.collapsed.Store(true)
+		mend := time.AfterFunc(5*time.Second, func() { h.collapsed.Store(false) })
+		for h.answered = 0; h.answered < changes; h.answered++ {
+			succeed(t, os.Symlink(target, fmt.Sprint(h.dir, "/", h.answered)))
+		}
+		if mend.Stop() {
+			return nil
+		}
+		for n := range changes {
+			succeed(t, unix.Unlink(fmt.Sprint(h.dir, "/", n)))
+		}
+		return errors.New("the calls waited for the path")
+	})
 	return h
 }
 

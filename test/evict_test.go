@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -145,5 +146,23 @@ func TestX162AWaiterIsRefusedAfterAMinuteAndTheHolderLosesNothing(t *testing.T) 
 	succeed(t, h.sync())
 	if n := <-h.look(t); n != h.answered {
 		t.Errorf("afterwards it saw %d of %d answered changes", n, h.answered)
+	}
+}
+
+// With no failover, the path carries this backlog in about ten seconds.
+func TestX1780ABacklogOnACollapsedPathDrainsAfterAFailover(t *testing.T) {
+	knownbug.Open(t, "X1780")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	h := collapseAHolder(t, g, 24)
+	primary := g.Status().Primary
+	g.Pause(primary)
+	time.Sleep(3 * time.Second)
+	g.Resume(primary)
+	mend := time.AfterFunc(gridtest.Patience, func() { h.collapsed.Store(false) })
+	succeed(t, h.sync())
+	if !mend.Stop() {
+		t.Errorf("the backlog was still there after %v, and went only when the path was mended", gridtest.Patience)
 	}
 }

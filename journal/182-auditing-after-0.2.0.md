@@ -55,3 +55,6 @@ The list's table W1 to W12 has what the documents now promise less of.
 
 Power cuts, real disks, several machines, and kernels before 6.6. PR109 and PR110. The safety net's limits and times, `EBUSY` and `evict`, imports, an expired list of revocations, and a site over 97% full.
 The upgrade ran once, with only a site's outage and restarts while the releases were mixed. Most episodes and old stories were not repeated on the last commit.
+
+**Later.** A second reader found two of the judge's changes looser than they need be, and they have not been tightened. `saved_unasked` checks a partial file's length, but neither that the file is new nor whose bytes it has,
+and it accepts a flagged partial read after a successful `close`. A follower may give nearly any error where only `EIO` is right.

@@ -184,9 +184,9 @@ func (*Proc) MayWriteTo(tid uint32, size uint64) bool {
 }
 
 // IsLocked implements Inodes. It sees only the locks of programs in the mount's PID namespace.
-func (*Proc) IsLocked(ino uint64) bool {
+func (p *Proc) IsLocked(ino uint64) bool {
 	locks, _ := os.ReadFile("/proc/locks")
-	return bytes.Contains(locks, fmt.Appendf(nil, ":%d ", ino))
+	return bytes.Contains(locks, fmt.Appendf(nil, " %s:%d ", p.device, ino))
 }
 
 // ProtectionLevel returns one of Linux's fs.protected_* settings. One that only root may read is taken to be on.

@@ -130,3 +130,18 @@ func TestAnInodeIsReachedThroughAThreadOrAChild(t *testing.T) {
 		t.Error("it found what is not there")
 	}
 }
+
+func TestX1781ALockOnAnotherFileSystemIsNotTheMounts(t *testing.T) {
+	dir := t.TempDir()
+	locked, err := os.Open(dir)
+	must(t, err)
+	defer locked.Close()
+	var stat unix.Stat_t
+	must(t, unix.Stat(dir, &stat))
+	must(t, unix.Flock(int(locked.Fd()), unix.LOCK_EX))
+	var elsewhere Proc
+	must(t, elsewhere.MountedOn("/proc"))
+	if elsewhere.IsLocked(stat.Ino) {
+		t.Error("a lock was found by its inode's number alone")
+	}
+}

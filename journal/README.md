@@ -190,6 +190,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [4. The emulated link is a TCP relay](004-emulated-link.md). The lab's link is a TCP relay; what that gets wrong.
 - [5. How `twinfs up` keeps its processes and ports](005-lab-processes.md). How `twinfs up` keeps its processes and ports.
 - [46. Tests on two processors](046-tests-on-two-processors.md). Most of the time goes on compiling.
+- [169. An attempt at a quicker CI, and what ending the known bugs cost](169-a-quicker-ci-and-what-the-fixes-cost.md). Overlapping steps gained nothing overall; the fixes cost no speed.
 - [170. Benchmarks up to release 0.2.0](170-benchmarks-up-to-0.2.0.md). Every published figure of the earlier builds, with the goals that they missed. [Their data](results/summary.md).
 - [171. Runs at scale up to release 0.2.0](171-runs-at-scale-up-to-0.2.0.md). A thousand nodes, 220 million files and an hour's soak, in full.
 - [172. Checks and audits up to release 0.2.0](172-checks-up-to-0.2.0.md). Each audit's seeds and outcome, and what each found and missed.

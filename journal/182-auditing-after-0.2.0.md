@@ -58,3 +58,6 @@ The upgrade ran once, with only a site's outage and restarts while the releases 
 
 **Later.** A second reader found two of the judge's changes looser than they need be, and they have not been tightened. `saved_unasked` checks a partial file's length, but neither that the file is new nor whose bytes it has,
 and it accepts a flagged partial read after a successful `close`. A follower may give nearly any error where only `EIO` is right.
+
+**After the last fix** the load ran again on 9c666b3c, for four minutes each on seeds 16001 (servers, clients), 16002 (sites) and 16003 (paths, overlap): 316,535 calls through 122 faults. Every promise held.
+The stories, and the episodes of disks and slowness, were not repeated.

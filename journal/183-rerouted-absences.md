@@ -26,4 +26,4 @@ An absence is noted some seconds after it begins. For those, the primary keeps t
 
 ## What it leaves
 
-The memory is lost if the primary restarts just then: [X1762](bugs/X1762-a-restart-forgets-a-changed-link.md). The fourth option would end that.
+The memory was lost if the primary restarted just then: [X1762](bugs/X1762-a-restart-forgets-a-changed-link.md). So the fourth option has replaced it. To forbid a whole grid one small key was the wrong call.

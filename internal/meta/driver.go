@@ -37,6 +37,7 @@ type driver struct {
 
 	availability atomic.Pointer[availability]
 	membership   atomic.Pointer[wire.Membership]
+	lastWhole    atomic.Int64
 	news         wait.Notifier                   // rings when the availability's edition rises
 	primary      atomic.Pointer[primary.Primary] // nil unless the server is primary
 	commits      commitWatch
@@ -108,6 +109,9 @@ func (d *driver) publish(now time.Duration) {
 	}
 
 	old, next := d.availability.Load(), d.replica.Availability(now)
+	if next.Role > wire.Availability_STALE && next.Current(now) && membership.InSync(d.replica.Membership()) == membership.Servers {
+		d.lastWhole.Store(int64(now))
+	}
 	if old == nil {
 		d.availability.Store(&availability{next, 0})
 		return
@@ -186,6 +190,9 @@ func (d *driver) Availability() *replication.Availability { return &d.availabili
 
 // Membership implements primary.Replica.
 func (d *driver) Membership() *wire.Membership { return d.membership.Load() }
+
+// LastWhole implements primary.Replica.
+func (d *driver) LastWhole() time.Duration { return time.Duration(d.lastWhole.Load()) }
 
 // Milestone implements primary.Replica.
 func (d *driver) Milestone(epoch uint64) (milestone *wire.Milestone) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 )
@@ -14,14 +13,15 @@ import (
 // its clients of files as they were before the span. The safety net needs the recent absences.
 type absence struct {
 	from, until int64
-	rerouted    bool // a path may have come to lead to any file; see reroute.go
+	rerouted    bool  // a path may have come to lead to any file; see reroute.go
+	dated       int64 // nothing that changed in it has a later date. That is after until if the clock was ahead
 }
 
 const (
 	// ongoing is the end of an absence that has not ended.
 	ongoing = math.MaxInt64
-	// absenceLead is how long before it was noted an absence is taken to have begun. A change that a silent
-	// server lacks is dated before that server is dropped, and a failover may come before the note.
+	// absenceLead is how long before the grid last seemed whole an absence is taken to have begun.
+	// A change that a silent server lacks is dated before that server is dropped.
 	absenceLead = int64(30 * time.Second)
 	// absenceEcho is how long after its end an absence may still be the cause of a removal or an overwrite.
 	absenceEcho = int64(24 * time.Hour)
@@ -38,37 +38,9 @@ func loadAbsences(r kv.Reader) (absences []absence, err error) {
 	}
 	fields := codec.NewReader(value)
 	for fields.More() {
-		absences = append(absences, absence{fields.Int(), fields.Int(), fields.Int() != 0})
+		absences = append(absences, absence{fields.Int(), fields.Int(), fields.Int() != 0, fields.Int()})
 	}
 	return absences, fields.Close("list of absences")
-}
-
-// NoteAbsence records whether some metadata server is out of sync, and forgets the absences that ended a day
-// ago. It writes only if that changes something. The primary calls it whenever absent changes, and now and then.
-//
-// Files are dated by the time of day, which may step. So an absence begins by the earlier of that and the steady clock, and ends by the later.
-func NoteAbsence(tx kv.Txn, env catalog.Env, absent bool, steady, lastReroute int64) error {
-	before, err := loadAbsences(tx)
-	if err != nil || len(before) == 0 && !absent {
-		return err
-	}
-	// A site that lacks contents falls back on its state from before it left, if it is cut off again: see stale.go.
-	catchingUp := false
-	for site := range 2 {
-		behind, err := catalog.Behind(tx, site)
-		if err != nil {
-			return err
-		}
-		catchingUp = catchingUp || behind
-	}
-	after := nextAbsences(slices.Clone(before), min(env.Now, steady), max(env.Now, steady), absent, catchingUp)
-	if last := len(after) - 1; absent && lastReroute >= after[last].from {
-		after[last].rerouted = true
-	}
-	if !slices.Equal(before, after) {
-		storeAbsences(tx, after)
-	}
-	return nil
 }
 
 func storeAbsences(tx kv.Txn, absences []absence) {
@@ -76,13 +48,13 @@ func storeAbsences(tx kv.Txn, absences []absence) {
 		tx.Delete(absencesKey)
 		return
 	}
-	w := codec.NewWriter(21 * len(absences))
+	w := codec.NewWriter(31 * len(absences))
 	for _, a := range absences {
 		var rerouted int64
 		if a.rerouted {
 			rerouted = 1
 		}
-		w = w.Int(a.from).Int(a.until).Int(rerouted)
+		w = w.Int(a.from).Int(a.until).Int(rerouted).Int(a.dated)
 	}
 	tx.Put(absencesKey, w)
 }
@@ -103,6 +75,7 @@ func nextAbsences(absences []absence, earlier, later int64, absent, catchingUp b
 	if len(absences) > maxAbsences { // to take two for one only keeps more
 		absences[1].from = min(absences[0].from, absences[1].from)
 		absences[1].rerouted = absences[0].rerouted || absences[1].rerouted
+		absences[1].dated = max(absences[0].dated, absences[1].dated)
 		absences = absences[1:]
 	}
 	return absences

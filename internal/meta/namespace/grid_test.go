@@ -19,7 +19,7 @@ import (
 // grid is a namespace in memory. Its clock moves on with every request, and its
 // invariants are checked when the test ends.
 type grid struct {
-	lastReroute *LastReroute
+	absences AbsenceLog
 
 	testing.TB
 	keys *kv.Memory
@@ -31,7 +31,6 @@ type grid struct {
 
 func newGrid(t testing.TB) *grid {
 	g := &grid{TB: t, keys: new(kv.Memory)}
-	g.lastReroute = new(LastReroute)
 	g.env = catalog.Env{Now: 1_800_000_000e9, Sites: wire.BothSites, Seal: auth.NewSeal(make([]byte, 32))}
 	g.update(func(tx kv.Txn) error { Format(tx, g.env.Now, OpenRoot); return nil })
 	g.root = g.connect(auth.RoleAdmin, "admin")
@@ -183,7 +182,7 @@ var wrappers = []any{
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {
 	c.Helper()
 	c.env.Now += 1000
-	env := Env{Env: c.env, Peer: c.peer, Callbacks: c.callbacks, LastReroute: c.lastReroute}
+	env := Env{Env: c.env, Peer: c.peer, Callbacks: c.callbacks}
 	if c.callbacks != nil {
 		env.Committed.Epoch = 1
 	}

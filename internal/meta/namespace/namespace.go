@@ -44,8 +44,6 @@ type Env struct {
 	Committed struct{ Epoch, Seq uint64 }
 	// Callbacks, if set, has a say in every change.
 	Callbacks Callbacks
-	// LastReroute, if set, is kept up to date for NoteAbsence.
-	LastReroute *LastReroute
 }
 
 // A Lister fills in the reply to a ListStores that has been allowed.

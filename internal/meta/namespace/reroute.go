@@ -1,9 +1,11 @@
 package namespace
 
 import (
-	"sync/atomic"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/gate"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 )
 
 // A path can come to lead to another file, with no change to that file or to any directory above it:
@@ -16,21 +18,37 @@ import (
 // rerouted if a symbolic link gets a name during it, or a directory moves, which may hold links.
 // Any file may have been missed in such an absence. See journal/183-rerouted-absences.md.
 
-// LastReroute is when this server last made such a change. An absence is noted some seconds after it has begun.
-// For those seconds the time is kept in memory, so that a whole grid writes nothing.
-type LastReroute struct{ atomic.Int64 }
+// lastRerouteKey has a time that is no earlier than the last such change, and at most rerouteGrain later.
+// An absence is noted some seconds after it has begun, perhaps by another primary, which must know of those seconds.
+var lastRerouteKey = kv.AbsenceTable.Key(0)
+
+const rerouteGrain = int64(time.Second)
+
+func loadLastReroute(r kv.Reader) (int64, error) {
+	value, ok := r.Get(lastRerouteKey)
+	if !ok {
+		return 0, nil
+	}
+	fields := codec.NewReader(value)
+	last := fields.Int()
+	return last, fields.Close("time of the last change of a link")
+}
 
 // noteReroute is for an inode that is being given a name.
 func (c *call) noteReroute(n *inode) error {
 	moves := n.isDir() && n.stamps.born != c.now
-	if n.kind() != typeSymlink && !moves || c.shadow != nil {
+	if n.kind() != typeSymlink && !moves || c.shadow != nil || !gate.Retired(c.r) {
 		return nil
 	}
-	if last := c.env.LastReroute; last != nil {
-		last.Store(c.env.Now)
+	noted, err := loadLastReroute(c.r)
+	if err != nil {
+		return err
+	}
+	if ahead := noted - c.env.Now; ahead < 0 || ahead > rerouteGrain {
+		c.tx.Put(lastRerouteKey, codec.NewWriter(10).Int(c.env.Now+rerouteGrain))
 	}
 	absences, err := loadAbsences(c.r)
-	if last := len(absences) - 1; err == nil && last >= 0 && absences[last].until == ongoing && !absences[last].rerouted && gate.Retired(c.r) {
+	if last := len(absences) - 1; err == nil && last >= 0 && absences[last].until == ongoing && !absences[last].rerouted {
 		absences[last].rerouted = true
 		storeAbsences(c.tx, absences)
 	}

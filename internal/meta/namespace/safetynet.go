@@ -33,7 +33,7 @@ import (
 // or nil. The part of the file that is at stake has existed since the given time.
 func (c *call) missedIn(n *inode, since int64) (*absence, error) {
 	absences, err := loadAbsences(c.r)
-	absences = slices.DeleteFunc(absences, func(a absence) bool { return a.until < since })
+	absences = slices.DeleteFunc(absences, func(a absence) bool { return max(a.until, a.dated) < since })
 	if len(absences) == 0 || err != nil {
 		return nil, err
 	}

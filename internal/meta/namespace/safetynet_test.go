@@ -11,7 +11,6 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 const netOwner = 1001
@@ -23,7 +22,14 @@ func (g *grid) pass(d time.Duration) { g.env.Now += int64(d) }
 // absent tells the rules, a minute from now, whether a server is out of sync.
 func (g *grid) absent(is bool) {
 	g.pass(time.Minute)
-	g.update(func(tx kv.Txn) error { return NoteAbsence(tx, g.env, is, g.env.Now, g.lastReroute.Load()) })
+	g.see(Sighting{Absent: is, Steady: g.env.Now})
+}
+
+// see does what the primary does at each tick.
+func (g *grid) see(s Sighting) {
+	if s.Wall = g.env.Now; g.absences.See(s) {
+		g.update(func(tx kv.Txn) (err error) { g.absences, err = g.absences.Note(tx, g.env); return err })
+	}
 }
 
 func (g *grid) trimSafetyNet(uid uint32, maxBytes int64) {
@@ -256,11 +262,10 @@ func gridWithLinks(t *testing.T) (*grid, *client) {
 }
 
 func TestX1762ARestartDoesNotHideAChangedLinkFromTheSafetyNet(t *testing.T) {
-	knownbug.Open(t, "X1762")
 	g, c := gridWithLinks(t)
 	g.pass(time.Hour)
 	c.pointAt("run2", "view/latest")
-	g.lastReroute = new(LastReroute) // the primary restarts
+	g.absences = AbsenceLog{} // the primary restarts
 	g.pass(-50 * time.Second)
 	g.absent(true)
 	g.absent(false)
@@ -269,17 +274,59 @@ func TestX1762ARestartDoesNotHideAChangedLinkFromTheSafetyNet(t *testing.T) {
 }
 
 func TestX1763AClockThatJumpsAheadAndBackHidesNothingFromTheSafetyNet(t *testing.T) {
-	knownbug.Open(t, "X1763")
-	g := newGrid(t)
-	c := g.root.as(netOwner, netOwner)
-	g.absent(true)
-	g.pass(time.Hour)
-	c.write("f", "confirmed")
-	g.pass(-time.Hour)
-	g.absent(false)
-	g.pass(2 * time.Hour)
-	c.ok(c.removeOf("f", false))
-	equal(t, "the trash", c.trash(""), "/f")
+	for name, restarts := range map[string]bool{"under one primary": false, "put right by a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			const year = 365 * 24 * time.Hour
+			g := newGrid(t)
+			c := g.root.as(netOwner, netOwner)
+			g.absent(true)
+			steady := g.env.Now
+			g.pass(year)
+			g.see(Sighting{Absent: true, Steady: steady})
+			g.pass(5 * time.Second)
+			c.write("f", "confirmed")
+			g.see(Sighting{Absent: true, Steady: steady})
+			g.pass(-year)
+			if restarts {
+				g.absences = AbsenceLog{}
+			}
+			g.absent(false)
+			g.pass(2 * time.Hour)
+			c.ok(c.removeOf("f", false))
+
+			g.pass(24 * time.Hour)
+			g.absent(false)
+			c.write("later", "meant to go")
+			c.ok(c.removeOf("later", false))
+			equal(t, "the trash", c.trash(""), "/f")
+		})
+	}
+}
+
+// A save is in flight as a cut begins. It commits, at one site, only when the grid has a primary again.
+func TestX1790ALongVacancyHidesNothingFromTheSafetyNet(t *testing.T) {
+	for name, test := range map[string]struct {
+		seen Sighting
+		kept string
+	}{
+		"the new primary saw it begin":  {Sighting{SinceWhole: 10 * time.Minute}, "/in-flight"},
+		"the new primary has restarted": {Sighting{NeverWhole: true}, "/old /in-flight"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGrid(t)
+			c := g.root.as(netOwner, netOwner)
+			c.write("old", "seen by all")
+			g.pass(time.Hour)
+			c.write("in-flight", "confirmed")
+			g.pass(10 * time.Minute)
+			test.seen.Absent, test.seen.Steady = true, g.env.Now
+			g.see(test.seen)
+			g.absent(false)
+			c.ok(c.removeOf("old", false))
+			c.ok(c.removeOf("in-flight", false))
+			equal(t, "the trash", c.trash(""), test.kept)
+		})
+	}
 }
 
 func TestX1666AClockThatStepsDuringAnAbsenceHidesNothingFromTheSafetyNet(t *testing.T) {
@@ -290,7 +337,7 @@ func TestX1666AClockThatStepsDuringAnAbsenceHidesNothingFromTheSafetyNet(t *test
 	noteAfterStep := func(step time.Duration, absent bool) {
 		steady += int64(time.Second)
 		g.env.Now = steady + int64(step)
-		g.update(func(tx kv.Txn) error { return NoteAbsence(tx, g.env, absent, steady, 0) })
+		g.see(Sighting{Absent: absent, Steady: steady})
 	}
 	c.write("early", "confirmed") // as the server falls silent
 	noteAfterStep(time.Hour, true)
@@ -456,20 +503,20 @@ func TestX1542AReplacementThatSendsAFileBackToItsProjectPassesNoLimit(t *testing
 
 func TestAbsences(t *testing.T) {
 	const now, hour = int64(1000 * time.Hour), int64(time.Hour)
-	old, recent := absence{now - 30*hour, now - 25*hour, false}, absence{now - 3*hour, now - 2*hour, false}
-	begun := absence{now - absenceLead, ongoing, false}
+	old, recent := absence{now - 30*hour, now - 25*hour, false, 0}, absence{now - 3*hour, now - 2*hour, false, 0}
+	begun := absence{now - absenceLead, ongoing, false, 0}
 	for name, test := range map[string]struct {
 		before             []absence
 		absent, catchingUp bool
 		after              []absence
 	}{
 		"one begins":                   {[]absence{recent}, true, false, []absence{recent, begun}},
-		"one goes on":                  {[]absence{{old.from, ongoing, false}}, true, false, []absence{{old.from, ongoing, false}}},
-		"the clock is set back":        {[]absence{{now + hour, ongoing, false}}, true, false, []absence{begun}},
-		"one ends":                     {[]absence{{old.from, ongoing, false}}, false, true, []absence{{old.from, now, false}}},
+		"one goes on":                  {[]absence{{old.from, ongoing, false, 0}}, true, false, []absence{{old.from, ongoing, false, 0}}},
+		"the clock is set back":        {[]absence{{now + hour, ongoing, false, 0}}, true, false, []absence{begun}},
+		"one ends":                     {[]absence{{old.from, ongoing, false, 0}}, false, true, []absence{{old.from, now, false, 0}}},
 		"one is forgotten":             {[]absence{old, recent}, false, false, []absence{recent}},
 		"not while a site catches up":  {[]absence{old}, false, true, []absence{old}},
-		"that site is cut off again":   {[]absence{old}, true, true, []absence{{old.from, ongoing, false}}},
+		"that site is cut off again":   {[]absence{old}, true, true, []absence{{old.from, ongoing, false, 0}}},
 		"too many are taken for fewer": {slices.Repeat([]absence{recent}, maxAbsences), true, false, append(slices.Repeat([]absence{recent}, maxAbsences-1), begun)},
 	} {
 		if got := nextAbsences(test.before, now, now, test.absent, test.catchingUp); !slices.Equal(got, test.after) {

@@ -1,8 +1,6 @@
 package primary
 
 import (
-	"time"
-
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/admission"
@@ -11,23 +9,31 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 )
 
-// reviewAbsencesEvery is how often old absences are looked for, to be forgotten.
-const reviewAbsencesEvery = time.Minute
-
 // noteAbsences tells the rules when a metadata server is out of sync, until the primary ends.
 func (p *Primary) noteAbsences() {
-	var noted bool
-	var nextReview time.Duration
+	var absences namespace.AbsenceLog
 	for wait.Sleep(p.ctx, admission.Tick) {
-		absent := membership.InSync(p.lease.replica.Membership()) != membership.Servers
-		if absent == noted && p.clocks.Now() < nextReview {
+		if !absences.See(p.sighting()) {
 			continue
 		}
-		err := p.own.Update(p.ctx, func(tx kv.Txn, env catalog.Env) error {
-			return namespace.NoteAbsence(tx, env, absent, p.clocks.Steady().Now, p.rules.LastReroute.Load())
+		next := absences
+		err := p.own.Update(p.ctx, func(tx kv.Txn, env catalog.Env) (err error) {
+			next, err = next.Note(tx, env)
+			return err
 		})
 		if err == nil {
-			noted, nextReview = absent, p.clocks.Now()+reviewAbsencesEvery
+			absences = next
 		}
 	}
+}
+
+func (p *Primary) sighting() namespace.Sighting {
+	s := namespace.Sighting{
+		Absent: membership.InSync(p.lease.replica.Membership()) != membership.Servers,
+		Wall:   p.clocks.Wall().UnixNano(), Steady: p.clocks.Steady().Now, NeverWhole: true,
+	}
+	if at := p.lease.replica.LastWhole(); at != 0 {
+		s.SinceWhole, s.NeverWhole = p.clocks.Now()-at, false
+	}
+	return s
 }

@@ -49,6 +49,8 @@ type Replica interface {
 	Availability() *replication.Availability
 	// Membership is the newest that is committed, likewise.
 	Membership() *wire.Membership
+	// LastWhole is when this server last had a lease with all the servers in sync, or zero if it has had none.
+	LastWhole() time.Duration
 	// Milestone is that of replication.Replica.
 	Milestone(epoch uint64) *wire.Milestone
 	// AwaitStep returns once any step that is under way has published its availability.

@@ -46,9 +46,6 @@ type Runner struct {
 	Log    *slog.Logger
 
 	editions storelist.Editions
-
-	// LastReroute is kept by the changes that are run.
-	LastReroute namespace.LastReroute
 }
 
 // Env returns what the rules need to know beside a request. If sites is only one,
@@ -56,7 +53,7 @@ type Runner struct {
 func (r *Runner) Env(peer auth.Identity, sites wire.Sites, parted uint64) namespace.Env {
 	env := catalog.Env{Now: r.Clocks.Wall().UnixNano(), Sites: sites, Parted: parted, Seal: r.Seal}
 	steady := r.Clocks.Steady()
-	return namespace.Env{Env: env, LastReroute: &r.LastReroute, Peer: peer, GrantClock: steady.Clock, GrantSkew: steady.Now - env.Now, Lister: r}
+	return namespace.Env{Env: env, Peer: peer, GrantClock: steady.Clock, GrantSkew: steady.Now - env.Now, Lister: r}
 }
 
 // ListStores implements namespace.Lister.

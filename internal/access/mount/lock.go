@@ -73,7 +73,7 @@ func (f *openFile) testLock(c *call, lock *wire.Lock) (*wire.Lock, error) {
 			return held, err
 		}
 		asked[held.Session] = true
-		if session, _ := c.fs.router.Session(c); session != nil && session.ID() == held.Session {
+		if session, _ := c.fs.router.Session(c); held.Session == 0 || session != nil && session.ID() == held.Session {
 			c.stepAside()
 			c.fs.releaseClosed(c)
 		} else if err := c.fs.router.AskHolder(c, held.Session); errors.Is(err, wire.ReadOnly) {

@@ -50,6 +50,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files/fetch"
+	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/leases"
@@ -97,6 +98,9 @@ type Engine struct {
 	limits limits
 	stores storelist.Copy
 	losses *leases.Losses
+
+	standIns locks.StandIns
+
 	// unawaited has the dirty sets whose saves go on without their callers, each with its caller's uid.
 	unawaited sync.Map
 

@@ -49,7 +49,6 @@ type Handle struct {
 	writer
 	made   *Creation // if the file was made for it, by Make
 	losses leases.Mark
-	locks  locks.Holder
 }
 
 // A reader is the part of a handle that sees the file.
@@ -59,7 +58,7 @@ type reader struct {
 	flags      Flags
 	doubts     uint64 // the vnode's count when it was opened; guarded by vnode.mu
 	readStreak fetch.Streak
-	standIns   locks.StandIns
+	locks      locks.Holder
 }
 
 // A writer is the part of a handle that edits the file, and has its edits saved.
@@ -82,8 +81,7 @@ type writer struct {
 func (v *vnode) newHandle(access *access, f Flags) *Handle {
 	h := new(Handle)
 	h.vnode, h.access, h.flags = v, access, f
-	h.standIns.Of = lockedFile{h}
-	h.locks = locks.NewHolder(v.engine.router, v.engine.workers, &v.locks, &h.standIns, lockedFile{h})
+	h.locks = locks.NewHolder(v.engine.router, v.engine.workers, &v.locks, &v.engine.standIns, v.ino, lockedFile{h})
 	return h
 }
 
@@ -257,7 +255,7 @@ func (h *reader) Stale() bool {
 }
 
 // CheckStandIns fails if the file has changed under a lock that the handle was given while its site was cut off.
-func (h *reader) CheckStandIns() error { return h.standIns.Check() }
+func (h *reader) CheckStandIns() error { return h.locks.CheckStandIns() }
 
 // BeyondReach is for a call on an open file. If that is flagged and no longer exists, it may
 // never have been committed, or have been deleted long before it was opened. That is EIO, where ESTALE

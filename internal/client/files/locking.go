@@ -40,6 +40,13 @@ func (f lockedFile) Identify() (*wire.Caller, *wire.Ref, *wire.Grant) {
 	return f.access.caller, f.access.ref(), f.access.held()
 }
 
+func (f lockedFile) SharedTable() *locks.Table {
+	if shared := f.vnode.engine.vnodes.find(f.vnode.ino); shared != nil {
+		return &shared.locks
+	}
+	return &f.vnode.locks
+}
+
 func (f lockedFile) Retain() (release func()) {
 	v := f.vnode
 	if !v.engine.vnodes.retain(v) {

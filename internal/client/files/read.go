@@ -42,7 +42,7 @@ func (h *reader) readAt(ctx context.Context, p []byte, off int64, mayStop bool) 
 	for range maxChases {
 		pieces, end, err := h.locateSaved(ctx, off, int64(len(p)), mayStop)
 		if err == nil {
-			err = h.standIns.Check()
+			err = h.CheckStandIns()
 		}
 		if err != nil || end <= off {
 			return 0, err

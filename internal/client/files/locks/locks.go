@@ -30,6 +30,10 @@ const (
 type File interface {
 	// Identify returns who opened the file, and what names it to a server.
 	Identify() (*wire.Caller, *wire.Ref, *wire.Grant)
+	// State returns the file as this opening sees it.
+	State() State
+	// SharedTable returns the Table of the openings that share one view of the file, which this opening may not.
+	SharedTable() *Table
 	// Retain keeps the file's state until release is called. It returns nil if that state has gone.
 	Retain() (release func())
 	// Forfeit calls Table.Expire, and fails the file's writers if it finds a loss.
@@ -60,12 +64,13 @@ type Holder struct {
 	workers  *wait.Workers
 	table    *Table
 	standIns *StandIns
+	ino      uint64
 	file     File
 }
 
 // NewHolder returns the Holder of an opening. It must not be copied once it has been used.
-func NewHolder(router *metaclient.Router, workers *wait.Workers, table *Table, standIns *StandIns, file File) Holder {
-	return Holder{router, workers, table, standIns, file}
+func NewHolder(router *metaclient.Router, workers *wait.Workers, table *Table, standIns *StandIns, ino uint64, file File) Holder {
+	return Holder{router, workers, table, standIns, ino, file}
 }
 
 // current returns the table, once the locks that have been lost are marked in it.
@@ -104,7 +109,7 @@ type Request struct {
 // or weakening one saves the file first.
 func (h *Holder) Lock(ctx context.Context, r Request) error {
 	if r.Kind == wire.Lock_UNLOCK {
-		h.standIns.drop(r.Lock)
+		h.dropStandIns(r.Lock)
 		held := h.current().toUnlock(r.Lock)
 		return cmp.Or(h.unlock(ctx, held, r.Lock), h.unpublished(held))
 	}
@@ -118,7 +123,7 @@ func (h *Holder) Lock(ctx context.Context, r Request) error {
 			return nil
 		}
 		if err == nil {
-			h.standIns.drop(r.Lock)
+			h.dropStandIns(r.Lock)
 		}
 		return err
 	}
@@ -229,7 +234,15 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock) error {
 	}
 	if before != nil {
 		held.exclusive, held.state, held.loss = held.exclusive || before.exclusive, before.state, before.loss
-		held.guards = before.guards
+		held.guards, held.barred = before.guards, before.barred
+	}
+	if h.standInAgainst(l) != nil { // under t.mu, which a new stand-in needs to look for this lock
+		t.mu.Unlock()
+		t.ordering.Unlock()
+		return cmp.Or[error](h.router.Writable(), errStandInHolds)
+	}
+	if l.Kind == wire.Lock_EXCLUSIVE {
+		held.bar(l)
 	}
 	if t.byOwner == nil {
 		t.byOwner = map[lockOwner]*heldLock{}
@@ -266,8 +279,11 @@ func (h *Holder) lockRequest(epoch metaclient.LockEpoch, l *wire.Lock) *wire.Req
 	return &wire.Request{Session: epoch.Session.ID(), LockEpoch: epoch.Number, Caller: caller, Op: &wire.Request_SetLock{SetLock: set}}
 }
 
-// TestLock returns a lock that conflicts with l, or nil.
+// TestLock returns a lock that conflicts with l, or nil. A stand-in has no session.
 func (h *Holder) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error) {
+	if held := h.standInAgainst(l); held != nil {
+		return held, nil
+	}
 	_, file, _ := h.file.Identify()
 	test := &wire.TestLock{File: file, Lock: l}
 	reply, err := h.router.Do(ctx, &wire.Request{Caller: h.caller(), Op: &wire.Request_TestLock{TestLock: test}})
@@ -277,7 +293,7 @@ func (h *Holder) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error)
 // Unlock releases all of an owner's locks of one family. If it has none, that is free.
 func (h *Holder) Unlock(ctx context.Context, owner uint64, flock bool) error {
 	l := lockOwner{owner, flock}.everything()
-	h.standIns.drop(l)
+	h.dropStandIns(l)
 	return h.unlock(ctx, h.current().toUnlock(l), l)
 }
 
@@ -307,6 +323,7 @@ func (h *Holder) Close(ctx context.Context, save func() error) error {
 
 // Discard releases those locks in the background, and saves nothing.
 func (h *Holder) Discard() {
+	h.closeStandIns()
 	for owner, held := range h.current().leave(h) {
 		h.startUnlock(held, owner.everything(), false)
 	}

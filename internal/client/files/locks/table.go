@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -17,6 +18,11 @@ func ownerOf(l *wire.Lock) lockOwner { return lockOwner{l.Owner, l.Flock} }
 
 func (o lockOwner) everything() *wire.Lock {
 	return &wire.Lock{Kind: wire.Lock_UNLOCK, Flock: o.flock, Owner: o.id, End: math.MaxInt64}
+}
+
+// contendsWith reports whether two owners' locks can conflict.
+func (o lockOwner) contendsWith(other lockOwner) bool {
+	return o.flock == other.flock && o.id != other.id
 }
 
 func coversEverything(l *wire.Lock) bool { return l.Flock || l.Start == 0 && l.End >= math.MaxInt64 }
@@ -85,7 +91,8 @@ func (t *Table) leave(h *Holder) (own map[lockOwner]*heldLock) {
 type heldLock struct {
 	epoch     metaclient.LockEpoch
 	holder    *Holder
-	exclusive bool // some of them may be
+	exclusive bool         // some of them may be
+	barred    ranges.Range // spans every exclusive one that has been asked for
 	state     lockState
 	loss      func() error // see File.WatchLosses; as of the first of them
 	guards    Guards       // that have been made of them
@@ -93,6 +100,26 @@ type heldLock struct {
 	// removed. The kernel gives the name of an owner that has gone to the next, without
 	// waiting, and that one must neither inherit these locks nor lose its own with them.
 	leaving bool
+}
+
+func (held *heldLock) bar(l *wire.Lock) {
+	r := spanOf(l)
+	if held.barred.To > 0 {
+		r = ranges.Range{From: min(r.From, held.barred.From), To: max(r.To, held.barred.To)}
+	}
+	held.barred = r
+}
+
+// excludes reports whether another owner may have, or believe that it has, an exclusive lock that conflicts with l.
+func (t *Table) excludes(l *wire.Lock) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for owner, held := range t.byOwner {
+		if held.exclusive && owner.contendsWith(ownerOf(l)) && rangeOf(l).Overlaps(ranges.Set{held.barred}) {
+			return true
+		}
+	}
+	return false
 }
 
 // ErrLost is for work that relies on a lock which has been lost.

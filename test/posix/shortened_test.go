@@ -115,7 +115,6 @@ func TestX1740AnUnalignedSynchronousWriteIsOneSave(t *testing.T) {
 }
 
 func TestX1683SoIsOneThroughThePageCache(t *testing.T) {
-	knownbug.Open(t, "X1683")
 	gridtest.Long(t)
 	t.Parallel()
 	oneWriteIsOneSave(t, "--old-kernel")

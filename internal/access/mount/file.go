@@ -167,9 +167,10 @@ func (f *openFile) writeBytes(c *call, t transfer, data []byte) error {
 			return err
 		}
 	}
-	// The kernel leaves O_SYNC to us on a direct write.
+	// The kernel leaves O_SYNC to the mount on a direct write. After a write through the page cache it sends an fsync,
+	// once it has sent the last of the parts into which it may have cut the write.
 	switch {
-	case t.flags&unix.O_DSYNC != 0:
+	case t.flags&unix.O_DSYNC != 0 && !t.cached:
 		return f.SyncWrite(c)
 	case t.flags&unix.O_DIRECT != 0:
 		return f.Save(c)

@@ -1,8 +1,7 @@
-# X1681, X1682, X1683. The page cache gave false zeros, and cut writes (X1682 and X1683 are open)
+# X1681, X1682. The page cache gave false zeros (X1682 is open)
 
 - **Showed:** several times in 8 s, a read gave 5,000 bytes of records and then 23,672 zeros, or the like. One mount read and appended, and another emptied the file.
 - **Causes,** and four cures that failed: [176](../176-reads-bypass-the-page-cache-again.md).
 - **Fix** of X1681: `read` bypasses the page cache from Linux 6.6.
 - **X1682** is the same fault in what still uses the page cache. It was shown with `--old-kernel`; mappings, `sendfile` and untraced readers share those pages.
-- **X1683** is X1740 before Linux 6.6: the kernel ends a request after a partial page that it lacks, and each request may be saved alone.
-- **Tests:** `test/posix/shortened_test.go`. Those of X1682 and X1683 are expected to fail.
+- **Tests:** `test/posix/shortened_test.go`. That of X1682 is expected to fail.

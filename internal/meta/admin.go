@@ -91,7 +91,7 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	status.Traffic, status.SilentStores = s.traffic(), uint32(s.stores.silent(s.holder.Now()))
 	status.Build, status.Peers = transport.Build(), s.holder.Server.Peers()
 	status.OldestProtocol, status.OldPeers = s.retirement.latch.Oldest(), oldPeers(s.holder.Server.Connected())
-	status.DiskFaults = s.holder.DiskFaults()
+	status.DiskFaults, status.Forwarded = s.holder.DiskFaults(), s.relay.Forwarded()
 	s.stores.addDisks(s.holder.Now(), status)
 	status.DamagedDatabases = *s.damagedDatabases.Load()
 	var storesErr, backlogErr, policyErr error

@@ -44,6 +44,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/meta/rules"
 	"github.com/twinfs/twinfs/internal/meta/snapshot"
+	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -63,6 +64,7 @@ type server struct {
 	link         *link
 	stores       storeReports
 	retirement   *retirement
+	relay        *relay.Service
 
 	damagedDatabases atomic.Pointer[[]string]
 }
@@ -206,11 +208,19 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	wire.RegisterReportsServer(holder.Server, f.reports)
 	f.readers.start()
 	s.tasks.Go(func() { f.subscribers.run(s.tasks.ctx, holder.Now) })
+	s.relay = &relay.Service{Server: holder.Server, Dialer: holder.Dialer, Serves: s.follows}
+	wire.RegisterForwarderServer(holder.Server, s.relay)
 	wire.RegisterMetaServer(holder.Server, f)
 	holder.Server.Announce(s.driver.standing)
 	wire.RegisterIssuerServer(holder.Server, certs.NewIssuer(s.grid, holder.Dialer.Cred, s.admitToCertificate, s.accessKey, certs.Clocks{Wall: clocks.Wall, Steady: clocks.Steady}, holder.Log))
 	wire.RegisterClocksServer(holder.Server, gridclock.Service{Table: &clocks.Grid.Table, Wall: clocks.Wall})
 	s.registerTools()
+}
+
+// follows reports whether this server has a read lease from a node. Clients need a detour to no other.
+func (s *server) follows(node config.Node) bool {
+	now := s.driver.Availability()
+	return now.Current(s.holder.Now()) && now.Primary != s.holder.ID && s.holder.Names()[now.Primary] == node.Name
 }
 
 // startUpkeep starts what looks after the server's clock and disk.

@@ -8,6 +8,9 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/net/limits"
 )
 
 // An acceptor bounds the connections to a server, so that it always has descriptors for its disk and
@@ -101,6 +104,21 @@ func (a *acceptor) leave(c net.Conn) {
 	}
 	delete(a.open, c)
 }
+
+// ReserveDescriptor takes a client's place for a connection that the server is to make on a peer's behalf.
+func (s *Server) ReserveDescriptor(peer auth.Identity) (release func(), err error) {
+	a, c, who := s.acceptor, new(reservation), limits.Of(peer.Holder())
+	if !a.enter(c) || !a.prove(c, true) || !unlimited(peer) && !a.claim(c, who.Account) {
+		a.leave(c)
+		return nil, overLimit(who, "has too many connections")
+	}
+	return func() { a.leave(c) }, nil
+}
+
+// A reservation holds a place for a connection that the acceptor does not own.
+type reservation struct{ net.Conn }
+
+func (*reservation) Close() error { return nil }
 
 // A boundedListener returns only the connections that have a place.
 type boundedListener struct {

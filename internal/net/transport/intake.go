@@ -29,6 +29,7 @@ const (
 
 var bulkCalls = map[string]bool{
 	wire.Meta_Calls_FullMethodName: true, wire.Store_Calls_FullMethodName: true, wire.Store_Upload_FullMethodName: true,
+	wire.Forwarder_Forward_FullMethodName: true,
 }
 
 // An intake is the connection of a peer that has limits.

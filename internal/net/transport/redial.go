@@ -39,7 +39,7 @@ func (d *Dialer) connector(to config.Node, busy *busyWait) func(context.Context,
 		if failed.Load() && to.Role == config.RoleStore {
 			ThisHost().storeRedials.await(ctx)
 		}
-		c, err := d.connect(ctx, to)
+		c, err := d.Connect(ctx, to)
 		failed.Store(err != nil)
 		d.pulse.noteDial(err)
 		if err != nil {

@@ -158,6 +158,7 @@ type Dialer struct {
 	idle   func() bool
 	pulse  *Pulse
 	speaks versions // if not this build's
+	over   func(context.Context, config.Node) (net.Conn, error)
 }
 
 // Resting returns a dialer whose connections are seldom probed while idle reports
@@ -267,7 +268,18 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	return channel, err
 }
 
-func (d *Dialer) connect(ctx context.Context, to config.Node) (net.Conn, error) {
+// Over returns a dialer whose connections, beneath TLS, are made by connect.
+func (d *Dialer) Over(connect func(context.Context, config.Node) (net.Conn, error)) *Dialer {
+	over := *d
+	over.over = connect
+	return &over
+}
+
+// Connect returns a bare connection to a node, on which TLS has yet to begin.
+func (d *Dialer) Connect(ctx context.Context, to config.Node) (net.Conn, error) {
+	if d.over != nil {
+		return d.over(ctx, to)
+	}
 	if to.Role != config.RoleStore { // a store tells the primary where it is
 		to = d.Grid.Current(to)
 	}

@@ -104,6 +104,7 @@ type Status struct {
 	Peers            []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
 	OldestProtocol   uint32                 `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that this server still speaks; zero from release 0.2.0
 	OldPeers         []string               `protobuf:"bytes,131,rep,name=old_peers,json=oldPeers,proto3" json:"old_peers,omitempty"`                    // the holders that are connected to it with a protocol that is to be retired
+	Forwarded        []*Forwarded           `protobuf:"bytes,229,rep,name=forwarded,proto3" json:"forwarded,omitempty"`                                  // the connections that this server carries to the primary
 	LostChanges      []*LostChange          `protobuf:"bytes,160,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"`           // from the primary: as mounts have lately told it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -352,6 +353,13 @@ func (x *Status) GetOldestProtocol() uint32 {
 func (x *Status) GetOldPeers() []string {
 	if x != nil {
 		return x.OldPeers
+	}
+	return nil
+}
+
+func (x *Status) GetForwarded() []*Forwarded {
+	if x != nil {
+		return x.Forwarded
 	}
 	return nil
 }
@@ -735,7 +743,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x89\v\n" +
+	"link.proto\x1a\vrelay.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xbe\v\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -772,7 +780,8 @@ const file_status_proto_rawDesc = "" +
 	"\x05build\x18F \x01(\tR\x05build\x12*\n" +
 	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\x12(\n" +
 	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\x12\x1c\n" +
-	"\told_peers\x18\x83\x01 \x03(\tR\boldPeers\x129\n" +
+	"\told_peers\x18\x83\x01 \x03(\tR\boldPeers\x123\n" +
+	"\tforwarded\x18\xe5\x01 \x03(\v2\x14.twinfs.v1.ForwardedR\tforwarded\x129\n" +
 	"\flost_changes\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\vlostChanges\x1aS\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
@@ -847,9 +856,10 @@ var file_status_proto_goTypes = []any{
 	(*Position)(nil),    // 11: twinfs.v1.Position
 	(*LinkPolicy)(nil),  // 12: twinfs.v1.LinkPolicy
 	(*LinkUse)(nil),     // 13: twinfs.v1.LinkUse
-	(*LostChange)(nil),  // 14: twinfs.v1.LostChange
-	(*DiskFault)(nil),   // 15: twinfs.v1.DiskFault
-	(*DiskCare)(nil),    // 16: twinfs.v1.DiskCare
+	(*Forwarded)(nil),   // 14: twinfs.v1.Forwarded
+	(*LostChange)(nil),  // 15: twinfs.v1.LostChange
+	(*DiskFault)(nil),   // 16: twinfs.v1.DiskFault
+	(*DiskCare)(nil),    // 17: twinfs.v1.DiskCare
 }
 var file_status_proto_depIdxs = []int32{
 	5,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
@@ -863,17 +873,18 @@ var file_status_proto_depIdxs = []int32{
 	12, // 8: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
 	13, // 9: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
 	2,  // 10: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
-	14, // 11: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
-	0,  // 12: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
-	4,  // 13: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	11, // 14: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	15, // 15: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
-	16, // 16: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 11: twinfs.v1.Status.forwarded:type_name -> twinfs.v1.Forwarded
+	15, // 12: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
+	0,  // 13: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
+	4,  // 14: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	11, // 15: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	16, // 16: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
+	17, // 17: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -883,6 +894,7 @@ func file_status_proto_init() {
 	}
 	file_delegation_proto_init()
 	file_link_proto_init()
+	file_relay_proto_init()
 	file_types_proto_init()
 	file_upkeep_proto_init()
 	type x struct{}

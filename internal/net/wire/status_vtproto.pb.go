@@ -119,6 +119,13 @@ func (m *Status) CloneVT() *Status {
 		copy(tmpContainer, rhs)
 		r.OldPeers = tmpContainer
 	}
+	if rhs := m.Forwarded; rhs != nil {
+		tmpContainer := make([]*Forwarded, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Forwarded = tmpContainer
+	}
 	if rhs := m.LostChanges; rhs != nil {
 		tmpContainer := make([]*LostChange, len(rhs))
 		for k, v := range rhs {
@@ -500,6 +507,23 @@ func (this *Status) EqualVT(that *Status) bool {
 			}
 		}
 	}
+	if len(this.Forwarded) != len(that.Forwarded) {
+		return false
+	}
+	for i, vx := range this.Forwarded {
+		vy := that.Forwarded[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Forwarded{}
+			}
+			if q == nil {
+				q = &Forwarded{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -708,6 +732,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Forwarded) > 0 {
+		for iNdEx := len(m.Forwarded) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Forwarded[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if len(m.LostChanges) > 0 {
 		for iNdEx := len(m.LostChanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -1576,6 +1614,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if len(m.LostChanges) > 0 {
 		for _, e := range m.LostChanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Forwarded) > 0 {
+		for _, e := range m.Forwarded {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2851,6 +2895,40 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostChanges = append(m.LostChanges, &LostChange{})
 			if err := m.LostChanges[len(m.LostChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 229:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forwarded", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Forwarded = append(m.Forwarded, &Forwarded{})
+			if err := m.Forwarded[len(m.Forwarded)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1,0 +1,86 @@
+// Package relay carries a client's connection through a node that it can reach, to a server that it cannot.
+//
+// Invariants:
+//   - The client's TLS runs end to end inside the forwarded connection. A relay can delay or
+//     drop it, as a router could, and can neither read it nor speak for the client.
+//   - A relay forwards only for a peer that has shown a credential of the grid. The peer names
+//     a node and never an address, so no relay is a way to any other machine.
+//   - A connection is open only once the server has taken it, and ends when either end does.
+//     So a client judges a server through a relay as it would without one.
+//
+// Why it is built this way:
+//   - journal/229-a-way-round-a-cut-path.md
+package relay
+
+import (
+	"context"
+	"net"
+
+	"google.golang.org/grpc"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// segmentBytes is what each forwarded connection costs a relay in buffers while it is idle.
+const segmentBytes = 32 << 10
+
+// Through returns a dialer whose connections are forwarded by the relay at the end of a channel.
+func Through(d *transport.Dialer, relay grpc.ClientConnInterface) *transport.Dialer {
+	return d.Over(func(ctx context.Context, to config.Node) (net.Conn, error) { return connect(ctx, relay, to) })
+}
+
+// connect returns a connection that outlasts ctx. Its goroutines end when it is closed.
+func connect(ctx context.Context, relay grpc.ClientConnInterface, to config.Node) (net.Conn, error) {
+	open, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, hangUp)()
+	s, err := wire.NewForwarderClient(relay).Forward(open)
+	if err == nil {
+		_ = s.Send(&wire.Segment{To: to.Name}) // Recv reports why it failed
+		_, err = s.Recv()
+	}
+	if err != nil {
+		hangUp()
+		return nil, transport.FromError(err)
+	}
+	ours, theirs := net.Pipe()
+	go func() {
+		defer hangUp()
+		pumpOut(theirs, s)
+	}()
+	go pumpIn(s, theirs)
+	return ours, nil
+}
+
+// A stream is either end of a call of Forward.
+type stream interface {
+	Send(*wire.Segment) error
+	Recv() (*wire.Segment, error)
+}
+
+// pumpOut sends what it reads from a connection, until either fails. It then closes the connection.
+func pumpOut(from net.Conn, to stream) {
+	defer from.Close()
+	buffer := make([]byte, segmentBytes) // the transport's codec has copied it when Send returns
+	for {
+		n, err := from.Read(buffer)
+		if n > 0 && to.Send(&wire.Segment{Data: buffer[:n]}) != nil || err != nil {
+			return
+		}
+	}
+}
+
+// pumpIn is pumpOut for the other direction.
+func pumpIn(from stream, to net.Conn) {
+	defer to.Close()
+	for {
+		segment, err := from.Recv()
+		if err != nil {
+			return
+		}
+		if _, err := to.Write(segment.Data); err != nil {
+			return
+		}
+	}
+}

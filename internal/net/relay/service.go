@@ -1,0 +1,93 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A Service forwards connections. Set its exported fields, and register it with its Server.
+type Service struct {
+	Server *transport.Server // whose room for clients the onward connections share
+	Dialer *transport.Dialer
+	// Serves reports whether connections may be forwarded to one of the grid's nodes just now.
+	Serves func(config.Node) bool
+
+	mu   sync.Mutex
+	open map[route]uint32
+}
+
+type route struct{ account, to string }
+
+// Forward implements wire.ForwarderServer.
+func (r *Service) Forward(s wire.Forwarder_ForwardServer) error { return transport.Error(r.forward(s)) }
+
+func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
+	ctx := s.Context()
+	peer := transport.Peer(ctx)
+	// The grid judges its own nodes by what they can reach, so a detour would hide a fault from it.
+	if peer.Role.Server() || peer.Role.OnlyRedeems() {
+		return wire.Errorf(wire.Unauthorized, "connections are forwarded only for clients, and not for %s", peer.Holder())
+	}
+	first, err := s.Recv()
+	if err != nil {
+		return err
+	}
+	to, known := r.Dialer.Grid.Node(first.To)
+	if !known || !r.Serves(to) {
+		return wire.Errorf(wire.Unreachable, "%s does not forward to %.64q", r.Dialer.Cred.Identity().Name, first.To)
+	}
+	release, err := r.Server.ReserveDescriptor(peer)
+	if err != nil {
+		return err
+	}
+	defer release()
+	onward, err := r.Dialer.Connect(ctx, to)
+	if err != nil {
+		return wire.Errorf(wire.Unreachable, "%s cannot reach %s: %v", r.Dialer.Cred.Identity().Name, to.Name, err)
+	}
+	context.AfterFunc(ctx, func() { onward.Close() }) // even while pumpIn is stuck in a write
+	if err := s.Send(&wire.Segment{}); err != nil {
+		return err
+	}
+
+	way := route{auth.AccountOf(peer.Holder()), to.Name}
+	r.count(way, +1)
+	defer r.count(way, -1)
+	go pumpIn(s, onward) // returning from the handler is what ends its Recv
+	pumpOut(onward, s)
+	return nil
+}
+
+func (r *Service) count(way route, change int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.open == nil {
+		r.open = map[route]uint32{}
+	}
+	if r.open[way] += uint32(change); r.open[way] == 0 {
+		delete(r.open, way)
+	}
+}
+
+// mostListed bounds a list that is for a person to read.
+const mostListed = 32
+
+// Forwarded lists the accounts with the most connections open, the busiest first.
+func (r *Service) Forwarded() (list []*wire.Forwarded) {
+	r.mu.Lock()
+	for way, connections := range r.open {
+		list = append(list, &wire.Forwarded{Account: way.account, To: way.to, Connections: connections})
+	}
+	r.mu.Unlock()
+	slices.SortFunc(list, func(a, b *wire.Forwarded) int {
+		return cmp.Or(cmp.Compare(b.Connections, a.Connections), cmp.Compare(a.Account, b.Account), cmp.Compare(a.To, b.To))
+	})
+	return list[:min(len(list), mostListed)]
+}

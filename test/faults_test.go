@@ -29,7 +29,11 @@ func survives(t *testing.T, names ...string) {
 
 func survivesWith(t *testing.T, workers int, chosen []faults.Fault) {
 	t.Helper()
-	judgeUnderFaults(t, gridtest.Start(t, "--set=grace=10s"), workers, chosen)
+	flags := []string{"--set=grace=10s"}
+	if faults.NeedCentre(chosen) {
+		flags = append(flags, "--centres=1")
+	}
+	judgeUnderFaults(t, gridtest.Start(t, flags...), workers, chosen)
 }
 
 func judgeUnderFaults(t *testing.T, g *gridtest.Grid, workers int, chosen []faults.Fault) {

@@ -118,3 +118,47 @@ func TestX1642SavesWaitUntilASiteWhoseStoresAreAllDeadIsDropped(t *testing.T) {
 		})
 	}
 }
+
+// The table of faults has the plain cut. Here the servers at both ends of the detour fail too.
+func TestACentreThatLosesThePrimarysSiteGoesOnThroughFurtherFaults(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--centres=2")
+	home, away := gridtest.North, gridtest.South
+	if g.Status().LeaseSite != home {
+		home, away = away, home
+	}
+	save := func(after string) {
+		for i, mount := range []string{gridtest.Centre, gridtest.Centre + "-2"} {
+			for _, size := range []int{1 << 20, 100} {
+				name, began := fmt.Sprint(after, i, "-", size), time.Now()
+				g.files[name] = noise(size)
+				g.must(os.WriteFile(g.Mount(mount)+"/"+name, g.files[name], 0o644))
+				t.Logf("%s took %v", name, time.Since(began))
+			}
+		}
+	}
+	save("start")
+	g.Cut(gridtest.Centre, home)
+	save("cut")
+	if r := g.Status(); len(r.CutPaths) != 1 || r.CutPaths[0].To != home || r.CutPaths[0].Clients != 2 || len(r.ToDo) == 0 {
+		t.Errorf("the status shows %v, and advises %q", r.CutPaths, r.ToDo)
+	}
+	g.Run("lab", "kill", "centre-mount")
+	g.Run("lab", "start", "centre-mount")
+	save("restart")
+	for _, relay := range []string{away + "-meta1", away + "-meta2"} {
+		g.Run("lab", "pause", relay)
+		save(relay)
+		g.Run("lab", "resume", relay)
+		g.WaitFor("a healthy grid", (*status.Report).Healthy)
+	}
+	g.Kill(g.Status().Primary)
+	save("failover")
+	if r := g.Status(); r.Mode != status.TwoSite {
+		t.Errorf("the grid is %s", r.Mode)
+	}
+	g.Run("lab", "heal")
+	g.WaitFor("the direct path", func(r *status.Report) bool { return len(r.CutPaths) == 0 })
+	save("heal")
+	g.readFromOnly(home)
+}

@@ -72,7 +72,7 @@ func (a *app) runCheck(ctx context.Context, gridDir string, o check.Options, tun
 		if gridDir == "" {
 			gridDir = filepath.Join(dir, "grid")
 			// A short grace period brings deletion into even a short run.
-			flags := []string{"--set=grace=10s", "--both-kinds"}
+			flags := []string{"--set=grace=10s", "--both-kinds", "--centres=1"}
 			for _, setting := range tuning {
 				flags = append(flags, "--set="+setting)
 			}

@@ -65,6 +65,7 @@ func (s *survey) explain(r *Report) {
 		r.todo("When %s can take its copies again, run `twinfs mode two-site`.", s.otherSite(r.OnlySite))
 	}
 	explainWitness(r)
+	explainCutPaths(r)
 	explainBacklog(r)
 	s.explainBuilds(r)
 	explainUpgrade(r)

@@ -77,6 +77,8 @@ type Report struct {
 	Nodes            []Node  `json:"nodes"`
 	// LostChanges are those that mounts have lately written behind, and then could not make.
 	LostChanges []LostChange `json:"lost_changes,omitempty"`
+	// CutPaths are those that clients are going round.
+	CutPaths []CutPath `json:"cut_paths,omitempty"`
 
 	// Traffic is the primary's totals, or nil if there is no primary.
 	Traffic *wire.Traffic `json:"-"`
@@ -142,7 +144,7 @@ func (s *survey) report() *Report {
 		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
 	r.Link, r.Conflict = s.link(), s.conflict()
-	r.LostChanges = lostChangesOf(best)
+	r.LostChanges, r.CutPaths = lostChangesOf(best), s.cutPaths()
 	r.Gateways, r.S3 = map[string]string{}, map[string]string{}
 	for _, w := range s.grid.S3 {
 		r.S3[w.Name] = w.URL()

@@ -30,11 +30,12 @@ const (
 )
 
 // A conn is what a client knows of one metadata server, and the stream that it has to it.
-// All but the first five fields are guarded by dispatcher.mu.
+// All but the first six fields are guarded by dispatcher.mu.
 type conn struct {
 	name   string
 	near   bool // it is at the site that the client prefers
 	server server
+	paths  paths // nil if the client takes no detours
 	pulse  pulse
 	// answered tells the transport that no ping or new stream is waiting for the server.
 	answered atomic.Bool
@@ -43,6 +44,9 @@ type conn struct {
 	err          error              // why it is down
 	out          *outbox            // of the present stream; nil between streams
 	availability *wire.Availability // nil until the present stream has brought one
+
+	detour    path // that new streams take in place of server, or nil
+	hasFinder bool // a pathFinder is running
 
 	heard         time.Time // when it last spoke
 	trusted       time.Time // when it was last taken to be live, which an idle client does on an old word

@@ -128,6 +128,9 @@ func (d *dispatcher) run(ctx context.Context) {
 	}
 	watcher{d}.watch(ctx)
 	d.workers.Wait()
+	for _, l := range d.servers.conns {
+		l.server.close()
+	}
 }
 
 // close fails the calls that remain, and all later ones.

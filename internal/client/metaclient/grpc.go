@@ -3,12 +3,14 @@ package metaclient
 import (
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -31,21 +33,66 @@ type stream interface {
 	Recv() (*wire.Replies, error)
 }
 
+// A path is a server that can be tested without a stream. It is safe for concurrent use.
+type path interface {
+	server
+	ping(context.Context) error
+}
+
+// paths is the direct path to a server, and the source of its detours.
+type paths interface {
+	path
+	through(relay string) path
+}
+
 type grpcServer struct {
 	dialer *transport.Dialer
 	node   config.Node
-	conn   *grpc.ClientConn
+	relay  *grpcServer // nil for the direct path
+
+	mu   sync.Mutex
+	conn *grpc.ClientConn
 }
 
-func (g *grpcServer) open(ctx context.Context) (stream, error) {
-	if g.conn == nil {
-		conn, err := g.dialer.Dial(g.node)
+func (g *grpcServer) through(name string) path {
+	node, _ := g.dialer.Grid.Node(name)
+	// The forwarded connection's own probes test this one, and what this one feels is not the server's pulse.
+	outer := g.dialer.Resting(func() bool { return true }).Feeling(nil)
+	return &grpcServer{dialer: g.dialer, node: g.node, relay: &grpcServer{dialer: outer, node: node}}
+}
+
+func (g *grpcServer) channel() (_ *grpc.ClientConn, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.conn != nil {
+		return g.conn, nil
+	}
+	dialer := g.dialer
+	if g.relay != nil {
+		outer, err := g.relay.channel()
 		if err != nil {
 			return nil, err
 		}
-		g.conn = conn
+		dialer = relay.Through(dialer, outer)
 	}
-	s, err := wire.NewMetaClient(g.conn).Calls(ctx)
+	g.conn, err = dialer.Dial(g.node)
+	return g.conn, err
+}
+
+func (g *grpcServer) ping(ctx context.Context) error {
+	channel, err := g.channel()
+	if err != nil {
+		return err
+	}
+	return transport.Ping(ctx, channel)
+}
+
+func (g *grpcServer) open(ctx context.Context) (stream, error) {
+	channel, err := g.channel()
+	if err != nil {
+		return nil, err
+	}
+	s, err := wire.NewMetaClient(channel).Calls(ctx)
 	if err != nil {
 		return nil, transport.FromError(err)
 	}
@@ -53,9 +100,14 @@ func (g *grpcServer) open(ctx context.Context) (stream, error) {
 }
 
 func (g *grpcServer) close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if g.conn != nil {
 		g.conn.Close()
 		g.conn = nil
+	}
+	if g.relay != nil {
+		g.relay.close()
 	}
 }
 

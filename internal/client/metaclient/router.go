@@ -14,6 +14,7 @@
 //	lockQuestions  lets go of closed files' locks when the primary asks
 //	leaseChannel   carries renewals and recalls between those and the primary
 //	dispatcher     queues, retries and fails over; beneath it, a serverSet of conns
+//	pathFinder     reaches the primary through the other site, while the path to its own is cut
 //
 // Invariants:
 //   - Changes reach a primary in the order of their ids, all on one stream. When
@@ -96,7 +97,11 @@ func New(o Options) *Router {
 	for _, node := range o.Dialer.Grid.Metas() {
 		l := newConn(node.Name, node.Site == o.Dialer.Site, nil)
 		pulse := new(transport.Pulse)
-		l.pulse, l.server = pulse, &grpcServer{dialer: o.Dialer.Resting(l.answered.Load).Feeling(pulse), node: node}
+		direct := &grpcServer{dialer: o.Dialer.Resting(l.answered.Load).Feeling(pulse), node: node}
+		l.pulse, l.server = pulse, direct
+		if !o.Dialer.Cred.Identity().Role.Server() {
+			l.paths = direct
+		}
 		conns = append(conns, l)
 	}
 	o.idleRenewal = min(o.Dialer.Grid.Tuning.SessionTimeout/5, time.Minute)

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -39,7 +40,6 @@ type streamer struct {
 
 // maintain keeps a stream to the server open until ctx ends.
 func (r streamer) maintain(ctx context.Context) {
-	defer r.l.server.close()
 	backoff, patience := minBackoff, idleDelay
 	for {
 		began := time.Now()
@@ -82,7 +82,7 @@ func (r streamer) canWait() bool {
 	r.d.mu.Lock()
 	defer r.d.mu.Unlock()
 	now := time.Now()
-	return r.d.idle(now) && (r.d.servers.writable.since.IsZero() || now.Sub(r.d.servers.writable.noticed) < idleFailover)
+	return r.d.idle(now) && r.l.detour == nil && (r.d.servers.writable.since.IsZero() || now.Sub(r.d.servers.writable.noticed) < idleFailover)
 }
 
 // runStream runs one stream until it breaks or the dispatcher closes it. It reports whether
@@ -93,9 +93,10 @@ func (r streamer) runStream(ctx context.Context) (served bool) {
 	out := &outbox{ready: wait.NewNotifier(), cancel: cancel}
 	r.d.mu.Lock()
 	r.l.out = out
+	way := cmp.Or[server](r.l.detour, r.l.server)
 	r.d.mu.Unlock()
 
-	s, err := r.l.server.open(ctx)
+	s, err := way.open(ctx)
 	if err == nil {
 		r.d.workers.Go(func() { r.transmit(ctx, s, out) })
 	}
@@ -117,6 +118,7 @@ func (r streamer) runStream(ctx context.Context) (served bool) {
 		if errors.Is(err, transport.ErrIncompatible) && !errors.Is(r.l.err, transport.ErrIncompatible) {
 			r.d.log.Error("cannot work with a metadata server", "error", err)
 		}
+		r.l.detour = nil
 		r.d.closeStream(r.l, err)
 		r.d.reconsider(time.Now())
 	}

@@ -20,6 +20,9 @@ func (d *dispatcher) reconsider(now time.Time) {
 		d.inlineLimit.Store(primary.availability.InlineLimit)
 	}
 	d.servers.noteOutages(now)
+	if d.servers.needsPathFinder() != nil {
+		d.wakeWatcher()
+	}
 	d.advanceChanges(now)
 	d.advanceQueries(now)
 }
@@ -53,6 +56,10 @@ func (w watcher) watch(ctx context.Context) {
 			w.expireChanges(now)
 		}
 		w.d.reconsider(now)
+		if l := w.d.servers.needsPathFinder(); l != nil {
+			l.hasFinder = true
+			w.d.workers.Go(func() { pathFinder{w.d, l}.run(ctx) })
+		}
 		pause := w.pause(now)
 		w.d.watcherIdle = pause > tick
 		w.d.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/testing/faults"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // Promise names what a violation breaks.
@@ -241,6 +242,8 @@ func (j *judge) window(w faults.Window) {
 			// A hold is used under a cache lease, and none outlasts the write lease that the fault met.
 		case c.confirmed() && w.ReadOnly:
 			j.broke(Durable, "confirmed with nowhere safe to put it: %v", c)
+		case w.Split && c.Site == lab.Centre:
+			// A centre reaches both sites. While only the link's way back is cut, its saves do get to both.
 		case c.confirmed():
 			writers[c.Site] = c
 		case c.Op == Mark && c.answered() && (slices.Contains(c.Sites, w.Down) || w.Split && len(c.Sites) != 1):

@@ -24,7 +24,8 @@ import (
 )
 
 // RunLab is Run on the grid that `twinfs up` is running in dir. It works through each
-// site's first mount, the one that writes behind if it has that too, its two gateways, and a Go client.
+// site's first mount, the one that writes behind if it has that too, its two gateways, and a Go client;
+// and through the centre's first mount, if there is one.
 func RunLab(ctx context.Context, dir string, o Options, recorder *Recorder) error {
 	grid, err := config.Load(filepath.Join(dir, config.FileName))
 	if err != nil {
@@ -87,13 +88,16 @@ func (l *labClients) connect(cluster faults.Cluster) (clients []*adapter.Client,
 	running := func(name string) bool {
 		return slices.ContainsFunc(state.Processes, func(p lab.ProcessState) bool { return p.Name == name && p.State == "running" })
 	}
-	for _, site := range l.grid.Sites {
+	for _, site := range append(l.grid.Sites[:], lab.Centre) {
 		for _, p := range state.Processes {
 			if (p.Name == site+"-mount" || p.Name == site+lab.BehindSuffix) && running(p.Name) {
 				mount := adapter.Mount(p.Name, site, adapter.Local(filepath.Join(p.MountPoint, l.folder)))
 				mount.WritesBehind = p.WritesBehind
 				clients = append(clients, mount)
 			}
+		}
+		if site == lab.Centre {
+			continue
 		}
 		library, err := l.dial(site+"-client", site)
 		if err != nil {

@@ -80,6 +80,7 @@ var Table = []Fault{
 	{"holder-dies-in-catch-up", Outage, holderDiesInCatchUp},
 	{"everything-dies", Outage, func(n *Injector) { n.Do(lab.Kill, n.home, n.away, witness); n.linger() }},
 	{"one-site-returns", Outage, oneSiteReturns},
+	{CentrePathCut, aPause, centrePathCut},
 
 	// These end after a set time, whatever the grid and its clients have done by then.
 	{"timed-cut-off", Outage, timed((*Injector).cutOff)},

@@ -19,12 +19,16 @@ import (
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/gridsim/kernel"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // addMount adds a machine whose program is `twinfs mount`, run by the administrator.
 func (c *cluster) addMount(name, site string, writeBehind bool) *machine {
 	m := c.addMachine(name, site, nil)
 	m.mounts = true
+	if site == lab.Centre {
+		site = oneOf(c.grid.Sites[:]...) // to prefer
+	}
 	m.program = func(ctx context.Context, l *incarnation) error {
 		defer context.AfterFunc(ctx, l.kernel.Abort)()
 		grid, err := config.Load(c.grid.Path())

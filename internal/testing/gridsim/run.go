@@ -85,6 +85,7 @@ type run struct {
 	behind   *machine           // a mount that writes behind
 	library  *client.Client
 	clients  []*adapter.Client // of sideDir
+	centre   *adapter.Client   // likewise; nil unless the world has one
 	canaries *canaries
 
 	side     sync.WaitGroup
@@ -178,6 +179,14 @@ func (r *run) boot(ctx context.Context) (check.Target, error) {
 		}
 		target.Clients = append(target.Clients, adapter.Mount(m.Name, site, newSyscalls(m, checkDir)), library)
 	}
+	if r.world.Centre {
+		m := r.addMount(lab.Centre+"-mount", lab.Centre, false)
+		if err := r.Do(ctx, lab.Start, m.Name); err != nil {
+			return target, err
+		}
+		r.centre = adapter.Mount(m.Name, lab.Centre, newSyscalls(m, sideDir))
+		target.Clients = append(target.Clients, adapter.Mount(m.Name, lab.Centre, newSyscalls(m, checkDir)))
+	}
 	// The program on this one is the only one of its user's, whose losses it must be told of.
 	site := oneOf(r.grid.Sites[:]...)
 	r.behind = r.addMount(site+lab.BehindSuffix, site, true)
@@ -210,6 +219,10 @@ func (r *run) startSideWork(ctx context.Context) error {
 		if c.Kind == adapter.KindMount {
 			r.side.Go(func() { r.guardWithLock(ctx, c) })
 		}
+	}
+	if r.centre != nil {
+		r.side.Go(func() { r.probe(ctx, r.centre) })
+		r.side.Go(func() { r.guardWithLock(ctx, r.centre) })
 	}
 	for _, m := range r.mounts {
 		r.side.Go(func() { r.wanderOn(ctx, m) })

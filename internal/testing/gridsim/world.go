@@ -20,6 +20,7 @@ type world struct {
 	SyncTime      time.Duration
 	PowerLoss     float64 // the share of kills that are losses of power
 	PageCache     bool
+	Centre        bool // a mount is at neither site
 	ClientMemory  int64
 	MetadataCache int64
 	KeepVersions  time.Duration // of the load's files; zero for none
@@ -66,6 +67,7 @@ func drawWorld(deck []faults.Fault) world {
 	if !fills { // whose removals must free space
 		w.KeepVersions = oneOf(0, 0, 0, 20*time.Second, time.Hour)
 	}
+	w.Centre = rand.IntN(4) == 0 || faults.NeedCentre(deck)
 	return w
 }
 

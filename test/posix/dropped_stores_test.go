@@ -6,12 +6,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 func TestX1760AnotherCallsFailedSaveKeepsAMappingsStores(t *testing.T) {
-	knownbug.Open(t, "X1760")
 	gridtest.Long(t) // not parallel: another test's fork would close a copy of the descriptor
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}

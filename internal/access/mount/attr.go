@@ -143,7 +143,7 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 func (l liveChanges) truncate(c *call, f *openFile, change attrChange) (stat, error) {
 	n, k := c.node(), c.inKernel(c.node())
 	defer k.beginResize(true)()
-	if err := n.pages.Load().Save(c); err != nil {
+	if err := n.pages.Load().SaveBeforeResize(c); err != nil {
 		return stat{}, err
 	}
 	attr, err := l.sendAttrs(c, n, change.AttrUpdate)

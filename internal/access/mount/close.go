@@ -23,7 +23,7 @@ func (f *openFile) flush(c *call, lockOwner uint64) error {
 	var err error
 	if f.writable {
 		began := time.Now()
-		err = f.node.pages.Load().Save(c)
+		err = f.saveStores(c)
 		err = cmp.Or(f.Flush(c), err)
 		c.fs.timeSave(f, began)
 		c.inKernel(f.node).catchUpSisters()
@@ -40,12 +40,25 @@ func (f *openFile) flush(c *call, lockOwner uint64) error {
 	return err
 }
 
+// saveStores is for a close or an fsync. The kernel does not say through which open file a page was
+// mapped, so stores that cannot be saved are kept for as long as they may be another's.
+func (f *openFile) saveStores(c *call) error {
+	n := f.node
+	n.mapping.Lock()
+	alone := f.mappable && n.mappers == 1
+	n.mapping.Unlock()
+	if alone {
+		return n.pages.Load().SaveOrDrop(c)
+	}
+	return n.pages.Load().Save(c)
+}
+
 // sync is also msync. It saves all that this mount has written to the file, and shows
 // the caller what others have saved.
 func (f *openFile) sync(c *call) error {
 	defer c.fs.timeSave(f, time.Now())
 	earlier := c.barrier(leases.Sync, &f.losses)
-	err := f.node.pages.Load().Save(c)
+	err := f.saveStores(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
 		f.catchUp(c)
 		c.inKernel(f.node).shrinkForAppenders(f, f.Attr().Size)
@@ -64,7 +77,7 @@ func (f *openFile) closing() {
 // release follows the last close and the last munmap. Nobody waits for it, so it
 // can only log a failure to save what was written through a mapping since.
 func (f *openFile) release(c *call) {
-	err := f.node.pages.Load().Save(c)
+	err := f.saveStores(c)
 	if err = cmp.Or(f.Release(c), err); err != nil {
 		c.fs.log.Warn("a closed file was not saved", "inode", f.node.Ino, "error", err)
 	}

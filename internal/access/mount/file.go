@@ -62,7 +62,8 @@ func (f *openFile) readDirect(c *call, t transfer, buf []byte) (int, error) {
 		}
 		f.catchUp(c)
 	}
-	n, err := f.ReadPlaced(c, buf, int64(t.offset))
+	off := int64(t.offset)
+	n, err := f.node.pages.Load().ReadOver(buf, off, func() (int, error) { return f.ReadPlaced(c, buf, off) })
 	f.atEnd.Store(n == 0 && err == nil)
 	if err == nil {
 		err = c.fs.mapped.storeIfMapped(c, f.node, buf[:n], t.offset)
@@ -253,7 +254,20 @@ func (f *openFile) seek(c *call, from int64, toHole bool) (int64, error) {
 	if err := c.inKernel(f.node).settlePages(); err != nil {
 		return 0, err
 	}
+	if f.node.pages.Load().KeepsStores() { // they may lie in holes, and a file may always be shown as having none
+		return seekWithoutHoles(from, int64(f.Attr().Size), toHole), nil
+	}
 	return seekIn(c, f.Handle, from, toHole)
+}
+
+func seekWithoutHoles(from, size int64, toHole bool) int64 {
+	switch {
+	case from < 0 || from >= size:
+		return -1
+	case toHole:
+		return size
+	}
+	return from
 }
 
 func seekIn(c *call, f *files.Handle, from int64, toHole bool) (int64, error) {

@@ -126,7 +126,11 @@ func (l *live) openExisting(c *call, kernelFlags uint32) (_ *openFile, err error
 	if err != nil {
 		return nil, err
 	}
-	if err := n.pages.Load().Save(c); err != nil && flags.Truncate {
+	saveStores := n.pages.Load().Settle
+	if flags.Truncate {
+		saveStores = n.pages.Load().SaveBeforeResize
+	}
+	if err := saveStores(c); err != nil {
 		return nil, err
 	}
 	var handle *files.Handle

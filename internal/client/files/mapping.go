@@ -41,6 +41,14 @@ func (f mappedFile) IsOpenTo(uid uint32) bool {
 	return f.vnode.users.index(uid) >= 0
 }
 
+func (f mappedFile) Save(ctx context.Context) error {
+	f.vnode.mu.Lock()
+	f.vnode.forfeitLocks()
+	f.vnode.mu.Unlock()
+	err := f.vnode.sync(ctx)
+	return cmp.Or(f.Failure(), err)
+}
+
 func (f mappedFile) Lose(err error) {
 	v := f.vnode
 	v.mu.Lock()

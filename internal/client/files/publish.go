@@ -12,7 +12,7 @@ import (
 // others, and its saves go on after it has been killed. So that includes what its user has left behind in any file.
 func (f lockedFile) Publish(ctx context.Context, guards Guards) (kept, err error) {
 	guarded := f.saveGuarded(ctx, guards)
-	err = errors.Join(f.saveOwnAndLeftBehind(ctx), guarded)
+	err = errors.Join(f.saveOwnAndLeftBehind(ctx, guards), guarded)
 	if ctx.Err() != nil {
 		f.CallerLeft()
 	}
@@ -41,11 +41,12 @@ func (f lockedFile) saveGuarded(ctx context.Context, guards Guards) (err error) 
 	return err
 }
 
-func (f lockedFile) saveOwnAndLeftBehind(ctx context.Context) error {
+func (f lockedFile) saveOwnAndLeftBehind(ctx context.Context, guards Guards) error {
 	h, v, e := f.Handle, f.vnode, f.vnode.engine
 	// A dying program's pages are written back before any of its files is closed.
-	if err := e.mappings.Settle(ctx, func(of mmap.File) bool { return of.Ino() == v.ino || of.IsOpenTo(h.user()) }); err != nil {
-		return err
+	keptStores := e.mappings.Publish(ctx, mmap.Unlock{Ino: v.ino, Writes: h.flags.writes(), User: h.user(), Guards: guards})
+	if ctx.Err() != nil {
+		return work.Interrupted(ctx)
 	}
 	for d, uid := range e.unawaited.Range {
 		if uid == h.user() {
@@ -57,5 +58,9 @@ func (f lockedFile) saveOwnAndLeftBehind(ctx context.Context) error {
 	v.mu.Lock()
 	v.want(h.last)
 	v.mu.Unlock()
-	return v.sync(ctx)
+	err := v.sync(ctx)
+	if keptStores != nil {
+		return errors.Join(&setback{cause: keptStores}, err)
+	}
+	return err
 }

@@ -37,7 +37,13 @@ func (g *Guard) Release() { g.released.Store(true) }
 func (g *Guard) Held() bool { return !g.released.Load() }
 
 // Lost reports whether it is wrong to.
-func (g *Guard) Lost() bool { return g.Held() && g.epoch.Ended() }
+func (g *Guard) Lost() bool { return g.Held() && g.Expired() }
+
+// Expired reports whether the primary has taken back the locks of the Guard's time, whether or not that one was still held.
+func (g *Guard) Expired() bool { return g.epoch.Ended() }
+
+// WaitsOut reports whether an unlock keeps its lock for bytes whose save has failed so, and is to be tried again.
+func WaitsOut(failure error) bool { return retryable(failure) }
 
 // Guards are the locks that some work relies on.
 type Guards []*Guard

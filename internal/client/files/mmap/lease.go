@@ -72,6 +72,8 @@ type mapLease struct {
 	// failure is why it did not begin. The primary may have granted it all the same, but its
 	// pages can lack the writes that it had saved, and a store of their old value would be missed.
 	failure error
+	// lapsed says that it lets others go ahead, and lasts only because its stores are kept.
+	lapsed  bool
 	retired bool // no more pages are given under it, unless reads are crowding out its write-back
 	// crowdedAt is when waiting reads count as crowding out the write-back. It is zero unless pages are being taken back.
 	crowdedAt time.Time
@@ -172,7 +174,7 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 			next = l.over
 		case l.asking != nil:
 			next = l.asking
-		case l.refused || l.Holds(l.term):
+		case l.refused || l.lapsed || l.Holds(l.term):
 			l.give(pages)
 			return nil
 		case l.Recalled():
@@ -286,12 +288,27 @@ func (p *Pages) retireLocked(l *mapLease) {
 		}
 		p.takeBack(ctx, l)
 		_ = p.Save(ctx) // the file's writers hear of a failure
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		l.End()
-		m.current = nil
-		close(l.over)
+		defer close(l.over)
+		if p.kept == 0 {
+			l.End()
+			m.current = nil
+			return
+		}
+		// A new lease would replace the primary's record of what others have written since the stores were made.
+		l.Lapse()
+		m.current = &mapLease{RangeLease: l.RangeLease, begun: l.begun, over: make(chan struct{}), failure: l.failure, lapsed: true}
 	})
+}
+
+// lapseAgain tells the primary again of a lease that has lapsed, since a message may be lost.
+func (m *mapLeases) lapseAgain() {
+	if l := m.get(); l != nil && l.lapsed {
+		l.Lapse()
+	}
 }
 
 // takeBack has the kernel write back and forget the pages that it was given under a lease, and then

@@ -1,5 +1,5 @@
 // Package mmap saves what programs store through shared mappings, and keeps those stores in order with
-// other machines' writes. pages.go has the first job, and lease.go the second.
+// other machines' writes. pages.go and save.go have the first job, and lease.go the second.
 package mmap
 
 import (
@@ -43,8 +43,10 @@ type File interface {
 	ReadAt(ctx context.Context, p []byte, off int64) (int, error)
 	// IsOpenTo reports whether a user has the file open, or has unsaved work in it.
 	IsOpenTo(uid uint32) bool
-	// Save saves the bytes that have been written to the file, which come before any store.
+	// Save saves the bytes that have been written to the file, which come before any store. A failure drops none.
 	Save(context.Context) error
+	// Failure returns why the opening can never save again, if it cannot.
+	Failure() error
 	// Lose says that stores have been dropped. There is no telling whose they were.
 	Lose(error)
 	// WaitingCall reports whether a write, or a truncation or the like, is waiting for another machine.
@@ -78,6 +80,7 @@ type Mappings struct {
 	workers    *wait.Workers
 	scratch    func() (spool.File, error) // for twins
 	dirtyPages atomic.Int64               // bytes that have yet to be merged
+	keptPages  atomic.Int64               // those of them whose merge has failed
 	heldReads  atomic.Int64               // that are waiting for a lease
 	unmerged   sync.Map                   // the Pages that have stores to save, each with its writer
 }
@@ -85,18 +88,6 @@ type Mappings struct {
 // New returns a client's Mappings, which keep copies of pages in scratch files.
 func New(router *metaclient.Router, workers *wait.Workers, scratch func() (spool.File, error)) *Mappings {
 	return &Mappings{router: router, workers: workers, scratch: scratch}
-}
-
-// Settle is Pages.Settle for all whose last writer is wanted.
-func (m *Mappings) Settle(ctx context.Context, wanted func(File) bool) error {
-	for pages, writer := range m.unmerged.Range {
-		if wanted(writer.(File)) {
-			if err := pages.(*Pages).Settle(ctx); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // Pages saves what programs store through shared mappings of one file.
@@ -113,6 +104,8 @@ type Pages struct {
 	dropPages func(ranges.Range) // has the kernel write back and forget some of its pages
 	pending   atomic.Bool
 	leases    mapLeases
+	// keptCleared counts the times that kept stores have been saved or dropped.
+	keptCleared atomic.Uint64
 	// These show that a recall is getting somewhere.
 	writtenBack atomic.Uint64
 	merging     atomic.Bool
@@ -127,6 +120,10 @@ type Pages struct {
 	tooLate  error          // one of them had been lost when some dirty page was written back
 	refused  []ranges.Range // writes that failed, whose bytes the kernel's pages may have
 	written  []*Store       // writes that succeeded, whose pages the kernel has yet to drop
+
+	kept      int64        // how much was dirty at the last setback; zero once that has been saved or dropped
+	retrying  bool         // a goroutine is trying the kept stores again
+	keptUnder locks.Guards // the kept stores are dropped if one of these expires, even if its holder has let go
 }
 
 // A dirtyPage has been written back. The two slices have the same length.
@@ -153,6 +150,9 @@ func (p *Pages) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.twins.close()
+	if p.kept > 0 {
+		p.writer.Lose(wire.Errorf(wire.Unknown, "the file was closed before its stores could be saved"))
+	}
 	p.clearDirty()
 	p.leases.close()
 }
@@ -169,14 +169,13 @@ func (p *Pages) Read(ctx context.Context, h Opening, pages []byte, off int64) (i
 			return 0, err
 		}
 	}
-	n, err := h.Mapped().ReadAt(ctx, pages, off)
-	if err == nil {
+	return p.readOver(pages, off, func() (int, error) { return h.Mapped().ReadAt(ctx, pages, off) }, func(n int) {
 		clear(pages[n:]) // as the kernel does
-		p.mu.Lock()
-		defer p.mu.Unlock()
+		if p.kept > 0 {
+			p.rebase(pages, off)
+		}
 		p.keepTwins(pages, off)
-	}
-	return n, err
+	})
 }
 
 func (p *Pages) isDirty(from, to int64) bool {
@@ -240,10 +239,14 @@ func (p *Pages) WriteBack(ctx context.Context, h Opening, pages []byte, off int6
 	if p.checkGuards() != nil {
 		return p.Settle(ctx) // at once, so that no store that is made after the lock is let go shares their fate
 	}
-	if p.dirtyPages.Load() < maxDirtyPages {
+	if p.dirtyPages.Load()-p.keptPages.Load() < maxDirtyPages {
 		return nil
 	}
-	return p.Save(ctx)
+	err := p.Save(ctx)
+	if _, kept := errors.AsType[Setback](err); kept {
+		return nil
+	}
+	return err
 }
 
 func (p *Pages) takePages(h File, pages []byte, off int64) error {
@@ -347,10 +350,14 @@ func (d *dirtyPage) changed() (from, to int64) {
 }
 
 func (p *Pages) clearDirty() {
-	p.dirtyPages.Add(-pageSize * int64(len(p.dirty)))
+	p.dirtyPages.Add(-p.dirtySize())
+	if p.kept > 0 {
+		p.keptCleared.Add(1)
+		p.setKept(0)
+	}
 	clear(p.dirty)
 	p.setWriter(nil)
-	p.tooLate = nil
+	p.tooLate, p.keptUnder = nil, nil
 	p.pending.Store(false)
 }
 
@@ -364,42 +371,6 @@ func (p *Pages) setWriter(h File) {
 		p.unmerged.Store(p, h)
 	}
 	p.writer = h
-}
-
-// Save saves all that has been written back. It must come before anything else that reads
-// or changes the file, and costs nothing if there is none. If ctx ends, the save goes on.
-// If it fails, so do the file's writers. A nil Pages has nothing to save.
-func (p *Pages) Save(ctx context.Context) error {
-	if p == nil || !p.pending.Load() {
-		return nil
-	}
-	var err error
-	done := make(chan struct{})
-	p.workers.SpawnAlways(func() {
-		defer close(done)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if h := p.writer; len(p.dirty) > 0 {
-			if err = p.merge(p.workers.Context(), h); err != nil {
-				h.Lose(err)
-				p.retire(p.leases.get()) // it may have lapsed unheard
-			}
-		}
-		p.clearDirty()
-	})
-	if interrupted := work.Await(ctx, done); interrupted != nil {
-		return interrupted
-	}
-	return err
-}
-
-// Settle is Save for one who only reads. It fails only if ctx ends: stores that cannot be saved
-// are dropped, which is for the file's writers to hear.
-func (p *Pages) Settle(ctx context.Context) error {
-	if p.Save(ctx) != nil && ctx.Err() != nil {
-		return work.Interrupted(ctx)
-	}
-	return nil
 }
 
 // A Store is bytes that are bound for a mapping of a file.
@@ -437,6 +408,9 @@ func (m *Mappings) SaveStores(ctx context.Context, h File, stores []Store) error
 func (p *Pages) merge(ctx context.Context, h File) error {
 	if p.tooLate != nil {
 		return p.tooLate
+	}
+	if slices.ContainsFunc(p.keptUnder, (*locks.Guard).Expired) {
+		return locks.ErrLost
 	}
 	spans := p.spans()
 	if len(spans) == 0 {
@@ -540,7 +514,7 @@ func (p *Pages) overlay(data []byte, off int64) []byte {
 	for done := int64(0); done < int64(len(data)); {
 		within := (off + done) % pageSize
 		page, part := p.dirty[off+done-within], data[done:min(done+pageSize-within, int64(len(data)))]
-		for i := range part {
+		for i := 0; page != nil && i < len(part); i++ {
 			if b := page.stored[within+int64(i)]; b != page.twin[within+int64(i)] {
 				part[i] = b
 			}

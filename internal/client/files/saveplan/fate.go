@@ -38,11 +38,14 @@ const (
 // committed, and its request can no longer be sent under the same number, so a second could append its bytes twice.
 var hopeless = []wire.Kind{wire.Unknown, wire.SessionExpired, wire.Overwritten, wire.Gone, wire.AccessDenied, wire.Interrupted}
 
+// IsHopeless reports whether a failure is one of those.
+func IsHopeless(err error) bool { return slices.Contains(hopeless, wire.KindOf(err)) }
+
 // Judge takes an attempt's error, and the demand when the attempt began and now. Only a writer's own call
 // drops bytes that might yet be saved, since only the writer can be told.
 func Judge(err error, began, now Demand) Fate {
 	switch {
-	case slices.Contains(hopeless, wire.KindOf(err)):
+	case IsHopeless(err):
 		return Drop
 	case began == Background && now > Background:
 		return Repeat

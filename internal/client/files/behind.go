@@ -4,6 +4,7 @@ import (
 	"context"
 	"syscall"
 
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -82,11 +83,4 @@ func (p *passed) pass(ctx context.Context, setsMtime bool, do func() error) erro
 }
 
 // Send asks for the bytes to be saved.
-func (p *passed) Send() {
-	p.vnode.mu.Lock()
-	defer p.vnode.mu.Unlock()
-	p.vnode.want(p.dirty)
-}
-
-// Done is closed once they have been, or have failed.
-func (p *passed) Done() <-chan struct{} { return p.dirty.done }
+func (p *passed) Send() leases.Attempt { return p.vnode.sendFor(p.dirty) }

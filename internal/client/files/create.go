@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -23,6 +26,8 @@ const deferFor = 100 * time.Millisecond
 //	unsent ──▶ sentAlone ──────▶ decided
 //	  ▲  └───▶ sentWithSave ──▶────┘
 //	  └─── the save fails ─┘
+//
+// A deferred creation that was sent alone is also unsent again after a setback.
 type creationState int
 
 const (
@@ -47,8 +52,14 @@ type Creation struct {
 	// withdraw is nil if it has been deferred, since its caller has then been answered.
 	withdraw context.CancelFunc
 
-	mu    sync.Mutex // comes before vnode.mu
-	state creationState
+	mu       sync.Mutex // comes before vnode.mu
+	state    creationState
+	failures int // of the attempts that it has been kept after
+	doubt    metaclient.Doubt
+
+	// A deferred creation is kept when it fails, as its file's bytes are (saver.go), until its maker has wanted it.
+	wanted   atomic.Bool
+	setbacks setbacks
 
 	done  chan struct{} // closed when it is decided, after the next three are set
 	reply *wire.Reply
@@ -115,7 +126,7 @@ func (c *Creation) openDeferred(example *wire.Attr, f Flags) {
 	v.users.add(c.handle)
 	c.lease.state = leaseUnsent
 	v.setLease(c.lease)
-	c.timer = c.engine.clock.AfterFunc(deferFor, c.Send)
+	c.timer = c.engine.clock.AfterFunc(deferFor, func() { c.Send() })
 }
 
 // Attr returns what the file is expected to be like.
@@ -124,22 +135,57 @@ func (c *Creation) Attr() *wire.Attr { return c.attr }
 // Deferred reports whether the file can be opened before it is committed.
 func (c *Creation) Deferred() bool { return c.handle != nil }
 
-// Done implements leases.Work.
-func (c *Creation) Done() <-chan struct{} { return c.done }
-
 // Send implements leases.Work. It does not wait for the file's bytes, which
 // may have to queue for the link.
-func (c *Creation) Send() {
+func (c *Creation) Send() leases.Attempt {
+	return leases.Attempt{Done: c.done, SetBack: c.send().happened}
+}
+
+// send returns the creation's next setback.
+func (c *Creation) send() *setback {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.state == unsent {
 		c.state = sentAlone
-		e := c.engine
-		e.workers.SpawnAlways(func() {
-			c.beginTerm()
-			c.decide(e.router.Do(e.workers.Context(), &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
-		})
+		c.engine.workers.SpawnAlways(c.attempt)
 	}
+	return c.setbacks.next()
+}
+
+// attempt sends a deferred creation by itself.
+func (c *Creation) attempt() {
+	c.beginTerm()
+	ctx := metaclient.WithOutlast(c.engine.workers.Context(), c.outlast)
+	reply, err := c.engine.router.Do(ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}})
+	if c.doubt.Note(err); err == nil || !c.keep(metaclient.Refusal(err)) {
+		c.decide(reply, c.doubt.Outcome(err))
+	}
+}
+
+// outlast is the metaclient.Outlast of a deferred creation. Those who wait have sent nothing of their own, so they are told of no doubt.
+func (c *Creation) outlast(unknown error) (keep bool) {
+	if keep = !c.wanted.Load(); keep {
+		c.setbacks.report(wire.Errorf(wire.ReadOnly, "the file has yet to be made: %v", unknown))
+	}
+	return keep
+}
+
+// keep reports whether a deferred creation that has failed is to be tried again, and sees to that.
+func (c *Creation) keep(err error) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := c.handle
+	h.vnode.mu.Lock()
+	mayYetClose := !h.closed && h.failed == nil
+	h.vnode.mu.Unlock()
+	if !saveplan.MayPass(err) || c.wanted.Load() || !mayYetClose || c.engine.workers.Context().Err() != nil {
+		return false
+	}
+	c.state = unsent
+	c.failures++
+	c.timer.Reset(saveplan.RetryDelay(err, c.failures))
+	c.setbacks.report(err)
+	return true
 }
 
 // beginTerm comes before a deferred creation is sent, after which its lease can be recalled.
@@ -214,6 +260,7 @@ func (c *Creation) tellHandle(withSave bool) {
 		h.failed = c.err
 		c.engine.losses.Add(c.create.Dir.GetIno(), c.err)
 		v.failOpen(c.err)
+		v.want(v.saving) // so that it is dropped, and not kept
 	case withSave: // which brings the vnode up to date by itself
 		h.access.bind(c.reply)
 	default:
@@ -223,11 +270,13 @@ func (c *Creation) tellHandle(withSave bool) {
 }
 
 // Wait returns once the file is committed. ErrTryAgain means that it was not, but that another
-// attempt might work. If ctx ends, a creation that was not deferred is withdrawn.
+// attempt might work. If ctx ends, a creation that was not deferred is withdrawn. One that was may fail with a setback.
 func (c *Creation) Wait(ctx context.Context) (*wire.Attr, error) {
-	if !work.IsClosed(c.done) {
-		c.Send()
-		if err := work.Await(ctx, c.done); err != nil {
+	for !work.IsClosed(c.done) {
+		switch err := (pendingSave{setback: c.send()}).waitFor(ctx, c.done); {
+		case isSetback(err) && !c.wanted.Load():
+			return nil, err
+		case err != nil && !isSetback(err):
 			c.leave()
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -27,14 +28,7 @@ type deferredAttrs struct {
 }
 
 // Send implements leases.Work.
-func (a *deferredAttrs) Send() {
-	a.vnode.mu.Lock()
-	defer a.vnode.mu.Unlock()
-	a.vnode.want(a.dirty)
-}
-
-// Done implements leases.Work.
-func (a *deferredAttrs) Done() <-chan struct{} { return a.dirty.done }
+func (a *deferredAttrs) Send() leases.Attempt { return a.vnode.sendFor(a.dirty) }
 
 // DeferAttrs makes a change of attributes part of the handle's next save, and returns the result.
 // It returns nil, having done nothing, unless the handle made the file for the same user, is still
@@ -65,7 +59,7 @@ func (h *Handle) DeferAttrs(ctx context.Context, caller *wire.Caller, change *wi
 		return nil
 	}
 	if d.attrs == nil {
-		a.timer = v.engine.clock.AfterFunc(deferFor, a.Send)
+		a.timer = v.engine.clock.AfterFunc(deferFor, func() { a.Send() })
 	}
 	v.open, d.attrs = d, a
 	v.dirtySetFor(&h.writer)
@@ -137,7 +131,8 @@ func (a *deferredAttrs) addTo(body *wire.Save, exists bool) {
 	case a.committed:
 		body.Change = &wire.AttrChange{Mtime: a.change.Mtime}
 	case exists:
-		body.Change, body.IfCtime = a.change, new(a.creation.reply.GetAttr().GetCtime())
+		// A file is made with equal times. The answer to a creation that was sent again may show a later change's ctime.
+		body.Change, body.IfCtime = a.change, new(a.creation.reply.GetAttr().GetMtime())
 	default:
 		body.Change = a.change
 	}

@@ -1,7 +1,10 @@
 package files
 
 import (
+	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -78,4 +81,101 @@ func TestX1760StoresAreKept(t *testing.T) {
 			test(t, pages, h, reopen(t, there, h, readWrite))
 		})
 	}
+}
+
+// idleClock's timers never fire.
+type idleClock struct{ systemClock }
+
+func (idleClock) AfterFunc(_ time.Duration, f func()) Timer { return time.AfterFunc(time.Hour, f) }
+
+// deferredFile returns a file in a new directory, with bytes and a mode, of which no server knows.
+func deferredFile(t *testing.T, g *grid) (h *Handle, n NewFile) {
+	ctx, e := t.Context(), holdingEngineL(t, g)
+	e.clock = idleClock{}
+	mkdir := &wire.Create{Dir: root, Name: g.newName().Name, Mode: syscall.S_IFDIR | 0o777, Exclusive: true}
+	dir, err := e.router.Do(ctx, &wire.Request{Caller: alice, Op: &wire.Request_Create{Create: mkdir}})
+	check(t, err)
+	waitUntil(t, "a creation and its mode to be deferred", func() bool {
+		n = g.newName()
+		n.Dir = dir.Attr.Ref()
+		made, err := e.Make(ctx, alice, n, &readWrite)
+		check(t, err)
+		h, err = made.Open(ctx, readWrite)
+		check(t, err)
+		check(t, h.WriteAt(ctx, []byte("mine"), 0))
+		if made.Deferred() && h.DeferAttrs(ctx, alice, &wire.AttrChange{Mode: new(uint32(0o600))}) != nil {
+			return true
+		}
+		check(t, h.Close(ctx))
+		return false
+	})
+	return h, n
+}
+
+func TestX1760NewFilesAreKept(t *testing.T) {
+	g, bob := startGrid(t), &wire.Caller{Uid: 1001, Gid: 1001}
+	there := g.engine(t)
+	lookUp := func(e *Engine, n NewFile) (*wire.Attr, error) {
+		lookup := &wire.Lookup{Dir: n.Dir, Names: [][]byte{n.Name}}
+		reply, err := e.router.Do(t.Context(), &wire.Request{Caller: bob, Op: &wire.Request_Lookup{Lookup: lookup}})
+		return reply.GetAttr(), err
+	}
+	limitFiles := func(t *testing.T, files int64) {
+		change := &wire.QuotaChange{Kind: wire.Quota_USER, Id: alice.Uid, MaxFiles: &files}
+		_, err := there.router.Do(t.Context(), &wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: change}})
+		check(t, err)
+	}
+	// refused has another machine's look-up recall the hold, when the file cannot be made.
+	refused := func(t *testing.T) (*Handle, NewFile) {
+		h, n := deferredFile(t, g)
+		here := h.vnode.engine
+		limitFiles(t, 1)
+		_, err := lookUp(there, n)
+		wantKind(t, err, wire.NotFound)
+		_, err = lookUp(here, n)
+		wantKind(t, err, wire.Unreachable)
+		wantKind(t, here.SyncDir(t.Context(), n.Dir.Ino, new(here.losses.Mark())), wire.Unreachable)
+		return h, n
+	}
+
+	t.Run("its bytes have no room", func(t *testing.T) {
+		h, n := deferredFile(t, g)
+		limitAlice(t, there, 1)
+		a, err := lookUp(there, n)
+		if check(t, err); a.Mode&0o777 != 0o600 || a.Size != 0 {
+			t.Errorf("another machine found %v", a)
+		}
+		limitAlice(t, there, 0)
+		check(t, h.Flush(t.Context()))
+		wantSaved(t, there, h, []byte("mine"))
+	})
+	t.Run("the file has no room", func(t *testing.T) {
+		h, n := refused(t)
+		limitFiles(t, 0)
+		list, err := h.vnode.engine.router.Do(t.Context(), &wire.Request{Caller: alice, Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: n.Dir}}})
+		if check(t, err); !slices.ContainsFunc(list.Entries, func(e *wire.Entry) bool { return string(e.Name) == string(n.Name) }) {
+			t.Error("its own machine does not list the file, though it could now be made")
+		}
+		check(t, h.Flush(t.Context()))
+		wantSaved(t, there, h, []byte("mine"))
+		if a, _ := lookUp(there, n); a.GetMode()&0o777 != 0o600 {
+			t.Errorf("another machine found %v", a)
+		}
+	})
+	t.Run("another takes the name meanwhile", func(t *testing.T) {
+		h, n := refused(t)
+		theirs, err := there.Create(t.Context(), bob, n, Flags{Write: true, Exclusive: true})
+		limitFiles(t, 0)
+		check(t, err)
+		wantKind(t, h.Flush(t.Context()), wire.Unknown)
+		wantSaved(t, there, theirs, nil)
+	})
+	t.Run("its maker's close drops it", func(t *testing.T) {
+		h, n := deferredFile(t, g)
+		limitFiles(t, 1)
+		wantKind(t, h.Flush(t.Context()), wire.OverQuota)
+		limitFiles(t, 0)
+		_, err := lookUp(h.vnode.engine, n)
+		wantKind(t, err, wire.NotFound)
+	})
 }

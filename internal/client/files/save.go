@@ -26,13 +26,16 @@ func (h *writer) flush(ctx context.Context, closing bool) error {
 	v.forfeitLocks()
 	h.flushed = h.flushed || closing
 	d, err := h.last, h.failed
+	_, deferred := v.kind.making() // read with h.failed, which is where its failure goes once it is decided
+	if deferred != nil && h == &deferred.handle.writer {
+		deferred.wanted.Store(true)
+	}
 	if err == nil && d != nil {
 		if closing && d == v.open && d.lease != nil && len(v.writers) <= 1 && !d.lease.isInRecord() {
 			d.lease.state = leaseEnded
 		}
 		v.want(d)
 	}
-	_, deferred := v.kind.making() // read with h.failed, which is where its failure goes once it is decided
 	v.mu.Unlock()
 	if err == nil {
 		err = d.outcome(ctx)
@@ -143,12 +146,16 @@ func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 		plan := saveplan.Make(s.facts(), history)
 		reply, uploads, err := s.round(ctx, plan)
 		s.doubt.Note(err)
+		if creations, is := errors.AsType[*setback](err); is { // whether the bytes are kept too has yet to be judged
+			err = creations.cause
+		}
+		err = metaclient.Refusal(err)
 		var step saveplan.Step
 		if step, history = saveplan.Next(plan, history, s.demand, err); !step.Again {
-			return reply, s.doubt.Outcome(err)
+			return reply, err
 		}
 		if step.Pause > 0 && !wait.Sleep(ctx, step.Pause) {
-			return nil, s.doubt.Outcome(work.Interrupted(ctx))
+			return nil, work.Interrupted(ctx)
 		}
 		if step.TopUp {
 			s.topUp(uploads)

@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -106,6 +107,13 @@ func (v *vnode) ask(d *dirtySet) pendingSave {
 	return v.watch(d)
 }
 
+// sendFor is ask, for work that a lease on a directory has let a dirty set put off.
+func (v *vnode) sendFor(d *dirtySet) leases.Attempt {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return leases.Attempt{Done: d.done, SetBack: v.ask(d).setback.happened}
+}
+
 // want has a dirty set saved for one of its writers, and dropped if that fails. The caller holds v.mu.
 func (v *vnode) want(d *dirtySet) { v.demand(d, saveplan.Writer) }
 
@@ -158,7 +166,7 @@ func (v *vnode) saveWanted() {
 		for failures := 1; err != nil && s.awaitRetry(err, failures); failures++ {
 			reply, err = s.attempt(ctx)
 		}
-		v.conclude(s, reply, err)
+		v.conclude(s, reply, s.doubt.Outcome(err))
 	}
 }
 
@@ -166,6 +174,9 @@ func (v *vnode) saveWanted() {
 func (s *save) outlast(unknown error) (keep bool) {
 	if keep = s.dirty.demanded() < saveplan.Writer; keep {
 		s.vnode.setbacks.report(unknown)
+		if s.deferred != nil { // the save may have taken the creation along
+			s.deferred.outlast(unknown)
+		}
 	}
 	return keep
 }
@@ -173,6 +184,10 @@ func (s *save) outlast(unknown error) (keep bool) {
 // awaitRetry follows an attempt that has failed. It returns when the next is due, or false if the bytes are to be dropped.
 func (s *save) awaitRetry(err error, failures int) bool {
 	v, d := s.vnode, s.dirty
+	if saveplan.LacksRoom(err) && d.demanded() < saveplan.Writer {
+		// Others are about to be let in, and must find the mode that the file was given. If this fails, the next attempt takes the attributes along.
+		_ = s.commitAttrsFirst(s.ctx)
+	}
 	v.mu.Lock()
 	fate := saveplan.Judge(err, s.demand, d.demanded())
 	if !slices.ContainsFunc(d.writers, func(h *writer) bool { return !h.closed && h.failed == nil }) {

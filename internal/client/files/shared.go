@@ -3,10 +3,10 @@ package files
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -91,7 +91,7 @@ func (v *sharedFile) clearForResize(ctx context.Context, h *writer) error {
 	pending := v.ask(d)
 	v.mu.Unlock()
 	err := pending.waitFor(ctx, d.done)
-	if !errors.Is(err, wire.OverQuota) && !errors.Is(err, wire.NoSpace) {
+	if !saveplan.LacksRoom(err) {
 		return err
 	}
 	v.mu.Lock()
@@ -105,9 +105,7 @@ func (v *sharedFile) making() (*creation, *Creation) { return nil, v.deferred }
 func (v *sharedFile) beginSave(s *save) {
 	d := s.dirty
 	s.lease = &wire.RangeLease{Id: d.lease.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: d.lease.state == leaseEnded}
-	if s.deferred = v.deferred; s.deferred == nil { // others wait for a creation, and must hear that it has failed
-		s.ctx = metaclient.WithOutlast(s.ctx, s.outlast)
-	}
+	s.deferred, s.ctx = v.deferred, metaclient.WithOutlast(s.ctx, s.outlast)
 }
 
 // addressSave asks for no layout, which can be fetched when someone comes to read.

@@ -63,7 +63,7 @@ func TestX161AFileThatWillNotBeOpenedIsNotMadeLate(t *testing.T) {
 	made, err := here.Make(ctx, alice, n, nil)
 	check(t, err)
 	made.Abandon()
-	check(t, work.Await(ctx, made.Done()))
+	check(t, work.Await(ctx, made.done))
 	here.router.AwaitAbandoned(ctx, alice)
 	_, err = there.router.Do(ctx, &wire.Request{Caller: alice, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: n.Dir, Names: [][]byte{n.Name}}}})
 	wantKind(t, err, wire.NotFound)

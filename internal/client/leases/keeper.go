@@ -217,17 +217,24 @@ func hasEnded(c Call) bool {
 	}
 }
 
-// commit sends deferred work, and waits for its outcome. With orAhead it does not wait for the bytes behind deferred attributes.
+var errNotYetMade = wire.Errorf(wire.Unreachable, "a new file of this client's cannot be committed just now")
+
+// commit sends deferred work, and waits for its outcome or a setback. With orAhead it does not wait for the bytes behind deferred attributes.
 func commit(ctx context.Context, work []deferral, orAhead bool) error {
-	for _, w := range work {
-		w.Send()
+	attempts := make([]Attempt, len(work))
+	for i, w := range work {
+		attempts[i] = w.Send()
 	}
-	for _, w := range work {
+	for i, w := range work {
 		if !orAhead {
 			w.ahead = nil
 		}
 		select {
-		case <-w.Done():
+		case <-attempts[i].Done:
+		case <-attempts[i].SetBack:
+			if w.needed {
+				return errNotYetMade
+			}
 		case <-w.ahead:
 		case <-ctx.Done():
 			return gaveUp(ctx)
@@ -316,12 +323,21 @@ func (k *Keeper) Search(req *wire.Request) (free bool, missed func()) {
 	}
 }
 
-// CommitNoticed returns once all the deferred work that a request could notice has its outcome.
+// CommitNoticed returns once all the deferred work that a request could notice has its outcome, or has had a setback.
+// It fails if the request names a file whose creation has had one. A listing goes on without that file.
 func (k *Keeper) CommitNoticed(ctx context.Context, req *wire.Request) error {
+	return k.commitNoticed(ctx, req, false)
+}
+
+func (k *Keeper) commitNoticed(ctx context.Context, req *wire.Request, needsAll bool) error {
 	noticed := func() (attrs, creations []deferral) {
 		k.mu.Lock()
 		defer k.unlock()
-		return k.names.noticedBy(req)
+		attrs, creations = k.names.noticedBy(req)
+		for i := range creations {
+			creations[i].needed = creations[i].needed || needsAll
+		}
+		return attrs, creations
 	}
 	// A file's attributes come first, as their save takes its creation along.
 	attrs, creations := noticed()
@@ -332,9 +348,9 @@ func (k *Keeper) CommitNoticed(ctx context.Context, req *wire.Request) error {
 	return commit(ctx, attrs, false)
 }
 
-// CommitIn returns once all that is deferred in a directory has its outcome.
+// CommitIn returns once all that is deferred in a directory has its outcome. It fails after a setback.
 func (k *Keeper) CommitIn(ctx context.Context, dir uint64) error {
-	return k.CommitNoticed(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: &wire.Ref{Ino: dir}}}})
+	return k.commitNoticed(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: &wire.Ref{Ino: dir}}}}, true)
 }
 
 // CommitAnswered returns once all that has been answered so far has its outcome, or cannot be sent just now. It tells nobody of a loss.

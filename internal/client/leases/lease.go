@@ -12,7 +12,7 @@
 //
 // Invariants:
 //   - A change is answered only while its lease is active, and the callbacks that the lease rests on hold.
-//   - A lease is given back only once every change that it answered has an outcome.
+//   - A lease is given back only once every change that it answered has an outcome, or a setback (see Attempt).
 //   - A request that could notice an answered change reaches a server after that change.
 //   - No change of a user's is made before all that they were answered earlier under the scope Everything, or
 //     before they have been told of a loss. So what is lost, if anything, is their last changes.

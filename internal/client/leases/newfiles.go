@@ -30,6 +30,7 @@ type newFiles struct {
 	byIno             map[uint64]*newFile
 	byName            map[uint64]map[string][]*newFile // by directory
 	deferred, covered int
+	stranded          []*newFile // their creations were answered, and have outlasted their holds
 }
 
 func (x *newFiles) add(create *wire.Create, creation Work) *newFile {
@@ -76,6 +77,9 @@ func (x *newFiles) uncover(f *newFile) {
 func (x *newFiles) uncoverAll(h *hold) {
 	for _, files := range x.byName[h.dir.GetIno()] {
 		for _, f := range slices.Clone(files) {
+			if f.deferred && f.hold == h {
+				x.stranded = append(x.stranded, f)
+			}
 			x.uncover(f)
 		}
 	}
@@ -115,6 +119,7 @@ func (n *names) endCreate(ino uint64, err error) {
 		}
 		delete(f.hold.deferred, f.creation)
 		n.deferred--
+		n.stranded = slices.DeleteFunc(n.stranded, func(other *newFile) bool { return other == f })
 	}
 	f.creation, f.deferred = nil, false
 	n.prune(f)
@@ -137,7 +142,7 @@ func (n *names) deferAttrs(ino uint64, attrs Work) bool {
 // only looks, it also keeps any more attributes from being deferred: it may open the file, or move it.
 func (n *names) noticedBy(req *wire.Request) (attrs, creations []deferral) {
 	own := n.byIno[req.GetCreate().GetIno()]
-	if len(n.byIno) == 0 || own != nil && own.covered {
+	if len(n.byIno) == 0 || own != nil && (own.covered || own.deferred) {
 		return nil, nil
 	}
 	e := req.Effects()
@@ -151,7 +156,7 @@ func (n *names) noticedBy(req *wire.Request) (attrs, creations []deferral) {
 			attrs = append(attrs, deferral{Work: f.attrs})
 		}
 		if f.creation != nil && own == nil { // two creations of one name would wait for each other
-			creations = append(creations, deferral{Work: f.creation})
+			creations = append(creations, deferral{Work: f.creation, needed: true})
 		}
 	}
 	directory := func(h *hold) {
@@ -166,6 +171,15 @@ func (n *names) noticedBy(req *wire.Request) (attrs, creations []deferral) {
 	if e.Is(wire.ReadsPath) {
 		for _, h := range n.holds {
 			directory(h)
+		}
+	}
+	for _, f := range n.stranded {
+		listed := e.Is(wire.ReadsPath)
+		for _, p := range e.Parts {
+			listed = listed || p.Does(wire.ReadsEntries) && p.Ref.GetIno() == f.dir
+		}
+		if listed {
+			creations = append(creations, deferral{Work: f.creation})
 		}
 	}
 	for _, p := range e.Parts {

@@ -22,10 +22,17 @@ const (
 // Work is a part of an open file's next save that the client has already shown to its users: the
 // file's creation, a change of its attributes, or the bytes that such a change has gone ahead of.
 type Work interface {
-	// Send sends it, unless that has been done.
-	Send()
-	// Done is closed once it is committed, or has failed.
-	Done() <-chan struct{}
+	// Send sends it, unless it is on its way or has its outcome.
+	Send() Attempt
+}
+
+// An Attempt is one sending of some Work.
+type Attempt struct {
+	// Done is closed once the Work is committed, or has been dropped.
+	Done <-chan struct{}
+	// SetBack is closed if the attempt fails and the Work is kept for another. Nobody waits any longer then.
+	// As after a lease has lapsed, the Work can be committed only if nothing has since come in its way.
+	SetBack <-chan struct{}
 }
 
 // A queue is what a lease has answered, and does not know to be committed. An answered change
@@ -48,6 +55,7 @@ type queue struct {
 type deferral struct {
 	Work
 	creates bool
+	needed  bool // a request cannot be answered without it
 	// ahead is closed if attributes are committed ahead of the save that they were deferred for.
 	ahead chan struct{}
 }

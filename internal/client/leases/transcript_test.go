@@ -212,11 +212,9 @@ type testWork struct {
 	isSent, isDone bool
 }
 
-func (t *testWork) Done() <-chan struct{} { return nil }
-
-func (t *testWork) Send() {
+func (t *testWork) Send() Attempt {
 	if t.isSent {
-		return
+		return Attempt{}
 	}
 	t.isSent = true
 	if f := t.w.names.byIno[t.req.Refs()[0].Ino]; f != nil && f.creation != nil {
@@ -228,6 +226,7 @@ func (t *testWork) Send() {
 		}
 		t.then(err)
 	})
+	return Attempt{}
 }
 
 // open does what files.Engine.Make does.

@@ -34,7 +34,24 @@ func (d *Doubt) Outcome(err error) error {
 	if err == nil || !d.shown || errors.Is(err, wire.Unknown) {
 		return err
 	}
-	return wire.Errorf(wire.Unknown, "a change in flight may have been seen at a cut-off site, and was then refused: %v", err)
+	return doubted{wire.Errorf(wire.Unknown, "a change in flight may have been seen at a cut-off site, and was then refused: %v", err), err}
+}
+
+// doubted is a refusal that is reported as an unknown outcome.
+type doubted struct {
+	error
+	refusal error
+}
+
+func (d doubted) Unwrap() []error { return []error{d.error, errShown} }
+
+// Refusal returns the primary's own answer, if a Doubt has hidden that, and otherwise err. It is for a caller
+// that may try the change again: the grid's history lacks a refused change, whoever may have seen it.
+func Refusal(err error) error {
+	if d, is := errors.AsType[doubted](err); is {
+		return d.refusal
+	}
+	return err
 }
 
 // handOver is Outcome, unless the caller will amend its save and keep a Doubt of its own.

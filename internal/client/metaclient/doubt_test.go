@@ -142,3 +142,18 @@ func TestX1166ATrueRefusalOutlastsASlowFailoverFromADeadSite(t *testing.T) {
 		}, wire.NotFound), wire.NotFound)
 	})
 }
+
+func TestX1760ARefusalThatIsInDoubtCanBeTriedAgain(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		err := refusedAfter(t, g, r, func() {
+			g.kill(north1)
+			g.stand(stale(1), north2, south1, south2)
+			time.Sleep(staleAfter + time.Second)
+			g.stand(primary(2), south1)
+		}, wire.OverQuota)
+		wantKind(t, Refusal(err), wire.OverQuota)
+		var saver Doubt
+		saver.Note(err)
+		wantKind(t, saver.Outcome(wire.OverQuota), wire.Unknown)
+	})
+}

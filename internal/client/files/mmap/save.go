@@ -37,8 +37,6 @@ type dropRule func(failure error) bool
 func never(error) bool  { return false }
 func always(error) bool { return true }
 
-func lacksRoom(err error) bool { return errors.Is(err, wire.OverQuota) || errors.Is(err, wire.NoSpace) }
-
 // Save saves all that has been written back. It must come before anything else that reads
 // or changes the file, and costs nothing if there is none. If ctx ends, the save goes on.
 // Any failure but a Setback also fails the file's writers. A nil Pages has nothing to save.
@@ -48,7 +46,7 @@ func (p *Pages) Save(ctx context.Context) error { return p.save(ctx, never) }
 func (p *Pages) SaveOrDrop(ctx context.Context) error { return p.save(ctx, always) }
 
 // SaveBeforeResize is Save, but drops stores that have no room, since the change of size may be meant to make some.
-func (p *Pages) SaveBeforeResize(ctx context.Context) error { return p.save(ctx, lacksRoom) }
+func (p *Pages) SaveBeforeResize(ctx context.Context) error { return p.save(ctx, saveplan.LacksRoom) }
 
 // Settle is Save for a call that can go on though the stores are not saved. It fails only if ctx ends.
 func (p *Pages) Settle(ctx context.Context) error {

@@ -41,6 +41,14 @@ var hopeless = []wire.Kind{wire.Unknown, wire.SessionExpired, wire.Overwritten, 
 // IsHopeless reports whether a failure is one of those.
 func IsHopeless(err error) bool { return slices.Contains(hopeless, wire.KindOf(err)) }
 
+// LacksRoom reports whether a failure is for want of space or quota.
+func LacksRoom(err error) bool { return errors.Is(err, wire.OverQuota) || errors.Is(err, wire.NoSpace) }
+
+// MayPass reports whether the refusal of a new file is for the grid's state just now, and not for the file's name or maker.
+func MayPass(err error) bool {
+	return slices.Contains([]wire.Kind{wire.ReadOnly, wire.Unreachable, wire.OverQuota, wire.NoSpace}, wire.KindOf(err))
+}
+
 // Judge takes an attempt's error, and the demand when the attempt began and now. Only a writer's own call
 // drops bytes that might yet be saved, since only the writer can be told.
 func Judge(err error, began, now Demand) Fate {

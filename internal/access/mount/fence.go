@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files"
 )
@@ -11,9 +10,6 @@ import (
 // The kernel holds a file's inode lock from the first request of an append to the last, and takes the same lock
 // for a change of attributes. So a child's touch reaches the mount only between two calls. The mount notes the
 // moment, and refuses the touch. It uses a child, and no thread of its own, for the reason given at caller.Inodes.
-
-// fenceWithin bounds the wait for that moment, for which another machine's writer may be waiting too.
-const fenceWithin = 10 * time.Second
 
 // fences are those that wait for a touch.
 type fences struct{ waiting sync.Map } // of *fence
@@ -35,16 +31,15 @@ func (f *fences) touched(node uint64) {
 // fenceOf returns a node's files.Fence.
 func (fs *fileSystem) fenceOf(n *node) files.Fence {
 	return func(ctx context.Context, between func()) {
-		ctx, cancel := context.WithTimeout(ctx, fenceWithin)
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		f := &fence{n.ID, sync.OnceFunc(func() { between(); cancel() })}
-		defer f.reach()
 		fs.fences.waiting.Store(f, nil)
 		defer fs.fences.waiting.Delete(f)
 
 		ended, err := fs.inodes.Touch(ctx, findersName(n.ID))
 		if err != nil {
-			fs.log.Warn("an appended record may be torn", "inode", n.Ino, "error", err)
+			fs.log.Warn("the end of an appended record cannot be found", "inode", n.Ino, "error", err)
 			return
 		}
 		go func() { // not among those that the mount waits for, as the child may be waiting for the inode's lock

@@ -46,6 +46,8 @@ type dirtySet struct {
 
 	lease       *lease // under which it was written; nil in a private vnode
 	beginsLease bool   // its save does
+	// continuesRecord says that its first append may belong to the same call as the last one of an earlier dirty set.
+	continuesRecord bool
 
 	expect *wire.Expect // the save's condition
 	// guarded makes the save fail with Changed unless the ranges that it writes are

@@ -55,8 +55,9 @@ type lease struct {
 	// found is the file as it was when the lease last grew. A change that adds a set-ID bit recalls the lease.
 	found *wire.Attr
 
-	fence  Fence         // nil unless the last edit was an append that may have more to come
-	fenced chan struct{} // nil until handOver; closed when the lease has then ended
+	fence    Fence         // nil unless the last edit was an append that may have more to come
+	inRecord *dirtySet     // which has that append
+	fenced   chan struct{} // nil until handOver; closed when the fence has returned
 }
 
 func (e *Engine) newLease(ino uint64) *lease {

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
@@ -13,10 +14,15 @@ import (
 //  3. The second part is appended, and the record is torn.
 //
 // So an append that may have more to come takes a lease on the whole file. That lease takes appends, whatever
-// becomes of it, until a moment that is known to lie between two calls. See journal/152-appends-are-shown-once-saved.md.
+// becomes of it, until a moment that is known to lie between two calls.
+// If the lease lapses, step 2 can happen all the same. The primary then refuses the save of step 3.
+// See journal/152-appends-are-shown-once-saved.md.
+
+// fenceWithin is how long another machine waits for a record's end, before the lease lapses.
+const fenceWithin = 10 * time.Second
 
 // A Fence calls between once, at a moment when no program is inside a write to the file, and then returns.
-// If it cannot find such a moment in time, it calls between all the same.
+// If it cannot find such a moment, it returns without calling between.
 type Fence func(ctx context.Context, between func())
 
 // AppendPart is Append for bytes that the same call may follow with more.
@@ -35,27 +41,43 @@ func (v *sharedFile) handOver(l *lease) {
 	l.fenced = make(chan struct{})
 	fence := l.fence
 	v.engine.workers.SpawnAlways(func() {
-		defer close(l.fenced)
 		fence(v.engine.workers.Context(), func() {
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			l.state = leaseEnded
-			if d := v.open; d != nil && d.lease == l {
-				v.demand(d, saveplan.Background)
-			}
 		})
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		close(l.fenced)
+		if d := v.open; d != nil && d.lease == l {
+			v.demand(d, saveplan.Background)
+		}
 	})
 }
 
-// awaitRecordsEnd returns once a lease takes no more edits.
+// awaitRecordsEnd returns once a lease takes no more edits. It lets the lease lapse if that takes long.
 func (v *sharedFile) awaitRecordsEnd(ctx context.Context, l *lease) error {
-	v.mu.Lock()
-	if !l.isInRecord() {
-		l.state = leaseEnded
+	for lapses := false; ; lapses = true {
+		v.mu.Lock()
+		if !l.isInRecord() {
+			l.state = leaseEnded
+			v.mu.Unlock()
+			return nil
+		}
+		v.handOver(l)
+		fenced := l.fenced
 		v.mu.Unlock()
-		return nil
+		if lapses {
+			l.Lapse()
+			if work.IsClosed(fenced) { // in vain
+				fenced = nil
+			}
+		}
+		select {
+		case <-fenced:
+		case <-time.After(fenceWithin):
+		case <-ctx.Done():
+			return work.Interrupted(ctx)
+		}
 	}
-	v.handOver(l)
-	v.mu.Unlock()
-	return work.Await(ctx, l.fenced)
 }

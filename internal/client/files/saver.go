@@ -238,7 +238,7 @@ func (v *sharedFile) suitsBackground(edits []*wire.Edit) bool {
 	}
 	if l := v.open.lease; l.isInRecord() {
 		v.handOver(l)
-		return false
+		return work.IsClosed(l.fenced) // no end can be found
 	}
 	return true
 }

@@ -3,12 +3,12 @@ package files
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func TestUnaskedSaves(t *testing.T) {
@@ -249,19 +249,47 @@ func TestThePrimarysClock(t *testing.T) {
 }
 
 func TestX1761ARecordIsNotTornWhenItsLeaseLapses(t *testing.T) {
-	knownbug.Open(t, "X1761")
 	g := startGrid(t)
-	here, there := g.engine(t), g.engine(t)
-	ctx, mine := t.Context(), g.create(t, here, nil)
-	theirs := reopen(t, there, mine, readWrite)
-	fence, _, reach := heldFence()
-	check(t, mine.AppendPart(ctx, []byte("a "), fence))
-	check(t, mine.Flush(ctx))
-	mine.vnode.shared().lease.Lapse() // as if the mount were frozen
-	check(t, errors.Join(theirs.Append(ctx, []byte("theirs\n")), theirs.Flush(ctx)))
-	err := mine.AppendPart(ctx, []byte("record\n"), fence)
-	close(reach)
-	if errors.Join(err, mine.Flush(ctx)) == nil {
-		wantSaved(t, there, mine, []byte("a record\ntheirs\n"))
+	for _, row := range []struct {
+		steps, want string
+		refused     bool
+	}{
+		{"first save lapse theirs", "a theirs\n", true},
+		{"first lapse save theirs", "a theirs\n", true},
+		{"first lapse theirs save", "theirs\na record\n", false},
+		{"first save lapse", "a record\n", false},
+		{"unfenced first save theirs", "a theirs\n", true},
+	} {
+		t.Run(row.steps, func(t *testing.T) {
+			here, there := g.patientEngine(t), g.engine(t)
+			ctx, mine := t.Context(), g.create(t, here, nil)
+			theirs := reopen(t, there, mine, readWrite)
+			fence, _, reach := heldFence()
+			for step := range strings.FieldsSeq(row.steps) {
+				switch step {
+				case "unfenced":
+					fence = func(context.Context, func()) {}
+				case "first":
+					check(t, mine.AppendPart(ctx, []byte("a "), fence))
+				case "save":
+					check(t, mine.Flush(ctx))
+				case "lapse": // as if the mount were frozen
+					name := &wire.RangeLeaseName{Ino: mine.Attr().Ino, Id: mine.vnode.shared().lease.ID(), Lapse: true}
+					end := &wire.EndRangeLeases{Leases: []*wire.RangeLeaseName{name}}
+					_, err := here.router.Do(ctx, &wire.Request{Op: &wire.Request_EndRangeLeases{EndRangeLeases: end}})
+					check(t, err)
+				case "theirs":
+					check(t, errors.Join(theirs.Append(ctx, []byte("theirs\n")), theirs.Flush(ctx)))
+				}
+			}
+			err := mine.AppendPart(ctx, []byte("record\n"), fence)
+			close(reach)
+			if err = errors.Join(err, mine.Flush(ctx)); row.refused {
+				wantKind(t, err, wire.Overwritten)
+			} else {
+				check(t, err)
+			}
+			wantSaved(t, there, mine, []byte(row.want))
+		})
 	}
 }

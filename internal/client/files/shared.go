@@ -57,7 +57,9 @@ func (v *sharedFile) admit(e edit) error {
 }
 
 func (v *sharedFile) edited(d *dirtySet, e edit) {
-	v.lease.fence = e.fence
+	l := v.lease
+	d.continuesRecord = d.continuesRecord || e.appends && l.fence != nil && l.inRecord != d
+	l.fence, l.inRecord = e.fence, d
 	v.saveSoon(d)
 }
 
@@ -105,6 +107,7 @@ func (v *sharedFile) making() (*creation, *Creation) { return nil, v.deferred }
 func (v *sharedFile) beginSave(s *save) {
 	d := s.dirty
 	s.lease = &wire.RangeLease{Id: d.lease.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: d.lease.state == leaseEnded}
+	s.lease.ContinuesRecord = d.continuesRecord
 	s.deferred, s.ctx = v.deferred, metaclient.WithOutlast(s.ctx, s.outlast)
 }
 
@@ -123,6 +126,9 @@ func (v *sharedFile) endSave(s *save, reply *wire.Reply, err error) {
 		return
 	case s.lease.Last:
 		l.Forget()
+	case reply.Leased == nil && l.isInRecord(): // it has lapsed, but only it can show whether the record is still whole
+		l.term = metaclient.Term{}
+		v.handOver(l)
 	case s.lease.First, reply.Leased == nil: // otherwise a request for more may have overtaken this
 		l.confirm(s.term, reply.Leased)
 	}

@@ -142,6 +142,8 @@ func (c *call) saveInOrder(n *inode, op *wire.Save, writable, privileged bool) e
 		}
 	case f.Find(ask.Id) == nil || !f.Scope(f.Find(ask.Id)).Covers(does):
 		err = wire.Overwritten
+	case ask.ContinuesRecord && !f.Scope(f.Find(ask.Id)).Ranges.Covers(ranges.Range{From: max(size, 1) - 1, To: ranges.End}):
+		err = wire.Errorf(wire.Overwritten, "another client has appended in what may be the middle of a record")
 	case ask.Maps && f.Find(ask.Id).Lapsed: // programs have gone on storing, perhaps after others' writes
 		err = c.makeWay(f, n, does)
 	}

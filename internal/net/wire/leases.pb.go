@@ -396,9 +396,12 @@ type RangeLease struct {
 	Last  bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`          // for a Save: the lease ends
 	// It is a mapping lease, which covers the stores through mappings anywhere in the file.
 	// Any number of sessions can have one, each beside its lease for written bytes.
-	Maps          bool `protobuf:"varint,6,opt,name=maps,proto3" json:"maps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Maps bool `protobuf:"varint,6,opt,name=maps,proto3" json:"maps,omitempty"`
+	// For a Save: its first append may continue a record that an earlier save began. So the save fails with
+	// Overwritten if the lease has lapsed, and another session has since changed the file's end.
+	ContinuesRecord bool `protobuf:"varint,40,opt,name=continues_record,json=continuesRecord,proto3" json:"continues_record,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeLease) Reset() {
@@ -469,6 +472,13 @@ func (x *RangeLease) GetLast() bool {
 func (x *RangeLease) GetMaps() bool {
 	if x != nil {
 		return x.Maps
+	}
+	return false
+}
+
+func (x *RangeLease) GetContinuesRecord() bool {
+	if x != nil {
+		return x.ContinuesRecord
 	}
 	return false
 }
@@ -750,7 +760,7 @@ const file_leases_proto_rawDesc = "" +
 	"\x0frecalled_ranges\x18\a \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x0erecalledRanges\"9\n" +
 	"\rCallbackReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\x06R\arefused\"\x86\x01\n" +
+	"\arefused\x18\x02 \x03(\x06R\arefused\"\xb1\x01\n" +
 	"\n" +
 	"RangeLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -758,7 +768,8 @@ const file_leases_proto_rawDesc = "" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x14\n" +
 	"\x05ahead\x18\x04 \x03(\x04R\x05ahead\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x12\n" +
-	"\x04maps\x18\x06 \x01(\bR\x04maps\"^\n" +
+	"\x04maps\x18\x06 \x01(\bR\x04maps\x12)\n" +
+	"\x10continues_record\x18( \x01(\bR\x0fcontinuesRecord\"^\n" +
 	"\x0eRangeLeaseName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +

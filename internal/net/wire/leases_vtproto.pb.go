@@ -174,6 +174,7 @@ func (m *RangeLease) CloneVT() *RangeLease {
 	r.Whole = m.Whole
 	r.Last = m.Last
 	r.Maps = m.Maps
+	r.ContinuesRecord = m.ContinuesRecord
 	if rhs := m.Ahead; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -526,6 +527,9 @@ func (this *RangeLease) EqualVT(that *RangeLease) bool {
 		return false
 	}
 	if this.Maps != that.Maps {
+		return false
+	}
+	if this.ContinuesRecord != that.ContinuesRecord {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1015,6 +1019,18 @@ func (m *RangeLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContinuesRecord {
+		i--
+		if m.ContinuesRecord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Maps {
 		i--
 		if m.Maps {
@@ -1469,6 +1485,9 @@ func (m *RangeLease) SizeVT() (n int) {
 	}
 	if m.Maps {
 		n += 2
+	}
+	if m.ContinuesRecord {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2696,6 +2715,26 @@ func (m *RangeLease) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Maps = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesRecord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesRecord = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,7 +29,7 @@ All were reasoned, and only the last was built.
 
 ## What it leaves
 
-These are still dropped by a call that is not their writer's. Their writer's `close` or `fsync` reports it.
+These were still dropped by a call that is not their writer's, until [200](200-kept-stores-and-creations.md). Their writer's `close` or `fsync` reports it.
 
 - Stores through a mapping, once the kernel has written them back, if a read or a recall begins their save and that fails.
 - The bytes of a new file whose creation or attributes were answered under a hold and are still uncommitted, which is for a tenth of a second. Other machines wait for that outcome.

@@ -27,4 +27,4 @@ Until then it takes every append, even if it has been recalled or has lapsed.
 | `chmod` | It is harmful if the path ever leads elsewhere. |
 | `touch -c` | Chosen. |
 
-It costs a fork and two commits each time that the lease changes hands. The wait is bounded at 10 s. A record can still be torn if the mount is frozen or cut off inside it, after a part has been saved.
+It costs a fork and two commits each time that the lease changes hands. After 10 s the lease lapses. If another machine then appends inside a record, the rest is refused (X1761).

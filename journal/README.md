@@ -198,4 +198,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [176. Reads bypass the page cache again](176-reads-bypass-the-page-cache-again.md). False zeros beside a truncation, and the cures that failed.
 - [186. What left the operators' manual](186-what-left-the-operators-manual.md). Rehearsals of each fault, past measurements of repair, and fine points for implementers.
 - [185. Fine points that left the manual](185-fine-points.md). The exact rules behind the users' pages, and a run of Ceph's S3 tests.
+- [200. Stores, new files and refused retries are kept too](200-kept-stores-and-creations.md). Whoever waits goes on at a setback, as after a lapse.
 - [229. A way round a cut path](229-a-way-round-a-cut-path.md). A follower forwards the connection of a client that has lost the primary's site.

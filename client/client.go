@@ -116,7 +116,10 @@ type Client struct {
 	*Dir
 	grid         *config.Grid
 	router       *metaclient.Router
-	meta         requester // the router, unless there is only a mount's agent
+	meta         requester     // the router, unless there is only a mount's agent
+	mount        *agent.Client // that agent, or nil
+	sites        []string
+	mounted      OwnerMap // as a mount with the same credential has it
 	refuseStale  bool
 	engine       *files.Engine
 	caller       *wire.Caller
@@ -124,6 +127,7 @@ type Client struct {
 	ids          *idmap.Map
 	umask        uint32
 	staleAnswers atomic.Uint64
+	listed       atomic.Int64
 
 	recordsDigests bool // the servers take its word for them
 }
@@ -139,7 +143,7 @@ type requester interface {
 // context covers only the dialling.
 func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 	if through := agent.From(ctx); through != nil {
-		c := &Client{meta: through, uid: through.UID, refuseStale: o.RefuseStale}
+		c := &Client{meta: through, mount: through, mounted: through, sites: through.Sites, uid: through.UID, refuseStale: o.RefuseStale, umask: uint32(o.Umask.Perm())}
 		c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}
 		return c, nil
 	}
@@ -154,7 +158,7 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 		return nil, errors.Join(err, router.Close())
 	}
 	c := &Client{
-		grid: dialer.Grid, router: router, meta: router, ids: ids, umask: uint32(o.Umask.Perm()),
+		grid: dialer.Grid, router: router, meta: router, ids: ids, mounted: ids.AsMounted(), sites: dialer.Grid.Sites[:], umask: uint32(o.Umask.Perm()),
 		engine:         files.New(files.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Cache: cmp.Or(o.Cache, &Cache{}).blocks, Log: log}),
 		caller:         ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
 		recordsDigests: dialer.Cred.Identity().MayRecordDigests(),
@@ -197,6 +201,9 @@ func (c *Client) Close() error {
 // StaleAnswers counts the possibly stale answers that the client has had. It
 // covers those with no Info to carry the flag: ReadFile's, or an empty listing.
 func (c *Client) StaleAnswers() uint64 { return c.staleAnswers.Load() }
+
+// Listed counts the entries that the client has come to in listings. It shows how far a walk of a tree has got.
+func (c *Client) Listed() int64 { return c.listed.Load() }
 
 // Status is the state of the grid, as seen from the client's site.
 type Status struct {

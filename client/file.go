@@ -38,7 +38,8 @@ type File struct {
 	offset int64
 
 	open   sync.RWMutex
-	handle *files.Handle // nil once closed
+	handle reading       // nil once closed
+	writer *files.Handle // the same, unless the file is read through a mount
 }
 
 // Open opens a file for reading.
@@ -96,7 +97,11 @@ func (f *File) create(perm fs.FileMode, umask uint32) error {
 		return err
 	}
 	c := dir.client
-	f.handle, err = c.engine.Create(f.ctx, c.caller, files.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(perm), Umask: umask}, f.flags)
+	if c.mount != nil {
+		return errThroughMount
+	}
+	f.writer, err = c.engine.Create(f.ctx, c.caller, files.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(perm), Umask: umask}, f.flags)
+	f.handle = f.writer
 	return err
 }
 
@@ -121,7 +126,7 @@ func (f *File) openAt(at *place) (err error) {
 		return flagged(wire.Errorf(wire.NotSupported, "not a regular file"), at.stale)
 	}
 	f.flags.Stale = at.stale
-	if f.handle, err = at.client.engine.Open(f.ctx, at.client.caller, at.ref, f.flags); err != nil {
+	if err := f.attach(at.client, at.ref); err != nil {
 		return flagged(files.BeyondReach(err, at.stale), at.stale)
 	}
 	if f.handle.Stale() {
@@ -132,7 +137,7 @@ func (f *File) openAt(at *place) (err error) {
 }
 
 // use runs a call on the handle, if the file is still open and its mode allows.
-func (f *File) use(op string, allowed bool, call func(*files.Handle) error) (err error) {
+func (f *File) use(op string, allowed bool, call func(reading) error) (err error) {
 	defer f.dir.describe(f.ctx, &err, op, f.name)
 	f.open.RLock()
 	defer f.open.RUnlock()
@@ -149,7 +154,7 @@ func (f *File) use(op string, allowed bool, call func(*files.Handle) error) (err
 
 // Stat describes the generation that the file is reading, with its own writes.
 func (f *File) Stat() (info *Info, err error) {
-	err = f.use("stat", true, func(h *files.Handle) error {
+	err = f.use("stat", true, func(h reading) error {
 		info = &Info{name: path.Base(f.name), attr: h.Attr(), sites: f.dir.client.siteNames(h.Sites()), stale: f.stale || h.Stale()}
 		return nil
 	})
@@ -158,7 +163,7 @@ func (f *File) Stat() (info *Info, err error) {
 
 // ReadAt implements [io.ReaderAt].
 func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
-	err = f.use("read", f.flags.Read, func(h *files.Handle) (err error) {
+	err = f.use("read", f.flags.Read, func(h reading) (err error) {
 		if offset < 0 {
 			return wire.Invalid
 		}
@@ -185,11 +190,11 @@ func (f *File) Read(p []byte) (int, error) {
 
 // WriteAt implements [io.WriterAt]. A file opened with O_APPEND refuses it.
 func (f *File) WriteAt(p []byte, offset int64) (int, error) {
-	err := f.use("write", f.flags.Write, func(h *files.Handle) error {
+	err := f.use("write", f.flags.Write, func(reading) error {
 		if offset < 0 || f.appends {
 			return wire.Invalid
 		}
-		return h.WriteAt(f.ctx, p, offset)
+		return f.writer.WriteAt(f.ctx, p, offset)
 	})
 	if err != nil {
 		return 0, err
@@ -207,11 +212,11 @@ func (f *File) Write(p []byte) (int, error) {
 		return n, err
 	}
 	n := 0
-	err := f.use("write", f.flags.Write, func(h *files.Handle) error {
-		if err := h.Append(f.ctx, p); err != nil {
+	err := f.use("write", f.flags.Write, func(reading) error {
+		if err := f.writer.Append(f.ctx, p); err != nil {
 			return err
 		}
-		n, f.offset = len(p), int64(h.Attr().GetSize())
+		n, f.offset = len(p), int64(f.writer.Attr().GetSize())
 		return nil
 	})
 	return n, err
@@ -221,7 +226,7 @@ func (f *File) Write(p []byte) (int, error) {
 func (f *File) Seek(offset int64, whence int) (int64, error) {
 	f.cursor.Lock()
 	defer f.cursor.Unlock()
-	err := f.use("seek", true, func(h *files.Handle) error {
+	err := f.use("seek", true, func(h reading) error {
 		switch whence {
 		case io.SeekStart:
 		case io.SeekCurrent:
@@ -243,7 +248,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 // NextData returns the first stretch of bytes, from offset on, that is not in a hole.
 // If there is none, the error is [io.EOF].
 func (f *File) NextData(offset int64) (start, end int64, err error) {
-	err = f.use("seek", f.flags.Read, func(h *files.Handle) (err error) {
+	err = f.use("seek", f.flags.Read, func(h reading) (err error) {
 		if start, err = h.SeekData(f.ctx, offset); err == nil && start >= 0 {
 			end, err = h.SeekHole(f.ctx, start)
 		}
@@ -257,17 +262,17 @@ func (f *File) NextData(offset int64) (start, end int64, err error) {
 
 // Truncate sets the size, and saves the file as Sync does.
 func (f *File) Truncate(size int64) error {
-	return f.use("truncate", f.flags.Write, func(h *files.Handle) error {
+	return f.use("truncate", f.flags.Write, func(reading) error {
 		if size < 0 {
 			return wire.Invalid
 		}
-		return saveOutcome(f.ctx, h.Truncate(f.ctx, size))
+		return saveOutcome(f.ctx, f.writer.Truncate(f.ctx, size))
 	})
 }
 
 // Sync saves the writes so far as a new generation, and moves on to the newest.
 func (f *File) Sync() error {
-	return f.use("sync", true, func(h *files.Handle) error { return saveOutcome(f.ctx, h.Sync(f.ctx)) })
+	return f.use("sync", f.writer != nil, func(reading) error { return saveOutcome(f.ctx, f.writer.Sync(f.ctx)) })
 }
 
 // Close saves the writes, and releases the file even if that fails.
@@ -287,7 +292,7 @@ func (f *File) Close() (err error) {
 		h.Discard()
 		return f.ctx.Err()
 	}
-	return saveOutcome(f.ctx, h.Close(f.ctx))
+	return saveOutcome(f.ctx, f.writer.Close(f.ctx))
 }
 
 // saveOutcome allows for the fact that a save goes on when its caller gives up, or

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/twinfs/twinfs/internal/client/idmap"
 )
@@ -19,6 +20,12 @@ type OwnerMap interface {
 // the centre whose numbers the machine has. With no centre named, a centre's credential gets its own
 // map, and any other translates only root, nobody and the user who is running.
 func (c *Client) Owners(ctx context.Context, centre string) (OwnerMap, error) {
+	switch {
+	case c.mount != nil && centre != "":
+		return nil, errors.New("a copy through a mount takes the mount's map of users; leave out --centre")
+	case c.mount != nil:
+		return c.mounted, nil
+	}
 	pairs, err := c.ids.Pairs(ctx, centre)
 	if err != nil {
 		return nil, err
@@ -31,22 +38,22 @@ func (c *Client) Owners(ctx context.Context, centre string) (OwnerMap, error) {
 
 // GridUID returns the grid-wide number of one of this machine's users.
 func (c *Client) GridUID(local uint32) (uint32, bool) {
-	return orNobody(c.ids.AsMounted().GridUID(local))
+	return orNobody(c.mounted.GridUID(local))
 }
 
 // GridGID returns the grid-wide number of one of this machine's groups.
 func (c *Client) GridGID(local uint32) (uint32, bool) {
-	return orNobody(c.ids.AsMounted().GridGID(local))
+	return orNobody(c.mounted.GridGID(local))
 }
 
 // LocalUID returns this machine's number for a user of the grid.
 func (c *Client) LocalUID(grid uint32) (uint32, bool) {
-	return orNobody(c.ids.AsMounted().LocalUID(grid))
+	return orNobody(c.mounted.LocalUID(grid))
 }
 
 // LocalGID returns this machine's number for a group of the grid.
 func (c *Client) LocalGID(grid uint32) (uint32, bool) {
-	return orNobody(c.ids.AsMounted().LocalGID(grid))
+	return orNobody(c.mounted.LocalGID(grid))
 }
 
 func orNobody(id uint32, found bool) (uint32, bool) {

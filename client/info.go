@@ -81,10 +81,7 @@ func (i *Info) Sites() []string { return i.sites }
 func (i *Info) Stale() bool { return i.stale }
 
 func (c *Client) siteNames(sites wire.Sites) (names []string) {
-	if c.grid == nil { // there is only a mount's agent
-		return nil
-	}
-	for i, name := range c.grid.Sites {
+	for i, name := range c.sites {
 		if sites.Has(i) {
 			names = append(names, name)
 		}
@@ -181,6 +178,7 @@ func (l *listing) next(ctx context.Context) (*Info, error) {
 	if len(l.page) == 0 {
 		return nil, nil
 	}
+	l.at.client.listed.Add(1)
 	entry := l.page[0]
 	l.page, l.after = l.page[1:], entry.Name
 	return &Info{name: string(entry.Name), attr: entry.Attr, stale: l.at.stale}, nil

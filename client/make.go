@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -114,7 +113,7 @@ type Upload struct {
 	ctx  context.Context
 	dir  *Dir // that is to hold it
 	name string
-	put  *files.Put
+	put  putter
 	sums summer
 }
 
@@ -138,7 +137,7 @@ func (d *Dir) upload(ctx context.Context, name string, follow bool, create *wire
 		return nil, err
 	}
 	create.Dir, create.Name = dir.ref, last
-	put, err := d.client.engine.Put(ctx, d.client.caller, create)
+	put, err := d.client.beginPut(ctx, create)
 	if err != nil {
 		return nil, err
 	}
@@ -188,16 +187,15 @@ func (u *Upload) CommitAs(d *Dir, name string, n NewFile, ifVersion Version) (*E
 // aimAt replaces the name and the creation that the Upload was begun with.
 func (u *Upload) aimAt(dir *Dir, name []byte, create *wire.Create, ifVersion Version) {
 	create.Dir, create.Name = dir.ref, name
-	u.dir, u.name, u.put.Expect = dir, string(name), ifVersion.expectedAt(dir, name)
-	u.put.Recreate(create)
+	u.dir, u.name = dir, string(name)
+	u.put.Aim(create, ifVersion.expectedAt(dir, name))
 }
 
 func (u *Upload) commit() (*Info, error) {
 	if err := u.ctx.Err(); err != nil {
 		return nil, err
 	}
-	u.put.SetDigests(u.sums.digests())
-	attr, err := u.put.Commit(u.ctx)
+	attr, err := u.put.Commit(u.ctx, u.sums.digests())
 	if err != nil {
 		return nil, saveOutcome(u.ctx, err)
 	}

@@ -89,7 +89,7 @@ func (m *Multipart) Append(ctx context.Context, r io.Reader) (err error) {
 		return err
 	}
 	defer put.Abort()
-	if err := fill(ctx, put, r); err != nil {
+	if err := fill(ctx, ownPut{put}, r); err != nil {
 		return err
 	}
 	put.Expect = &wire.Expect{Ino: m.ID, Multipart: true} // a late part must not change the finished file

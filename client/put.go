@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -98,7 +97,7 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	return u.commit()
 }
 
-func fill(ctx context.Context, put *files.Put, r io.Reader) error {
+func fill(ctx context.Context, put putter, r io.Reader) error {
 	buffer := copyBuffers.Get().(*copyBuffer)
 	defer copyBuffers.Put(buffer)
 	for ctx.Err() == nil {

@@ -96,6 +96,7 @@ func TestADeploymentIsClosedAndItsUsersNeedNoCredential(t *testing.T) {
 		m.expect(localAda, top, "twinfs ls /", failed, "!admin.pem")
 		m.expect(localAda, top, "twinfs ls / --config "+g.ConfigPath(), failed, "no credential", "!admin.pem")
 	})
+	t.Run("the quick commands take a mount's paths", func(t *testing.T) { quickCommandsOnAMount(machine{t, m.bin}, top) })
 	t.Run("an administrator's mount lends nobody its rights", func(t *testing.T) {
 		machine{t, m.bin}.expect(stranger, g.AddMount(gridtest.North), "twinfs quota; twinfs trash on home", failed, "KIND", "!GiB", "administrator")
 	})
@@ -124,7 +125,40 @@ func TestADeploymentIsClosedAndItsUsersNeedNoCredential(t *testing.T) {
 		shut := g.AddMount(gridtest.North, "--credential=harwell", "--subdir=/home", "--ro", "--noexec")
 		m.expect(localAda, shut, "cat ada/diary; touch ada/new", "precious", "Read-only")
 		m.expect(localAda, shut, "ada/job", denied)
+		m.expect(localAda, shut, "twinfs cp ada/diary ada/copy", failed, "read-only")
+		m.expect(localAda, shut, "twinfs rm ada/diary", failed, "read-only")
+		m.expect(localAda, part, "twinfs cp diary copy; twinfs find . -name copy; cat copy", ok, part+"/copy", "precious")
 		m.expect(localAda, shut, "twinfs trash restore ada/gone", failed, "read-only")
 		wantRefusal(t, g, "not a directory", "mount", t.TempDir(), "--subdir=/home/ada/job")
 	})
+}
+
+func quickCommandsOnAMount(m machine, top string) {
+	const ok, failed, denied = "exit 0", "!exit 0", "ermission denied"
+	local, home := m.TempDir(), top+"/home/ada"
+	succeed(m.T, os.Chmod(filepath.Dir(local), 0o755))
+	succeed(m.T, os.Chmod(local, 0o777))
+	succeed(m.T, os.WriteFile(local+"/roots", []byte("classified"), 0o600))
+	m.expect(localAda, local, `mkdir -p t/a/b; for n in $(seq 300); do echo $n >t/a/f$n; done; head -c 3000000 /dev/urandom >t/a/b/large
+		truncate -s 1M t/sparse; echo end >>t/sparse; : >t/empty; ln -s a/f1 t/link; ln t/a/f2 t/twin; touch -d 2001-01-01 t/a/f3`, ok)
+
+	m.expect(localAda, local, "twinfs cp -r t "+home+"; diff -r t "+home+"/t; stat -c owner=%u "+home+"/t/empty", ok, fmt.Sprint("owner=", localAda))
+	m.expect(localAda, home, "twinfs cp -a t again; twinfs cp -r again "+local+"/back; diff -r "+local+"/t "+local+"/back", ok)
+	m.expect(localAda, local, "rm t/a/f4; echo new >t/a/f5; twinfs sync --no-preserve=group -c --delete t "+home+"/t; diff -r t "+home+"/t", ok, "1 deleted")
+	m.expect(localAda, home, "echo piped | twinfs cp - note; twinfs cp note -; twinfs stat note", ok, "piped", home+"/note", "northgate,southmere")
+	m.expect(localAda, home, "twinfs du t/a/b", ok, "2.9 MiB", home+"/t/a/b")
+	m.expect(localAda, home, "twinfs find t -type f ! -newer "+local+"/roots -ctime -1 -cnewer "+local+"/roots", ok, home+"/t/a/f3\n", "!f30")
+
+	// The mount is root's, and lends neither root's rights nor another user's.
+	m.expect(localAda, local, "twinfs cp roots "+home, failed, denied)
+	m.expect(localAda, home, "twinfs cp note "+m.bin, failed, denied)
+	for _, script := range []string{"cp ada/note bob", "cp -r bob ada/in", "rm ada/note", "find ada -name note", "stat ada/note", "du ada/t"} {
+		m.expect(localBob, top+"/home", "twinfs "+script, failed, denied)
+	}
+
+	m.expect(localAda, home, "twinfs rm /home/ada/note", failed, "is not on the mount")
+	m.expect(localAda, local, "ln -s "+home+"/t way; twinfs rm -r way", failed, "is not on the mount")
+	m.expect(localAda, home, "ln -s t way; twinfs rm -r way/", failed, "symbolic link")
+	m.expect(localAda, home+"/t", "twinfs rm -r .", failed)
+	m.expect(localAda, home, "twinfs rm -r way; diff -r t "+local+"/t; twinfs rm -r t again note; test ! -e t -a ! -L way", ok)
 }

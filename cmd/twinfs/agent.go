@@ -40,13 +40,8 @@ func (a *app) findAgent(ctx context.Context, written ...string) (*agent.Client, 
 	if !a.lacksCredential(ctx) {
 		return nil, nil
 	}
-	for _, path := range slices.Concat(written, []string{"."}) {
-		if m, _, found := agent.Locate(path); found && !onGrid(path) {
-			c, err := agent.Dial(ctx, m)
-			if err != nil || a.isOurs(c) {
-				return c, err
-			}
-		}
+	if c, err := a.agentAt(ctx, written); c != nil || err != nil {
+		return c, err
 	}
 	var chosen *agent.Client
 	for _, m := range agent.Mounts() {
@@ -59,6 +54,19 @@ func (a *app) findAgent(ctx context.Context, written ...string) (*agent.Client, 
 		}
 	}
 	return chosen, nil
+}
+
+// agentAt returns the agent of the mount which has the first of the paths, or the working directory, or else nil.
+func (a *app) agentAt(ctx context.Context, written []string) (*agent.Client, error) {
+	for _, path := range slices.Concat(written, []string{"."}) {
+		if m, _, found := agent.Locate(path); found && !onGrid(path) {
+			c, err := agent.Dial(ctx, m)
+			if err != nil || a.isOurs(c) {
+				return c, err
+			}
+		}
+	}
+	return nil, nil
 }
 
 // isOurs reports whether a mount is of the grid that is meant. With no configuration, any is.

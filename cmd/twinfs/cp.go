@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
 func init() {
@@ -27,8 +27,9 @@ func cpCommand(a *app) *cobra.Command {
 		Use:   "cp SOURCE... DEST",
 		Short: "Copy files to, from or within the grid",
 		Long: `Copy files to, from or within the grid, hundreds at a time, keeping modes, times,
-symbolic links and holes. A path on the grid is written twinfs:/path. If DEST is a
-directory, sources are copied into it. As with cp, new files follow a default ACL
+symbolic links and holes. A path on the grid is written twinfs:/path, or as a path on
+a mount, which needs no credential. If DEST is a directory,
+sources are copied into it. As with cp, new files follow a default ACL
 there, and a file that is replaced keeps its owner and permissions.
 A SOURCE of - is standard input, and a DEST of - is standard output.
 
@@ -45,7 +46,7 @@ run again continues each directory that it had made and not finished.`,
 	recursiveFlag(cmd, &t.Recursive, "copy directories and all that is in them")
 	cmd.Flags().BoolVarP(&t.Archive, "archive", "a", false, "as -r, and keep owners, ACLs, extended attributes, hard links and special files")
 	cmd.Flags().BoolVar(&t.SkipUnchanged, "skip-unchanged", false, "leave each file that already has its source's size and time")
-	return deferBrokenPipe(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return deferBrokenPipe(a.copyCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if slices.Contains(args, "-") {
 			return copyStream(ctx, cmd, c, args[:len(args)-1], args[len(args)-1])
 		}
@@ -55,6 +56,13 @@ run again continues each directory that it had made and not finished.`,
 		t.Recursive = t.Recursive || t.Archive
 		return t.run(ctx, c, args, func(j *treecopy.Job) error { return j.Copy(ctx, args[:len(args)-1], args[len(args)-1]) })
 	}))
+}
+
+// copyCommand is fileCommand for cp and sync.
+func (a *app) copyCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return run(ctx, c, bypassKernel(ctx, args))
+	}), a.agentOfCopy)
 }
 
 // copyStream copies from standard input, or to standard output.
@@ -96,7 +104,7 @@ With --delete it refuses stale answers, since an old listing would delete new fi
 		}
 		return nil
 	}
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.copyCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		return t.run(ctx, c, args, func(j *treecopy.Job) error { return j.Sync(ctx, args[0], args[1]) })
 	})
 }
@@ -124,8 +132,8 @@ func (a *app) newTransfer(cmd *cobra.Command) *transfer {
 func (t *transfer) run(ctx context.Context, c *client.Client, args []string, work func(*treecopy.Job) error) error {
 	sources, dest := args[:len(args)-1], args[len(args)-1]
 	for _, source := range sources {
-		if !onGrid(source) && !onGrid(dest) {
-			return fmt.Errorf("neither %s nor %s is on the grid; write a path there as twinfs:/path", source, dest)
+		if !onGrid(source) && !onGrid(dest) && agent.From(ctx) == nil {
+			return fmt.Errorf("neither %s nor %s is on a mount or on the grid; write a path there as twinfs:/path", source, dest)
 		}
 	}
 	out := t.cmd.OutOrStdout()
@@ -138,7 +146,7 @@ func (t *transfer) run(ctx context.Context, c *client.Client, args []string, wor
 		}
 	}
 	job, start, hide := treecopy.New(c, t.Options), time.Now(), func() {}
-	if t.Changed == nil && term.IsTerminal(int(os.Stderr.Fd())) {
+	if t.Changed == nil && isTerminal(os.Stderr) {
 		hide = job.ShowProgress(ctx, os.Stderr, sources)
 	}
 	err := work(job)

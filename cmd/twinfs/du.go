@@ -25,11 +25,13 @@ func duCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolP("human-readable", "h", false, "as always")
 	cmd.Flags().BoolP("summarize", "s", false, "as always")
 	asJSON := cmd.Flags().Bool("json", false, "print each total as a line of JSON")
-	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGridOrMount(cmd, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
 		var unreadable int64
 		for _, arg := range args {
-			name := gridPath(arg)
-			u, err := c.Usage(ctx, name)
+			hide := showWalk(c)
+			u, err := c.Usage(ctx, gridPath(arg))
+			hide()
+			name := a.shown(gridPath(arg))
 			switch unreadable += u.Unreadable; {
 			case err != nil:
 			case *asJSON:

@@ -73,15 +73,15 @@ func (a *app) commandOnGrid(cmd *cobra.Command, run func(ctx context.Context, c 
 }
 
 func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, error) {
+	umask := syscall.Umask(0) // it can be read only by setting it
+	syscall.Umask(umask)
 	if agent.From(ctx) != nil {
-		return client.Dial(ctx, "", client.Options{RefuseStale: refuseStale})
+		return client.Dial(ctx, "", client.Options{RefuseStale: refuseStale, Umask: fs.FileMode(umask)})
 	}
 	grid, err := a.grid()
 	if err != nil {
 		return nil, err
 	}
-	umask := syscall.Umask(0) // it can be read only by setting it
-	syscall.Umask(umask)
 	return client.Dial(ctx, grid.Path(), client.Options{
 		Credential: a.credentialPath(grid), Site: a.site, RefuseStale: refuseStale, Umask: fs.FileMode(umask), Log: a.quietLog(ctx),
 	})

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/base/paths"
+	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
 func init() { register(groupFiles, findCommand) }
@@ -22,9 +26,11 @@ func findCommand(a *app) *cobra.Command {
 		Long: `List the files below a path that pass some tests, which are written as for find(1).
 Symbolic links are not followed. In a number, +N is more than N, and -N less.
 Paths are printed, and tested by -path, from the grid's root and without twinfs:.
+For a mount's user, they are whole paths on that mount.
 
     -name GLOB, -iname GLOB, -path GLOB   -type f|d|l|p|s|b|c
     -size N[c|k|M|G|T]                    -mtime DAYS, -mmin MINUTES
+    -newer PATH, -cnewer PATH             -ctime DAYS, -cmin MINUTES
     -user NAME, -group NAME               -links N, -inum N
     -single-site                          a file that is not yet at both sites
     !, -not, -a, -o, ( )                  join tests
@@ -50,14 +56,18 @@ Paths are printed, and tested by -path, from the grid's root and without twinfs:
 		}
 		return nil
 	}
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		if err := a.checkGridPaths(ctx, starts); err != nil {
+	a.fileCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		starts, err := a.gridPaths(ctx, starts, takesLink)
+		if err != nil {
 			return err
 		}
 		f.printer = a.newPrinter(ctx, cmd, c, f.format)
 		defer f.names.close()
-		if err := f.checkOwners(); err != nil {
+		if err := cmp.Or(f.checkOwners(), f.readReferences(ctx, a)); err != nil {
 			return err
+		}
+		if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() { // or the list itself shows the progress
+			defer showWalk(c)()
 		}
 		for _, written := range starts {
 			name := gridPath(written)
@@ -69,6 +79,7 @@ Paths are printed, and tested by -path, from the grid's root and without twinfs:
 		}
 		return f.finish()
 	})
+	return a.orOnMount(cmd, func(ctx context.Context, _ []string) (*agent.Client, error) { return a.agentOfPaths(ctx, starts) })
 }
 
 // A finder is one run of find.
@@ -78,6 +89,32 @@ type finder struct {
 	passes             fileTest
 	minDepth, maxDepth int
 	named              [][2]string // the kind and name of each owner that a test names
+	references         []*reference
+	visiting           *client.Entry
+}
+
+// A reference is a file that -newer or -cnewer names.
+type reference struct {
+	path     string
+	modified time.Time
+}
+
+// readReferences takes each path as it takes those that are searched, except that a mount's user may name any local file.
+func (f *finder) readReferences(ctx context.Context, a *app) error {
+	for _, r := range f.references {
+		var info fs.FileInfo
+		var err error
+		if agent.From(ctx) != nil && !onGrid(r.path) {
+			info, err = os.Lstat(r.path)
+		} else if err = a.checkGridPaths(ctx, []string{r.path}); err == nil {
+			info, err = f.client.Lstat(ctx, gridPath(r.path))
+		}
+		if err != nil {
+			return err
+		}
+		r.modified = info.ModTime()
+	}
+	return nil
 }
 
 // checkOwners refuses a mistyped owner, which would otherwise just match nothing.
@@ -91,19 +128,20 @@ func (f *finder) checkOwners() error {
 }
 
 // isSingleSite asks about the file, since a listing does not say where copies are.
-func (f *finder) isSingleSite(path string, info *client.Info) bool {
+func (f *finder) isSingleSite(_ string, info *client.Info) bool {
 	if info.Type() != 0 {
 		return false
 	}
-	info, err := f.client.Lstat(f.cmd.Context(), path)
+	info, err := f.visiting.Stat(f.cmd.Context())
 	f.note(err)
 	return err == nil && len(info.Sites()) < 2
 }
 
 func (f *finder) visit(ctx context.Context, name string, entry *client.Entry, depth int) error {
 	info := entry.Info()
-	if depth >= f.minDepth && f.passes(name, info) {
-		if err := f.print(ctx, name, name, info); err != nil {
+	f.visiting = entry
+	if shown := f.shown(name); depth >= f.minDepth && f.passes(shown, info) {
+		if err := f.print(ctx, name, shown, info); err != nil {
 			return err
 		}
 	}

@@ -142,10 +142,14 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 		return func(_ string, info *client.Info) bool { return typeLetter(info.Mode()) == letter[0] }, err
 	case "size":
 		return sizeTest(operand())
-	case "mtime":
-		return daysTest(operand())
-	case "mmin":
-		return minutesTest(operand())
+	case "mtime", "ctime":
+		return daysTest(operand(), timeTestedBy(name))
+	case "mmin", "cmin":
+		return minutesTest(operand(), timeTestedBy(name))
+	case "newer", "cnewer":
+		than, timeOf := &reference{path: operand()}, timeTestedBy(name)
+		p.references = append(p.references, than)
+		return func(_ string, info *client.Info) bool { return timeOf(info).After(than.modified) }, nil
 	case "links":
 		return numberTest(operand(), func(info *client.Info) int64 { return int64(info.Links()) })
 	case "inum":
@@ -228,19 +232,26 @@ func sizeTest(text string) (fileTest, error) {
 	return numberTest(text, func(info *client.Info) int64 { return info.Size()/unit + min(info.Size()%unit, 1) })
 }
 
+func timeTestedBy(test string) func(*client.Info) time.Time {
+	if strings.HasPrefix(test, "c") {
+		return (*client.Info).ChangeTime
+	}
+	return (*client.Info).ModTime
+}
+
 // daysTest rounds an age down, as find does.
-func daysTest(text string) (fileTest, error) {
+func daysTest(text string, timeOf func(*client.Info) time.Time) (fileTest, error) {
 	now := time.Now()
-	return numberTest(text, func(info *client.Info) int64 { return int64(math.Floor(now.Sub(info.ModTime()).Hours() / 24)) })
+	return numberTest(text, func(info *client.Info) int64 { return int64(math.Floor(now.Sub(timeOf(info)).Hours() / 24)) })
 }
 
 // minutesTest rounds an age up, as GNU find does, except that -N is any age under N minutes.
-func minutesTest(text string) (fileTest, error) {
+func minutesTest(text string, timeOf func(*client.Info) time.Time) (fileTest, error) {
 	now, round := time.Now(), math.Ceil
 	if strings.HasPrefix(text, "-") {
 		round = math.Floor
 	}
-	return numberTest(text, func(info *client.Info) int64 { return int64(round(now.Sub(info.ModTime()).Minutes())) })
+	return numberTest(text, func(info *client.Info) int64 { return int64(round(now.Sub(timeOf(info)).Minutes())) })
 }
 
 // ownerTest takes a name or a number.

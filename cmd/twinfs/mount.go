@@ -161,19 +161,19 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	role := dialer.Cred.Identity().Role
 	o.AllowOther = o.AllowOther || os.Geteuid() == 0 && (role == auth.RoleCentre || role == auth.RoleAdmin)
 	o.Root = path.Clean(gridPath(o.Root))
+	o.Engine = files.New(files.Options{
+		Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool),
+		Cache: blockcache.New(int64(f.cacheMemory), disk), RootIsOpen: true, Log: a.log,
+	})
+	defer o.Engine.Close()
 	commands, err := agent.Start(agent.Options{
-		Dialer: dialer, Router: o.Router, IDs: o.IDs, Root: o.Root, AllowOther: o.AllowOther, ReadOnly: o.ReadOnly, Dir: dir,
+		Dialer: dialer, Router: o.Router, Engine: o.Engine, IDs: o.IDs, Root: o.Root, AllowOther: o.AllowOther, ReadOnly: o.ReadOnly, Dir: dir,
 	})
 	if err != nil {
 		return err
 	}
 	defer commands.Close()
 	o.Agent = commands.Socket()
-	o.Engine = files.New(files.Options{
-		Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool),
-		Cache: blockcache.New(int64(f.cacheMemory), disk), RootIsOpen: true, Log: a.log,
-	})
-	defer o.Engine.Close()
 
 	var refresher sync.WaitGroup
 	defer refresher.Wait()

@@ -30,13 +30,14 @@ type printer struct {
 	cmd    *cobra.Command
 	out    *bufio.Writer
 	names  *ownerNames
+	shown  func(onGrid string) string
 
 	printed bool
 	failure error // the latest, which has yet to be told
 }
 
 func (a *app) newPrinter(ctx context.Context, cmd *cobra.Command, c *client.Client, as format) *printer {
-	return &printer{client: c, as: as, cmd: cmd, out: bufio.NewWriter(cmd.OutOrStdout()), names: a.ownerNames(ctx)}
+	return &printer{client: c, as: as, cmd: cmd, out: bufio.NewWriter(cmd.OutOrStdout()), names: a.ownerNames(ctx), shown: a.shown}
 }
 
 // print shows the file at a path, under a label.
@@ -54,6 +55,7 @@ func (p *printer) print(ctx context.Context, path, label string, info *client.In
 	if err != nil {
 		return err
 	} else if p.as.json {
+		d.Path = p.shown(path)
 		return writeJSON(p.out, d)
 	}
 	label = human.Printable(label)
@@ -75,13 +77,7 @@ func (p *printer) owners(info *client.Info) (user, group string) {
 	if p.as.numeric {
 		return user, group
 	}
-	if uid, known := p.client.GridUID(uint32(info.UID())); known {
-		user = cmp.Or(p.names.name("user", uid), user)
-	}
-	if gid, known := p.client.GridGID(uint32(info.GID())); known {
-		group = cmp.Or(p.names.name("group", gid), group)
-	}
-	return user, group
+	return cmp.Or(p.names.name("user", uint32(info.UID())), user), cmp.Or(p.names.name("group", uint32(info.GID())), group)
 }
 
 // heading begins a directory's entries.

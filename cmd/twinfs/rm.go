@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
 func init() { register(groupFiles, rmCommand) }
@@ -24,7 +26,9 @@ func rmCommand(a *app) *cobra.Command {
 	recursive := new(bool)
 	recursiveFlag(cmd, recursive, "remove directories and all that is in them")
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
-	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return refuseLinksAsDirs(args) }
+	return a.commandOnGridOrMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
+		defer showWalk(c)()
 		for _, arg := range args {
 			name := gridPath(arg)
 			info, err := c.Lstat(ctx, name)
@@ -35,7 +39,7 @@ func rmCommand(a *app) *cobra.Command {
 			case *recursive:
 				err = c.RemoveAll(ctx, name)
 			case info.IsDir():
-				err = fmt.Errorf("%s is a directory; give -r to remove it and all that is in it", name)
+				err = fmt.Errorf("%s is a directory; give -r to remove it and all that is in it", a.shown(name))
 			default:
 				err = c.Remove(ctx, name)
 			}
@@ -45,4 +49,17 @@ func rmCommand(a *app) *cobra.Command {
 		}
 		return nil
 	})
+}
+
+// refuseLinksAsDirs refuses "link/" on a mount, which a shell's completion writes, and which would remove the link's target.
+func refuseLinksAsDirs(args []string) error {
+	for _, arg := range args {
+		if !strings.HasSuffix(arg, "/") || onGrid(arg) {
+			continue
+		}
+		if _, _, onMount := agent.Locate(arg); onMount && isSymlink(arg) {
+			return fmt.Errorf("%s is a symbolic link; leave out the slash to remove the link, or name its target", arg)
+		}
+	}
+	return nil
 }

@@ -24,7 +24,7 @@ func statCommand(a *app) *cobra.Command {
 	}
 	follow := cmd.Flags().BoolP("dereference", "L", false, "follow a symbolic link")
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
-	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGridOrMount(cmd, func(string) bool { return *follow }, func(ctx context.Context, c *client.Client, args []string) error {
 		stat := c.Lstat
 		if *follow {
 			stat = c.Stat
@@ -35,7 +35,7 @@ func statCommand(a *app) *cobra.Command {
 				return err
 			}
 			d, err := describeFile(ctx, c, gridPath(arg), info)
-			switch {
+			switch d.Path = a.shown(d.Path); {
 			case err != nil:
 			case *asJSON:
 				err = writeJSON(cmd.OutOrStdout(), d)

@@ -5,10 +5,11 @@
 // Invariants:
 //   - The kernel says who is calling. Nothing that a caller sends can change that.
 //   - A caller gets no more than the mount gives the same user, and is refused if the mount would refuse.
-//   - Only the requests that quota, trash and versions need are passed on, with nothing of the caller's
+//   - Only the requests that the commands need are passed on, with nothing of the caller's
 //     envelope but its condition, and only about inodes that a look-up has led to.
+//   - The mount opens no local file for a caller, and gives out no grant. Only a file's bytes cross the socket.
 //   - Only root, or whoever made the mount, can have it drained for an unmount.
-//   - Each user has a bounded number of connections, and each connection one bounded request at a time.
+//   - Each user has a bounded number of connections, and each connection a bounded number of bounded requests.
 //
 // The socket is abstract, and its name is random, so that nobody can take it first. Callers
 // read it from the mount's attribute SocketXattr.
@@ -30,10 +31,14 @@ const SocketXattr = "system.twinfs.agent"
 const (
 	socketPrefix = "@twinfs/"
 
-	// The protocol is HTTP. Bodies at requestPath are a wire.Request and a wire.Reply.
+	// The protocol is HTTP. Bodies at requestPath are a wire.Request and a wire.Reply. For the last two, see frames.go.
 	sessionPath = "/session"
 	statusPath  = "/status"
 	requestPath = "/request"
+	uploadPath  = "/upload"
+	readPath    = "/read"
+	// foundStale is a parameter of a reading whose look-up was possibly stale.
+	foundStale = "found-stale"
 	// beforeChange is a parameter that makes a read refuse stale answers.
 	beforeChange = "before-change"
 	formatJSON   = "json"
@@ -43,6 +48,10 @@ const (
 type Session struct {
 	Grid string `json:"grid"` // its ID
 	Root string `json:"root"` // the directory of the grid that is mounted
+
+	// A mount of release 0.2.0 leaves out these two, and serves only quota, trash and versions.
+	Sites       []string `json:"sites,omitempty"`
+	ServesFiles bool     `json:"serves_files,omitempty"`
 
 	// The mount's credential.
 	Role    auth.Role `json:"role"`

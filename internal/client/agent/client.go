@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -24,8 +25,11 @@ const clientConnections = userConnections / 4
 // A Client calls the agent of one mount. It is safe for concurrent use.
 type Client struct {
 	Session
-	Mount Mount
-	web   *http.Client
+	Mount  Mount
+	socket string
+	web    *http.Client
+
+	translations sync.Map // see ids.go
 }
 
 // Dial finds a mount's agent.
@@ -38,7 +42,16 @@ func Dial(ctx context.Context, m Mount) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c, json.Unmarshal(body, &c.Session)
+	if err := json.Unmarshal(body, &c.Session); err != nil {
+		return nil, err
+	}
+	if c.ServesFiles {
+		c.web.CloseIdleConnections()
+		multiplexed := new(http.Protocols)
+		multiplexed.SetUnencryptedHTTP2(true)
+		c.speak(multiplexed)
+	}
+	return c, nil
 }
 
 func connect(m Mount) (*Client, error) {
@@ -51,12 +64,19 @@ func connect(m Mount) (*Client, error) {
 	if !strings.HasPrefix(socket, socketPrefix) {
 		return nil, fmt.Errorf("%s is not a twinfs mount", m.Dir)
 	}
-	return &Client{Mount: m, web: &http.Client{Transport: &http.Transport{
-		MaxConnsPerHost: clientConnections, MaxIdleConnsPerHost: clientConnections,
+	c := &Client{Mount: m, socket: socket}
+	c.speak(nil)
+	return c, nil
+}
+
+// speak chooses the version of HTTP. The default is 1.1.
+func (c *Client) speak(protocols *http.Protocols) {
+	c.web = &http.Client{Transport: &http.Transport{
+		Protocols: protocols, MaxConnsPerHost: clientConnections, MaxIdleConnsPerHost: clientConnections, DisableCompression: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", socket)
+			return new(net.Dialer).DialContext(ctx, "unix", c.socket)
 		},
-	}}}, nil
+	}}
 }
 
 // Close disconnects.
@@ -65,7 +85,7 @@ func (c *Client) Close() error {
 	return nil
 }
 
-func (c *Client) call(ctx context.Context, method, target string, body []byte) ([]byte, error) {
+func (c *Client) call(ctx context.Context, method, target string, body io.Reader) ([]byte, error) {
 	answer, err := c.open(ctx, method, target, body)
 	if err != nil {
 		return nil, err
@@ -74,8 +94,8 @@ func (c *Client) call(ctx context.Context, method, target string, body []byte) (
 	return io.ReadAll(answer)
 }
 
-func (c *Client) open(ctx context.Context, method, target string, body []byte) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://agent"+target, bytes.NewReader(body))
+func (c *Client) open(ctx context.Context, method, target string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://agent"+target, body)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +133,13 @@ func (c *Client) send(ctx context.Context, target string, request *wire.Request)
 	if err != nil {
 		return nil, err
 	}
-	if body, err = c.call(ctx, http.MethodPost, target, body); err != nil && request.Class() == wire.Change {
+	return c.exchange(ctx, target, bytes.NewReader(body), request.Class() == wire.Change)
+}
+
+// exchange posts a body that is answered with a wire.Reply.
+func (c *Client) exchange(ctx context.Context, target string, sent io.Reader, changes bool) (*wire.Reply, error) {
+	body, err := c.call(ctx, http.MethodPost, target, sent)
+	if err != nil && changes {
 		return nil, wire.Errorf(wire.Unknown, "%v", err)
 	} else if err != nil {
 		return nil, err
@@ -164,7 +190,7 @@ func (c *Client) LocalPath(onGrid string) (string, bool) {
 type clientKey struct{}
 
 // With returns a context in which client.Dial goes through the agent. Such a client can
-// work with quotas and the trash, and cannot open files.
+// save whole files and read them, and cannot open one for writing.
 func With(ctx context.Context, c *Client) context.Context {
 	return context.WithValue(ctx, clientKey{}, c)
 }

@@ -9,17 +9,14 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -28,13 +25,18 @@ import (
 
 const (
 	userConnections = 64
-	maxRequest      = 64 << 10
+	// connectionCalls has a copy, with its hundreds of files in flight, take a few of its user's connections.
+	connectionCalls = 256
+	maxRequest      = 192 << 10 // room for all of a new file's extended attributes
+	// A stream whose upload is waiting for the stores holds its whole window. The connection's has room for others beside those.
+	streamWindow, connectionWindow = 256 << 10, 4<<20 - 1
 )
 
 // Options describe the mount that an agent serves.
 type Options struct {
 	Dialer *transport.Dialer
 	Router *metaclient.Router
+	Engine *files.Engine
 	IDs    *idmap.Map
 	// Root is the directory of the grid that is mounted.
 	Root string
@@ -53,6 +55,7 @@ type Server struct {
 	serving sync.WaitGroup
 
 	signatures signatures
+	remounts   remounts
 }
 
 // Start serves until Close.
@@ -67,8 +70,16 @@ func Start(o Options) (*Server, error) {
 	mux.HandleFunc("GET "+statusPath, s.status)
 	mux.HandleFunc("POST "+requestPath, s.request)
 	mux.HandleFunc("POST "+drainPath, s.drain)
+	mux.HandleFunc("POST "+uploadPath, s.upload)
+	mux.HandleFunc("POST "+readPath, s.read)
+	mux.HandleFunc("GET "+idPath+"{to}/{id}", s.translate)
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
 	s.web = &http.Server{
-		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 4 << 10,
+		Protocols: protocols,
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: connectionCalls, MaxReceiveBufferPerStream: streamWindow, MaxReceiveBufferPerConnection: connectionWindow},
+		Handler:   mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 4 << 10,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, userKey{}, c.(*connection).user)
@@ -107,7 +118,7 @@ func (s *Server) session(w http.ResponseWriter, r *http.Request) {
 	s.o.Router.Leases().AwaitOrdered(r.Context())
 	id, caller := s.o.Dialer.Cred.Identity(), s.caller(r)
 	json.NewEncoder(w).Encode(Session{
-		Grid: s.o.Dialer.Grid.ID, Root: s.o.Root, UID: caller.Uid, GID: caller.Gid,
+		Grid: s.o.Dialer.Grid.ID, Root: s.o.Root, UID: caller.Uid, GID: caller.Gid, Sites: s.o.Dialer.Grid.Sites[:], ServesFiles: true,
 		Role: id.Role, Name: id.Name, Expires: id.Expires, Scopes: id.Scopes.List(),
 	})
 }
@@ -124,11 +135,14 @@ func (s *Server) status(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) request(w http.ResponseWriter, r *http.Request) {
 	reply, err := s.forward(r)
-	answer := &wire.Reply{Failure: wire.FailureOf(err), Stale: reply.GetStale()}
-	if err == nil {
-		answer = reply
+	writeReply(w, reply, err)
+}
+
+func writeReply(w http.ResponseWriter, reply *wire.Reply, err error) {
+	if err != nil {
+		reply = &wire.Reply{Failure: wire.FailureOf(err), Stale: reply.GetStale()}
 	}
-	if body, err := answer.MarshalVT(); err == nil {
+	if body, err := reply.MarshalVT(); err == nil {
 		w.Write(body)
 	} else {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -136,81 +150,30 @@ func (s *Server) request(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
-	var sent wire.Request
 	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxRequest))
-	if err != nil || sent.UnmarshalVT(body) != nil {
-		return nil, wire.Errorf(wire.Invalid, "the request is malformed")
+	if err != nil {
+		return nil, errMalformed
 	}
-	// What a server cannot decode ends the stream, which all the mount's users share.
-	discardUnknown(sent.ProtoReflect())
-	if err := s.admit(&sent); err != nil {
+	req, err := s.accept(r, body)
+	if err != nil {
 		return nil, err
 	}
-	caller, refs := s.caller(r), sent.Refs()
-	if err := s.signatures.check(r.Context(), s.o.Router, caller, refs[0], refs[1], sent.Expect.GetDir()); err != nil {
-		return nil, err
+	ctx := leases.Strictly(r.Context())      // a command has no close that would make its changes safe
+	if set := req.GetSetAttr(); set != nil { // a program may have written to the file through this mount
+		if err := s.o.Engine.SaveBeforeChange(ctx, set.File.GetIno()); err != nil {
+			return nil, err
+		}
 	}
 	do := s.o.Router.Do
-	if r.URL.Query().Has(beforeChange) && sent.Class() == wire.Read {
+	if r.URL.Query().Has(beforeChange) && req.Class() == wire.Read {
 		do = s.o.Router.DoBeforeChange
 	}
-	reply, err := do(r.Context(), &wire.Request{Caller: caller, Expect: sent.Expect, Op: sent.Op})
-	if err == nil && s.o.Dialer.Cred.Identity().Role == auth.RoleAdmin && caller.Uid != 0 {
-		reply = withoutPrivilege(reply, caller)
+	reply, err := do(ctx, req)
+	if err != nil {
+		return reply, err
 	}
-	return reply, err
-}
-
-func discardUnknown(m protoreflect.Message) {
-	protorange.Range(m, func(path protopath.Values) error {
-		if part, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
-			part.SetUnknown(nil)
-		}
-		return nil
-	})
-}
-
-// admit leaves out all that the servers allow by the credential and not by the caller.
-func (s *Server) admit(request *wire.Request) error {
-	switch op := request.Op.(type) {
-	case *wire.Request_Lookup, *wire.Request_GetAttr, *wire.Request_ReadLink,
-		*wire.Request_QuotaQuery, *wire.Request_TrashQuery, *wire.Request_HistoryQuery:
-		return nil
-	case *wire.Request_KeyQuery:
-		return nil
-	case *wire.Request_TrashChange, *wire.Request_KeyChange,
-		*wire.Request_VersionChange, *wire.Request_Rename, *wire.Request_Link, *wire.Request_Remove:
-		// The kernel does not tell a mount that it has been remounted.
-		if now, _ := MountedOn(s.o.Dir); s.o.ReadOnly || now.ReadOnly {
-			return wire.Errorf(wire.ReadOnly, "the mount is read-only; use one that is not")
-		}
-		return nil
-	case *wire.Request_AccountQuery:
-		if table := op.AccountQuery.GetTable(); table == wire.AccountQuery_USERS || table == wire.AccountQuery_GROUPS {
-			return nil
-		}
-	}
-	return wire.Errorf(wire.Unauthorized, "a mount does not do that for its users; ask the grid's administrator")
-}
-
-// withoutPrivilege takes from a reply what only an administrator's credential is told.
-func withoutPrivilege(reply *wire.Reply, caller *wire.Caller) *wire.Reply {
-	reply = reply.CloneVT()
-	for _, user := range reply.GetAccount().GetUsers() {
-		user.Locals, user.Origin = nil, nil
-	}
-	for _, group := range reply.GetAccount().GetGroups() {
-		group.Locals, group.Origin = nil, nil
-	}
-	if page := reply.GetQuotas(); page != nil {
-		page.Quotas = slices.DeleteFunc(page.Quotas, func(q *wire.Quota) bool {
-			id := uint32(q.Id)
-			return q.Kind != wire.Quota_PROJECT && q.Id == wire.DefaultQuota ||
-				q.Kind == wire.Quota_USER && id != caller.Uid ||
-				q.Kind == wire.Quota_GROUP && id != caller.Gid && !slices.Contains(caller.Groups, id)
-		})
-	}
-	return reply
+	s.signatures.noteGiven(req.Caller, reply)
+	return s.forCaller(reply, req.Caller), nil
 }
 
 // listener passes on the connections of those users who may have another.

@@ -243,12 +243,17 @@ func commit(ctx context.Context, work []deferral, orAhead bool) error {
 	return nil
 }
 
+type strictKey struct{}
+
+// Strictly returns a context whose changes are never written behind.
+func Strictly(ctx context.Context) context.Context { return context.WithValue(ctx, strictKey{}, true) }
+
 // Change sends a request that is no read. A change is kept in order with those that its user has been answered.
 func (k *Keeper) Change(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	s := step{send: req}
 	switch {
 	case k.Scope != Everything || req.Class() != wire.Change || req.Effects().Is(wire.Housekeeping):
-	case namespace.CanTry(req) && req.Session == 0:
+	case namespace.CanTry(req) && req.Session == 0 && ctx.Value(strictKey{}) == nil:
 		session, lockEpoch, err := k.Session(ctx)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,168 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
+	"github.com/twinfs/twinfs/internal/base/paths"
+	"github.com/twinfs/twinfs/internal/client/agent"
+	"github.com/twinfs/twinfs/internal/client/history"
+)
+
+// The commands cp, sync, rm, du, find and stat take a mount's paths from a user who has no credential.
+// They then work through that mount's agent, with the rights that the mount gives the user.
+
+// orOnMount has a file command go through the mount that choose returns, if any.
+func (a *app) orOnMount(cmd *cobra.Command, choose func(ctx context.Context, args []string) (*agent.Client, error)) *cobra.Command {
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		through, err := choose(cmd.Context(), args)
+		if err != nil {
+			return err
+		} else if through == nil {
+			return run(cmd, args)
+		}
+		defer through.Close()
+		if !through.ServesFiles {
+			return fmt.Errorf("the mount on %s is of an older release, which cannot do this; use ordinary programs on it, or a credential", through.Mount.Dir)
+		}
+		if err := through.CheckTop(cmd.Context()); err != nil {
+			return err
+		}
+		a.shownOn = through
+		cmd.SetContext(agent.With(cmd.Context(), through))
+		return run(cmd, args)
+	}
+	return cmd
+}
+
+// agentOfPaths is findAgent for commands that can destroy files, and so take no mount that the user has not named or entered.
+func (a *app) agentOfPaths(ctx context.Context, written []string) (*agent.Client, error) {
+	if !a.lacksCredential(ctx) {
+		return nil, nil
+	}
+	return a.agentAt(ctx, written)
+}
+
+// commandOnGridOrMount is commandOnGrid, for a command that also takes a mount's paths. Run is given the grid's.
+func (a *app) commandOnGridOrMount(cmd *cobra.Command, last linkRule, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		args, err := a.gridPaths(ctx, args, last)
+		if err != nil {
+			return err
+		}
+		return run(ctx, c, args)
+	}), a.agentOfPaths)
+}
+
+// gridPaths returns the grid's paths for those that a user wrote. To a mount's user, a path without twinfs: is a local one.
+func (a *app) gridPaths(ctx context.Context, written []string, last linkRule) (meant []string, err error) {
+	through := agent.From(ctx)
+	if through == nil {
+		return written, a.checkGridPaths(ctx, written)
+	}
+	for _, name := range written {
+		if name == "" || onGrid(name) {
+			err = checkPath(name)
+		} else {
+			name, err = gridPathThrough(through, name, last)
+		}
+		if err != nil {
+			return nil, err
+		}
+		meant = append(meant, name)
+	}
+	return meant, nil
+}
+
+// gridPathThrough returns twinfs:PATH for a local path, which must lead to the agent's mount. A final "/" or "/." is kept.
+func gridPathThrough(through *agent.Client, local string, last linkRule) (string, error) {
+	if err := checkWorkingDir(local); err != nil {
+		return "", err
+	}
+	m, below, found := agent.Locate(local)
+	follows := paths.NamesDir(local) || last(local)
+	if parent, _ := path.Split(local); found && !follows && isSymlink(local) { // Locate follows a link that leads onto a mount
+		_, _, found = agent.Locate(parent + ".")
+	}
+	if found {
+		var err error
+		if m, below, err = agent.FollowLinks(m, below, follows); err != nil {
+			return "", fmt.Errorf("%s: %w", local, err)
+		}
+	}
+	if !found || m.Dir != through.Mount.Dir || isCovered(m.Dir, below) {
+		return "", fmt.Errorf("%s is not on the mount %s; for one of the grid's paths, write %sPATH", local, through.Mount.Dir, treecopy.Scheme)
+	}
+	name := treecopy.Scheme + through.GridPath(below)
+	switch base := path.Base(local); {
+	case base == "." || base == "..":
+		return strings.TrimSuffix(name, "/") + "/.", nil
+	case strings.HasSuffix(local, "/"):
+		return strings.TrimSuffix(name, "/") + "/", nil
+	}
+	return name, nil
+}
+
+// isSymlink reports whether the last name of a local path is a symbolic link, even if slashes follow it.
+func isSymlink(local string) bool {
+	info, err := os.Lstat(strings.TrimRight(local, "/"))
+	return err == nil && info.Mode().Type() == os.ModeSymlink
+}
+
+// isCovered reports whether another file system is mounted over a path below a mount.
+func isCovered(mount, below string) bool {
+	var top, at syscall.Stat_t
+	for ; below != "."; below = path.Dir(below) {
+		if syscall.Lstat(path.Join(mount, below), &at) == nil {
+			return syscall.Lstat(mount, &top) == nil && top.Dev != at.Dev
+		}
+	}
+	return false
+}
+
+// agentOfCopy returns the mount that a copy is to go through: its destination's if it can. Even a user
+// with a credential goes through it, if no path is written as the grid's.
+func (a *app) agentOfCopy(ctx context.Context, args []string) (*agent.Client, error) {
+	destFirst := slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return arg == "-" })
+	slices.Reverse(destFirst)
+	if slices.ContainsFunc(args, onGrid) {
+		return a.agentOfPaths(ctx, destFirst)
+	}
+	for _, local := range destFirst {
+		if m, _, found := agent.Locate(local); found {
+			return agent.Dial(ctx, m)
+		}
+	}
+	return nil, nil
+}
+
+// bypassKernel rewrites a copy's paths on the agent's mount as the grid's. Any other is left to the kernel, which is
+// slower and as right. That includes the past, and a source whose last name on the grid is not the one that the user wrote.
+func bypassKernel(ctx context.Context, args []string) []string {
+	through := agent.From(ctx)
+	args = slices.Clone(args)
+	for i, local := range args {
+		if through == nil || local == "-" || onGrid(local) {
+			continue
+		}
+		isDest := i == len(args)-1
+		if !isDest && isSymlink(local) {
+			continue
+		}
+		name, err := gridPathThrough(through, local, followsLink)
+		if err == nil && (isDest || path.Base(name) == path.Base(local)) && !slices.Contains(strings.Split(name, "/"), history.DirName) {
+			args[i] = name
+		}
+	}
+	return args
+}

@@ -1,0 +1,131 @@
+package agent
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file decides what of a caller's request is passed on, and what of the reply is passed back.
+
+// accept decodes a request, and returns the one that the mount may make for its sender.
+func (s *Server) accept(r *http.Request, body []byte) (*wire.Request, error) {
+	var sent wire.Request
+	if sent.UnmarshalVT(body) != nil {
+		return nil, errMalformed
+	}
+	// What a server cannot decode ends the stream, which all the mount's users share.
+	discardUnknown(sent.ProtoReflect())
+	req := &wire.Request{Caller: s.caller(r), Expect: sent.Expect, Op: sent.Op}
+	if !narrow(req) {
+		return nil, wire.Errorf(wire.Unauthorized, "a mount does not do that for its users; ask the grid's administrator")
+	}
+	if req.Class() == wire.Change && (s.o.ReadOnly || s.remounts.isReadOnly(s.o.Dir)) {
+		return nil, wire.Errorf(wire.ReadOnly, "the mount is read-only; use one that is not")
+	}
+	refs := req.Refs()
+	return req, s.signatures.check(r.Context(), s.o.Router, req.Caller, refs[0], refs[1], req.Expect.GetDir())
+}
+
+func discardUnknown(m protoreflect.Message) {
+	protorange.Range(m, func(path protopath.Values) error {
+		if part, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			part.SetUnknown(nil)
+		}
+		return nil
+	})
+}
+
+// narrow takes from a request all that the servers allow by the credential or the session, and not by the
+// caller: leases, grants, receipts and inode numbers. It reports false if the whole request is of that kind.
+func narrow(req *wire.Request) bool {
+	switch op := req.Op.(type) {
+	case *wire.Request_Lookup, *wire.Request_GetAttr, *wire.Request_ReadLink, *wire.Request_Access, *wire.Request_GetXattr, *wire.Request_ListXattr,
+		*wire.Request_QuotaQuery, *wire.Request_TrashQuery, *wire.Request_HistoryQuery, *wire.Request_KeyQuery:
+	case *wire.Request_TrashChange, *wire.Request_KeyChange, *wire.Request_VersionChange,
+		*wire.Request_Rename, *wire.Request_Link, *wire.Request_Remove:
+	case *wire.Request_AccountQuery:
+		table := op.AccountQuery.GetTable()
+		return table == wire.AccountQuery_USERS || table == wire.AccountQuery_GROUPS
+	case *wire.Request_ReadDir:
+		o := op.ReadDir
+		op.ReadDir = &wire.ReadDir{Dir: o.GetDir(), After: o.GetAfter(), Limit: o.GetLimit(), Attrs: o.GetAttrs()}
+	case *wire.Request_Open:
+		op.Open = &wire.Open{File: op.Open.GetFile(), Read: true}
+	case *wire.Request_SetAttr:
+		op.SetAttr = &wire.SetAttr{File: op.SetAttr.GetFile(), Change: op.SetAttr.GetChange(), ByName: op.SetAttr.GetByName()}
+	case *wire.Request_SetXattr:
+		o := op.SetXattr
+		op.SetXattr = &wire.SetXattr{File: o.GetFile(), Name: o.GetName(), Value: o.GetValue(), Remove: o.GetRemove(), ByName: o.GetByName()}
+	case *wire.Request_Create:
+		o := op.Create
+		op.Create = &wire.Create{
+			Dir: o.GetDir(), Name: o.GetName(), Mode: o.GetMode(), Umask: o.GetUmask(), Target: o.GetTarget(), Rdev: o.GetRdev(),
+			Exclusive: true, Replace: o.GetReplace(), Change: o.GetChange(), Xattrs: o.GetXattrs(),
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// forCaller returns what a caller may see of a reply, which the mount's cache may share.
+func (s *Server) forCaller(reply *wire.Reply, caller *wire.Caller) *wire.Reply {
+	reply = reply.CloneVT()
+	reply.Grant, reply.Dependencies, reply.Layout = nil, nil, &wire.Layout{Sites: reply.Layout.GetSites()}
+	for i, e := range reply.Entries {
+		reply.Entries[i] = &wire.Entry{Name: e.Name, Attr: e.Attr}
+	}
+	if s.o.Dialer.Cred.Identity().Role == auth.RoleAdmin && caller.Uid != 0 {
+		removePrivileged(reply, caller)
+	}
+	return reply
+}
+
+// removePrivileged takes from a reply what only an administrator's credential is told.
+func removePrivileged(reply *wire.Reply, caller *wire.Caller) {
+	for _, user := range reply.GetAccount().GetUsers() {
+		user.Locals, user.Origin = nil, nil
+	}
+	for _, group := range reply.GetAccount().GetGroups() {
+		group.Locals, group.Origin = nil, nil
+	}
+	if page := reply.GetQuotas(); page != nil {
+		page.Quotas = slices.DeleteFunc(page.Quotas, func(q *wire.Quota) bool {
+			id := uint32(q.Id)
+			return q.Kind != wire.Quota_PROJECT && q.Id == wire.DefaultQuota ||
+				q.Kind == wire.Quota_USER && id != caller.Uid ||
+				q.Kind == wire.Quota_GROUP && id != caller.Gid && !slices.Contains(caller.Groups, id)
+		})
+	}
+}
+
+// remounts finds out whether the mount has been made read-only, which the kernel does not tell it.
+// Hundreds of changes may ask at once, and share one reading of the table of mounts that began after they all asked.
+type remounts struct {
+	asked atomic.Uint64
+
+	mu       sync.Mutex
+	answered uint64
+	readOnly bool
+}
+
+func (r *remounts) isReadOnly(dir string) bool {
+	turn := r.asked.Add(1)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.answered < turn {
+		r.answered = r.asked.Load()
+		m, _ := MountedOn(dir)
+		r.readOnly = m.ReadOnly
+	}
+	return r.readOnly
+}

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// A large centre's map of users is megabytes, so a command asks the mount only for the numbers that it meets.
+
+const (
+	idPath = "/id/"
+	// idPatience is for an answer from the mount's memory.
+	idPatience = time.Minute
+)
+
+type translation struct {
+	ID    uint32 `json:"id"`
+	Found bool   `json:"found"`
+}
+
+func (s *Server) translate(w http.ResponseWriter, r *http.Request) {
+	pairs := s.o.IDs.AsMounted()
+	find := map[string]func(uint32) (uint32, bool){
+		"grid-uid": pairs.GridUID, "grid-gid": pairs.GridGID, "local-uid": pairs.LocalUID, "local-gid": pairs.LocalGID,
+	}[r.PathValue("to")]
+	id, err := strconv.ParseUint(r.PathValue("id"), 10, 32)
+	if find == nil || err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	var t translation
+	t.ID, t.Found = find(uint32(id))
+	json.NewEncoder(w).Encode(t)
+}
+
+// translate takes a number that the mount cannot be asked about to have no counterpart, which fails its file's copy.
+func (c *Client) translate(to string, id uint32) (uint32, bool) {
+	target := fmt.Sprint(idPath, to, "/", id)
+	ask, _ := c.translations.LoadOrStore(target, sync.OnceValue(func() (t translation) {
+		ctx, cancel := context.WithTimeout(context.Background(), idPatience)
+		defer cancel()
+		if body, err := c.call(ctx, http.MethodGet, target, nil); err != nil || json.Unmarshal(body, &t) != nil {
+			return translation{}
+		}
+		return t
+	}))
+	t := ask.(func() translation)()
+	return t.ID, t.Found
+}
+
+// GridUID returns the grid's number for one of this machine's users, as the mount has it.
+func (c *Client) GridUID(local uint32) (uint32, bool) { return c.translate("grid-uid", local) }
+
+// GridGID is GridUID for a group.
+func (c *Client) GridGID(local uint32) (uint32, bool) { return c.translate("grid-gid", local) }
+
+// LocalUID is the inverse of GridUID.
+func (c *Client) LocalUID(grid uint32) (uint32, bool) { return c.translate("local-uid", grid) }
+
+// LocalGID is the inverse of GridGID.
+func (c *Client) LocalGID(grid uint32) (uint32, bool) { return c.translate("local-gid", grid) }

@@ -1,0 +1,143 @@
+package agent
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file is the mount's end of uploads and readings. Only bytes cross the socket: the command
+// opens its local files itself, with its own rights.
+
+func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
+	reply, err := s.receive(r)
+	writeReply(w, reply, err)
+}
+
+func (s *Server) receive(r *http.Request) (*wire.Reply, error) {
+	ctx, frames := r.Context(), &frameReader{from: r.Body}
+	first, err := s.firstRequest(r, frames)
+	if err != nil {
+		return nil, err
+	} else if first.GetCreate() == nil {
+		return nil, errMalformed
+	}
+	put, err := s.o.Engine.Put(ctx, first.Caller, first.GetCreate())
+	if err != nil {
+		return nil, err
+	}
+	defer put.Abort()
+	for {
+		kind, payload, err := frames.next()
+		switch {
+		case err != nil:
+		case kind == dataFrame:
+			err = put.Write(ctx, payload)
+		case kind == holeFrame && numberAt(payload, 0) >= 0:
+			err = put.Skip(numberAt(payload, 0))
+		case kind == requestFrame:
+			return s.commit(r, put, payload)
+		default:
+			err = errMalformed
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *Server) firstRequest(r *http.Request, frames *frameReader) (*wire.Request, error) {
+	kind, payload, err := frames.next()
+	if err != nil || kind != requestFrame {
+		return nil, errMalformed
+	}
+	return s.accept(r, payload)
+}
+
+func (s *Server) commit(r *http.Request, put *files.Put, payload []byte) (*wire.Reply, error) {
+	last, err := s.accept(r, payload)
+	if err != nil {
+		return nil, err
+	} else if last.GetCreate() == nil {
+		return nil, errMalformed
+	}
+	put.Expect = last.Expect
+	put.Recreate(last.GetCreate())
+	attr, err := put.Commit(r.Context())
+	return &wire.Reply{Attr: attr, Layout: &wire.Layout{Sites: uint32(put.Sites())}}, err
+}
+
+// read serves one generation of a file until the caller hangs up.
+func (s *Server) read(w http.ResponseWriter, r *http.Request) {
+	frames, out := &frameReader{from: r.Body}, &readReplies{w: w}
+	handle, err := s.openToRead(r, frames)
+	if err != nil {
+		_ = out.send(&wire.Reply{Failure: wire.FailureOf(err)}, nil) // the caller may have gone
+		return
+	}
+	defer handle.Discard()
+	err = out.send(&wire.Reply{Attr: handle.Attr(), Layout: &wire.Layout{Sites: uint32(handle.Sites())}, Stale: handle.Stale()}, nil)
+	for err == nil {
+		var kind frameKind
+		var payload []byte
+		if kind, payload, err = frames.next(); err == nil {
+			err = out.answer(r.Context(), handle, kind, payload)
+		}
+	}
+}
+
+func (s *Server) openToRead(r *http.Request, frames *frameReader) (*files.Handle, error) {
+	first, err := s.firstRequest(r, frames)
+	if err != nil {
+		return nil, err
+	} else if first.GetOpen() == nil {
+		return nil, errMalformed
+	}
+	return s.o.Engine.Open(r.Context(), first.Caller, first.GetOpen().File, files.Flags{Read: true, Private: true, Stale: r.URL.Query().Has(foundStale)})
+}
+
+type readReplies struct {
+	w            http.ResponseWriter
+	data, frames []byte // reused
+}
+
+func (o *readReplies) answer(ctx context.Context, handle *files.Handle, kind frameKind, payload []byte) error {
+	var data []byte
+	var err error
+	offset, length := numberAt(payload, 0), numberAt(payload, 1)
+	switch {
+	case offset < 0:
+		err = errMalformed
+	case kind == readFrame && length > 0 && length <= maxPayload:
+		o.data = slices.Grow(o.data[:0], int(length))[:length]
+		var n int
+		if n, err = handle.ReadAt(ctx, o.data, offset); err == nil {
+			data = o.data[:n]
+		}
+	case kind == seekDataFrame:
+		offset, err = handle.SeekData(ctx, offset)
+	case kind == seekHoleFrame:
+		offset, err = handle.SeekHole(ctx, offset)
+	default:
+		err = errMalformed
+	}
+	return o.send(&wire.Reply{Failure: wire.FailureOf(err), Data: encodeNumbers(offset), Stale: handle.Stale()}, data)
+}
+
+// send writes a reply, and then data unless that is nil.
+func (o *readReplies) send(reply *wire.Reply, data []byte) error {
+	encoded, err := reply.MarshalVT()
+	if err != nil {
+		return err
+	}
+	if o.frames = appendFrame(o.frames[:0], replyFrame, encoded); data != nil {
+		o.frames = appendFrame(o.frames, dataFrame, data)
+	}
+	if _, err := o.w.Write(o.frames); err != nil {
+		return err
+	}
+	return http.NewResponseController(o.w).Flush()
+}

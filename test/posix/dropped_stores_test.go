@@ -29,3 +29,30 @@ func TestX1760AnotherCallsFailedSaveKeepsAMappingsStores(t *testing.T) {
 	must(t, unix.Msync(memory, unix.MS_SYNC))
 	wantContents(t, file.there, "new")
 }
+
+// The cut meets some files unsent, and others in flight.
+func TestX1760NewFilesOutlastACut(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2", "--rtt=40ms")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	job := script(`exec python3 -c "$1" "$2" "$3"`, `import os, select, sys
+here, there = sys.argv[1:]
+made, i = {}, 0
+while len(made) < 900 and not select.select([0], [], [], 0.02)[0]:
+    i += 1
+    try:
+        fd = os.open(f"{here}/{i}", os.O_WRONLY | os.O_CREAT, 0o644)
+        os.write(fd, b"%d" % i)
+        if i % 2: os.fchmod(fd, 0o600)
+        made[i] = fd
+    except OSError:
+        pass  # refused during the cut
+    if i == 30: print(flush=True)
+for i, fd in made.items():
+    os.close(fd)
+    assert open(f"{there}/{i}").read() == str(i), i
+    assert os.stat(f"{there}/{i}").st_mode & 0o777 == (0o600 if i % 2 else 0o644), i`, dir.here, dir.there)
+	runThroughACut(t, g, dir, job)
+}

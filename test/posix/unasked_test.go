@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -122,6 +123,11 @@ sys.stdin.read()
 done.set()
 for thread in logs: thread.join()
 sys.exit(f"{len(failures)} logs are wrong: {failures[0]!r}" if failures else 0)`, dir.here, dir.there)
+	runThroughACut(t, g, dir, job)
+}
+
+// runThroughACut cuts the south off once a job there has printed a line. It ends the job's input after the heal.
+func runThroughACut(t *testing.T, g *gridtest.Grid, dir twins, job *exec.Cmd) {
 	var complaints strings.Builder
 	job.Stderr = &complaints
 	input, err := job.StdinPipe()

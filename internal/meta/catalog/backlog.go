@@ -95,17 +95,45 @@ func (t *totals) encode() []byte {
 	return t.files.append(appendUints(newValue(32), t.place, t.bytes, t.untidy, t.dead, t.inline, uint64(t.behind)))
 }
 
-func (k *txnContext) totals() *totals {
+// counters is totals for a caller that only adds to them, and does not look. A call that
+// never looks leaves the totals to a kv.Difference, and so can be run ahead of its turn.
+func (k *txnContext) counters() *totals {
 	if k.sums == nil {
-		t := new(totals)
+		k.sums = new(totals)
+	}
+	return k.sums
+}
+
+func (k *txnContext) totals() *totals {
+	if !k.sumsKnown {
+		var t totals
 		k.load(totalsKey, func(d *decoder) {
 			d.uints(&t.place, &t.bytes, &t.untidy, &t.dead, &t.inline)
 			t.behind = wire.Sites(d.upTo(uint64(wire.BothSites)))
 			t.files = d.tally()
 		})
-		k.sums = t
+		k.counters().add(&t)
+		k.sumsKnown = true
 	}
 	return k.sums
+}
+
+// add wraps around, so that u may stand for a fall.
+func (t *totals) add(u *totals) {
+	t.files.replace(tally{}, u.files)
+	t.place += u.place
+	t.bytes += u.bytes
+	t.untidy += u.untidy
+	t.dead += u.dead
+	t.inline += u.inline
+	t.behind |= u.behind
+}
+
+// addTo is a kv.Difference.
+func (t *totals) addTo(tx kv.Txn) error {
+	k := writing(tx)
+	k.totals().add(t)
+	return k.close()
 }
 
 // nextPlace returns a place behind all others. Because work only ever joins a
@@ -148,7 +176,7 @@ func (f *file) requeue(b *Blob, before, after condition) {
 	} else {
 		f.short.replace(before.short, after.short)
 	}
-	t := f.totals()
+	t := f.counters()
 	t.bytes += b.Size * (after.short.underReplicated - before.short.underReplicated)
 	t.inline += b.Size * (after.short.undestaged - before.short.undestaged)
 	t.untidy += packBits(after.need == Untidy) - packBits(before.need == Untidy)
@@ -159,10 +187,14 @@ func (f *file) requeue(b *Blob, before, after condition) {
 		f.tx.Delete(queueKey(before.need, b.place))
 		b.place = 0
 	}
-	if after.need != Nothing {
-		b.place = f.nextPlace()
-		f.tx.Put(queueKey(after.need, b.place), b.BlobName.append(newValue(16)))
+	if after.need != Nothing && !f.numberedLater {
+		f.enqueue(b, after.need)
 	}
+}
+
+func (k *txnContext) enqueue(b *Blob, need Need) {
+	b.place = k.nextPlace()
+	k.tx.Put(queueKey(need, b.place), b.BlobName.append(newValue(16)))
 }
 
 // Backlog sums up the list of missing copies, taking both sites to be in sync.

@@ -129,7 +129,8 @@ type txnContext struct {
 	r         kv.Reader
 	tx        kv.Txn // nil if the call only reads
 	stores    map[uint32]*Store
-	sums      *totals
+	sums      *totals // nil unless the call has used them
+	sumsKnown bool    // they have been read; until then, sums is only what the call adds to them
 	troubles  *trouble
 	pageBytes int // read so far
 	err       error
@@ -140,9 +141,13 @@ func writing(tx kv.Txn) *txnContext   { return &txnContext{r: tx, tx: tx} }
 
 // close writes the totals if they were used, and returns the call's outcome.
 func (k *txnContext) close() error {
-	if k.sums != nil && k.tx != nil && k.err == nil {
+	switch {
+	case k.tx == nil || k.err != nil:
+	case k.sumsKnown:
 		k.sums.noteCatchUp()
 		k.tx.Put(totalsKey, k.sums.encode())
+	case k.sums != nil:
+		return kv.Add(k.tx, k.sums.addTo)
 	}
 	return k.err
 }

@@ -71,6 +71,8 @@ type file struct {
 	head
 	ino     uint64
 	counted tally // what the totals have for it
+	// numberedLater leaves the file's version, and its blob's place in a queue, to saving.number.
+	numberedLater bool
 
 	// What splice has done and flush has yet to write.
 	freed    []uint64 // pages that are empty
@@ -127,7 +129,7 @@ func (f *file) flush() {
 
 func (f *file) recount() {
 	if now := f.shortAsOne(); now != f.counted {
-		f.totals().files.replace(f.counted, now)
+		f.counters().files.replace(f.counted, now)
 		f.counted = now
 	}
 }

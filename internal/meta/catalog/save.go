@@ -19,6 +19,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		return nil
 	}
 	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size}
+	s.numberedLater = kv.IsSpeculative(tx) && c.Generation == 0 && len(uploads) == 1 && env.KeepAs == 0 && env.Sites == wire.BothSites && env.Parted == 0
 	var replaced []byte
 	if env.KeepAs != 0 {
 		replaced = s.asVersion()
@@ -44,7 +45,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		s.keep(env.KeepAs, replaced)
 	}
 	s.commit(uploads)
-	if err := s.close(); err != nil {
+	if err := s.finish(); err != nil {
 		return err
 	}
 	*c = next
@@ -127,8 +128,8 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		if uint64(len(u.Inline)) != b.Size || wire.Checksum(0, u.Inline) != b.Checksum {
 			return nil, wire.Errorf(wire.Invalid, "the bytes of upload %v do not match its size and checksum", b.ID)
 		}
-		if s.env.NoInline || s.totals().inline+b.Size > MaxInlineBytes {
-			return nil, wire.Errorf(wire.NeedsCopy, "there is no room for upload %v to go inline in the journal", b.ID)
+		if s.env.NoInline || !s.numberedLater && s.totals().inline+b.Size > MaxInlineBytes {
+			return nil, noRoomInline(b)
 		}
 		b.Inline = s.env.Sites
 		return b, nil
@@ -159,6 +160,10 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		s.digests[b.ID] = digest
 	}
 	return b, nil
+}
+
+func noRoomInline(b *Blob) error {
+	return wire.Errorf(wire.NeedsCopy, "there is no room for upload %v to go inline in the journal", b.ID)
 }
 
 func (b *Blob) matches(r *wire.Receipt) bool {
@@ -289,10 +294,14 @@ func (s *saving) dropsAllThatIsShort() bool {
 }
 
 func (f *file) beginGeneration(env Env) {
-	f.version = max(f.version+1, env.Record)
+	record := env.Record
+	if !f.numberedLater {
+		record = kv.Record(f.tx, record)
+	}
+	f.version = max(f.version+1, record)
 	f.savedAt = env.Sites
 	if env.Sites != wire.BothSites {
-		f.totals().behind |= wire.BothSites &^ env.Sites
+		f.counters().behind |= wire.BothSites &^ env.Sites
 	}
 }
 
@@ -326,4 +335,52 @@ func (s *saving) commit(uploads []*wire.Upload) {
 		s.askForReview()
 	}
 	s.flush()
+}
+
+// finish is close for a save.
+//
+// A save that is run ahead of its turn knows neither its record nor the next place in a queue. As a rule it
+// must be run again if it has guessed wrong. But a file's first save, if it has one upload, puts those
+// numbers only in the head and in one entry of a queue, so a kv.Difference can put them right.
+func (s *saving) finish() error {
+	if !s.numberedLater || s.err != nil {
+		return s.close()
+	}
+	if s.sumsKnown { // it has needed other places too
+		return errInTurn
+	}
+	var drafted []byte // the head, once the Difference has had its first run
+	key := headKey(s.ino)
+	err := kv.Add(s.tx, func(tx kv.Txn) error {
+		if err := s.number(tx); err != nil || drafted == nil {
+			return err
+		}
+		if head, _ := tx.Get(key); !slices.Equal(head, drafted) {
+			return errInTurn
+		}
+		tx.Put(key, s.encode(s.ino))
+		return nil
+	})
+	drafted = s.encode(s.ino)
+	s.tx.Put(key, drafted)
+	return err
+}
+
+// errInTurn reaches no client, since a change that fails ahead of its turn is run again.
+var errInTurn = wire.Errorf(wire.Internal, "the save cannot be run ahead of its turn")
+
+// number gives a first save its version, and its place in a queue if it needs one, and adds it to the totals.
+func (s *saving) number(tx kv.Txn) error {
+	s.version = kv.Record(tx, s.env.Record)
+	k, b := writing(tx), s.fresh[0]
+	if b.Inline != 0 && k.totals().inline+b.Size > MaxInlineBytes {
+		return noRoomInline(b)
+	}
+	if s.sums != nil {
+		k.totals().add(s.sums)
+	}
+	if need := b.Need(); b.live > 0 && need != Nothing {
+		k.enqueue(b, need)
+	}
+	return k.close()
 }

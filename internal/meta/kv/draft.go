@@ -26,6 +26,9 @@ type Draft struct {
 	byKey   map[string]int          // into writes; nil while there are few
 	inOrder *btree.Map[string, int] // likewise; nil until the first Scan
 	size    int
+
+	speculation *Speculation // nil unless the draft is part of one
+	differences int          // how many of the speculation's were added to this draft, or to those merged into it
 }
 
 type write struct {
@@ -37,7 +40,23 @@ type write struct {
 func (w write) text() string { return unsafe.String(unsafe.SliceData(w.key), len(w.key)) }
 
 // NewDraft starts a transaction on base.
-func NewDraft(base Reader) *Draft { return &Draft{base: base} }
+func NewDraft(base Reader) *Draft {
+	d := &Draft{base: base}
+	if outer := draftOf(base); outer != nil {
+		d.speculation = outer.speculation
+	}
+	return d
+}
+
+// draftOf returns the Draft that r is or embeds, or nil.
+func draftOf(r Reader) *Draft {
+	if d, ok := r.(interface{ asDraft() *Draft }); ok {
+		return d.asDraft()
+	}
+	return nil
+}
+
+func (d *Draft) asDraft() *Draft { return d }
 
 // Reserve makes room for about n keys in a draft that has none.
 func (d *Draft) Reserve(n int) { d.writes = make([]write, 0, n) }
@@ -170,6 +189,9 @@ func (d *Draft) Size() int { return d.size }
 // MergeInto repeats the draft's writes in tx. A draft on top of tx that is merged
 // only on success is a nested transaction.
 func (d *Draft) MergeInto(tx Txn) {
+	if d.differences > 0 {
+		draftOf(tx).differences += d.differences
+	}
 	for _, w := range d.writes {
 		if w.value == nil {
 			tx.Delete(w.key)
@@ -210,5 +232,11 @@ func (d *Draft) Changes() Changes {
 	for _, w := range d.writes {
 		changes = changes.Append(w.key, w.value)
 	}
+	return changes
+}
+
+// Sorted is Changes in order of key, by which two drafts can be compared.
+func (d *Draft) Sorted() (changes Changes) {
+	d.Each(func(key, value []byte) { changes = changes.Append(key, value) })
 	return changes
 }

@@ -14,7 +14,7 @@ import (
 // The primary's own transactions are exempt, as they alter only layouts, which are hints,
 // and inodes with no name, which are never cached. See journal/084-cache-leases.md.
 
-// Callbacks is the primary's record of what its clients have cached.
+// Callbacks is the primary's record of what its clients have cached. Only Proposal.Make calls it.
 type Callbacks interface {
 	// Admit fails unless a change to the subjects may be made now. After wire.Recalling, the
 	// change is run again once their callbacks have been recalled.
@@ -36,8 +36,6 @@ type Callbacks interface {
 	// true once the holders of those in the way have had their time to end them.
 	// A mapper is a caller with a live mapping lease on the file.
 	AdmitWrite(ino uint64, inTheWay []wire.RangeHolder, mapper bool) bool
-	// Waited reports whether the change has been put aside before.
-	Waited() bool
 	// EndRanges says that the change ends a range lease.
 	EndRanges(ino, lease uint64)
 }
@@ -129,11 +127,11 @@ func (c *call) sealDependencies() *wire.Dependencies {
 	return d
 }
 
-// recallFirst refuses, for now, a change to what some client has cached. It goes by the
+// claim lists what must be recalled before the change is made. It goes by the
 // keys that the change wrote, so that no rule can forget to say.
-func (c *call) recallFirst(before kv.Reader, req *wire.Request) error {
-	if c.env.Callbacks == nil {
-		return nil
+func (c *call) claim(before kv.Reader, req *wire.Request) error {
+	if facts := c.env.leases; !facts.inUse || facts.refusal != nil {
+		return facts.refusal
 	}
 	touched := append(make([]wire.Subject, 0, 4), c.alsoTouched...)
 	for key, value := range c.tx.Writes {
@@ -147,18 +145,7 @@ func (c *call) recallFirst(before kv.Reader, req *wire.Request) error {
 		}
 	}
 	slices.Sort(touched)
-	touched = slices.Compact(touched)
-	if len(touched) > 0 {
-		if err := c.env.Callbacks.Admit(touched); err != nil {
-			return err
-		}
-	}
-	if !c.env.Callbacks.AdmitTargets(c.targets(before, req)) {
-		return wire.Recalling
-	}
-	for _, lease := range c.endedLeases {
-		c.env.Callbacks.EndRanges(lease.Ino, lease.Id)
-	}
+	c.claims.complete, c.claims.touched, c.claims.targets = true, slices.Compact(touched), c.targets(before, req)
 	return nil
 }
 

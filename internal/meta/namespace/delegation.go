@@ -180,7 +180,7 @@ func (c *call) delegate(op *wire.Delegate) error {
 		OwnSignature: c.ownSignature(c.session), Now: c.env.Now, Retired: gate.Retired(c.r),
 	}
 	c.reply.Delegation, c.delegation = given, op.Id
-	if c.rests == nil || c.env.Callbacks == nil || c.who.Anonymous || begins && count >= maxDelegations {
+	if c.rests == nil || !c.env.leases.inUse || c.who.Anonymous || begins && count >= maxDelegations {
 		return nil
 	}
 	if !c.hasRoom(quota.Charge{UID: c.who.UID, GID: c.who.GID}) { // the directories may have been given for another group
@@ -234,7 +234,7 @@ func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64, projec
 	}
 	reserved := slices.ContainsFunc(a.reserved, func(r reservation) bool { return !r.over(c.env.Now) })
 	if reserved || dir.heldBy != 0 || c.isDelegated(dir) || !projects.hasRoomFor(dir.project) ||
-		!c.hasRoom(c.chargeIn(dir)) || c.mayBeUncounted(dir, op) || !c.env.Callbacks.MayDelegate(dir.ino) {
+		!c.hasRoom(c.chargeIn(dir)) || c.mayBeUncounted(dir, op) || !c.mayLease(dir.ino) {
 		return d, nil
 	}
 	projects.add(dir.project)
@@ -337,8 +337,8 @@ func (c *call) endDelegation(op *wire.EndDelegation) error {
 		if err := c.recallLease(session, RecalledLease{Subject: wire.HoldSubject(op.Id), Dir: op.Dir, Delegation: true}); err != nil {
 			return err
 		}
-	case c.env.Callbacks != nil:
-		c.env.Callbacks.Vacate(op.Id)
+	default:
+		c.claims.vacates = op.Id
 	}
 	c.tx.Delete(delegationKey(session, op.Id))
 	c.tx.Delete(termsKey(session, op.Id))

@@ -194,24 +194,27 @@ func (c *call) detach(p place, why ending) error {
 
 // count records that a directory has gained or lost a name.
 func (c *call) count(p place, delta int) error {
-	a, err := loadActivity(c.r.Get, p.dir.ino)
-	if err == nil && delta > 0 {
-		err = c.takeReserved(&a, p.name)
-	}
-	if err != nil {
-		return err
-	}
-	// A count that is too low would let a directory be removed with files in it.
-	if delta < 0 && (a.entries == 0 || p.file.isDir() && a.subdirs == 0) {
-		invariant.Panicf("directory %d is losing a name, and counts %d with %d directories", p.dir.ino, a.entries, a.subdirs)
-	}
-	a.entries += uint64(delta)
-	if p.file.isDir() {
-		a.subdirs += uint64(delta)
-	}
-	a.time, a.revision = c.now, p.dir.revision
-	a.store(c.tx, p.dir.ino)
-	return nil
+	dir, revision, name, isDir := p.dir.ino, p.dir.revision, p.name, p.file.isDir()
+	return kv.Add(c.tx, func(tx kv.Txn) error {
+		a, err := loadActivity(tx.Get, dir)
+		if err == nil && delta > 0 {
+			err = c.takeReserved(&a, name)
+		}
+		if err != nil {
+			return err
+		}
+		// A count that is too low would let a directory be removed with files in it.
+		if delta < 0 && (a.entries == 0 || isDir && a.subdirs == 0) {
+			invariant.Panicf("directory %d is losing a name, and counts %d with %d directories", dir, a.entries, a.subdirs)
+		}
+		a.entries += uint64(delta)
+		if isDir {
+			a.subdirs += uint64(delta)
+		}
+		a.time, a.revision = c.now, revision
+		a.store(tx, dir)
+		return nil
+	})
 }
 
 // Path returns one of an inode's names, for reports.

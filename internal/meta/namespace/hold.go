@@ -50,7 +50,7 @@ func (c *call) seeFile(n *inode) error {
 
 // hold gives the session a directory in which it has just made a file, if that is wise.
 func (c *call) hold(dir *inode) error {
-	if c.rests == nil || c.env.Callbacks == nil || c.checkNotHeld(dir) != nil || !c.mayShut(dir) || !c.env.Callbacks.MayHold(dir.ino) {
+	if c.rests == nil || c.checkNotHeld(dir) != nil || !c.mayShut(dir) || !c.mayLease(dir.ino) {
 		return nil
 	}
 	if c.lasts(dir.ino) { // its maker has given a delegation the same number, and their recalls could not be told apart
@@ -91,9 +91,9 @@ func (c *call) mayShut(dir *inode) bool {
 // recallLease tells the primary whose lease a change takes away.
 func (c *call) recallLease(session uint64, l RecalledLease) error {
 	holder, found, err := loadSession(c.r, session)
-	if err == nil && c.env.Callbacks != nil {
+	if err == nil {
 		l.Account, l.Lapsed = auth.AccountOf(string(holder.holder)), !found || holder.state == SessionEnded
-		c.env.Callbacks.Recall(l)
+		c.claims.recalls = l
 	}
 	return err
 }
@@ -114,8 +114,8 @@ func (c *call) endHold(op *wire.EndHold) error {
 	c.vacating = op.Vacate && dir.heldBy == c.session
 	if !c.vacating {
 		err = c.recallLease(dir.heldBy, RecalledLease{Subject: wire.HoldSubject(dir.ino), Dir: dir.ino})
-	} else if c.env.Callbacks != nil {
-		c.env.Callbacks.Vacate(dir.ino)
+	} else {
+		c.claims.vacates = dir.ino
 	}
 	c.tx.Delete(termsKey(dir.heldBy, dir.ino))
 	dir.heldBy = 0

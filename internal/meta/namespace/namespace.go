@@ -42,8 +42,12 @@ type Env struct {
 	// Committed is the newest committed record that the keys include. With no epoch,
 	// no answer may be cached.
 	Committed struct{ Epoch, Seq uint64 }
-	// Callbacks, if set, has a say in every change.
+	// Callbacks, if set, has a say in every change, once its rules have run.
 	Callbacks Callbacks
+	// Waited says that Callbacks has put the change aside before.
+	Waited bool
+
+	leases leaseFacts
 }
 
 // A Lister fills in the reply to a ListStores that has been allowed.
@@ -83,15 +87,6 @@ func Read(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
 	c, err := begin(r, env, req)
 	if err == nil {
 		err = c.unlessGuessed(c.read(req))
-	}
-	return c.finish(req, err)
-}
-
-// Change makes a request of the class wire.Change happen exactly once.
-func Change(tx kv.Txn, env Env, req *wire.Request) *wire.Reply {
-	c, err := begin(tx, env, req)
-	if err == nil {
-		err = c.changeOnce(tx, req)
 	}
 	return c.finish(req, err)
 }
@@ -136,7 +131,7 @@ type call struct {
 	ignoreHolds bool
 	vacating    bool          // a directory's holder is giving it back
 	rests       *dependencies // nil unless the answer is to be cached
-	endedLeases []*wire.RangeLeaseName
+	claims      claims
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {

@@ -91,32 +91,18 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 	if err := c.checkSession(); err != nil {
 		return err
 	}
-	if c.env.Callbacks != nil && wire.HearsRecalls(req) {
-		c.env.Callbacks.Bind(c.session)
+	if wire.HearsRecalls(req) {
+		c.claims.hearsFor = c.session
 	}
-	lowWaterKey, bucketKey := key(lowWaterTable, c.session, nil), key(outcomeTable, c.session, []byte{byte(req.Id)})
-	storedLowWater, err := loadNumber(tx, lowWaterKey)
+	if kv.IsSpeculative(tx) {
+		return c.changeIfNew(tx, req)
+	}
+	b, err := loadBucket(tx, req)
 	if err != nil {
 		return err
+	} else if b.earlier != nil {
+		return c.repeat(*b.earlier, req)
 	}
-	lowWater := max(storedLowWater, req.LowWater)
-	if req.Id < lowWater {
-		return wire.Errorf(wire.Invalid, "change %d is below its session's low-water mark of %d", req.Id, lowWater)
-	}
-	var bucket []outcome
-	if value, ok := tx.Get(bucketKey); ok {
-		if bucket, err = decodeOutcomes(value); err != nil {
-			return err
-		}
-	}
-	if i := slices.IndexFunc(bucket, func(o outcome) bool { return o.id == req.Id }); i >= 0 {
-		return c.repeat(bucket[i], req)
-	}
-	bucket = slices.DeleteFunc(bucket, func(o outcome) bool { return o.id < lowWater })
-	if len(bucket) >= bucketLimit {
-		return wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", wire.MaxOutcomes)
-	}
-
 	o, err := c.attempt(tx, req)
 	if err != nil {
 		// A first attempt that failed can safely run again. Once there has been a
@@ -127,11 +113,65 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 		}
 		o = outcome{id: req.Id, failure: uint32(kind) + 1}
 	}
-	tx.Put(bucketKey, encodeOutcomes(append(bucket, o)))
-	if lowWater > storedLowWater {
-		storeNumber(tx, lowWaterKey, lowWater)
-	}
+	b.add(tx, o)
 	return err
+}
+
+// changeIfNew is for a change that is run ahead of its turn, and so is run again if it fails. A session's
+// changes all share its low-water mark and its buckets, so the search for an earlier outcome is left to a Difference.
+func (c *call) changeIfNew(tx kv.Txn, req *wire.Request) error {
+	o, err := c.attempt(tx, req)
+	if err != nil {
+		return err
+	}
+	return kv.Add(tx, func(tx kv.Txn) error {
+		b, err := loadBucket(tx, req)
+		if err != nil || b.earlier != nil {
+			return cmp.Or(err, error(wire.Exists))
+		}
+		b.add(tx, o)
+		return nil
+	})
+}
+
+// A bucket is where one change's outcome belongs.
+type bucket struct {
+	key, lowWaterKey         []byte
+	lowWater, storedLowWater uint64
+	outcomes                 []outcome
+	earlier                  *outcome // of that change, if it has happened already
+}
+
+// loadBucket fails if the change is too old to be known, or if there is no room for its outcome.
+func loadBucket(r kv.Reader, req *wire.Request) (b bucket, err error) {
+	b.lowWaterKey, b.key = key(lowWaterTable, req.Session, nil), key(outcomeTable, req.Session, []byte{byte(req.Id)})
+	if b.storedLowWater, err = loadNumber(r, b.lowWaterKey); err != nil {
+		return b, err
+	}
+	if b.lowWater = max(b.storedLowWater, req.LowWater); req.Id < b.lowWater {
+		return b, wire.Errorf(wire.Invalid, "change %d is below its session's low-water mark of %d", req.Id, b.lowWater)
+	}
+	if value, ok := r.Get(b.key); ok {
+		if b.outcomes, err = decodeOutcomes(value); err != nil {
+			return b, err
+		}
+	}
+	if i := slices.IndexFunc(b.outcomes, func(o outcome) bool { return o.id == req.Id }); i >= 0 {
+		b.earlier = &b.outcomes[i]
+		return b, nil
+	}
+	b.outcomes = slices.DeleteFunc(b.outcomes, func(o outcome) bool { return o.id < b.lowWater })
+	if len(b.outcomes) >= bucketLimit {
+		return b, wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", wire.MaxOutcomes)
+	}
+	return b, nil
+}
+
+func (b *bucket) add(tx kv.Txn, o outcome) {
+	tx.Put(b.key, encodeOutcomes(append(b.outcomes, o)))
+	if b.lowWater > b.storedLowWater {
+		storeNumber(tx, b.lowWaterKey, b.lowWater)
+	}
 }
 
 // mayRunAgain reports whether a failure leaves a change's id open. A save that did not wait for the
@@ -158,7 +198,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		if err := c.present(res, req); err != nil {
 			return err
 		}
-		return c.recallFirst(tx, req)
+		return c.claim(tx, req)
 	})
 	return o, err
 }

@@ -12,55 +12,49 @@ import (
 // bytes matters first has the lease recalled, and so follows their save. Package writers keeps
 // the leases, and this file has the rules of the changes that meet them.
 
-// makeWay returns Recalling until no other session's lease conflicts with a scope.
-func (c *call) makeWay(f *writers.File, n *inode, s writers.Scope) error {
-	return c.recall(f, n, f.InTheWay(c.session, s, n.contents.Size))
+// makeWay has the change wait until no other session's lease conflicts with a scope.
+func (c *call) makeWay(f *writers.File, n *inode, s writers.Scope) {
+	c.recall(f, n, f.InTheWay(c.session, s, n.contents.Size))
 }
 
 // makeWayForResize is for a mount's truncation or fallocate. A kernel writes no page back during
 // one, so two mappers that made one each would wait for each other.
-func (c *call) makeWayForResize(f *writers.File, n *inode, s writers.Scope) error {
+func (c *call) makeWayForResize(f *writers.File, n *inode, s writers.Scope) {
 	inTheWay := f.InTheWay(c.session, s, n.contents.Size)
 	if f.IsMapper(c.session) {
 		inTheWay = slices.DeleteFunc(inTheWay, func(l *writers.Lease) bool { return l.Stalled })
 	}
-	return c.recall(f, n, inTheWay)
+	c.recall(f, n, inTheWay)
 }
 
-func (c *call) recall(f *writers.File, n *inode, inTheWay []*writers.Lease) error {
+func (c *call) recall(f *writers.File, n *inode, inTheWay []*writers.Lease) {
 	if f.Alone(c.session) {
-		return nil
+		return
 	}
 	holders := make([]wire.RangeHolder, len(inTheWay))
 	for i, l := range inTheWay {
 		holders[i] = wire.RangeHolder{Session: l.Session, Lease: l.ID}
 	}
-	if c.env.Callbacks != nil && !c.env.Callbacks.AdmitWrite(n.ino, holders, f.IsMapper(c.session)) {
-		return wire.Recalling
-	}
+	c.claims.writes = append(c.claims.writes, writeClaim{n.ino, holders, f.IsMapper(c.session)})
 	for _, l := range inTheWay {
 		f.Lapse(l)
 	}
-	return nil
 }
 
 // recallWriters is for a change that any later save would undo.
 func (c *call) recallWriters(n *inode, change *wire.AttrChange) error {
 	f := writers.Load(c.r, n.ino)
-	if err := c.makeWayForAttrs(f, n, change); err != nil {
-		return err
-	}
+	c.makeWayForAttrs(f, n, change)
 	return f.Store(c.tx)
 }
 
 // makeWayForAttrs guards a time against the saves of holders that did not answer, too. Those
 // still clear set-ID bits, which nobody gave to bytes that they could not see.
-func (c *call) makeWayForAttrs(f *writers.File, n *inode, change *wire.AttrChange) error {
-	err := c.makeWay(f, n, writers.Whole())
-	if err == nil && setsTime(change) {
+func (c *call) makeWayForAttrs(f *writers.File, n *inode, change *wire.AttrChange) {
+	c.makeWay(f, n, writers.Whole())
+	if setsTime(change) {
 		f.TimeSet()
 	}
-	return err
 }
 
 func setsTime(change *wire.AttrChange) bool { return change.Mtime != nil || change.MtimeNow }
@@ -72,7 +66,7 @@ func undoneBySave(change *wire.AttrChange) bool {
 
 // seemsAlone reports whether the caller should be given the whole of a file.
 func (c *call) seemsAlone(f *writers.File) bool {
-	return f.Alone(c.session) && (c.env.Callbacks == nil || !c.env.Callbacks.Waited())
+	return f.Alone(c.session) && !c.env.Waited
 }
 
 func (c *call) beginLease(f *writers.File, id uint64, whole bool) {
@@ -105,9 +99,7 @@ func (c *call) takeRanges(op *wire.TakeRanges) (result, error) {
 	case ask.Whole && c.seemsAlone(f):
 		needed = writers.Whole()
 	}
-	if err := c.makeWay(f, n, needed); err != nil {
-		return result{}, err
-	}
+	c.makeWay(f, n, needed)
 	if ask.First {
 		l = f.Begin(ask.Id, c.session, ask.Maps)
 	}
@@ -132,20 +124,19 @@ func (c *call) saveInOrder(n *inode, op *wire.Save, writable, privileged bool) e
 	var err error
 	switch ask := op.Lease; {
 	case ask == nil && op.Change != nil && undoneBySave(op.Change):
-		err = c.makeWayForAttrs(f, n, op.Change)
+		c.makeWayForAttrs(f, n, op.Change)
 	case ask == nil:
-		err = c.makeWay(f, n, does)
+		c.makeWay(f, n, does)
 	case ask.First:
 		whole := ask.Whole && c.seemsAlone(f)
-		if err = c.makeWayForResize(f, n, does); err == nil { // the edits are done with, so the lease need not cover them
-			c.beginLease(f, ask.Id, whole)
-		}
+		c.makeWayForResize(f, n, does)
+		c.beginLease(f, ask.Id, whole) // the edits are done with, so the lease need not cover them
 	case f.Find(ask.Id) == nil || !f.Scope(f.Find(ask.Id)).Covers(does):
 		err = wire.Overwritten
 	case ask.ContinuesRecord && !f.Scope(f.Find(ask.Id)).Ranges.Covers(ranges.Range{From: max(size, 1) - 1, To: ranges.End}):
 		err = wire.Errorf(wire.Overwritten, "another client has appended in what may be the middle of a record")
 	case ask.Maps && f.Find(ask.Id).Lapsed: // programs have gone on storing, perhaps after others' writes
-		err = c.makeWay(f, n, does)
+		c.makeWay(f, n, does)
 	}
 	mtime := n.mtime
 	if err == nil {
@@ -183,10 +174,10 @@ func (c *call) endRangeLeases(op *wire.EndRangeLeases) error {
 		switch l := f.Find(name.GetId()); {
 		case l != nil && name.Lapse:
 			f.Lapse(l)
-			c.endedLeases = append(c.endedLeases, name)
+			c.claims.endedLeases = append(c.claims.endedLeases, name)
 		case l != nil && name.Stall:
 			f.Stall(l)
-			c.endedLeases = append(c.endedLeases, name) // whoever still has to wait recalls it again
+			c.claims.endedLeases = append(c.claims.endedLeases, name) // whoever still has to wait recalls it again
 		default:
 			c.endLease(f, name.GetIno(), name.GetId())
 		}
@@ -199,7 +190,7 @@ func (c *call) endRangeLeases(op *wire.EndRangeLeases) error {
 
 func (c *call) endLease(f *writers.File, ino, id uint64) {
 	f.Remove(func(l *writers.Lease) bool { return l.ID == id })
-	c.endedLeases = append(c.endedLeases, &wire.RangeLeaseName{Ino: ino, Id: id})
+	c.claims.endedLeases = append(c.claims.endedLeases, &wire.RangeLeaseName{Ino: ino, Id: id})
 }
 
 // showLease says what a lease allows now, unless it is no longer live.

@@ -202,6 +202,9 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 	}
 	since := n.stamps.saved
 	err := c.nextGeneration(n, kept, project, written, func(env catalog.Env) error {
+		if n.contents.Generation == 0 && kv.IsSpeculative(c.tx) {
+			_ = kv.Add(c.tx, c.renumberLayout) // which cannot fail
+		}
 		return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, op.Uploads, op.Edits)
 	})
 	if unfinished && n.stamps.filled == since && n.kept.count == 0 && c.owns(n) {
@@ -463,7 +466,8 @@ func (c *call) revert(n *inode, until int64) (err error) {
 		err = errNoVersion
 	}
 	leases := writers.Load(c.r, n.ino)
-	if err := cmp.Or(err, c.makeWay(leases, n, writers.Whole())); err != nil {
+	c.makeWay(leases, n, writers.Whole())
+	if err != nil {
 		return err
 	}
 	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {

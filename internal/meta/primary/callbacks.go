@@ -122,7 +122,7 @@ func (c *jobCallbacks) Admit(touched []wire.Subject) error {
 		return err
 	}
 	change := leases.Change[*job]{Job: j, Touched: touched, Record: c.record, By: j.from.Number, Resumed: j.resumed, Ends: c.ends, Wait: &j.wait}
-	if j.putAside = !c.leases.Admit(c.now(), change); j.putAside {
+	if !j.waitUnless(c.leases.Admit(c.now(), change), forRecall) {
 		return wire.Recalling
 	}
 	return nil
@@ -131,11 +131,9 @@ func (c *jobCallbacks) Admit(touched []wire.Subject) error {
 func (c *jobCallbacks) AdmitTargets(targets []namespace.Target) bool {
 	j := c.job
 	if j.takesRangesOf != 0 && !j.delegated { // it changes nothing, but would have to be recalled
-		j.putAside = c.overtaken.holdsOff(c.now(), j, []namespace.Target{{Ino: j.takesRangesOf}})
-	} else {
-		j.putAside = !c.overtaken.admit(c.now(), j, targets)
+		return !c.overtaken.holdsOff(c.now(), j, []namespace.Target{{Ino: j.takesRangesOf}})
 	}
-	return !j.putAside
+	return c.overtaken.admit(c.now(), j, targets)
 }
 
 func (c *jobCallbacks) MayHold(dir uint64) bool {
@@ -163,10 +161,7 @@ func (c *jobCallbacks) AdmitWrite(ino uint64, inTheWay []wire.RangeHolder, mappe
 	if mapper {
 		admit = c.leases.AdmitMappersWrite
 	}
-	c.job.putAside = !admit(c.now(), c.job, &c.job.wait, ino, inTheWay)
-	return !c.job.putAside
+	return c.job.waitUnless(admit(c.now(), c.job, &c.job.wait, ino, inTheWay), forRecall)
 }
-
-func (c *jobCallbacks) Waited() bool { return c.job.resumed }
 
 func (c *jobCallbacks) EndRanges(ino, lease uint64) { c.leases.EndRanges(ino, lease) }

@@ -21,7 +21,8 @@ func (p *Primary) Arriving(from *Client) {
 }
 
 // Change takes a client's change, and answers it in due course. It is for the goroutine that reads the stream.
-func (p *Primary) Change(c Call) {
+func (p *Primary) Change(call Call) {
+	c := p.newChange(call)
 	if takesRange(c.Request) && !p.limits.Ranges.Allow(c.From.Who, 1) {
 		// No later change depends on this one, so it waits apart from them.
 		p.spawn(func() {
@@ -29,18 +30,18 @@ func (p *Primary) Change(c Call) {
 				c.TurnAway(wire.WrongServer)
 				return
 			}
-			p.submit(c, maxRepairs)
+			c.submit()
 		})
 		return
 	}
 	if wire.HearsRecalls(c.Request) && p.ctx.Err() == nil {
 		c.From.joinLeases(p)
 	}
-	p.prefetch(c)
+	p.prefetch(call)
 	if u := awaitedUpload(c.Request); u != nil {
-		p.submitWithReceipts(c, u)
+		c.submitWithReceipts(u)
 	} else {
-		p.submit(c, maxRepairs)
+		c.submit()
 	}
 }
 
@@ -92,92 +93,122 @@ func awaitedUpload(req *wire.Request) *wire.Upload {
 
 // submitWithReceipts runs a save once its receipts have come. If they do not, it is run all the
 // same: it may be a retry of one that was committed, and otherwise the rules refuse it.
-func (p *Primary) submitWithReceipts(c Call, u *wire.Upload) {
-	p.receipts.Await(u.Id, func(receipts []*wire.Receipt) {
+func (c *change) submitWithReceipts(u *wire.Upload) {
+	c.waiting = forReceipts
+	c.primary.receipts.Await(u.Id, func(receipts []*wire.Receipt) {
 		if receipts == nil {
 			receiptsLate.Inc()
 		} else {
 			receiptsCame.Inc()
 		}
 		u.Receipts, c.awaitedReceipts = receipts, time.Since(c.Arrived)
-		p.submit(c, maxRepairs)
+		c.submit()
 	})
 }
 
 // maxRepairs is how often one save may wait for its base to be repaired.
 const maxRepairs = 4
 
-// submit queues a client's change, and answers it once that is safe.
-func (p *Primary) submit(c Call, repairs int) {
+// A change is a client's call, from when it arrives until it is answered.
+type change struct {
+	job
+	Call
+	primary *Primary
+
+	repairs         int // that it may still wait for
+	awaitedReceipts time.Duration
+	unrepaired      error // why the copy that it waited for could not be made
+	submitted       time.Time
+	diskFull        bool // then
+
+	// Of its last run.
+	reply *wire.Reply
+	sites wire.Sites
+}
+
+func (p *Primary) newChange(call Call) *change {
+	c := &change{Call: call, primary: p, repairs: maxRepairs}
+	c.job = job{
+		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), run: c.runRules, done: c.conclude,
+		answered: mayBeAnswered(c.Request), delegated: c.Delegated != nil, leased: isLeased(c.GetSave()),
+		takesRangesOf: c.GetTakeRanges().GetFile().GetIno(),
+	}
+	if c.Provisional {
+		c.provisional = c.answerProvisionally
+	}
+	return c
+}
+
+// submit queues the change, which is answered once that is safe.
+func (c *change) submit() {
 	// A retry goes through, as it may have happened already. So does a change that was written
 	// behind, whose caller has been answered.
-	full := p.lease.replica.Availability().Full
-	if full && !c.Retry && !c.Delegated.GetBehind() && c.Effects().Is(wire.TakesSpace) {
+	c.diskFull = c.primary.lease.replica.Availability().Full
+	if c.diskFull && !c.Retry && !c.Delegated.GetBehind() && c.Effects().Is(wire.TakesSpace) {
 		c.refuse(wire.Errorf(wire.NoSpace, "a metadata server's disk is nearly full"))
 		return
 	}
-	var reply *wire.Reply
-	var sites wire.Sites
-	var provisional func(*wire.Position)
-	if c.Provisional {
-		provisional = func(record *wire.Position) { c.answerProvisionally(reply, sites, record) }
+	c.submitted = time.Now()
+	c.primary.sequencer.submit(&c.job)
+}
+
+func (c *change) runRules(tx kv.Txn, env namespace.Env) {
+	p := c.primary
+	env.Peer = c.From.Peer
+	if c.From.hasWithdrawn(c.Id) {
+		lockEpoch := p.rules.Change(tx, env, wire.InPlaceOf(c.Request)).LockEpoch
+		c.reply = &wire.Reply{Failure: wire.FailureOf(wire.ErrWithdrawn), LockEpoch: lockEpoch}
+		return
 	}
-	began := time.Now()
-	p.sequencer.submit(&job{
-		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional,
-		answered: mayBeAnswered(c.Request), delegated: c.Delegated != nil, leased: isLeased(c.GetSave()),
-		takesRangesOf: c.GetTakeRanges().GetFile().GetIno(),
-		run: func(tx kv.Txn, env namespace.Env) {
-			env.Peer = c.From.Peer
-			if c.From.hasWithdrawn(c.Id) {
-				reply = p.rules.Change(tx, env, wire.InPlaceOf(c.Request))
-				reply = &wire.Reply{Failure: wire.FailureOf(wire.ErrWithdrawn), LockEpoch: reply.LockEpoch}
-				return
-			}
-			env.NoInline = !p.admission.Take(c.Request)
-			reply, sites = p.rules.Change(tx, env, c.Request), env.Sites
-			reply.Vacate = reply.Vacate || full && c.Delegated != nil
-			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.Arrived)), int64(c.awaitedReceipts)
-			if reply.Failure != nil {
-				c.From.letGo(c.Request)
-			}
-			if c.GetSetLock() != nil && reply.Failure == nil {
-				p.sessions.Heard(c.Session) // so that a lock is good for the whole of session_timeout
-			}
-			if reply.Failure == nil && !takesRange(c.Request) && c.GetCloseSession() == nil {
-				c.From.session.Store(c.Session)
-			}
-		},
-		done: func(err error) {
-			p.changes.took.Add(int64(time.Since(began)))
-			p.changes.count.Add(1)
-			switch now := p.lease.sites(); {
-			case err != nil:
-				c.refuse(err)
-			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && repairs > 0 && !c.GetSave().GetBackground():
-				p.spawn(func() { p.repairFirst(c, reply.Attr.GetIno(), repairs-1) })
-			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && errors.Is(c.unrepaired, wire.NoSpace):
-				reply.Failure = wire.FailureOf(c.unrepaired)
-				c.answer(reply)
-			case namespace.Overtaken(c.Request, reply, now), namespace.Stranded(c.Request, reply, sites, now):
-				p.spawn(func() { p.copyFirst(c, reply, sites) })
-			case c.GetOpenSession() != nil && reply.Failure == nil:
-				p.sessions.Keep(reply.Session, nil)
-				c.From.session.Store(reply.Session)
-				c.answer(reply)
-			default:
-				reply.Narrow(sites, now)
-				c.answer(reply)
-			}
-		},
-	})
+	env.NoInline = !p.admission.Take(c.Request)
+	reply := p.rules.Change(tx, env, c.Request)
+	c.reply, c.sites = reply, env.Sites
+	reply.Vacate = reply.Vacate || c.diskFull && c.Delegated != nil
+	reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.Arrived)), int64(c.awaitedReceipts)
+	if reply.Failure != nil {
+		c.From.letGo(c.Request)
+		return
+	}
+	if c.GetSetLock() != nil {
+		p.sessions.Heard(c.Session) // so that a lock is good for the whole of session_timeout
+	}
+	if !takesRange(c.Request) && c.GetCloseSession() == nil {
+		c.From.session.Store(c.Session)
+	}
+}
+
+// conclude answers a change whose job has ended, unless it must wait for a copy.
+func (c *change) conclude(err error) {
+	p, reply := c.primary, c.reply
+	p.changes.took.Add(int64(time.Since(c.submitted)))
+	p.changes.count.Add(1)
+	switch now := p.lease.sites(); {
+	case err != nil:
+		c.refuse(err)
+	case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && c.repairs > 0 && !c.GetSave().GetBackground():
+		c.waiting = forBaseRepair
+		p.spawn(c.repairFirst)
+	case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && errors.Is(c.unrepaired, wire.NoSpace):
+		reply.Failure = wire.FailureOf(c.unrepaired)
+		c.answer(reply)
+	case namespace.Overtaken(c.Request, reply, now), namespace.Stranded(c.Request, reply, c.sites, now):
+		c.waiting = forCopy
+		p.spawn(c.copyFirst)
+	case c.GetOpenSession() != nil && reply.Failure == nil:
+		p.sessions.Keep(reply.Session, nil)
+		c.From.session.Store(reply.Session)
+		c.answer(reply)
+	default:
+		reply.Narrow(c.sites, now)
+		c.answer(reply)
+	}
 }
 
 // answerProvisionally sends a reply that will be final if its record is committed. That is not
 // so of one which the primary has yet to act on, or whose contents may be at only one site.
-func (c Call) answerProvisionally(reply *wire.Reply, sites wire.Sites, record *wire.Position) {
-	if reply.Failure == nil && sites == wire.BothSites && !takesRange(c.Request) && !namespace.Overtaken(c.Request, reply, sites) {
-		early := reply.CloneVT()
+func (c *change) answerProvisionally(record *wire.Position) {
+	if c.reply.Failure == nil && c.sites == wire.BothSites && !takesRange(c.Request) && !namespace.Overtaken(c.Request, c.reply, c.sites) {
+		early := c.reply.CloneVT()
 		early.Id, early.OnceCommitted = c.Id, record
 		c.From.Replies.AnswerProvisionally(early)
 	}
@@ -197,7 +228,8 @@ func isLeased(save *wire.Save) bool { return save.GetLease() != nil && !save.Get
 
 // repairFirst copies the generation that a save builds on or a revert puts back, then tries the save
 // again: a change is not safe until what it leaves unchanged is safe too.
-func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
+func (c *change) repairFirst() {
+	p, ino := c.primary, c.reply.Attr.GetIno()
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
 	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
@@ -205,15 +237,13 @@ func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	if reverts {
 		ino = file
 	}
-	unrepaired := p.repairer.ExpediteVersion(ctx, ino, uint64(version))
-	if unrepaired != nil {
+	c.repairs--
+	if c.unrepaired = p.repairer.ExpediteVersion(ctx, ino, uint64(version)); c.unrepaired != nil {
 		// Another attempt at the same change may have worked meanwhile. The rules
 		// know, so they have the last word.
-		repairs = 0
+		c.repairs = 0
 	}
-	again := c // the task above still uses c
-	again.unrepaired = unrepaired
-	p.submit(again, repairs)
+	c.submit()
 }
 
 // A client gives a change up after ten minutes without news, and a large file can take far longer to copy.
@@ -231,7 +261,8 @@ func (c Call) tellOfCopy(ctx context.Context, progress func() uint64) {
 
 // copyFirst confirms a save once its contents are where the mode requires, which has changed
 // since it ran: at a site that has joined, or on two machines of the one that is left.
-func (p *Primary) copyFirst(c Call, reply *wire.Reply, ranWith wire.Sites) {
+func (c *change) copyFirst() {
+	p, reply, ranWith := c.primary, c.reply, c.sites
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
 	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })

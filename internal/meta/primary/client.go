@@ -94,9 +94,6 @@ type Call struct {
 	From    *Client
 	Cost    Cost
 	Arrived time.Time
-
-	awaitedReceipts time.Duration
-	unrepaired      error // why the copy that it waited for could not be made
 }
 
 // Person returns whom the call counts against.

@@ -74,7 +74,7 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 			}
 		}
 		if needs > echo {
-			j.holdsUntil = now
+			j.waiting, j.holdsUntil = forEcho, now
 			holds := !o.isSilent(now, j.from)
 			if holds {
 				j.holdsUntil += holdOffFor
@@ -107,9 +107,9 @@ func (o *overtaken) isSilent(now time.Duration, c *Client) bool {
 func (o *overtaken) holdsOff(now time.Duration, j *job, targets []namespace.Target) bool {
 	held := o.isHeld(now, j, targets)
 	if held { // one that has had its echo goes on holding others off, or it would need another
+		j.waiting = forAnothersEcho
 		o.enqueue(now, &turn{job: j, targets: targets, until: j.holdsUntil})
 	}
-	j.heldOff = held
 	return held
 }
 

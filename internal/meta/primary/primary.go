@@ -112,6 +112,14 @@ type Primary struct {
 
 // New returns the primary of an epoch whose first record is committed. It ends with ctx, or at Stop.
 func New(ctx context.Context, epoch uint64, c Config) *Primary {
+	p := newSequencing(ctx, epoch, c)
+	p.repairer = repair.New(forRepair{p.own, p.sessions, &p.changes}, c.Dialer, c.Tuning, c.Log)
+	p.link = linkSurvey{state: p.own, dialer: c.Dialer, site: c.Rules.Site, log: c.Log}
+	return p
+}
+
+// newSequencing returns the part of a primary that needs no network.
+func newSequencing(ctx context.Context, epoch uint64, c Config) *Primary {
 	p := &Primary{
 		began: time.Now(), spawn: c.Spawn, lease: writeLease{epoch, c.Replica, c.Rules.Clocks.Now},
 		database: c.DB, rules: c.Rules, clocks: c.Rules.Clocks, limits: c.Limits, admission: admission.New(c.Tuning),
@@ -127,8 +135,6 @@ func New(ctx context.Context, epoch uint64, c Config) *Primary {
 	}
 	p.own = transactions{p.lease, c.DB, p.sequencer, c.Rules}
 	p.sessions = sessions.New(forSessions{p.own, p.clocks}, c.Tuning, c.Log)
-	p.repairer = repair.New(forRepair{p.own, p.sessions, &p.changes}, c.Dialer, c.Tuning, c.Log)
-	p.link = linkSurvey{state: p.own, dialer: c.Dialer, site: c.Rules.Site, log: c.Log}
 	return p
 }
 

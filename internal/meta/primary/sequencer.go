@@ -17,7 +17,6 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/rules"
-	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -71,48 +70,6 @@ type sequencer struct {
 // inFlight reports whether batches are queueing for their commits.
 func (s *sequencer) inFlight() bool { return len(s.announced) > 0 }
 
-// A job is one transaction.
-type job struct {
-	from     *Client       // nil for the server's own
-	who      limits.Person // fairqueue.Server for the server's own
-	save     *wire.Save    // if it has one
-	answered bool          // it is cheap, and of a kind that a holder may have answered already
-	// These are in order with others' changes already, by a delegation or by a range lease.
-	delegated, leased bool
-	takesRangesOf     uint64 // the inode, if it asks for a range lease
-	run               func(kv.Txn, namespace.Env)
-	// done is called once: with nil when all that run read and wrote is committed,
-	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
-	done func(error)
-	// provisional, if set, is called before done, once the job is part of a numbered record.
-	provisional func(record *wire.Position)
-
-	// putAside says that its last run changed nothing, and that it is kept until a recall is over, or an echo has come.
-	putAside bool
-	heldOff  bool // for another client's echo
-	// holdsUntil is the end of the time for which others wait for its own.
-	holdsUntil time.Duration
-	charged    bool
-	// resumed says that it has been put aside for a recall before.
-	resumed bool
-	wait    leases.Wait
-	// delayed is its client, until it is done or put aside. Others' recalls allow for that time.
-	delayed *leases.Holder
-}
-
-func (j *job) endDelay(now time.Duration) {
-	j.delayed.EndDelay(now)
-	j.delayed = nil
-}
-
-// turnAway ends a job that cannot be confirmed, and with it its stream's turn.
-func (j *job) turnAway(err error) {
-	if j.from != nil {
-		j.from.turnedAway.Store(true)
-	}
-	j.done(err)
-}
-
 // A batch is the jobs of one record, waiting for it to be committed.
 type batch struct {
 	jobs     []*job
@@ -122,17 +79,13 @@ type batch struct {
 }
 
 func (s *sequencer) submit(j *job) {
+	j.progress = progress{waiting: forTurn}
 	if j.from != nil {
 		j.delayed = j.from.holder()
 		j.delayed.BeginDelay()
-		done := j.done
-		j.done = func(err error) {
-			j.endDelay(s.now())
-			done(err)
-		}
 	}
 	if s.ctx.Err() != nil || !s.jobs.Put(j.who, j) {
-		j.turnAway(wire.WrongServer)
+		j.end(s.now(), wire.WrongServer)
 	}
 }
 
@@ -165,10 +118,10 @@ func (s *sequencer) sequence() {
 	}
 	s.jobs.Close()
 	for _, j := range slices.Concat(s.overtaken.abandon(), s.resumed, s.leases.Abandon()) {
-		j.turnAway(wire.WrongServer)
+		j.end(s.now(), wire.WrongServer)
 	}
 	for j := s.jobs.Take(0); j != nil; j = s.jobs.Take(0) {
-		j.turnAway(wire.WrongServer)
+		j.end(s.now(), wire.WrongServer)
 	}
 }
 
@@ -176,7 +129,6 @@ func (s *sequencer) sequence() {
 // change to the same file could overtake them.
 func (s *sequencer) next(now time.Duration) *job {
 	if j := s.overtaken.next(now); j != nil {
-		j.putAside, j.heldOff = false, false
 		return j
 	}
 	if len(s.resumed) == 0 {
@@ -187,7 +139,7 @@ func (s *sequencer) next(now time.Duration) *job {
 	}
 	j := s.resumed[0]
 	s.resumed[0], s.resumed = nil, s.resumed[1:]
-	j.putAside, j.resumed = false, true
+	j.resumed = true
 	return j
 }
 
@@ -228,7 +180,7 @@ func (s *sequencer) rush(now time.Duration) *job {
 func (s *sequencer) runBatch(first *job) {
 	sites, err := s.begin()
 	if err != nil {
-		first.turnAway(wire.WrongServer)
+		first.end(s.now(), wire.WrongServer)
 		return
 	}
 	b := &batch{view: s.database.View(metadb.Latest)}
@@ -240,20 +192,22 @@ func (s *sequencer) runBatch(first *job) {
 	closesAt := s.now() + batchTime
 	for j := first; j != nil; j = s.nextInBatch(b, tx, closesAt) {
 		if j.from != nil && (j.from.turnedAway.Load() || j.from.mayHaveGivenUp(s.now())) {
-			j.turnAway(wire.WrongServer)
+			j.end(s.now(), wire.WrongServer)
 			continue
 		}
 		env.Now = s.stamp(env.Now)
 		s.runJob(j, tx, env)
-		if !j.putAside {
-			b.jobs = append(b.jobs, j)
-		} else if !j.heldOff {
+		switch j.waiting {
+		case forNothing:
+			j.waiting, b.jobs = forCommit, append(b.jobs, j)
+		case forRecall, forEcho:
 			j.endDelay(s.now())
+		default: // the wait is the primary's doing
 		}
 	}
 	if err := s.propose(b, tx); err != nil {
 		for _, j := range b.jobs {
-			j.turnAway(err)
+			j.end(s.now(), err)
 		}
 		return
 	}
@@ -285,8 +239,10 @@ func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 	began, size := s.now(), tx.Size()
 	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
 	if j.from != nil {
+		env.Waited = j.resumed
 		env.Callbacks = &jobCallbacks{leases: s.leases, overtaken: &s.overtaken, now: s.now, job: j, record: env.Record}
 	}
+	j.waiting = forNothing
 	j.run(metered, env)
 	if j.charged {
 		return // at its first run
@@ -357,12 +313,9 @@ func (s *sequencer) confirm() {
 			commitSeconds.Observe(took.Seconds())
 			s.admission.Committed(took)
 		}
+		now := s.now()
 		for _, j := range b.jobs {
-			if err != nil {
-				j.turnAway(err)
-			} else {
-				j.done(nil)
-			}
+			j.end(now, err)
 		}
 	}
 }

@@ -38,12 +38,22 @@ func Transact(tx kv.Txn, do func(*Txn) error) error {
 	if err := do(b); err != nil {
 		return err
 	}
+	if len(b.entries) > 0 {
+		if err := kv.Add(b.Draft, b.settle); err != nil {
+			return err
+		}
+	}
+	b.MergeInto(tx)
+	return nil
+}
+
+// settle is the kv.Difference that brings the accounts up to date.
+func (b *Txn) settle(tx kv.Txn) error {
 	for i := range b.entries {
 		if err := b.entries[i].balance(tx, b); err != nil {
 			return err
 		}
 	}
-	b.MergeInto(tx)
 	for i := range b.entries {
 		b.entries[i].post(tx)
 	}
@@ -87,7 +97,7 @@ func (b *Txn) Adjust(s Subject, adjust func(*Account)) {
 	}
 }
 
-func (e *entry) balance(r kv.Reader, b *Txn) (err error) {
+func (e *entry) balance(r kv.Txn, b *Txn) (err error) {
 	if e.change == (Usage{}) && e.adjust == nil {
 		return nil
 	}
@@ -103,7 +113,7 @@ func (e *entry) balance(r kv.Reader, b *Txn) (err error) {
 		err = b.Resize.admit(r.Get, &drawn, e.Subject, limits, e.change, b.Now)
 	}
 	if err == nil && e.change.Bytes < 0 {
-		err = b.Resize.note(b, e.Subject, limits.Bytes, e.after.Bytes, b.Now)
+		err = b.Resize.note(r, e.Subject, limits.Bytes, e.after.Bytes, b.Now)
 	}
 	if err != nil {
 		return err

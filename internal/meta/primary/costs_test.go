@@ -1,0 +1,116 @@
+package primary
+
+import (
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// saveCosts are counts for one save, none of which depends on the machine's speed.
+type saveCosts struct{ keysRead, keysWritten, recordBytes, records, replies, allocations float64 }
+
+// A crowd is four clients with 64 writers each, two directories deep.
+type crowd struct {
+	*rig
+	top     *wire.Ref
+	streams []*stream
+	dirs    []*wire.Ref // one for each writer
+}
+
+func newCrowd(t testing.TB, shared bool) *crowd {
+	c := &crowd{rig: newRig(t)}
+	for range 4 {
+		c.streams = append(c.streams, c.connect())
+	}
+	c.top = c.streams[0].mkdir(&wire.Ref{Ino: wire.RootIno})
+	for i := range 256 {
+		if c.dirs = append(c.dirs, c.streams[i%4].mkdir(c.top)); shared {
+			c.dirs[i] = c.dirs[0]
+		}
+	}
+	return c
+}
+
+// nextSaves returns a save for each writer. Each names the directories of its path, as a mount's does.
+func (c *crowd) nextSaves(inline bool) (saves []*wire.Request) {
+	for _, s := range c.streams {
+		for _, reply := range s.replies {
+			c.must(reply.Failure.Err())
+		}
+		s.lowWater = s.last + 1
+		clear(s.replies)
+	}
+	for i, dir := range c.dirs {
+		saves = append(saves, c.streams[i%4].saveOf(dir, inline))
+		saves[i].Followed = []uint64{c.top.Ino, dir.Ino}
+	}
+	return saves
+}
+
+func (c *crowd) send(saves []*wire.Request) {
+	for i, req := range saves {
+		c.streams[i%4].send(req)
+	}
+}
+
+func (c *crowd) totals() saveCosts {
+	synctest.Wait() // for the journal's writer
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return saveCosts{
+		float64(c.database.Stats().KeysRead), float64(c.keysWritten), float64(c.recordBytes), float64(c.records), float64(c.messages), float64(memory.Mallocs),
+	}
+}
+
+// If this fails, a change has made every save dearer. Raise a limit only with a measurement of what that costs.
+// If a count has fallen, lower its limit.
+func TestWhatASaveCostsThePrimary(t *testing.T) {
+	for name, c := range map[string]struct {
+		shared, inline bool
+		most           saveCosts
+	}{
+		"own directories, stored": {false, false, saveCosts{27.5, 8.1, 292, 0.016, 1, 134}},
+		"own directories, inline": {false, true, saveCosts{21.8, 7.1, 1235, 0.016, 1, 109}},
+		"one directory, stored":   {true, false, saveCosts{26.5, 7.1, 268, 0.016, 1, 133}},
+		"one directory, inline":   {true, true, saveCosts{20.8, 6.1, 1211, 0.016, 1, 108}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				crowd := newCrowd(t, c.shared)
+				var before, after saveCosts
+				for range 3 { // the last counts
+					saves := crowd.nextSaves(c.inline)
+					before = crowd.totals()
+					crowd.send(saves)
+					crowd.sequence()
+					after = crowd.totals()
+				}
+				crowd.nextSaves(c.inline)
+				check := func(what string, total, most float64) {
+					t.Logf("%s: %.3f", what, total/float64(len(crowd.dirs)))
+					if got := total / float64(len(crowd.dirs)); got > most || got == 0 {
+						t.Errorf("a save takes %.3f %s, and may take %v", got, what, most)
+					}
+				}
+				check("keys read", after.keysRead-before.keysRead, c.most.keysRead)
+				check("keys written", after.keysWritten-before.keysWritten, c.most.keysWritten)
+				check("bytes of journal", after.recordBytes-before.recordBytes, c.most.recordBytes)
+				check("records, each a message to every follower", after.records-before.records, c.most.records)
+				check("replies", after.replies-before.replies, c.most.replies)
+				if !detectsRaces() {
+					check("allocations", after.allocations-before.allocations, c.most.allocations)
+				}
+			})
+		})
+	}
+}
+
+// detectsRaces reports whether the race detector is built in. It has each sync.Pool drop things at random.
+func detectsRaces() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -151,7 +150,6 @@ func TestX162AWaiterIsRefusedAfterAMinuteAndTheHolderLosesNothing(t *testing.T) 
 
 // With no failover, the path carries this backlog in about ten seconds.
 func TestX1780ABacklogOnACollapsedPathDrainsAfterAFailover(t *testing.T) {
-	knownbug.Open(t, "X1780")
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2")

@@ -244,11 +244,15 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 }
 
 // noteFlow is for a path so narrow that one batch of changes takes longer to arrive than a recall lasts.
+// The client is told that the server lives, too. Its own pings are behind the batch, so otherwise:
+//  1. It hears nothing for some seconds, and gives the connection up.
+//  2. On the next connection it sends all its changes again, in a batch as long.
 func (f *frontend) noteFlow(c *caller) {
 	const longBatch = wire.CacheLease / 8
 	if now, p := f.now(), f.driver.primary.Load(); p != nil && now-time.Duration(c.heard.Load()) >= longBatch {
 		c.heard.Store(int64(now))
 		p.Arriving(&c.Client)
+		c.ping()
 	}
 }
 

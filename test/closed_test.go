@@ -149,6 +149,8 @@ func quickCommandsOnAMount(m machine, top string) {
 	m.expect(localAda, home, "twinfs du t/a/b", ok, "2.9 MiB", home+"/t/a/b")
 	m.expect(localAda, home, "twinfs find t -type f ! -newer "+local+"/roots -ctime -1 -cnewer "+local+"/roots", ok, home+"/t/a/f3\n", "!f30")
 
+	m.expect(localAda, home, "twinfs write-behind on t; twinfs write-behind status t/a; cp -r t/a t/c; twinfs rm -r t/c", ok, "is on for you in "+home+"/t/a")
+
 	// The mount is root's, and lends neither root's rights nor another user's.
 	m.expect(localAda, local, "twinfs cp roots "+home, failed, denied)
 	m.expect(localAda, home, "twinfs cp note "+m.bin, failed, denied)

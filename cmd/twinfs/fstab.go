@@ -84,7 +84,7 @@ func remount(ctx context.Context, dir string, options []string, fake bool) error
 	if err := syscall.Mount("", m.Dir, "", flags, ""); err != nil {
 		return fmt.Errorf("cannot make %s read-only: %w; that needs root, and no file open for writing", m.Dir, err)
 	}
-	if !m.WritesBehind {
+	if !m.WritesBehind() {
 		return nil
 	}
 	resume, err := agent.Drain(ctx, m, mount.LastChangesTime)

@@ -61,7 +61,7 @@ func unmount(ctx context.Context, dir string, f unmountFlags) error {
 	if !found {
 		return fmt.Errorf("%s is not a twinfs mount; `findmnt -t fuse.twinfs` lists them", dir)
 	}
-	if !m.WritesBehind {
+	if !m.WritesBehind() {
 		return mount.Unmount(m.Dir, f.force, f.lazy)
 	}
 	patience := mount.LastChangesTime

@@ -139,9 +139,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		fs.serve()
 		machine.Close()
 	}()
-	if o.Router.Leases().WritesBehind() && !o.ReadOnly {
-		enterInUtab(ctx, o.Name, dir, o.Log)
-	}
+	defer enterOnceWritingBehind(ctx, dir, o)()
 	o.Log.Info("mounted", "dir", dir)
 	if o.Mounted != nil {
 		o.Mounted()

@@ -45,7 +45,7 @@ func restrictions(o Options) (options []string) {
 	if o.ReadOnly {
 		options = append(options, "ro")
 	}
-	// This one only tells whoever reads the table of mounts, as an unmount does, that nothing is written behind.
+	// This one only tells whoever reads the table of mounts, as an unmount does, that nothing is written behind unasked.
 	if o.ReadOnly || !o.Router.Leases().WritesBehind() {
 		options = append(options, "dirsync")
 	}

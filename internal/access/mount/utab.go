@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
@@ -18,6 +19,29 @@ const (
 	// utabPatience is for its lock.
 	utabPatience = 5 * time.Second
 )
+
+// enterOnceWritingBehind calls enterInUtab. A strict mount puts that off until one of its users has turned write-behind on.
+func enterOnceWritingBehind(ctx context.Context, dir string, o Options) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var waiter sync.WaitGroup
+	switch keeper := o.Router.Leases(); {
+	case o.ReadOnly:
+	case keeper.WritesBehind():
+		enterInUtab(ctx, o.Name, dir, o.Log)
+	default:
+		waiter.Go(func() {
+			select {
+			case <-keeper.BeganWritingBehind():
+				enterInUtab(ctx, o.Name, dir, o.Log)
+			case <-ctx.Done():
+			}
+		})
+	}
+	return func() {
+		cancel()
+		waiter.Wait()
+	}
+}
 
 // enterInUtab makes sure that umount(8) will find unmountHelper. Given an absolute path that has no entry there, it
 // asks statfs for the type, and so learns only "fuse". See journal/121-unmounting.md.

@@ -21,6 +21,10 @@ const (
 	staleXattr      = wire.StateXattrs + "stale"
 )
 
+func showsState(name string) bool {
+	return strings.HasPrefix(name, wire.StateXattrs) && name != wire.WriteBehindXattr
+}
+
 // capabilityXattr grants privileges, which a nosuid mount never does. It cannot
 // be set, so the kernel's frequent questions about it need no server.
 const capabilityXattr = "security.capability"
@@ -40,7 +44,7 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 		c.fs.doubts.noteAsksForFlag(c)
 		return getState(c, n, name)
 	}
-	if strings.HasPrefix(name, wire.StateXattrs) {
+	if showsState(name) {
 		value, err = getState(c, n, name)
 	} else {
 		value, err = getStoredXattr(c, n, name)
@@ -115,7 +119,7 @@ func (l liveChanges) setXattr(c *call, name string, set *wire.SetXattr) (err err
 			c.inKernel(n).expectTruncation()
 		}
 		return errno(unix.ENOTSUP) // which the kernel's own removal takes for success
-	case strings.HasPrefix(name, wire.StateXattrs):
+	case showsState(name):
 		return errno(unix.EPERM)
 	case !set.Remove:
 		if set.Value, err = fs.ids.XattrToGrid(name, set.Value); err != nil {

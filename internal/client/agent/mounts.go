@@ -15,8 +15,9 @@ type Mount struct {
 	Dir   string
 	Bound string // the part of the mount that Dir shows: "/", unless this is a bind mount
 
-	WritesBehind bool // it is not marked as dirsync
-	ReadOnly     bool
+	ReadOnly bool
+	Strict   bool // it is marked as dirsync, and writes behind only where a user has chosen that
+	device   string
 }
 
 // Mounts lists the twinfs mounts that this process can see.
@@ -29,7 +30,7 @@ func Mounts() (mounts []Mount) {
 			options := strings.Split(what[strings.LastIndexByte(what, ' '):], ",")
 			mounts = append(mounts, Mount{
 				Dir: unescape(fields[4]), Bound: unescape(fields[3]),
-				WritesBehind: !slices.Contains(options, "dirsync"), ReadOnly: strings.TrimSpace(options[0]) == "ro",
+				device: fields[2], Strict: slices.Contains(options, "dirsync"), ReadOnly: strings.TrimSpace(options[0]) == "ro",
 			})
 		}
 	}

@@ -86,7 +86,12 @@ func Start(o Options) (*Server, error) {
 		},
 	}
 	places := limits.NewPool(0, func(auth.Role) limits.Limit { return limits.Limit{Person: userConnections} })
-	s.serving.Go(func() { s.web.Serve(listener{socket, o.AllowOther, places}) })
+	closed := make(chan struct{})
+	s.serving.Go(func() {
+		defer close(closed)
+		s.web.Serve(listener{socket, o.AllowOther, places})
+	})
+	s.serving.Go(func() { s.showWritingBehind(closed) })
 	return s, nil
 }
 

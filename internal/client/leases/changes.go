@@ -39,8 +39,10 @@ type attempt struct {
 func (t *trees) answer(session Session, lockEpoch uint64, req *wire.Request) step {
 	a := &attempt{trees: t, user: t.userOf(req.Caller), session: session, lockEpoch: lockEpoch, req: req, original: req}
 	if create := req.GetCreate(); create != nil {
+		if create.Hold { // which cannot end until this creation has
+			return a.forServer()
+		}
 		create = create.CloneVT()
-		create.Hold = false
 		if create.Ino == 0 {
 			create.Ino = session.NewIno()
 		}
@@ -86,10 +88,15 @@ func (a *attempt) need(dir *wire.Ref) step {
 	if d := a.user.delegation; d != nil && d.joining[dir.GetIno()] {
 		return d.afterChange(a.try)
 	}
-	if !a.req.Effects().Parts[0].Does(wire.WritesEntries) || a.asks == maxAsks || !a.user.mayAsk(a.now(), a.session, dir.GetIno()) {
+	wanted := a.req.Effects().Parts[0].Does(wire.WritesEntries) && a.asks < maxAsks && a.isChosen(a.req.Caller, dir.GetIno())
+	h := a.holds[dir.GetIno()]
+	if !wanted || !a.user.mayAsk(a.now(), a.session, dir.GetIno()) || h != nil && a.userOf(h.caller) != a.user {
 		return a.forServer()
 	}
 	a.asks++
+	if h != nil { // it was taken before the choice was known, and no held directory is delegated
+		return h.afterEnd(unlessFailed(a.try))
+	}
 	d := a.delegate(a.user, a.session, a.req.Caller)
 	d.ask(a.req.Caller, []*wire.Ref{dir}, nil)
 	return d.afterChange(a.try)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
@@ -28,7 +29,7 @@ type Call interface {
 
 // Config is what a Keeper needs of the rest of the client. None of its functions is called under the Keeper's lock, but for the last three.
 type Config struct {
-	Scope Scope // of the leases that it asks for
+	Scope Scope // of the leases that it asks for; but see HeedChoices
 	Cache *cache.Cache
 	Log   *slog.Logger
 
@@ -52,6 +53,9 @@ type Config struct {
 // A Keeper runs a client's leases in real time. It is safe for concurrent use.
 type Keeper struct {
 	Config
+	behind atomic.Bool   // see WritesBehind
+	began  chan struct{} // closed when that is set
+
 	mu sync.Mutex
 	machine
 }
@@ -66,10 +70,11 @@ type machine struct {
 func newMachine(c Config, now, leaseNow func() time.Time) machine {
 	t := &table{now: now, leaseNow: leaseNow, cache: c.Cache, hasRoom: c.HasRoom, losses: new(Losses), log: c.Log}
 	files := newFiles{byIno: map[uint64]*newFile{}, byName: map[uint64]map[string][]*newFile{}}
+	holds := map[uint64]*hold{}
 	return machine{
 		table: t,
-		names: &names{table: t, newFiles: files, holds: map[uint64]*hold{}, filling: map[uint64]*filling{}},
-		trees: &trees{table: t, sites: c.Sites, users: map[uint32]*user{}},
+		names: &names{table: t, newFiles: files, holds: holds, filling: map[uint64]*filling{}},
+		trees: &trees{table: t, sites: c.Sites, holds: holds, everywhere: c.Scope == Everything, users: map[uint32]*user{}},
 	}
 }
 
@@ -97,7 +102,24 @@ func (m machine) makeWay(req *wire.Request, refusal *wire.Reply) step {
 
 // New returns a Keeper that has no leases yet.
 func New(c Config) *Keeper {
-	return &Keeper{Config: c, machine: newMachine(c, time.Now, leaseclock.Now)}
+	k := &Keeper{Config: c, began: make(chan struct{}), machine: newMachine(c, time.Now, leaseclock.Now)}
+	if c.Scope == Everything {
+		k.beginWritingBehind()
+	}
+	return k
+}
+
+// HeedChoices has a Keeper of the scope NewNames write behind for the users who have chosen that, in the trees that they have chosen.
+func (k *Keeper) HeedChoices() {
+	k.mu.Lock()
+	defer k.unlock()
+	k.trees.onChosen = k.beginWritingBehind
+}
+
+func (k *Keeper) beginWritingBehind() {
+	if !k.behind.Swap(true) {
+		close(k.began)
+	}
 }
 
 // unlock starts the errands that the machine has asked for.
@@ -252,7 +274,7 @@ func Strictly(ctx context.Context) context.Context { return context.WithValue(ct
 func (k *Keeper) Change(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	s := step{send: req}
 	switch {
-	case k.Scope != Everything || req.Class() != wire.Change || req.Effects().Is(wire.Housekeeping):
+	case !k.WritesBehind() || req.Class() != wire.Change || req.Effects().Is(wire.Housekeeping):
 	case namespace.CanTry(req) && req.Session == 0 && ctx.Value(strictKey{}) == nil:
 		session, lockEpoch, err := k.Session(ctx)
 		if err != nil {
@@ -281,7 +303,7 @@ type Route struct {
 
 // Route fails with ReadOnly if the read could notice ordered changes that cannot be made just now.
 func (k *Keeper) Route(ctx context.Context, req *wire.Request) (Route, error) {
-	if k.Scope != Everything {
+	if !k.WritesBehind() {
 		return Route{Request: req}, nil
 	}
 	s := k.run(ctx, func() step { return k.trees.route(req) })
@@ -290,7 +312,7 @@ func (k *Keeper) Route(ctx context.Context, req *wire.Request) (Route, error) {
 
 // BeforeLock returns a request for a lock or an unlock as it is to be sent, once its user's changes are made.
 func (k *Keeper) BeforeLock(ctx context.Context, req *wire.Request) (*wire.Request, error) {
-	if k.Scope != Everything {
+	if !k.WritesBehind() {
 		return req, nil
 	}
 	s := k.run(ctx, func() step { return k.trees.beforeLock(req) })
@@ -309,6 +331,7 @@ func (k *Keeper) Changing(req *wire.Request) {
 		k.mu.Lock()
 		defer k.unlock()
 		k.names.changing(req)
+		k.trees.changing(req)
 	}
 }
 
@@ -380,7 +403,7 @@ func (k *Keeper) AwaitOrdered(ctx context.Context) {
 func (k *Keeper) BeginCreate(caller *wire.Caller, create *wire.Create, creation Work, plain bool) *wire.Attr {
 	k.mu.Lock()
 	defer k.unlock()
-	return k.names.beginCreate(caller, create, creation, plain)
+	return k.names.beginCreate(caller, create, creation, plain && !k.trees.isChosen(caller, create.Dir.GetIno()))
 }
 
 // EndCreate says that a new file has its outcome.
@@ -398,7 +421,9 @@ func (k *Keeper) Create(ctx context.Context, session Session, caller *wire.Calle
 		k.WhileQueued(func(pending iter.Seq[*wire.Request]) {
 			k.mu.Lock()
 			defer k.unlock()
-			h, asks = k.names.consider(session, caller, create, pending)
+			if !k.trees.isChosen(caller, create.Dir.GetIno()) {
+				h, asks = k.names.consider(session, caller, create, pending)
+			}
 		})
 	}
 	if asks {
@@ -473,12 +498,12 @@ func (k *Keeper) IsDeferredWork(req *wire.Request) bool {
 func (k *Keeper) LetPass(caller *wire.Caller, file *wire.Ref, save Work) bool {
 	k.mu.Lock()
 	defer k.unlock()
-	return k.Scope == Everything && k.trees.letPass(caller, file, save)
+	return k.WritesBehind() && k.trees.letPass(caller, file, save)
 }
 
 // Barrier is for a close or an fsync, as it begins.
 func (k *Keeper) Barrier(caller func() *wire.Caller, kind BarrierKind, mark *Mark) Barrier {
-	if k.Scope != Everything {
+	if !k.WritesBehind() {
 		return Barrier{}
 	}
 	uid := caller().GetUid()
@@ -539,5 +564,8 @@ func (k *Keeper) Stats() Stats {
 	return k.stats
 }
 
-// WritesBehind reports whether changes other than new files may be answered before they are committed.
-func (k *Keeper) WritesBehind() bool { return k.Scope == Everything }
+// WritesBehind reports whether changes other than new files may be answered before they are committed. Once that is so, it stays so.
+func (k *Keeper) WritesBehind() bool { return k.behind.Load() }
+
+// BeganWritingBehind is closed once WritesBehind is true.
+func (k *Keeper) BeganWritingBehind() <-chan struct{} { return k.began }

@@ -38,6 +38,9 @@ const (
 type trees struct {
 	*table
 	sites       func() wire.Sites
+	holds       map[uint64]*hold // see names
+	everywhere  bool             // changes are written behind, whatever their users have chosen
+	onChosen    func()           // hears that some user has chosen that; nil if choices are not heeded
 	users       map[uint32]*user
 	delegations []*delegation
 	suspensions int // while there are any, servers answer all changes
@@ -50,18 +53,19 @@ type user struct {
 	nextAsk    time.Time
 	backOff    time.Duration
 	refused    map[uint64]time.Time
+	choices    map[uint64]*choice // by directory
 }
 
 func (t *trees) userOf(caller *wire.Caller) *user {
 	u := t.users[caller.GetUid()]
 	if u == nil {
-		u = &user{refused: map[uint64]time.Time{}}
+		u = &user{refused: map[uint64]time.Time{}, choices: map[uint64]*choice{}}
 		t.users[caller.GetUid()] = u
 	}
 	return u
 }
 
-// mayAsk is the one place that decides where a user's changes are written behind.
+// mayAsk reports whether this is a good time to ask for a directory.
 func (u *user) mayAsk(now time.Time, session Session, dir uint64) bool {
 	return (now.Sub(u.changed[1]) < atWorkWithin || session.Numbered(dir)) && !now.Before(u.nextAsk) && now.Sub(u.refused[dir]) > refusedFor
 }
@@ -160,7 +164,7 @@ func (d *delegation) ask(caller *wire.Caller, dirs []*wire.Ref, then func()) {
 	for _, dir := range dirs {
 		d.joining[dir.Ino] = true
 	}
-	op, sent := &wire.Delegate{Id: d.id, First: d.state == asking, Dirs: dirs}, t.now()
+	op, sent := &wire.Delegate{Id: d.id, First: d.state == asking, Dirs: dirs, OnlyChosen: !t.everywhere}, t.now()
 	req := &wire.Request{Session: d.session.ID(), LockEpoch: d.session.LockEpochNumber(), Caller: caller, Op: &wire.Request_Delegate{Delegate: op}}
 	t.startFor(d.lease, errand{req: req, done: func(reply *wire.Reply, err error) {
 		if op.First && err == nil && reply.Dependencies != nil {

@@ -81,7 +81,7 @@ func newWorld(t *testing.T, scope Scope) *world {
 		return nil
 	}))
 	w.machine = newMachine(Config{
-		Cache: cache.New(cache.Options{Bytes: 1 << 20, Send: func() {}}), Log: slog.New(slog.DiscardHandler),
+		Scope: scope, Cache: cache.New(cache.Options{Bytes: 1 << 20, Send: func() {}}), Log: slog.New(slog.DiscardHandler),
 		HasRoom: func(int) bool { return true }, Sites: func() wire.Sites { return wire.BothSites },
 	}, w.clock, w.clock)
 	w.elect()

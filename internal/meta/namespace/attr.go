@@ -144,8 +144,8 @@ func (c *call) changeAttr(n *inode, change *wire.AttrChange) error {
 			return err
 		}
 	}
-	if change.Uid != nil {
-		n.uid = *change.Uid
+	if change.Uid != nil && *change.Uid != n.uid {
+		n.uid, n.choice = *change.Uid, 0 // the new owner has chosen nothing
 	}
 	if change.Gid != nil {
 		n.gid = *change.Gid

@@ -214,6 +214,9 @@ func (c *call) delegate(op *wire.Delegate) error {
 	c.rests.on(wire.HoldSubject(op.Id))
 	c.rests.on(limitsSubject)
 	c.rests.on(wire.ProjectsSubject)
+	if op.OnlyChosen {
+		c.rests.on(choicesSubject(c.who.UID))
+	}
 	c.reply.Dependencies = c.sealDependencies()
 	return nil
 }
@@ -226,6 +229,9 @@ func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64, projec
 	}
 	dir, err := loadInode(c.r, ref.Ino)
 	if err != nil || !dir.isDir() || dir.links == 0 || !c.surelyPermits(dir, mayRead|mayWrite|mayExec) || !c.mayShut(dir) {
+		return d, nil
+	}
+	if op.OnlyChosen && !c.hasChosen(dir) {
 		return d, nil
 	}
 	a, err := loadActivity(c.r.Get, dir.ino)

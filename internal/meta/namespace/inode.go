@@ -64,6 +64,7 @@ type inode struct {
 	revision   uint64           // of a directory: see activity
 	heldBy     uint64           // of a directory: the session that has a hold on it, or zero
 	delegation uint64           // of a directory: the last that it was added to, which may have ended
+	choice     choice           // of a directory: see choice.go
 }
 
 // Flags say which optional fields a stored inode has. A new field takes the next
@@ -82,6 +83,8 @@ const (
 	wasDelegated
 	hasStamps
 	hasKept
+	choseBehind
+	choseStrict
 	endOfFlags
 )
 
@@ -102,6 +105,7 @@ func (n *inode) encode() []byte {
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) | flag(isHeld, n.heldBy != 0)
 	flags |= flag(hasDigests, n.currentDigests() != nil) | flag(wasDelegated, n.delegation != 0)
 	flags |= flag(hasStamps, n.stamps != stamps{}) | flag(hasKept, n.kept != keptVersions{})
+	flags |= uint64(n.choice)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -156,6 +160,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	n := &inode{
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
 		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
+		choice: choice(flags & (choseBehind | choseStrict)),
 	}
 	n.mtime = n.ctime + r.Int()
 	n.atime = n.ctime + r.Int()

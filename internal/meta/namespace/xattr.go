@@ -154,6 +154,9 @@ func (n *inode) aclNamed(name []byte) *acl.List {
 }
 
 func (c *call) getXattr(op *wire.GetXattr) error {
+	if string(op.GetName()) == wire.WriteBehindXattr {
+		return c.showChoice(op.File)
+	}
 	n, err := c.load(op.GetFile())
 	if err != nil {
 		return err
@@ -209,6 +212,8 @@ func (c *call) setXattr(op *wire.SetXattr) error {
 		err = errXattrTooLarge
 	case n.aclNamed(op.Name) != nil:
 		err = c.setACL(n, op)
+	case string(op.Name) == wire.WriteBehindXattr:
+		err = c.choose(n, op)
 	default:
 		err = c.setPlainXattr(n, op)
 	}

@@ -28,6 +28,7 @@ type Delegate struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`       // an inode number of the session's, which no inode is to have
 	First         bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"` // it begins, if it is given a directory
 	Dirs          []*Ref                 `protobuf:"bytes,3,rep,name=dirs,proto3" json:"dirs,omitempty"`
+	OnlyChosen    bool                   `protobuf:"varint,4,opt,name=only_chosen,json=onlyChosen,proto3" json:"only_chosen,omitempty"` // a directory is given only if the caller has turned write-behind on for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +82,13 @@ func (x *Delegate) GetDirs() []*Ref {
 		return x.Dirs
 	}
 	return nil
+}
+
+func (x *Delegate) GetOnlyChosen() bool {
+	if x != nil {
+		return x.OnlyChosen
+	}
+	return false
 }
 
 type Delegation struct {
@@ -609,11 +617,13 @@ var File_delegation_proto protoreflect.FileDescriptor
 
 const file_delegation_proto_rawDesc = "" +
 	"\n" +
-	"\x10delegation.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"T\n" +
+	"\x10delegation.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"u\n" +
 	"\bDelegate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\"\n" +
-	"\x04dirs\x18\x03 \x03(\v2\x0e.twinfs.v1.RefR\x04dirs\"\xbf\x01\n" +
+	"\x04dirs\x18\x03 \x03(\v2\x0e.twinfs.v1.RefR\x04dirs\x12\x1f\n" +
+	"\vonly_chosen\x18\x04 \x01(\bR\n" +
+	"onlyChosen\"\xbf\x01\n" +
 	"\n" +
 	"Delegation\x122\n" +
 	"\tprincipal\x18\x01 \x01(\v2\x14.twinfs.v1.PrincipalR\tprincipal\x12#\n" +

@@ -27,6 +27,7 @@ func (m *Delegate) CloneVT() *Delegate {
 	r := new(Delegate)
 	r.Id = m.Id
 	r.First = m.First
+	r.OnlyChosen = m.OnlyChosen
 	if rhs := m.Dirs; rhs != nil {
 		tmpContainer := make([]*Ref, len(rhs))
 		for k, v := range rhs {
@@ -262,6 +263,9 @@ func (this *Delegate) EqualVT(that *Delegate) bool {
 				return false
 			}
 		}
+	}
+	if this.OnlyChosen != that.OnlyChosen {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -547,6 +551,16 @@ func (m *Delegate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyChosen {
+		i--
+		if m.OnlyChosen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Dirs) > 0 {
 		for iNdEx := len(m.Dirs) - 1; iNdEx >= 0; iNdEx-- {
@@ -1083,6 +1097,9 @@ func (m *Delegate) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OnlyChosen {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1380,6 +1397,26 @@ func (m *Delegate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyChosen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyChosen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

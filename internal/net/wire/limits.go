@@ -30,6 +30,9 @@ const (
 	// ContentsXattrs starts the names of those that describe a file's contents. They are set as the file
 	// is made, or on condition of its generation. They go when it is written to, and are not listed, so no copy inherits them.
 	ContentsXattrs = StateXattrs + "contents."
+	// WriteBehindXattr is "on" or "off". A directory's owner sets it, for their own changes at and below the directory.
+	// Whoever reads it is told what holds for them there. It is not listed, so no copy inherits it.
+	WriteBehindXattr = StateXattrs + "write-behind"
 	// LinkXattrs starts the names of those without which a link to share a file does not work.
 	LinkXattrs = "user.twinfs-link."
 )

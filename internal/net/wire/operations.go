@@ -134,6 +134,9 @@ var operations = tableOf(
 	}),
 	row(Read, openEffects),
 	row(Read, func(o *Request_GetXattr) Effects {
+		if string(o.GetXattr.GetName()) == WriteBehindXattr { // it rests on the directories above
+			return on(o.GetXattr.GetFile(), ReadsInode, OnlyLooks)
+		}
 		return on(o.GetXattr.GetFile(), ReadsInode, Predictable).cachedAs(AsksXattr, o.GetXattr.GetName())
 	}),
 	row(Read, func(o *Request_ListXattr) Effects {
@@ -170,7 +173,7 @@ var operations = tableOf(
 		return on(o.SetAttr.GetFile(), ReadsInode|ReadsEntries|WritesInode, ByPath|Predictable)
 	}),
 	row(Change, func(o *Request_SetXattr) Effects {
-		traits := ByPath | Predictable | when(len(o.SetXattr.GetValue()) > 0, TakesSpace)
+		traits := ByPath | when(string(o.SetXattr.GetName()) != WriteBehindXattr, Predictable) | when(len(o.SetXattr.GetValue()) > 0, TakesSpace)
 		return on(o.SetXattr.GetFile(), ReadsInode|ReadsEntries|WritesInode, traits)
 	}),
 	row(Change, saveEffects),

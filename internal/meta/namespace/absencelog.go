@@ -56,6 +56,13 @@ func (l *AbsenceLog) See(s Sighting) (due bool) {
 func (l *AbsenceLog) Note(tx kv.Txn, env catalog.Env) (AbsenceLog, error) {
 	next, s := *l, l.seen
 	next.begun, next.noted = true, s
+	wrong, err := loadMisdated(tx)
+	if err != nil {
+		return next, err
+	}
+	if !s.Absent { // the note before this one has been committed, so every server has what came before that
+		wrong.replace(tx, misdated{older: wrong.recent})
+	}
 	before, err := loadAbsences(tx)
 	if err != nil || len(before) == 0 && !s.Absent {
 		return next, err
@@ -80,8 +87,11 @@ func (l *AbsenceLog) Note(tx kv.Txn, env catalog.Env) (AbsenceLog, error) {
 	switch last := len(after) - 1; {
 	case s.Absent:
 		a := &after[last]
-		if begins { // it may continue an earlier one
-			next.latest = max(next.latest, a.dated)
+		if begins { // it may continue an earlier one, and the last primary's clock may have been a little ahead
+			next.latest = max(next.latest, a.dated, s.Steady+misdatedBy)
+		}
+		if dates := wrong.recent.with(wrong.older); dates != (dateSpan{}) {
+			a.from, next.latest = min(a.from, dates.earliest-absenceLead), max(next.latest, dates.latest)
 		}
 		a.rerouted = a.rerouted || lastReroute >= a.from || begins && s.NeverWhole
 		a.dated = max(a.dated, next.latest, env.Now+absenceHorizon)

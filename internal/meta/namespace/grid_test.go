@@ -27,6 +27,7 @@ type grid struct {
 	root *client
 
 	callbacks Callbacks // nil unless clients may cache
+	grantSkew int64
 }
 
 func newGrid(t testing.TB) *grid {
@@ -182,7 +183,7 @@ var wrappers = []any{
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {
 	c.Helper()
 	c.env.Now += 1000
-	env := Env{Env: c.env, Peer: c.peer, Callbacks: c.callbacks}
+	env := Env{Env: c.env, Peer: c.peer, Callbacks: c.callbacks, GrantSkew: c.grantSkew}
 	if c.callbacks != nil {
 		env.Committed.Epoch = 1
 	}

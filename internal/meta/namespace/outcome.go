@@ -195,7 +195,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		if res.file != nil {
 			o.ino, o.generation, o.size = res.file.ino, res.file.contents.Generation, res.file.contents.Size
 		}
-		if err := c.present(res, req); err != nil {
+		if err := cmp.Or(c.present(res, req), c.noteDate()); err != nil {
 			return err
 		}
 		return c.claim(tx, req)

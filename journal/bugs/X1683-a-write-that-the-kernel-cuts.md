@@ -14,7 +14,8 @@ Something else can have the file saved between two parts: another machine's writ
 3. **A local disk does the same.** It writes pages back one by one, even while a `write` is running, and a crash leaves any subset of those that were not synced. Here it is always a first part, and that never follows a `close` or `fsync` that succeeded.
 4. **No promise is broken.** All five speak of a successful `close` or `fsync`, which comes after the last part. If a later part is refused, `write` returns the short count.
 
-By 1 and 2, another machine's write to the same bytes can also land between the parts, where a local disk would order the two calls. Every kernel cuts a write of over 1 MiB likewise. `docs/limits.md` says both.
+Another machine's write to the same bytes can also land between the parts, where a local disk would order the two calls. A fence could find the call's end, but the first request does not say how far the call reaches.
+Two machines that each kept one part's lease while asking for the next could deadlock. Every kernel cuts a write of over 1 MiB likewise. `docs/limits.md` says both.
 
 **Rejected,** by reasoning:
 

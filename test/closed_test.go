@@ -96,7 +96,9 @@ func TestADeploymentIsClosedAndItsUsersNeedNoCredential(t *testing.T) {
 		m.expect(localAda, top, "twinfs ls /", failed, "!admin.pem")
 		m.expect(localAda, top, "twinfs ls / --config "+g.ConfigPath(), failed, "no credential", "!admin.pem")
 	})
-	t.Run("the quick commands take a mount's paths", func(t *testing.T) { quickCommandsOnAMount(machine{t, m.bin}, top) })
+	t.Run("the quick commands take a mount's paths", func(t *testing.T) {
+		quickCommandsOnAMount(machine{t, m.bin}, g.AddMount(gridtest.South, "--credential=harwell", "--protect-sticky"))
+	})
 	t.Run("an administrator's mount lends nobody its rights", func(t *testing.T) {
 		machine{t, m.bin}.expect(stranger, g.AddMount(gridtest.North), "twinfs quota; twinfs trash on home", failed, "KIND", "!GiB", "administrator")
 	})
@@ -126,6 +128,7 @@ func TestADeploymentIsClosedAndItsUsersNeedNoCredential(t *testing.T) {
 		m.expect(localAda, shut, "cat ada/diary; touch ada/new", "precious", "Read-only")
 		m.expect(localAda, shut, "ada/job", denied)
 		m.expect(localAda, shut, "twinfs cp ada/diary ada/copy", failed, "read-only")
+		m.expect(localAda, part, "twinfs rm -r "+part, failed, "top of the mount")
 		m.expect(localAda, shut, "twinfs rm ada/diary", failed, "read-only")
 		m.expect(localAda, part, "twinfs cp diary copy; twinfs find . -name copy; cat copy", ok, part+"/copy", "precious")
 		m.expect(localAda, shut, "twinfs trash restore ada/gone", failed, "read-only")
@@ -157,6 +160,11 @@ func quickCommandsOnAMount(m machine, top string) {
 	for _, script := range []string{"cp ada/note bob", "cp -r bob ada/in", "rm ada/note", "find ada -name note", "stat ada/note", "du ada/t"} {
 		m.expect(localBob, top+"/home", "twinfs "+script, failed, denied)
 	}
+
+	m.expect(localAda, home, "chmod 711 .; mkdir -m 1777 drop", ok)
+	m.expect(localBob, home, "ln -s ../note drop/file; ln -s ../t drop/dir", ok)
+	m.expect(localAda, home, "chmod 700 .; twinfs cp t/empty drop/file", failed, denied)
+	m.expect(localAda, home, "twinfs rm -r drop/dir/a", failed, denied)
 
 	m.expect(localAda, home, "twinfs rm /home/ada/note", failed, "is not on the mount")
 	m.expect(localAda, local, "ln -s "+home+"/t way; twinfs rm -r way", failed, "is not on the mount")

@@ -40,3 +40,18 @@ func TestX1344FindRoundsMinutesUpAndDaysDown(t *testing.T) {
 		}
 	}
 }
+
+func TestX1921ACentresCredentialNamesOwnersByTheGridsNumbers(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=1", "--rtt=1ms", "--mounts=0")
+	for _, line := range []string{
+		"user add ada --uid 5001 --home /home/ada", "user add bob --uid 5002", "centre add harwell", "centre map harwell bob 5001", "credential issue centre/harwell",
+	} {
+		g.Run(strings.Fields(line)...)
+	}
+	for user, want := range map[string]string{"ada": "/home/ada", "bob": ""} {
+		if got := strings.TrimSpace(g.Run("find", "--credential=harwell", "/home", "-maxdepth", "1", "-user", user)); got != want {
+			t.Errorf("%s is said to own %q, not %q", user, got, want)
+		}
+	}
+}

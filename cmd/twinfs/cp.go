@@ -61,7 +61,11 @@ run again continues each directory that it had made and not finished.`,
 // copyCommand is fileCommand for cp and sync.
 func (a *app) copyCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
 	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		return run(ctx, c, bypassKernel(ctx, args))
+		args, err := bypassKernel(ctx, args)
+		if err != nil {
+			return err
+		}
+		return run(ctx, c, args)
 	}), a.agentOfCopy)
 }
 

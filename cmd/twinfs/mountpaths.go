@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"slices"
@@ -103,6 +105,14 @@ func gridPathThrough(through *agent.Client, local string, last linkRule) (string
 	if !found || m.Dir != through.Mount.Dir || isCovered(m.Dir, below) {
 		return "", fmt.Errorf("%s is not on the mount %s; for one of the grid's paths, write %sPATH", local, through.Mount.Dir, treecopy.Scheme)
 	}
+	// The links were read, and not followed. The kernel refuses to follow one that another user has planted in a sticky directory.
+	look := os.Lstat
+	if follows {
+		look = os.Stat
+	}
+	if _, err := look(local); errors.Is(err, fs.ErrPermission) {
+		return "", err
+	}
 	name := treecopy.Scheme + through.GridPath(below)
 	switch base := path.Base(local); {
 	case base == "." || base == "..":
@@ -148,7 +158,7 @@ func (a *app) agentOfCopy(ctx context.Context, args []string) (*agent.Client, er
 
 // bypassKernel rewrites a copy's paths on the agent's mount as the grid's. Any other is left to the kernel, which is
 // slower and as right. That includes the past, and a source whose last name on the grid is not the one that the user wrote.
-func bypassKernel(ctx context.Context, args []string) []string {
+func bypassKernel(ctx context.Context, args []string) ([]string, error) {
 	through := agent.From(ctx)
 	args = slices.Clone(args)
 	for i, local := range args {
@@ -160,9 +170,12 @@ func bypassKernel(ctx context.Context, args []string) []string {
 			continue
 		}
 		name, err := gridPathThrough(through, local, followsLink)
+		if errors.Is(err, fs.ErrPermission) {
+			return nil, err
+		}
 		if err == nil && (isDest || path.Base(name) == path.Base(local)) && !slices.Contains(strings.Split(name, "/"), history.DirName) {
 			args[i] = name
 		}
 	}
-	return args
+	return args, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -36,6 +37,8 @@ func rmCommand(a *app) *cobra.Command {
 			case *force && errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale):
 				err = nil
 			case err != nil:
+			case a.shownOn != nil && path.Clean(name) == a.shownOn.GridPath("."):
+				err = fmt.Errorf("%s is the top of the mount; name what is in it", a.shown(name))
 			case *recursive:
 				err = c.RemoveAll(ctx, name)
 			case info.IsDir():

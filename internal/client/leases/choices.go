@@ -1,6 +1,7 @@
 package leases
 
 import (
+	"iter"
 	"syscall"
 	"time"
 
@@ -35,6 +36,18 @@ func (t *trees) isChosen(caller *wire.Caller, dir uint64) bool {
 	}
 	d := u.delegation
 	return d != nil && d.shadow != nil && (d.shadow.Has(dir) || d.shadow.Subdirectory(dir))
+}
+
+// beginCreate and considerHold keep holds out of chosen directories, since no held directory is delegated.
+func (m machine) beginCreate(caller *wire.Caller, create *wire.Create, creation Work, plain bool) *wire.Attr {
+	return m.names.beginCreate(caller, create, creation, plain && !m.trees.isChosen(caller, create.Dir.GetIno()))
+}
+
+func (m machine) considerHold(session Session, caller *wire.Caller, create *wire.Create, pending iter.Seq[*wire.Request]) (h *hold, asks bool) {
+	if m.trees.isChosen(caller, create.Dir.GetIno()) {
+		return nil, false
+	}
+	return m.names.consider(session, caller, create, pending)
 }
 
 // changing is told of each change as it is queued. It reads the choice for the change's directory in the background.

@@ -78,6 +78,12 @@ func newMachine(c Config, now, leaseNow func() time.Time) machine {
 	}
 }
 
+// changing is told of each change as it is queued.
+func (m machine) changing(req *wire.Request) {
+	m.names.changing(req)
+	m.trees.changing(req)
+}
+
 // leasesOf returns those of a scope that are not over.
 func (m machine) leasesOf(scope Scope) (leases []*lease) {
 	if scope == NewNames {
@@ -330,8 +336,7 @@ func (k *Keeper) Changing(req *wire.Request) {
 	if k.Scope == NewNames {
 		k.mu.Lock()
 		defer k.unlock()
-		k.names.changing(req)
-		k.trees.changing(req)
+		k.changing(req)
 	}
 }
 
@@ -403,7 +408,7 @@ func (k *Keeper) AwaitOrdered(ctx context.Context) {
 func (k *Keeper) BeginCreate(caller *wire.Caller, create *wire.Create, creation Work, plain bool) *wire.Attr {
 	k.mu.Lock()
 	defer k.unlock()
-	return k.names.beginCreate(caller, create, creation, plain && !k.trees.isChosen(caller, create.Dir.GetIno()))
+	return k.beginCreate(caller, create, creation, plain)
 }
 
 // EndCreate says that a new file has its outcome.
@@ -421,9 +426,7 @@ func (k *Keeper) Create(ctx context.Context, session Session, caller *wire.Calle
 		k.WhileQueued(func(pending iter.Seq[*wire.Request]) {
 			k.mu.Lock()
 			defer k.unlock()
-			if !k.trees.isChosen(caller, create.Dir.GetIno()) {
-				h, asks = k.names.consider(session, caller, create, pending)
-			}
+			h, asks = k.considerHold(session, caller, create, pending)
 		})
 	}
 	if asks {

@@ -3,6 +3,7 @@ package leases
 import (
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"strings"
 	"testing"
 )
@@ -13,7 +14,7 @@ func TestRandomCallsGetTheAnswersOfOneDisk(t *testing.T) {
 	for _, scope := range []Scope{NewNames, Everything} {
 		answeredAlone := 0
 		for seed := range uint64(100) {
-			answeredAlone += runRandomCalls(t, scope, seed)
+			answeredAlone += runRandomCalls(newWorld(t, scope), seed)
 		}
 		if answeredAlone < 1000 {
 			t.Errorf("with scope %d only %d changes were answered alone, which is too few to show anything", scope, answeredAlone)
@@ -21,8 +22,24 @@ func TestRandomCallsGetTheAnswersOfOneDisk(t *testing.T) {
 	}
 }
 
-func runRandomCalls(t *testing.T, scope Scope, seed uint64) (answeredAlone int) {
-	w, r := newWorld(t, scope), rand.New(rand.NewPCG(seed, 0))
+// Holds and delegations now meet in one mount. A mkdir, an rmdir or a rename is answered alone only for
+// the directories' owner, and only while that user's choice is on, whichever client has changed it.
+func TestRandomCallsAreWrittenBehindOnlyWhereChosen(t *testing.T) {
+	var behind uint64
+	for seed := range uint64(150) {
+		w := newWorld(t, NewNames)
+		w.trees.onChosen = func() {}
+		runRandomCalls(w, seed)
+		behind += w.stats.Answered
+	}
+	if behind < 500 {
+		t.Errorf("only %d changes were written behind, which is too few to show anything", behind)
+	}
+}
+
+func runRandomCalls(w *world, seed uint64) (answeredAlone int) {
+	t, scope, chosen := w.T, w.scope, map[string]bool{}
+	r := rand.New(rand.NewPCG(seed, 0))
 	do := func(lines ...string) {
 		for _, line := range lines {
 			w.do(line)
@@ -49,6 +66,9 @@ func runRandomCalls(t *testing.T, scope Scope, seed uint64) (answeredAlone int) 
 		p, to := name(), name()
 		line, want := who+verb+" "+p, "ok"
 		switch {
+		case w.trees.onChosen != nil && who != "as 1001 " && (who != "" || r.IntN(20) == 0) && verb != "lookup":
+			verb = []string{"on", "on", "off"}[r.IntN(3)]
+			line, chosen[path.Dir(p)] = who+verb+" "+path.Dir(p), verb == "on"
 		case verb == "mkdir" || verb == "open":
 			if disk[p] != "" {
 				want = "file exists"
@@ -74,6 +94,10 @@ func runRandomCalls(t *testing.T, scope Scope, seed uint64) (answeredAlone int) 
 		result := func() string { _, after, _ := strings.Cut(w.transcript.String()[from:], line+": "); return after }
 		if do(line); result() != "" && want == "ok" && verb != "lookup" && who != "other " {
 			answeredAlone++
+			allowed := who == "" && chosen[path.Dir(p)] && (verb != "rename" || chosen[path.Dir(to)])
+			if scope != Everything && verb != "open" && !allowed {
+				t.Fatalf("seed %d: %q was written behind:\n%s", seed, line, &w.transcript)
+			}
 		}
 		for tries := 0; result() == "" && tries < 100; tries++ {
 			do("deliver", "wait 50ms")

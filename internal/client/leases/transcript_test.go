@@ -23,6 +23,7 @@ import (
 //
 //	mkdir, rmdir, rename, chmod, lookup, list PATH...   calls through the mount; "as UID" may come first
 //	open PATH, fchmod PATH, close PATH                  a plain create, and what its maker does next
+//	on PATH, off PATH                                   its owner's choice of write-behind
 //	fsync                                               a barrier
 //	other CALL                                          a call by another client, whose path is always quick
 //	deliver                                             the mount's path carries all that it has, both ways
@@ -140,6 +141,8 @@ func (w *world) request(caller *wire.Caller, s *testSession, words []string) *wi
 		req.Op = &wire.Request_Rename{Rename: &wire.Rename{FromDir: dir, FromName: name, ToDir: w.refs[path.Dir(words[2])], ToName: []byte(path.Base(words[2]))}}
 	case "chmod":
 		req.Op = &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: w.refs[p], Change: &wire.AttrChange{Mode: new(uint32(0o700))}}}
+	case "on", "off":
+		req.Op = &wire.Request_SetXattr{SetXattr: &wire.SetXattr{File: w.refs[p], Name: []byte(wire.WriteBehindXattr), Value: []byte(words[0])}}
 	case "lookup":
 		req.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{name}}}
 	case "list":
@@ -182,7 +185,7 @@ func (w *world) call(req *wire.Request, finish func(step)) {
 		switch {
 		case !allDone(noticed):
 			return step{resume: next}
-		case w.scope != Everything:
+		case w.scope != Everything && w.trees.onChosen == nil:
 			return step{send: req}
 		case req.Class() == wire.Read:
 			return w.trees.route(req)
@@ -237,17 +240,23 @@ func (w *world) open(req *wire.Request, p string, finish func(step)) {
 	}
 	create := req.GetCreate()
 	work := &testWork{w: w, path: p, req: req, then: func(err error) { w.names.endCreate(create.Ino, err) }}
-	if example := w.names.beginCreate(req.Caller, create, work, true); example != nil {
+	if example := w.beginCreate(req.Caller, create, work, true); example != nil {
 		create.Answered = true
 		finish(step{reply: &wire.Reply{Attr: &wire.Attr{Ino: create.Ino, Mode: example.Mode}}})
 		return
 	}
 	work.isSent = true
-	h, asks := w.names.consider(w.mount, req.Caller, create, func(yield func(*wire.Request) bool) {
+	h, asks := w.considerHold(w.mount, req.Caller, create, func(yield func(*wire.Request) bool) {
 		_ = slices.ContainsFunc(w.up, func(m *message) bool { return !yield(m.req) })
 	})
 	create.Hold = asks
-	w.send(req, func(reply *wire.Reply, err error) {
+	send := w.send
+	if w.trees.onChosen != nil { // it may be written behind
+		send = func(req *wire.Request, done func(*wire.Reply, error)) {
+			w.call(req, func(s step) { done(s.reply, s.err) })
+		}
+	}
+	send(req, func(reply *wire.Reply, err error) {
 		if h != nil {
 			w.names.created(h, asks, req.Caller, create, reply, err)
 		}

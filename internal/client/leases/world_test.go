@@ -145,7 +145,7 @@ func (w *world) pathOf(ref *wire.Ref) string {
 func (w *world) send(req *wire.Request, done func(*wire.Reply, error)) {
 	w.say("> %s", w.describe(req))
 	w.cache.Changing(w.clock(), req)
-	w.names.changing(req)
+	w.changing(req)
 	w.up = append(w.up, &message{req: req, from: w.mount, done: done})
 }
 

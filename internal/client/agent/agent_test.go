@@ -1,0 +1,52 @@
+package agent
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func TestX1920OneUsersSignatureVouchesForNoOther(t *testing.T) {
+	var s signatures
+	ada, bob, dir := &wire.Caller{Uid: 1}, &wire.Caller{Uid: 2}, &wire.Attr{Ino: 7, Signature: 99}
+	s.noteGiven(ada, &wire.Reply{Attr: dir, Entries: []*wire.Entry{{Attr: &wire.Attr{Ino: 8}}}})
+	if !s.has(ada, dir.Ref()) || s.has(bob, dir.Ref()) {
+		t.Error("a signature should count for the user who was given it, and for no other")
+	}
+	if s.has(ada, &wire.Ref{Ino: 8}) {
+		t.Error("an entry that was listed with no signature counts as reached")
+	}
+}
+
+func TestACallerCannotUseTheMountsSession(t *testing.T) {
+	dir := &wire.Ref{Ino: 7}
+	create := func(c *wire.Create) *wire.Request { return &wire.Request{Op: &wire.Request_Create{Create: c}} }
+	list := func(l *wire.ReadDir) *wire.Request { return &wire.Request{Op: &wire.Request_ReadDir{ReadDir: l}} }
+	open := func(o *wire.Open) *wire.Request { return &wire.Request{Op: &wire.Request_Open{Open: o}} }
+	for _, c := range []struct{ sent, passed *wire.Request }{
+		{create(&wire.Create{Dir: dir, Ino: 9, Hold: true, Answered: true, RangeLease: 3, Save: new(wire.Save)}), create(&wire.Create{Dir: dir, Exclusive: true})},
+		{list(&wire.ReadDir{Dir: dir, Held: new(wire.Grant), Stored: true, Open: true}), list(&wire.ReadDir{Dir: dir})},
+		{open(&wire.Open{File: dir, Held: new(wire.Grant), Write: true}), open(&wire.Open{File: dir, Read: true})},
+		{&wire.Request{Op: &wire.Request_Save{Save: new(wire.Save)}}, nil},
+		{&wire.Request{Op: &wire.Request_Delegate{Delegate: new(wire.Delegate)}}, nil},
+	} {
+		if passes := narrow(c.sent); passes != (c.passed != nil) || passes && !c.sent.EqualVT(c.passed) {
+			t.Errorf("that %v is passed on is %v; want %v", c.sent, passes, c.passed)
+		}
+	}
+}
+
+func TestAFrameThatIsCutShortOrTooLongIsRefused(t *testing.T) {
+	frame := appendFrame(nil, dataFrame, []byte("bytes"))
+	for length := range len(frame) {
+		if _, _, err := (&frameReader{from: bytes.NewReader(frame[:length])}).next(); err == nil {
+			t.Errorf("%d bytes of %d were taken for a frame", length, len(frame))
+		}
+	}
+	long := appendFrame(nil, dataFrame, make([]byte, maxPayload+1))
+	if _, _, err := (&frameReader{from: bytes.NewReader(long)}).next(); !errors.Is(err, wire.Invalid) {
+		t.Errorf("a frame beyond the limit gave %v", err)
+	}
+}

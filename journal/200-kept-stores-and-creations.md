@@ -34,6 +34,7 @@ The router hides such a refusal behind "unknown", since a cut-off site may have 
 In each case no later attempt could be right, or the call cannot be told from the writer's own.
 
 - Another machine has since written those bytes, or taken that name; or the session or a lock has expired.
+- Two programs on one mount have written to the file, and the `close` or `fsync` of one fails. Their bytes are one save. A local disk, too, drops every writer's dirty pages at a failed `fsync`, and tells them all.
 - A truncation, or the unlock above, meets a quota.
 - 256 MiB of pages are being kept on the mount. A store cannot be refused, so anything more would take unbounded room.
 - A write through the page cache has failed in the same page. The kernel put its bytes over the stores before it asked.

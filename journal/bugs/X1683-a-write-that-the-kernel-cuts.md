@@ -21,3 +21,5 @@ Two machines that each kept one part's lease while asking for the next could dea
 
 - *Take the whole write from the caller's memory,* as for appends. It fails for callers that cannot be traced. And the file would be ahead of the kernel's pages: an earlier store through a mapping, written back between the parts, would undo the write.
 - *Fence each request that ends at a page's end,* as for untraced appends. That takes a lease on the whole file and a fork for each hand-over, and MPI ranks write just such blocks side by side.
+
+**Attacked** by another developer, by reasoning only: with `RWF_DSYNC`, AIO, a refused later part, and another's `close` or unlock between the parts. The proof stood.

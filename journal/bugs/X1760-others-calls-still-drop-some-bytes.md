@@ -5,4 +5,4 @@
   By reading, the same befalls a new file whose creation under a hold is uncommitted, and a save that is sent again after a cut and then refused.
 - **Why it is ours:** in each case the mount still has the bytes when it drops them. In the last, the refusal even shows that the grid lacks them.
 - **Fix:** all three are kept and tried again ([200](../200-kept-stores-and-creations.md)).
-- **Tests:** `TestX1760...` in `test/posix`, `client/files` and `client/metaclient`. The refused retry is tested in the router only.
+- **Tests:** `TestX1760...` in `test/posix`, `client/files` and `client/metaclient`.

@@ -54,5 +54,34 @@ for i, fd in made.items():
     os.close(fd)
     assert open(f"{there}/{i}").read() == str(i), i
     assert os.stat(f"{there}/{i}").st_mode & 0o777 == (0o600 if i % 2 else 0o644), i`, dir.here, dir.there)
-	runThroughACut(t, g, dir, job)
+	runThroughACut(t, g, gridtest.South, dir, job, nil)
+}
+
+func TestX1760ASaveThatIsRefusedAfterACutIsKept(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2", "--rtt=40ms")
+	dir := twins{g.Mount(gridtest.North), g.Mount(gridtest.South)}.join("project")
+	must(t, os.Mkdir(dir.here, 0o755))
+	g.Run("quota", "set", "project", "/project", "--bytes", "1GiB")
+	job := script(`exec python3 -c "$1" "$2" "$3"`, `import os, sys
+here, there = sys.argv[1:]
+log, want = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), b""
+tail = os.open(here, os.O_RDONLY)
+try:
+    while True:
+        line = b"line at %d\n" % len(want)
+        want += line[:os.write(log, line)]
+        os.fsync(tail)  # so a save is nearly always in flight
+        if want.count(b"\n") == 5: print(flush=True)
+except OSError:
+    sys.stdin.read()
+os.close(log)
+assert open(there, "rb").read() == want`, dir.join("log").here, dir.join("log").there)
+	runThroughACut(t, g, gridtest.North, dir, job, func() (afterHeal func()) {
+		gridtest.Eventually(t, "the south to take changes", func() error { return os.MkdirAll(dir.there+"/alone", 0o755) })
+		g.Run("quota", "set", "project", "/project", "--bytes", "1", "--site", gridtest.South)
+		return func() { g.Run("quota", "set", "project", "/project", "--bytes", "1GiB") }
+	})
 }

@@ -123,11 +123,11 @@ sys.stdin.read()
 done.set()
 for thread in logs: thread.join()
 sys.exit(f"{len(failures)} logs are wrong: {failures[0]!r}" if failures else 0)`, dir.here, dir.there)
-	runThroughACut(t, g, dir, job)
+	runThroughACut(t, g, gridtest.South, dir, job, nil)
 }
 
-// runThroughACut cuts the south off once a job there has printed a line. It ends the job's input after the heal.
-func runThroughACut(t *testing.T, g *gridtest.Grid, dir twins, job *exec.Cmd) {
+// runThroughACut cuts a site off once a job there has printed a line. It ends the job's input after the heal.
+func runThroughACut(t *testing.T, g *gridtest.Grid, site string, dir twins, job *exec.Cmd, meanwhile func() (afterHeal func())) {
 	var complaints strings.Builder
 	job.Stderr = &complaints
 	input, err := job.StdinPipe()
@@ -138,13 +138,19 @@ func runThroughACut(t *testing.T, g *gridtest.Grid, dir twins, job *exec.Cmd) {
 	bufio.NewScanner(output).Scan()
 
 	g.Cut(gridtest.South, gridtest.North)
-	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(site, gridtest.Witness)
 	gridtest.Eventually(t, "the mount to refuse changes", func() error {
-		return expect(errors.Is(os.Mkdir(dir.here+"/probe", 0o755), unix.EROFS), true)
+		_, err := os.MkdirTemp(dir.here, "probe") // a flagged look-up may find an earlier one
+		return expect(errors.Is(err, unix.EROFS), true)
 	})
+	afterHeal := func() {}
+	if meanwhile != nil {
+		afterHeal = meanwhile()
+	}
 	g.Heal()
 	g.WaitHealthy()
 	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(dir.here+"/healed", 0o755) })
+	afterHeal()
 	must(t, input.Close())
 	if err := job.Wait(); err != nil {
 		t.Fatalf("%v: %s", err, &complaints)

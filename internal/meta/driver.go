@@ -1,11 +1,13 @@
 package meta
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
@@ -49,6 +51,8 @@ type driver struct {
 	promoter    string               // the serial of the credential that last ordered a promotion here, which that spares
 	outbox      []outgoing           // what the present step has sent
 	lags        [membership.Witness]lagGauge
+	ticked      time.Duration
+	tickGap     monitor.Peak
 }
 
 // step gives the replica one input, and carries out what follows from it.
@@ -137,11 +141,11 @@ func (d *driver) setReplica(r *replication.Replica) {
 	}
 }
 
+// tick sends the heartbeats that keep the write lease, so it must take no lock that clients queue on.
 func (d *driver) tick() {
-	if p := d.primary.Load(); p != nil {
-		p.CacheLeases().Tick(d.holder.Now())
-	}
 	d.step(func(r *replication.Replica, now time.Duration) {
+		d.tickGap.Note(now, now-cmp.Or(d.ticked, now))
+		d.ticked = now
 		// A follower that has stopped sends no acknowledgement at which its lag could be noted.
 		for follower := range membership.Servers.All() {
 			d.lags[follower].peak.Note(now, r.Lag(now, follower))

@@ -77,8 +77,9 @@ func (s *server) Ready() error {
 func (s *server) Figures(sheet monitor.Sheet) {
 	var status *wire.Status
 	var peaks [membership.Witness]time.Duration
+	var tickGap time.Duration
 	s.driver.step(func(r *replication.Replica, now time.Duration) {
-		status = r.Status(now)
+		status, tickGap = r.Status(now), s.driver.tickGap.Note(now, 0)
 		for member := range membership.Witness {
 			peaks[member] = s.driver.lags[member].peak.Note(now, r.Lag(now, member))
 		}
@@ -91,6 +92,7 @@ func (s *server) Figures(sheet monitor.Sheet) {
 		sheet.Flag("twinfs_role", "1 for the server's role.", role == wire.Availability_Role(number), "role", strings.ToLower(name))
 	}
 	sheet.Gauge("twinfs_epoch", "The membership's epoch.", float64(status.Epoch))
+	sheet.Gauge("twinfs_voter_pause_max_seconds", "The longest that this server's voter has been held up in the last minute or two. At 1.6 a primary loses its lease.", tickGap.Seconds())
 	sheet.Gauge("twinfs_sites_in_sync", "Sites that the membership counts in sync: 1 in single-site mode.", float64(wire.Sites(status.Sites).Count()))
 	sheet.Flag("twinfs_history_conflict", "1 if two histories have met, and an operator must choose one.", status.Conflict)
 	sheet.Flag("twinfs_writable", "1 if this server is primary and takes changes.", status.Writable)

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,23 +17,48 @@ var (
 	noAttribute = &wire.Reply{Failure: wire.FailureOf(wire.NoAttribute)}
 )
 
-// Answer returns what a server would answer to a read, or nil if the cache cannot tell.
-// The reply must not be changed.
-func (c *Cache) Answer(now time.Time, req *wire.Request) *wire.Reply {
+// A Result is what the cache has to say to a read.
+type Result struct {
+	// Reply is what a server would have answered at some instant since the read began, or nil if the
+	// cache cannot tell. It must not be changed.
+	Reply *wire.Reply
+	// Await is set if the answer is here, and lacks only a renewal or a verdict from a primary that is slow.
+	// The caller should wait for the primary and try again. To ask a server would feed an overload:
+	//
+	//  1. A crowd keeps the primary busy, so renewals and verdicts come late.
+	//  2. Each client fetches again the answers that it already has.
+	//  3. The primary is busier still, and the caches never fill.
+	Await bool
+	// Listing, if set, is worth fetching in the background, and is to be given to Fill like any answer.
+	Listing *wire.Request
+}
+
+// Answer looks for the answer to a read that began at the given time.
+//
+// Any lease that ends after the read began will do, even if it is over by now. Each recall from before
+// that lease was granted has been heard, and each later one held its change back until the lease ended. So an
+// answer that still has its callbacks was current when the read began, or when a server gave it, if that was later.
+func (c *Cache) Answer(began, now time.Time, req *wire.Request) Result {
 	k := keyOf(req)
 	if k.question == wire.NotCached {
-		return nil
+		return Result{}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.use(now) {
-		if reply := c.answer(now, k, req); reply != nil {
-			c.stats.Hits++
-			return reply
-		}
+	c.use(now)
+	reply, listing := c.answer(now, k, req), c.noteWalk(k, req)
+	if reply != nil && began.Before(c.lease.end) {
+		c.stats.Hits++
+		return Result{Reply: reply, Listing: listing}
 	}
 	c.stats.Misses++
-	return nil
+	return Result{Await: !c.lease.refused && (reply != nil && c.lease.slow(now) || c.verdictIsLate(now, k)), Listing: listing}
+}
+
+// verdictIsLate reports whether the very answer that is wanted has long been waiting for its callbacks.
+func (c *Cache) verdictIsLate(now time.Time, k key) bool {
+	it := cmp.Or(c.items[k], c.items[key{k.who.whateverGroups(), k.question, k.ino, k.detail}])
+	return it != nil && (c.lease.slow(now) || now.Sub(it.asked) >= slowAfter) && it.awaitsVerdict()
 }
 
 func (c *Cache) answer(now time.Time, k key, req *wire.Request) *wire.Reply {
@@ -63,7 +89,7 @@ func (it *item) repeat(now time.Time, req *wire.Request) *wire.Reply {
 		return it.opened(now, &wire.Entry{Attr: it.reply.Attr, Layout: it.reply.Layout, Grant: it.reply.Grant})
 	case op.GetLimit() != 0 && int(op.Limit) < len(it.entries):
 		return nil
-	case op.GetAttrs() && slices.ContainsFunc(it.entries, func(e *wire.Entry) bool {
+	case op.GetAttrs() && !op.Lean && slices.ContainsFunc(it.entries, func(e *wire.Entry) bool {
 		return !mention{it, e}.coversTimes()
 	}):
 		return nil
@@ -82,7 +108,7 @@ func (c *Cache) search(dir directory, name []byte) *wire.Reply {
 		return nil
 	}
 	for _, page := range c.pages[dir] {
-		at, found := slices.BinarySearchFunc(page.entries, name, func(e *wire.Entry, name []byte) int { return bytes.Compare(e.Name, name) })
+		at, found := page.find(name)
 		within := string(name) > page.key.detail && (at < len(page.entries) || !page.reply.More)
 		switch {
 		case !within || !c.usable(page):
@@ -93,6 +119,10 @@ func (c *Cache) search(dir directory, name []byte) *wire.Reply {
 		}
 	}
 	return nil
+}
+
+func (it *item) find(name []byte) (at int, found bool) {
+	return slices.BinarySearchFunc(it.entries, name, func(e *wire.Entry, name []byte) int { return bytes.Compare(e.Name, name) })
 }
 
 // infer answers a question about an inode from its description.

@@ -131,7 +131,7 @@ func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
 		c.giveUp(wire.Subject(s))
 		c.backOff(now, wire.Subject(s))
 	}
-	c.lease.answered(reply)
+	c.lease.answered(now, reply)
 	if reply.Revoked {
 		// A surrender does not answer the recall of an account.
 		owed, unsent := c.owed, c.say()
@@ -148,52 +148,4 @@ func (c *Cache) Stats() Stats {
 	stats := c.stats
 	stats.Callbacks = len(c.bySubject)
 	return stats
-}
-
-// A lease is the cache lease, and the request for its renewal.
-type lease struct {
-	end       time.Time
-	last      uint64    // the number of the last request
-	asked     time.Time // when that was made; zero once it has been answered
-	nextAsk   time.Time
-	everAsked bool
-}
-
-// use reports whether the lease holds, and asks for its renewal in good time. So a client
-// that is not using its cache costs the primary nothing, and holds up nobody.
-func (c *Cache) use(now time.Time) bool {
-	l := &c.lease
-	if c.epoch != 0 && !now.Before(l.nextAsk) {
-		l.last++
-		l.asked, l.nextAsk, l.everAsked = now, now.Add(wire.CacheLease), true
-		c.say().Renewal = l.last
-	}
-	return now.Before(l.end)
-}
-
-func (l *lease) answered(reply *wire.LeaseReply) {
-	if reply.Renewal != l.last || l.asked.IsZero() {
-		return
-	}
-	// It runs from when it was asked for, less an allowance for the clocks' rates.
-	if term := time.Duration(reply.Term); term > 0 {
-		l.end, l.nextAsk = l.asked.Add(term-term/16), l.asked.Add(term*2/5)
-	}
-	l.asked = time.Time{}
-}
-
-// Use reports whether the lease holds. It counts as a use of the cache, and so asks for the lease if that is due.
-func (c *Cache) Use(now time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.use(now)
-}
-
-// Renew counts as a use of the cache, for a client that has work under a Claim to finish.
-func (c *Cache) Renew(now time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.claims > 0 {
-		c.use(now)
-	}
 }

@@ -78,3 +78,27 @@ func TestX162AClaimIsReportedToEachPrimaryUntilItsWorkIsDone(t *testing.T) {
 		t.Errorf("to the recall of what it does not have it said %v", said)
 	}
 }
+
+func TestO14AReadWaitsForASlowPrimaryUntilItIsRefused(t *testing.T) {
+	c, start := New(Options{Bytes: 1 << 20, Send: func() {}}), time.Now()
+	at := func(ms int) time.Time { return start.Add(time.Duration(ms) * time.Millisecond) }
+	req := &wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: &wire.Ref{Ino: 1}}}}
+	expect := func(when string, began, now int, hit, await bool) {
+		t.Helper()
+		if got := c.Answer(at(began), at(now), req); (got.Reply != nil) != hit || got.Await != await {
+			t.Errorf("%s, the cache says %+v", when, got)
+		}
+	}
+	c.Reset(1)
+	c.Fill(at(0), req, &wire.Reply{
+		Attr: &wire.Attr{Ino: 1}, Dependencies: &wire.Dependencies{AsOf: &wire.Position{Epoch: 1}, Subjects: []uint64{uint64(wire.InodeSubject(1))}, Common: 1},
+	})
+	expect("while the primary may be prompt", 0, 0, false, false)
+	expect("once the verdict is late", 500, 500, false, true)
+	expect("after a second renewal has been asked for", 1500, 1500, false, true)
+	c.Receive(at(3000), &wire.LeaseReply{Epoch: 1, Verdicts: []*wire.CallbackReply{{Id: 1}}, Renewal: 1, Term: int64(wire.CacheLease)})
+	expect("for a read that began within the late lease", 500, 3000, true, false)
+	expect("for a read that began after it", 1500, 3000, false, true)
+	c.Receive(at(3500), &wire.LeaseReply{Epoch: 1, Renewal: 3})
+	expect("after a refusal", 1500, 3500, false, false)
+}

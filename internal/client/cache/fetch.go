@@ -36,7 +36,9 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 		return req, nil
 	case k.question == wire.AsksEntries:
 		op := req.GetReadDir()
-		wider.Op = &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: op.Dir, After: op.After, Limit: op.Limit, Held: op.Held, Attrs: true, Open: true}}
+		wider.Op = &wire.Request_ReadDir{ReadDir: &wire.ReadDir{
+			Dir: op.Dir, After: op.After, Limit: op.Limit, Held: op.Held, Attrs: true, Open: true, Lean: op.Lean || !op.Attrs,
+		}}
 	case k.question == wire.AsksLookup && cb != nil && cb.state == granted:
 		op := req.GetLookup()
 		wider.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: op.Dir, Names: op.Names, Open: true}}
@@ -65,7 +67,7 @@ func (c *Cache) nextPage(dir directory, caller *wire.Caller, ref *wire.Ref) *wir
 		page := c.items[key{dir.who, wire.AsksEntries, dir.ino, string(after)}]
 		switch {
 		case page == nil:
-			list := &wire.ReadDir{Dir: ref, After: after, Attrs: true, Open: true}
+			list := &wire.ReadDir{Dir: ref, After: after, Attrs: true, Open: true, Lean: true}
 			return &wire.Request{Caller: caller, ToCache: true, Op: &wire.Request_ReadDir{ReadDir: list}}
 		case !page.reply.More || len(page.entries) == 0:
 			return nil

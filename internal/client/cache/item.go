@@ -70,6 +70,7 @@ type item struct {
 	// entries are the inodes that it describes. For a listing, some rest on further callbacks.
 	entries []*wire.Entry
 	further map[wire.Subject]*callback
+	walk    *walk // nil unless it is a lean page that lacks some of those
 }
 
 // A mention is an item's description of an inode.
@@ -86,14 +87,31 @@ type directory struct {
 
 func isDir(a *wire.Attr) bool { return a.GetMode()&syscall.S_IFMT == syscall.S_IFDIR }
 
+// needsOwnCallback is false for an inode that the callback on its directory's entries covers.
+func needsOwnCallback(a *wire.Attr) bool { return isDir(a) || a.Nlink > 1 }
+
 func (it *item) has(s wire.Subject) bool {
 	return it.further[s] != nil && it.further[s].state == granted
+}
+
+// awaitsVerdict reports whether the primary's next verdicts may make the item more useful.
+func (it *item) awaitsVerdict() bool {
+	isAsked := func(cb *callback) bool { return cb.state == asked }
+	if anyGone(it.restsOn) {
+		return false
+	}
+	for _, cb := range it.further {
+		if isAsked(cb) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(it.restsOn, isAsked)
 }
 
 // covers reports whether the entry's attributes are current, apart from a directory's times.
 func (m mention) covers() bool {
 	a := m.entry.Attr
-	return m.key.question != wire.AsksEntries || !isDir(a) && a.Nlink <= 1 || m.has(wire.InodeSubject(a.Ino))
+	return m.key.question != wire.AsksEntries || !needsOwnCallback(a) || m.has(wire.InodeSubject(a.Ino))
 }
 
 // coversTimes is covers for the whole of the attributes.
@@ -111,11 +129,15 @@ func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	if reply.Attr != nil && !isDir(reply.Attr) && k.question != wire.AsksExecute { // whose grant is no right to read
 		it.entries = []*wire.Entry{{Attr: reply.Attr, Layout: reply.Layout, Grant: reply.Grant}}
 	}
+	if d := reply.Dependencies; req.GetReadDir().GetLean() && len(d.Subjects)-int(d.Common) >= wire.LeanSubjects {
+		it.walk = &walk{caller: req.Caller.CloneVT()}
+	}
 	it.size = itemOverhead + int64(reply.SizeVT()+len(k.detail)+entryOverhead*len(it.entries))
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if it.size > c.o.Bytes/4 {
+	// A lean page, fetched while the lease had lapsed, must not displace a full page that is still good.
+	if old := c.items[k]; it.size > c.o.Bytes/4 || it.walk != nil && c.usable(old) && old.walk == nil {
 		return
 	}
 	it.restsOn, it.further = c.rely(asked, reply.Dependencies)

@@ -237,9 +237,8 @@ func (d *dispatcher) surrenderLease() {
 	}
 	d.mu.Unlock()
 	if server != "" {
-		// Any answer shows that the surrender, which went first, has been read.
 		ctx, cancel := context.WithTimeout(context.Background(), wire.CacheLease/4)
 		defer cancel()
-		_, _ = d.askServer(ctx, server, &wire.Request{Op: &wire.Request_AnswerHolder{AnswerHolder: new(wire.AnswerHolder)}})
+		_ = d.flushLeases(ctx, server)
 	}
 }

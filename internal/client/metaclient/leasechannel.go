@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
@@ -82,3 +83,28 @@ func (c *leaseChannel) receive(out *outbox, reply *wire.LeaseReply) {
 
 // renew keeps the cache lease, if there is one, while changes wait.
 func (c *leaseChannel) renew() { c.cache.Renew(leaseclock.Now()) }
+
+// sparesPrimary reports whether a read should go to a follower, however far. A listing costs
+// as much as a hundred other reads, and only the primary can renew leases and run changes.
+func (c *leaseChannel) sparesPrimary(req *wire.Request) bool {
+	return req.GetReadDir() != nil && c.cache.PrimaryIsSlow(leaseclock.Now())
+}
+
+// awaitGrantor returns once the primary has answered all that the cache has said so far. It fails if the primary falls silent.
+func (d *dispatcher) awaitGrantor(ctx context.Context) error {
+	var server string
+	d.withServers(func(s *serverSet) {
+		for _, l := range s.conns {
+			if d.leases.grantedOn(l.out) {
+				server = l.name
+			}
+		}
+	})
+	return d.flushLeases(ctx, server)
+}
+
+// flushLeases sends a request that does nothing. Word of leases goes ahead of requests, and ahead of replies.
+func (d *dispatcher) flushLeases(ctx context.Context, server string) error {
+	_, err := d.askServer(ctx, server, &wire.Request{Op: &wire.Request_AnswerHolder{AnswerHolder: new(wire.AnswerHolder)}})
+	return err
+}

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -75,7 +76,11 @@ func (d *dispatcher) destination(c *Call, now time.Time) (l *conn, stale bool, e
 		return l, false, nil
 	case d.servers.current.since.IsZero():
 		d.servers.turn++
-		return d.servers.choose(func(l *conn) bool { return l.role() >= wire.Availability_FOLLOWER && !now.Before(l.backOffUntil) }), false, nil
+		fit := func(l *conn) bool { return l.role() >= wire.Availability_FOLLOWER && !now.Before(l.backOffUntil) }
+		if d.leases.sparesPrimary(c.req) {
+			l = d.servers.choose(func(l *conn) bool { return fit(l) && l.role() != wire.Availability_PRIMARY })
+		}
+		return cmp.Or(l, d.servers.choose(fit)), false, nil
 	case c.current:
 		return nil, false, d.whyReadOnly(now)
 	}

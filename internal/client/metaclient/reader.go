@@ -12,8 +12,12 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// maxListings bounds those that are being fetched unasked.
-const maxListings = 8
+const (
+	// maxListings bounds those that are being fetched unasked.
+	maxListings = 8
+	// maxWaits bounds a read's waits for a slow primary. The first may bring a lease that was over before the read began.
+	maxWaits = 2
+)
 
 // An askFunc sends a read once. With current, it waits for an answer that is not stale.
 type askFunc func(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error)
@@ -23,12 +27,13 @@ type reader struct {
 	leases   *leases.Keeper
 	followed *followedLinks
 	// makeWay ends the hold or the delegation for which a request was refused.
-	makeWay     func(ctx context.Context, req *wire.Request, refusal *wire.Reply) error
-	cache       *cache.Cache // nil if the client keeps none
-	refuseStale bool
-	ask         askFunc
-	spawn       func(func(context.Context)) bool
-	listings    chan struct{} // has an element for each that is being fetched
+	makeWay      func(ctx context.Context, req *wire.Request, refusal *wire.Reply) error
+	cache        *cache.Cache // nil if the client keeps none
+	refuseStale  bool
+	ask          askFunc
+	awaitGrantor func(context.Context) error
+	spawn        func(func(context.Context)) bool
+	listings     chan struct{} // has an element for each that is being fetched
 }
 
 // read answers from the cache if it can, and otherwise fills that.
@@ -54,9 +59,20 @@ func (r *reader) read(ctx context.Context, req *wire.Request, current bool) (*wi
 }
 
 func (r *reader) readThroughCache(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
-	asked := leaseclock.Now()
-	if reply := r.cache.Answer(asked, req); reply != nil {
-		return reply, reply.Failure.Err()
+	began := leaseclock.Now()
+	asked := began
+	for waits := 0; ; waits++ {
+		cached := r.cache.Answer(began, asked, req)
+		if cached.Listing != nil {
+			r.fetchListing(asked, cached.Listing)
+		}
+		if cached.Reply != nil {
+			return cached.Reply, cached.Reply.Failure.Err()
+		}
+		if !cached.Await || waits == maxWaits || r.awaitGrantor(ctx) != nil {
+			break
+		}
+		asked = leaseclock.Now()
 	}
 	req, listing := r.cache.Widen(asked, req)
 	if listing != nil {

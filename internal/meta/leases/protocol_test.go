@@ -19,17 +19,22 @@ import (
 
 // The real rules, table and caches, joined by queues that deliver late, with clients that
 // freeze and primaries that hand over. Every answer from a cache must be the one that the
-// rules give at that very moment, and no change may wait for much more than a lease.
+// rules give at that very moment, and no change may wait for much more than a lease. A read that has
+// waited for a slow primary must get what the rules gave at some moment since it began.
 func TestACacheNeverGivesAnOldAnswer(t *testing.T) {
-	var hits, waits int
-	for seed := range uint64(200) {
+	var hits, waits, lateHits int
+	for seed := range uint64(300) {
 		w := newWorld(t, seed)
+		w.lags = seed >= 200
 		for range 6000 {
 			w.step()
 		}
-		hits, waits = hits+w.hits, waits+w.waits
+		hits, waits, lateHits = hits+w.hits, waits+w.waits, lateHits+w.lateHits
 	}
 	if t.Logf("%d answers came from caches, and %d changes waited for a recall", hits, waits); hits < 10_000 || waits < 500 {
+		t.Error("that is too few to show anything")
+	}
+	if t.Logf("%d answers came under a lease that was over", lateHits); lateHits < 500 {
 		t.Error("that is too few to show anything")
 	}
 }
@@ -48,7 +53,18 @@ type world struct {
 	dirs       []*wire.Ref
 
 	session, secret, lastID uint64
-	hits, waits             int
+	hits, waits, lateHits   int
+
+	lags    bool // clients' streams are sometimes held up for longer than a lease
+	reading []*read
+}
+
+// A read is one that waits for the primary.
+type read struct {
+	req    *wire.Request
+	by     *client
+	began  time.Time
+	truths []*wire.Reply // all that the rules have said since
 }
 
 type change struct {
@@ -63,6 +79,7 @@ type client struct {
 	cache       *cache.Cache
 	holder      *leases.Holder
 	frozenUntil time.Duration
+	deafUntil   time.Duration // it reads on meanwhile, from other servers
 	// Messages in order, on the stream to the primary and back.
 	up, down []func()
 	// Answers to reads, which come from other servers in any order.
@@ -125,10 +142,13 @@ func (w *world) step() {
 		c.frozenUntil = w.now + time.Duration(w.IntN(3000))*time.Millisecond
 	case w.now < c.frozenUntil: // it hears nothing, and so goes on trusting its cache
 		w.read(c, false)
+	case w.lags && n >= 995:
+		c.deafUntil = w.now + time.Duration(w.IntN(3000))*time.Millisecond
 	case n < 2+w.changeRate || w.lastID < 12:
 		w.change(c)
-	case n < 300:
+	case n < 300 && w.now >= c.deafUntil:
 		deliver(&c.down, 0)
+		w.reading = slices.DeleteFunc(w.reading, func(r *read) bool { return r.by == c && w.retry(r) })
 	case n < 500 && len(c.answers) > 0:
 		deliver(&c.answers, w.IntN(len(c.answers)))
 	default:
@@ -223,6 +243,9 @@ func (w *world) run(c *change) {
 		w.Fatal(err)
 	}
 	w.env.Committed.Seq++
+	for _, r := range w.reading {
+		r.truths = append(r.truths, namespace.Read(w.keys, w.env, r.req))
+	}
 	if c.resumed {
 		w.waits++
 	}
@@ -261,9 +284,13 @@ func (w *world) read(c *client, connected bool) {
 		req.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{w.name()}}}
 	}
 	asked := w.clock()
-	if cached := c.cache.Answer(asked, req); cached != nil {
+	switch cached := c.cache.Answer(asked, asked, req); {
+	case cached.Reply != nil:
 		w.hits++
-		w.compare(req, cached)
+		w.compare(req, cached.Reply, namespace.Read(w.keys, w.env, req))
+		return
+	case cached.Await && w.lags:
+		w.reading = append(w.reading, &read{req, c, asked, []*wire.Reply{namespace.Read(w.keys, w.env, req)}})
 		return
 	}
 	wider, listing := c.cache.Widen(asked, req)
@@ -275,12 +302,27 @@ func (w *world) read(c *client, connected bool) {
 	}
 }
 
-func (w *world) compare(req *wire.Request, cached *wire.Reply) {
-	truth := namespace.Read(w.keys, w.env, req)
-	if req.GetReadDir() != nil && cached.More && truth.Failure == nil && len(cached.Entries) < len(truth.Entries) {
-		truth.Entries, truth.More = truth.Entries[:len(cached.Entries)], true // a page may end anywhere
+// retry reports whether a read has done with waiting.
+func (w *world) retry(r *read) bool {
+	cached := r.by.cache.Answer(r.began, w.clock(), r.req)
+	if cached.Reply != nil {
+		w.compare(r.req, cached.Reply, r.truths...)
+		if !r.by.cache.Use(w.clock()) {
+			w.lateHits++
+		}
 	}
-	if got, want := essence(req, cached), essence(req, truth); got != want {
+	return !cached.Await
+}
+
+func (w *world) compare(req *wire.Request, cached *wire.Reply, truths ...*wire.Reply) {
+	var want []string
+	for _, truth := range truths {
+		if req.GetReadDir() != nil && cached.More && truth.Failure == nil && len(cached.Entries) < len(truth.Entries) {
+			truth.Entries, truth.More = truth.Entries[:len(cached.Entries)], true // a page may end anywhere
+		}
+		want = append(want, essence(req, truth))
+	}
+	if got := essence(req, cached); !slices.Contains(want, got) {
 		w.Fatalf("seed %d: to %v the cache says\n%s\nand the rules\n%s", w.seed, req, got, want)
 	}
 }

@@ -53,8 +53,7 @@ type Table[C any] struct {
 	began time.Duration
 
 	// bulk is where requests that can touch thousands of callbacks queue, so that only one
-	// waits for mu. Every client makes one after a failover. If they all queued for mu, so
-	// would changes, renewals and the server's own heartbeat. See journal/084-cache-leases.md.
+	// waits for mu. If a crowd's all queued for mu, so would changes and renewals. See journal/084-cache-leases.md.
 	bulk sync.Mutex
 
 	mu        sync.Mutex
@@ -124,7 +123,11 @@ func (t *Table[C]) Handle(now, writeLeaseEnd time.Duration, h *Holder, req *wire
 		step(func() { t.letGo(h, wire.Subject(s)) })
 	}
 	for _, want := range req.Wanted {
-		bulkStep(func() { t.judge(now, h, want) })
+		if len(want.On.GetSubjects()) <= 2*wire.LeanSubjects {
+			step(func() { t.judge(now, h, want) })
+		} else {
+			bulkStep(func() { t.judge(now, h, want) })
+		}
 	}
 	if req.Renewal != 0 {
 		step(func() { t.renew(now, writeLeaseEnd, h, req.Renewal) })

@@ -84,7 +84,8 @@ func (l *listing) describe(entry *wire.Entry, value []byte) error {
 	if err != nil {
 		return err
 	}
-	if !l.isDelegated(n) { // whose holder's changes must find no callback in their way
+	// The changes of a delegation's holder must find no callback in their way.
+	if !l.isDelegated(n) && !(l.op.Lean && l.rests != nil && len(l.rests.entries) >= wire.LeanSubjects) {
 		l.rests.entryOn(n)
 	}
 	entry.Attr, err = l.attr(n, l.r.Peek)

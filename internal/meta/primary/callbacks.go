@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -97,14 +99,20 @@ func (c *Client) LeaseReply() *wire.LeaseReply {
 
 // CacheLeases is the clients' leases of one epoch, which may outlast its primary.
 type CacheLeases interface {
-	// Tick tells the time.
-	Tick(now time.Duration)
 	// Close grants no more, and returns when the last will be over.
 	Close(now time.Duration) time.Duration
 }
 
 // CacheLeases returns those of this epoch.
 func (p *Primary) CacheLeases() CacheLeases { return p.leases }
+
+// tickLeases tells the table the time. It may wait behind thousands of clients for the table's
+// lock, so it has a goroutine of its own. A late tick only delays the changes that wait for silent holders.
+func (p *Primary) tickLeases() {
+	for wait.Sleep(p.ctx, membership.Tick) {
+		p.leases.Tick(p.lease.now())
+	}
+}
 
 // jobCallbacks implements namespace.Callbacks for one run of a client's job.
 type jobCallbacks struct {

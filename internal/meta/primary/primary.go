@@ -145,6 +145,7 @@ func (p *Primary) Run() {
 	duties.Go(p.sequencer.announce)
 	duties.Go(p.sequencer.confirm)
 	duties.Go(p.regulate)
+	duties.Go(p.tickLeases)
 	duties.Go(p.excuseSilence)
 	duties.Go(p.noteAbsences)
 	duties.Go(func() { p.sessions.Run(p.ctx) })

@@ -2290,7 +2290,10 @@ type ReadDir struct {
 	Held  *Grant                 `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`    // from an Open of dir: stands in for the read permission
 	// With attrs: each entry also has what an Open for reading or a ReadLink would give, as far
 	// as the caller may and the reply has room.
-	Open          bool `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
+	Open bool `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
+	// With attrs: the reply's dependencies cover only the first few subdirectories and files with several names.
+	// If a cache answers, the attributes of all such entries may be out of date.
+	Lean          bool `protobuf:"varint,190,opt,name=lean,proto3" json:"lean,omitempty"`
 	Stored        bool `protobuf:"varint,160,opt,name=stored,proto3" json:"stored,omitempty"` // for the holder of dir's delegation: the reply has stored_entries, which begin at after
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2364,6 +2367,13 @@ func (x *ReadDir) GetHeld() *Grant {
 func (x *ReadDir) GetOpen() bool {
 	if x != nil {
 		return x.Open
+	}
+	return false
+}
+
+func (x *ReadDir) GetLean() bool {
+	if x != nil {
+		return x.Lean
 	}
 	return false
 }
@@ -5447,14 +5457,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Access\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04mask\x18\x02 \x01(\rR\x04mask\x122\n" +
-	"\tnew_owner\x18\x1f \x01(\v2\x15.twinfs.v1.AttrChangeR\bnewOwner\"\xc0\x01\n" +
+	"\tnew_owner\x18\x1f \x01(\v2\x15.twinfs.v1.AttrChangeR\bnewOwner\"\xd5\x01\n" +
 	"\aReadDir\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05attrs\x18\x04 \x01(\bR\x05attrs\x12$\n" +
 	"\x04held\x18\x05 \x01(\v2\x10.twinfs.v1.GrantR\x04held\x12\x12\n" +
-	"\x04open\x18\x06 \x01(\bR\x04open\x12\x17\n" +
+	"\x04open\x18\x06 \x01(\bR\x04open\x12\x13\n" +
+	"\x04lean\x18\xbe\x01 \x01(\bR\x04lean\x12\x17\n" +
 	"\x06stored\x18\xa0\x01 \x01(\bR\x06stored\"\xab\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +

@@ -860,6 +860,7 @@ func (m *ReadDir) CloneVT() *ReadDir {
 	r.Attrs = m.Attrs
 	r.Held = m.Held.CloneVT()
 	r.Open = m.Open
+	r.Lean = m.Lean
 	r.Stored = m.Stored
 	if rhs := m.After; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -3785,6 +3786,9 @@ func (this *ReadDir) EqualVT(that *ReadDir) bool {
 		return false
 	}
 	if this.Stored != that.Stored {
+		return false
+	}
+	if this.Lean != that.Lean {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7792,6 +7796,18 @@ func (m *ReadDir) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lean {
+		i--
+		if m.Lean {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Stored {
 		i--
@@ -11829,6 +11845,9 @@ func (m *ReadDir) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Stored {
+		n += 3
+	}
+	if m.Lean {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18520,6 +18539,26 @@ func (m *ReadDir) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stored = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lean", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lean = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

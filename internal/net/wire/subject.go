@@ -10,6 +10,9 @@ import (
 // which does not answer can hold up a change to what it has cached.
 const CacheLease = time.Second
 
+// LeanSubjects is where a lean listing stops adding subjects for its entries. A subdirectory has two.
+const LeanSubjects = 128
+
 // A Subject is something that a callback is about.
 //
 // It has no room for the top bit of an inode's number. Inodes that are a billion

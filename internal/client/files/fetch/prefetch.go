@@ -131,7 +131,7 @@ func (p *listed) serves(name []byte) bool {
 // router's cache. Others start at the name, where no other listing would, so they are kept out of it.
 func (p *Reader) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFirst bool) *listed {
 	request := func(after []byte, limit uint32) *wire.Request {
-		list := &wire.ReadDir{Dir: dir, After: after, Limit: limit, Attrs: true, Open: true}
+		list := &wire.ReadDir{Dir: dir, After: after, Limit: limit, Attrs: true, Open: true, Lean: true}
 		return &wire.Request{Caller: caller, Op: &wire.Request_ReadDir{ReadDir: list}}
 	}
 	if tryFirst {

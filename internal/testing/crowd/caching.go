@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,15 +24,16 @@ var (
 	treeTop = []byte("crowd")
 )
 
-// Plant makes the directories that the clients cache, unless they are there already.
-func (c *Crowd) Plant(ctx context.Context, admin *metaclient.Router) error {
-	mkdir := func(parent *wire.Ref, name []byte) (*wire.Reply, error) {
-		return admin.Do(ctx, &wire.Request{Op: &wire.Request_Create{Create: &wire.Create{Dir: parent, Name: name, Mode: syscall.S_IFDIR | 0o755}}})
+// Plant makes the directories that the clients cache and save in, unless they are there already.
+func (c *Crowd) Plant(ctx context.Context, router *metaclient.Router) error {
+	admin := member{router: router}
+	if _, err := admin.mkdir(ctx, root, savesTop, 0o1777); err != nil && !errors.Is(err, wire.Exists) {
+		return err
 	}
 	if c.Caching == 0 {
 		return nil
 	}
-	top, err := mkdir(root, treeTop)
+	top, err := admin.mkdir(ctx, root, treeTop, 0o755)
 	if errors.Is(err, wire.Exists) {
 		return nil
 	} else if err != nil {
@@ -42,20 +42,22 @@ func (c *Crowd) Plant(ctx context.Context, admin *metaclient.Router) error {
 	var group errgroup.Group
 	for i := range c.Caching {
 		group.Go(func() error {
-			_, err := mkdir(top.Attr.Ref(), fmt.Append(nil, i))
+			_, err := admin.mkdir(ctx, top, fmt.Append(nil, i), 0o755)
 			return err
 		})
 	}
 	return group.Wait()
 }
 
-// useCache lists the directories until ctx ends. The first listing asks for two callbacks on
-// each, and the rest are answered from memory. An error only means that the next one tries again.
-func (c *Crowd) useCache(ctx context.Context, router *metaclient.Router) {
-	for c.Caching > 0 && wait.Sleep(ctx, useEvery) {
-		top, err := router.Do(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: root, Names: [][]byte{treeTop}}}})
-		if err == nil {
-			_, _ = router.Do(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: top.Attr.Ref()}}})
-		}
+// useCache lists the directories until ctx ends. All but the first listing are answered from memory.
+func (c *Crowd) useCache(ctx context.Context, m member) {
+	for wait.Sleep(ctx, useEvery) {
+		c.tally.time(ctx, &c.tally.second.Reads, func() error {
+			top, err := m.find(ctx, treeTop)
+			if err == nil {
+				_, err = m.do(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: top}}})
+			}
+			return err
+		})
 	}
 }

@@ -1,7 +1,7 @@
 // Package crowd loads a grid with far more clients and stores than one machine
 // could run as processes, to show what their mere presence costs.
 //
-// Nothing in it is a stand-in. Each client is a Router with a user's credential,
+// Nothing in it is a stand-in. Each client is a Router with a user's or a centre's credential,
 // four connections and a session. Each store is a whole store on a disk in memory,
 // and always full, so that no file is ever trusted to it.
 package crowd
@@ -45,7 +45,9 @@ type Crowd struct {
 	Authority *auth.Authority
 
 	Users   int // of those that Enrol made, whom the clients act for
+	Centres int // if not zero, the users are dealt out among so many, and the clients have those credentials
 	Clients int
+	Saving  int // how many of the clients save a small file every second
 	Holding int // how many of the clients have a file open
 	// Caching is how many directories each client keeps in its cache, and in use. Plant makes them.
 	Caching int
@@ -56,17 +58,35 @@ type Crowd struct {
 	Host   string // where the stores listen; loopback if empty
 
 	connected atomic.Int64
+	tally     tally
 }
 
 func userName(i int) string { return fmt.Sprintf("crowd%d", i) }
 
-// Enrol adds the users, through an administrator's Router, unless the last of
-// them is there already.
+func centreName(i int) string { return fmt.Sprintf("crowd-centre%d", i) }
+
+// userNumber returns a user's number, in the grid and at their centre.
+func userNumber(user int) uint32 { return uint32(100_000 + user) }
+
+// Enrol adds the centres and the users, through an administrator's Router, unless the last user is there already.
 func (c *Crowd) Enrol(ctx context.Context, admin *metaclient.Router) error {
-	add := func(i int) error {
-		change := &wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: userName(i)}}}
+	change := func(change *wire.AccountChange) error {
 		_, err := admin.Do(ctx, &wire.Request{Op: &wire.Request_AccountChange{AccountChange: change}})
 		return err
+	}
+	for i := range c.Centres {
+		err := change(&wire.AccountChange{Op: &wire.AccountChange_AddCentre{AddCentre: &wire.Centre{Name: centreName(i)}}})
+		if err != nil && !errors.Is(err, wire.Exists) {
+			return err
+		}
+	}
+	add := func(i int) error {
+		err := change(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: userName(i), Uid: userNumber(i)}}})
+		if err != nil || c.Centres == 0 {
+			return err
+		}
+		mapping := &wire.AccountChange_Map{Centre: centreName(i % c.Centres), Name: userName(i), Local: userNumber(i)}
+		return change(&wire.AccountChange{Op: &wire.AccountChange_Map_{Map: mapping}})
 	}
 	if err := add(c.Users - 1); errors.Is(err, wire.Exists) {
 		return nil
@@ -110,7 +130,13 @@ func (c *Crowd) dialer(role auth.Role, name string, i int) (*transport.Dialer, e
 }
 
 func (c *Crowd) client(ctx context.Context, i int) error {
-	dialer, err := c.dialer(auth.RoleUser, userName(rand.IntN(c.Users)), i)
+	user := rand.IntN(c.Users)
+	role, name := auth.RoleUser, userName(user)
+	var caller *wire.Caller
+	if c.Centres > 0 {
+		role, name, caller = auth.RoleCentre, centreName(user%c.Centres), &wire.Caller{Uid: userNumber(user), Gid: userNumber(user)}
+	}
+	dialer, err := c.dialer(role, name, i)
 	if err != nil {
 		return err
 	}
@@ -125,8 +151,7 @@ func (c *Crowd) client(ctx context.Context, i int) error {
 				router.SetOpenFiles(func() []*wire.Hold { return holds })
 			}
 			c.connected.Add(1)
-			c.useCache(ctx, router)
-			<-ctx.Done()
+			c.work(ctx, member{router, caller}, i < c.Saving)
 			return nil
 		case errors.Is(err, wire.Unauthorized):
 			return err

@@ -59,7 +59,7 @@ var Experiments = []Experiment{
 		About: "The metadata servers alone, with nine reads in ten and no cache in the way."},
 	{Name: "recalls", run: recalls,
 		About: "Replacing a small file that 100 mounts at a centre have cached, and doing so while one of them is frozen."},
-	{Name: "crowd", run: crowd,
+	{Name: "crowd", run: cachingCrowd,
 		About: "What 10,000 active clients, with 1,000 directories cached in each, cost the primary."},
 	{Name: "pauses", run: pauses,
 		About: "The longest call during each fault, of programs that sync and read 160 KiB at both sites."},

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -101,37 +99,6 @@ func (c cachers) besideBystander(which string, fault func()) {
 	c.record(which, "first overwrite, ms", ms(first))
 	c.record(which, "next overwrite, ms", ms(second))
 	c.record(which, "bystander's p99, ms", bystander.Latencies["save"].P99)
-}
-
-func crowd(t *trial) {
-	t.onGrid(func(g grid) { g.measurePrimary("no crowd", time.Second) }, "--mounts=1")
-	for _, processes := range []int{1, 4} { // one has too few descriptors for 10,000 clients
-		t.onGrid(func(g grid) { g.withCrowd(processes) }, "--mounts=1")
-	}
-}
-
-// withCrowd gives the grid half of the processors, and the crowd the rest.
-func (g grid) withCrowd(processes int) {
-	const directories, patience = 1000, 45 * time.Second
-	each, half := g.scale(2500), max(runtime.NumCPU()/2, 1)
-	for _, p := range g.processes() {
-		g.exec("taskset", "-apc", fmt.Sprint("0-", half-1), fmt.Sprint(p.PID))
-	}
-	command := append([]string{"taskset", "-c", fmt.Sprint(half, "-", runtime.NumCPU()-1)},
-		g.benchCommand("crowd", flag("caching", directories), flag("users", g.scale(40_000)))...)
-	g.exec(append(command, "--clients=0", "--for=1ms")...) // makes the users and directories
-
-	defer g.inBackground(slices.Repeat([][]string{append(command, flag("clients", each), "--for=1h")}, processes)...)()
-
-	which := fmt.Sprint(processes*each, " clients, on processors of their own")
-	primary, epoch, began := g.primary(), g.epoch(), time.Now()
-	wanted := float64(2 * processes * each * directories) // one on a directory's entries, and one on its inode
-	for g.err == nil && time.Since(began) < patience && g.metric(primary, "twinfs_callbacks") < wanted {
-		g.sleep(time.Second)
-	}
-	g.record(which, "wait for the caches to fill, s (45 at most)", time.Since(began).Seconds())
-	g.record(which, "failovers meanwhile", g.epoch()-epoch)
-	g.measurePrimary(which, 10*time.Second)
 }
 
 // measurePrimary watches the primary for a while, and then kills it.

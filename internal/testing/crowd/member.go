@@ -1,0 +1,89 @@
+package crowd
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	saveEvery = time.Second // on average
+	saveBytes = 4 << 10
+)
+
+var savesTop = []byte("crowd-saves")
+
+// A member is one client, and the user that it acts for.
+type member struct {
+	router *metaclient.Router
+	caller *wire.Caller // nil unless the credential is a centre's
+}
+
+func (m member) do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	req.Caller = m.caller
+	return m.router.Do(ctx, req)
+}
+
+// find looks a name up in the root.
+func (m member) find(ctx context.Context, name []byte) (*wire.Ref, error) {
+	return refOf(m.do(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: root, Names: [][]byte{name}}}}))
+}
+
+func (m member) mkdir(ctx context.Context, parent *wire.Ref, name []byte, mode uint32) (*wire.Ref, error) {
+	return refOf(m.do(ctx, &wire.Request{Op: &wire.Request_Create{Create: &wire.Create{Dir: parent, Name: name, Mode: syscall.S_IFDIR | mode}}}))
+}
+
+func refOf(reply *wire.Reply, err error) (*wire.Ref, error) {
+	if err != nil {
+		return nil, err
+	}
+	return reply.Attr.Ref(), nil
+}
+
+// work returns when ctx ends.
+func (c *Crowd) work(ctx context.Context, m member, saves bool) {
+	var jobs sync.WaitGroup
+	if c.Caching > 0 {
+		jobs.Go(func() { c.useCache(ctx, m) })
+	}
+	if saves {
+		jobs.Go(func() { c.save(ctx, m) })
+	}
+	<-ctx.Done()
+	jobs.Wait()
+}
+
+// save fills a directory of the member's own until ctx ends.
+func (c *Crowd) save(ctx context.Context, m member) {
+	var dir *wire.Ref
+	contents := make([]byte, saveBytes)
+	for n := 0; wait.Sleep(ctx, saveEvery/2+rand.N(saveEvery)); n++ {
+		c.tally.time(ctx, &c.tally.second.Saves, func() error {
+			if dir == nil {
+				top, err := m.find(ctx, savesTop)
+				if err == nil {
+					dir, err = m.mkdir(ctx, top, fmt.Append(nil, rand.Uint64()), 0o755)
+				}
+				return err
+			}
+			session, err := m.router.Session(ctx)
+			if err != nil {
+				return err
+			}
+			save := &wire.Save{
+				Uploads: []*wire.Upload{{Id: session.NewBlob(), Size: saveBytes, Checksum: wire.Checksum(0, contents), Inline: contents}},
+				Edits:   []*wire.Edit{{Length: saveBytes}}, Brief: true,
+			}
+			create := &wire.Create{Dir: dir, Name: fmt.Append(nil, n), Mode: syscall.S_IFREG | 0o644, Exclusive: true, Save: save}
+			_, err = m.do(ctx, &wire.Request{Op: &wire.Request_Create{Create: create}})
+			return err
+		})
+	}
+}

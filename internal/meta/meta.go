@@ -187,6 +187,9 @@ func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) 
 	keepers := s.newKeepers()
 	s.tasks.start(keepers.closeIdle)
 	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
+	load := new(overloadGauge)
+	s.tasks.start(load.run)
+	c.Overloaded = load.overloaded
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
 	if err == nil {
 		s.driver.setReplica(r)

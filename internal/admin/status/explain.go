@@ -144,6 +144,17 @@ func explainServers(r *Report, site string) {
 	if late := r.names("meta", site, CatchingUp); len(late) > 0 {
 		r.why("%s catching up.", are(late))
 	}
+	for _, n := range r.Nodes {
+		switch {
+		case n.Site != site || !n.Slow:
+			continue
+		case n.InSync:
+			r.why("%s is far slower than the other metadata servers, and saves wait for it.", n.Name)
+		default:
+			r.why("%s is far slower than the other metadata servers, so saves go on without it.", n.Name)
+		}
+		r.todo("Check the processors, memory, disk and network of %s. It returns by itself once it keeps up, or at once if it is restarted.", n.Name)
+	}
 }
 
 func explainStores(r *Report, site string) {

@@ -26,6 +26,7 @@ const (
 	CatchingUp = "catching-up" // running, but not yet voting or in sync
 	CutOff     = "cut-off"     // out of the primary's reach, which is not for want of running
 	LeftOut    = "left-out"    // running, and kept out of the membership by an operator's order or for a full disk
+	Slow       = "slow"        // running, and kept out of the membership for being far slower than the others
 	Down       = "down"
 	Draining   = "draining"
 	Gone       = "gone"    // a store whose copies have been given up
@@ -116,6 +117,7 @@ type Node struct {
 
 	// For a metadata server.
 	InSync  bool    `json:"in_sync,omitempty"`
+	Slow    bool    `json:"slow,omitempty"` // far slower than the others, whether or not it could be left out
 	Journal uint64  `json:"journal_seq,omitempty"`
 	LagMs   float64 `json:"lag_ms,omitempty"`
 
@@ -219,7 +221,7 @@ func (s *survey) voter(n config.Node) Node {
 	node := Node{Name: n.Name, Site: n.Site, Role: n.Role, State: Up}
 	seen, hearer := voterIn(s.best, n.Name), s.hearerOf(n.Name)
 	isMeta := n.Role == "meta"
-	node.InSync = isMeta && seen.GetInSync()
+	node.InSync, node.Slow = isMeta && seen.GetInSync(), seen.GetLimping() && seen.GetHeard()
 	node.Journal = max(seen.GetLast().GetSeq(), voterIn(hearer, n.Name).GetLast().GetSeq())
 	node.LagMs = float64(seen.GetLagNanos()/1000) / 1000
 	switch {
@@ -232,6 +234,8 @@ func (s *survey) voter(n config.Node) Node {
 		node.State = CutOff
 	case s.best.Serving && isMeta && !node.InSync && s.leftOut(n.Site):
 		node.State = LeftOut
+	case node.Slow && !node.InSync:
+		node.State = Slow
 	case s.best.Serving && (seen.GetRecovering() || isMeta && !node.InSync),
 		s.best.Serving && hearer.Server == n.Name && !voterIn(hearer, n.Name).GetWhole(),
 		// One that has restarted may still be listed, with a disk that is old or empty.

@@ -126,6 +126,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 			f := p.peers[member]
 			voter.Recovering = voter.Recovering || f.transition == leaving || f.synced < r.journal.Committed()
 		}
+		voter.Limping = r.primary != nil && member != membership.Witness && r.primary.limps(member)
 		voter.LagNanos = int64(r.Lag(now, member))
 		status.Voters = append(status.Voters, voter)
 	}

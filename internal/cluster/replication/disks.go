@@ -258,11 +258,15 @@ func (p *primary) sound(now time.Duration, member membership.ID) bool {
 	return member == p.ID || f.lastAck != nil && f.transition != leaving && p.obstruction(now, f) == ""
 }
 
-// sparedAsFull reports whether a server is full, and both sites would be in sync without
-// it. The primary also needs its standby to be willing to take over.
 func (p *primary) sparedAsFull(now time.Duration, member membership.ID) bool {
+	return p.isFull(member) && !p.isFull(member.Neighbour()) && p.canSpare(now, member)
+}
+
+// canSpare reports whether both sites would be in sync without a server. The primary
+// also needs its standby to be willing to take over.
+func (p *primary) canSpare(now time.Duration, member membership.ID) bool {
 	neighbour := member.Neighbour()
-	if !p.isFull(member) || p.isFull(neighbour) || !p.sound(now, neighbour) {
+	if !p.sound(now, neighbour) {
 		return false
 	}
 	if member == p.ID && !p.voter.Gossip(neighbour).GetJournal().GetWilling() {

@@ -65,6 +65,9 @@ func (r *Replica) becomeFollower(now time.Duration, from membership.ID, m *wire.
 		f.reunionEnd = now + reunion
 	}
 	f.round, f.heard = m.Round, now
+	if m.Beat {
+		r.ownGait.hear(m.Limp)
+	}
 	if m.Revoke || r.candidacy.retired {
 		f.revoked, f.leaseEnd = true, 0
 	}

@@ -52,6 +52,9 @@ func (p *primary) fault(now time.Duration, f *follower) string {
 	if p.sparedAsFull(now, f.member) {
 		return cmp.Or(p.obstruction(now, f), "has a full disk")
 	}
+	if p.sparedAsLimping(now, f.member) {
+		return cmp.Or(p.obstruction(now, f), "is far slower than the others")
+	}
 	return p.obstruction(now, f)
 }
 
@@ -134,7 +137,7 @@ func (p *primary) reviewMembers(now time.Duration) {
 		return
 	}
 	// A drop comes first, since writers are waiting for it.
-	if drop := faulty & inSync; drop != 0 && p.mayShrinkTo(now, inSync&^drop) {
+	if drop := faulty & inSync; drop != 0 && p.mayShrinkTo(now, inSync&^drop) && !p.limperIsReturning(now, drop) {
 		// One that is frozen again and again must still get round to it.
 		p.faultSince = cmp.Or(p.faultSince, now)
 		losesASite := (inSync &^ drop).Sites() != inSync.Sites()
@@ -185,7 +188,7 @@ func (p *primary) mayJoin(now time.Duration, f *follower) bool {
 	switch {
 	case p.phase == resigning:
 		return false // the successor will decide
-	case f.revoked || !p.voter.Heard(now, f.member) || p.sparedAsFull(now, f.member):
+	case f.revoked || !p.voter.Heard(now, f.member) || p.sparedAsFull(now, f.member) || p.sparedAsLimping(now, f.member):
 		return false // it would only have to be dropped again, with a pause for all
 	case now < f.restUntil:
 		return false // it was dropped a moment ago, and its path may be flapping

@@ -75,6 +75,7 @@ type primary struct {
 	// unrecordedSince is since when commits have been waiting for the stores, or zero.
 	unrecordedSince   time.Duration
 	nextKeepersReview time.Duration
+	gait              gait // its own
 	diskWatch
 }
 
@@ -91,6 +92,7 @@ func (r *Replica) becomePrimary(now time.Duration) {
 		invariant.Panicf("member %d is taking over under a membership that names %d, with %b in sync", r.ID, committed.Primary, committed.InSync)
 	}
 	r.candidacy.bid = nil
+	r.ownGait.hear(0) // it is judged afresh
 	if r.candidacy.forceUntil != 0 {
 		r.endForce()
 	}
@@ -134,6 +136,7 @@ func (p *primary) review(now time.Duration) {
 	p.advanceCommit(now)
 	p.yieldIfStalled(now)
 	p.yieldIfFull(now)
+	p.yieldIfLimping(now)
 	p.yieldIfExcluded(now)
 	if p.primary == p {
 		p.yieldIfUnrecorded(now)

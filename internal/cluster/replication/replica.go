@@ -20,7 +20,7 @@
 // To follow a failover, read candidate.go (who bids, and when), primary.go (the phases
 // of an epoch) and members.go (who is dropped, and who may rejoin). Records go out in
 // stream.go, and are taken in by follow.go. neighbour.go is for a site with no primary in reach.
-// record.go has the stores remember the membership.
+// record.go has the stores remember the membership. disks.go and limp.go find the servers that are slow.
 //
 // Invariants:
 //   - The primary waits for a joiner from before it proposes the join, and for a
@@ -113,6 +113,8 @@ type Config struct {
 	// EndCacheLeases, if set, stops the host from granting its clients any more under the
 	// write lease, and returns when those that they still have will be over.
 	EndCacheLeases func(now time.Duration) time.Duration
+	// Overloaded, if set, reports whether the server has lately had more work than its processors could do.
+	Overloaded func() bool
 }
 
 // ErrDiverged stops a replica whose commits the grid has given up, by a forced
@@ -141,11 +143,12 @@ type Replica struct {
 	candidacy candidacy // its bid to be the next
 	primary   *primary  // nil unless it is one
 	recorder  recorder  // of the last membership that it made
+	ownGait   ownGait
 }
 
 // New returns a replica that follows nobody yet.
 func New(c Config, journal Journal, host Host, now time.Duration) (*Replica, error) {
-	r := &Replica{Config: c, journal: journal, host: host, adriftSince: now}
+	r := &Replica{Config: c, journal: journal, host: host, adriftSince: now, ownGait: ownGait{ticked: now}}
 	var err error
 	r.voter, err = membership.New(membership.Config{
 		ID: c.ID, Boot: c.Boot, Saved: c.Saved, Journal: r.journalState, Past: c.Past, Stores: c.Stores, Log: c.Log,
@@ -173,6 +176,10 @@ func (r *Replica) InConflict() bool { return r.voter.Conflict() != nil }
 // Tick tells the replica the time. It is due every membership.Tick.
 func (r *Replica) Tick(now time.Duration) {
 	if r.Err() == nil {
+		r.ownGait.tick(now, r.overloaded())
+		if r.primary != nil {
+			r.primary.watchGaits(now)
+		}
 		r.voter.Tick(now)
 		r.review(now)
 	}

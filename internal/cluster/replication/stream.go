@@ -72,6 +72,7 @@ type follower struct {
 	// may answer reads as current, so no record may be committed without it.
 	leaseEnd time.Duration
 
+	gait gait
 	syncState
 }
 
@@ -235,6 +236,7 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 		Prev:   &wire.Position{Epoch: p.epochAt(f.next - 1), Seq: f.next - 1},
 		Revoke: p.phase == resigning, Restore: f.progress == needsSnapshot, Diverged: f.progress == diverged,
 		LeftOut: !membership.InSync(p.Membership()).Has(f.member),
+		Limp:    p.gaitOf(f.member).limp,
 	}
 	if r := p.Membership(); r.Parted != 0 {
 		m.SingleSiteIn = r.Version

@@ -1131,12 +1131,16 @@ func (x *Gossip) GetConflict() *Conflict {
 
 // JournalState is how fit a metadata server is to become primary.
 type JournalState struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Last    *Position              `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
-	Whole   bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
-	Vouched bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"` // it has been level with a primary since it started
-	Willing bool                   `protobuf:"varint,4,opt,name=willing,proto3" json:"willing,omitempty"` // it would stand
-	Hung    bool                   `protobuf:"varint,5,opt,name=hung,proto3" json:"hung,omitempty"`       // it resigned because of its disk, which has synced nothing since
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Last       *Position              `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
+	Whole      bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
+	Vouched    bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`         // it has been level with a primary since it started
+	Willing    bool                   `protobuf:"varint,4,opt,name=willing,proto3" json:"willing,omitempty"`         // it would stand
+	Hung       bool                   `protobuf:"varint,5,opt,name=hung,proto3" json:"hung,omitempty"`               // it resigned because of its disk, which has synced nothing since
+	Overloaded bool                   `protobuf:"varint,190,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // its goroutines queue for the processors
+	Pausing    bool                   `protobuf:"varint,191,opt,name=pausing,proto3" json:"pausing,omitempty"`       // it has lately been stopped for much of the time
+	Limping    bool                   `protobuf:"varint,192,opt,name=limping,proto3" json:"limping,omitempty"`       // as the last primary found
+	Limps      uint32                 `protobuf:"varint,193,opt,name=limps,proto3" json:"limps,omitempty"`           // how often this process has been found so
 	// Only while no primary is in reach, and the sender's neighbour lacks some of its commits:
 	Committed     uint64      `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	Epochs        []*Position `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
@@ -1209,6 +1213,34 @@ func (x *JournalState) GetHung() bool {
 	return false
 }
 
+func (x *JournalState) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
+func (x *JournalState) GetPausing() bool {
+	if x != nil {
+		return x.Pausing
+	}
+	return false
+}
+
+func (x *JournalState) GetLimping() bool {
+	if x != nil {
+		return x.Limping
+	}
+	return false
+}
+
+func (x *JournalState) GetLimps() uint32 {
+	if x != nil {
+		return x.Limps
+	}
+	return 0
+}
+
 func (x *JournalState) GetCommitted() uint64 {
 	if x != nil {
 		return x.Committed
@@ -1244,7 +1276,8 @@ type Append struct {
 	SingleSiteIn uint64                 `protobuf:"varint,15,opt,name=single_site_in,json=singleSiteIn,proto3" json:"single_site_in,omitempty"` // the membership's version, if it is single-site
 	// The membership does not list the follower, so its site may lack the contents of the
 	// saves in these records.
-	LeftOut       bool `protobuf:"varint,50,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut       bool   `protobuf:"varint,50,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	Limp          uint32 `protobuf:"varint,190,opt,name=limp,proto3" json:"limp,omitempty"` // in a beat, if the follower is far slower than the others: how often it has been found so
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,6 +1429,13 @@ func (x *Append) GetLeftOut() bool {
 		return x.LeftOut
 	}
 	return false
+}
+
+func (x *Append) GetLimp() uint32 {
+	if x != nil {
+		return x.Limp
+	}
+	return 0
 }
 
 // Ack is a follower's answer.
@@ -1716,15 +1756,21 @@ const file_peer_proto_rawDesc = "" +
 	"\vkeeps_blank\x18\x16 \x01(\bR\n" +
 	"keepsBlank\x12,\n" +
 	"\ahistory\x182 \x01(\v2\x12.twinfs.v1.HistoryR\ahistory\x12/\n" +
-	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xe0\x01\n" +
+	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xce\x02\n" +
 	"\fJournalState\x12'\n" +
 	"\x04last\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x18\n" +
 	"\awilling\x18\x04 \x01(\bR\awilling\x12\x12\n" +
-	"\x04hung\x18\x05 \x01(\bR\x04hung\x12\x1c\n" +
+	"\x04hung\x18\x05 \x01(\bR\x04hung\x12\x1f\n" +
+	"\n" +
+	"overloaded\x18\xbe\x01 \x01(\bR\n" +
+	"overloaded\x12\x19\n" +
+	"\apausing\x18\xbf\x01 \x01(\bR\apausing\x12\x19\n" +
+	"\alimping\x18\xc0\x01 \x01(\bR\alimping\x12\x15\n" +
+	"\x05limps\x18\xc1\x01 \x01(\rR\x05limps\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12+\n" +
-	"\x06epochs\x18\a \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"\xf3\x03\n" +
+	"\x06epochs\x18\a \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"\x88\x04\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12'\n" +
@@ -1747,7 +1793,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vgrant_clock\x18\x1e \x01(\x06R\n" +
 	"grantClock\x12$\n" +
 	"\x0esingle_site_in\x18\x0f \x01(\x04R\fsingleSiteIn\x12\x19\n" +
-	"\bleft_out\x182 \x01(\bR\aleftOut\"\x83\x03\n" +
+	"\bleft_out\x182 \x01(\bR\aleftOut\x12\x13\n" +
+	"\x04limp\x18\xbe\x01 \x01(\rR\x04limp\"\x83\x03\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +

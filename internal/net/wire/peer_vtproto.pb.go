@@ -382,6 +382,10 @@ func (m *JournalState) CloneVT() *JournalState {
 	r.Vouched = m.Vouched
 	r.Willing = m.Willing
 	r.Hung = m.Hung
+	r.Overloaded = m.Overloaded
+	r.Pausing = m.Pausing
+	r.Limping = m.Limping
+	r.Limps = m.Limps
 	r.Committed = m.Committed
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
@@ -422,6 +426,7 @@ func (m *Append) CloneVT() *Append {
 	r.GrantClock = m.GrantClock
 	r.SingleSiteIn = m.SingleSiteIn
 	r.LeftOut = m.LeftOut
+	r.Limp = m.Limp
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -1093,6 +1098,18 @@ func (this *JournalState) EqualVT(that *JournalState) bool {
 			}
 		}
 	}
+	if this.Overloaded != that.Overloaded {
+		return false
+	}
+	if this.Pausing != that.Pausing {
+		return false
+	}
+	if this.Limping != that.Limping {
+		return false
+	}
+	if this.Limps != that.Limps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1172,6 +1189,9 @@ func (this *Append) EqualVT(that *Append) bool {
 		return false
 	}
 	if this.LeftOut != that.LeftOut {
+		return false
+	}
+	if this.Limp != that.Limp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2360,6 +2380,49 @@ func (m *JournalState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Limps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limps))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Limping {
+		i--
+		if m.Limping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Pausing {
+		i--
+		if m.Pausing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Overloaded {
+		i--
+		if m.Overloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Epochs) > 0 {
 		for iNdEx := len(m.Epochs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Epochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2459,6 +2522,13 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Limp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limp))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LeftOut {
 		i--
@@ -3229,6 +3299,18 @@ func (m *JournalState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Overloaded {
+		n += 3
+	}
+	if m.Pausing {
+		n += 3
+	}
+	if m.Limping {
+		n += 3
+	}
+	if m.Limps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Limps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3293,6 +3375,9 @@ func (m *Append) SizeVT() (n int) {
 	}
 	if m.LeftOut {
 		n += 3
+	}
+	if m.Limp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Limp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6183,6 +6268,85 @@ func (m *JournalState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overloaded = bool(v != 0)
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pausing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pausing = bool(v != 0)
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Limping = bool(v != 0)
+		case 193:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limps", wireType)
+			}
+			m.Limps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Limps |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6586,6 +6750,25 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeftOut = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limp", wireType)
+			}
+			m.Limp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Limp |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

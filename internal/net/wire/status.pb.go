@@ -579,6 +579,7 @@ type VoterStatus struct {
 	InSync        bool                   `protobuf:"varint,4,opt,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`
 	Whole         bool                   `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
 	Vouched       bool                   `protobuf:"varint,70,opt,name=vouched,proto3" json:"vouched,omitempty"`                  // as in JournalState
+	Limping       bool                   `protobuf:"varint,190,opt,name=limping,proto3" json:"limping,omitempty"`                 // from the primary: it is far slower than the other servers
 	Last          *Position              `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`                          // the end of its journal
 	LagNanos      int64                  `protobuf:"varint,7,opt,name=lag_nanos,json=lagNanos,proto3" json:"lag_nanos,omitempty"` // from the primary: the age of the oldest record it has not synced
 	unknownFields protoimpl.UnknownFields
@@ -660,6 +661,13 @@ func (x *VoterStatus) GetWhole() bool {
 func (x *VoterStatus) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
+	}
+	return false
+}
+
+func (x *VoterStatus) GetLimping() bool {
+	if x != nil {
+		return x.Limping
 	}
 	return false
 }
@@ -809,7 +817,7 @@ const file_status_proto_rawDesc = "" +
 	"link_bytes\x18\x04 \x03(\x04R\tlinkBytes\"8\n" +
 	"\x06Bucket\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xfc\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x97\x02\n" +
 	"\vVoterStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x12\x1e\n" +
@@ -819,7 +827,8 @@ const file_status_proto_rawDesc = "" +
 	"\x05blank\x182 \x01(\bR\x05blank\x12\x17\n" +
 	"\ain_sync\x18\x04 \x01(\bR\x06inSync\x12\x14\n" +
 	"\x05whole\x18\x05 \x01(\bR\x05whole\x12\x18\n" +
-	"\avouched\x18F \x01(\bR\avouched\x12'\n" +
+	"\avouched\x18F \x01(\bR\avouched\x12\x19\n" +
+	"\alimping\x18\xbe\x01 \x01(\bR\alimping\x12'\n" +
 	"\x04last\x18\x06 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x1b\n" +
 	"\tlag_nanos\x18\a \x01(\x03R\blagNanos\"I\n" +
 	"\x05Event\x12\x12\n" +

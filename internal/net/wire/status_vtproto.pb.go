@@ -225,6 +225,7 @@ func (m *VoterStatus) CloneVT() *VoterStatus {
 	r.InSync = m.InSync
 	r.Whole = m.Whole
 	r.Vouched = m.Vouched
+	r.Limping = m.Limping
 	r.Last = m.Last.CloneVT()
 	r.LagNanos = m.LagNanos
 	if len(m.unknownFields) > 0 {
@@ -666,6 +667,9 @@ func (this *VoterStatus) EqualVT(that *VoterStatus) bool {
 		return false
 	}
 	if this.Vouched != that.Vouched {
+		return false
+	}
+	if this.Limping != that.Limping {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1316,6 +1320,18 @@ func (m *VoterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Limping {
+		i--
+		if m.Limping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Vouched {
 		i--
 		if m.Vouched {
@@ -1734,6 +1750,9 @@ func (m *VoterStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Vouched {
+		n += 3
+	}
+	if m.Limping {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3646,6 +3665,26 @@ func (m *VoterStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Vouched = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Limping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

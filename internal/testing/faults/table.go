@@ -39,6 +39,7 @@ var Table = []Fault{
 	{"meta-dies", aPause, func(n *Injector) { n.Do(lab.Kill, n.anyMeta()); n.goesOn(status.TwoSite) }},
 	{"meta-hangs", aPause, func(n *Injector) { n.Do(lab.Pause, n.anyMeta()); n.goesOn(status.TwoSite) }},
 	{"meta-stutters", aPause, metaStutters},
+	{"meta-limps", aPause, metaLimps},
 	{"mount-hangs", aPause, mountHangs},
 	{"mount-dies", aPause, mountDies},
 	{"clients-die", aPause, clientsDie},
@@ -175,6 +176,29 @@ func metaStutters(n *Injector) {
 		n.Do(lab.Resume, meta)
 		n.wait(0, time.Second)
 	}
+}
+
+// metaLimps stops a server for nine tenths of each second, which is never for a whole lease.
+func metaLimps(n *Injector) {
+	const leftOutWithin, watched = 15, 3 // seconds
+	meta := n.anyMeta()
+	for second := range leftOutWithin + watched {
+		n.Do(lab.Pause, meta)
+		n.sleep(900 * time.Millisecond)
+		n.Do(lab.Resume, meta)
+		n.sleep(100 * time.Millisecond)
+		if second+1 >= leftOutWithin {
+			n.Step("see that "+meta+" is left out", func() error {
+				r := status.Collect(n.ctx, n.grid, n.router)
+				if r.Mode != status.TwoSite || !slices.ContainsFunc(r.Nodes, func(s status.Node) bool { return s.Name == meta && s.State == status.Slow }) {
+					return fmt.Errorf("the grid is %s, with the nodes %+v", r.Mode, r.Nodes)
+				}
+				return nil
+			})
+		}
+	}
+	n.goesOn(status.TwoSite)
+	n.restart(meta) // or a server that has limped before would stay out for minutes
 }
 
 // siteLosesStores leaves a site only its metadata servers, and has an operator step in.

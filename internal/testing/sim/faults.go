@@ -87,6 +87,11 @@ func (w *World) SlowDisks(write time.Duration, members ...membership.ID) {
 	w.each(fmt.Sprint("set writes to ", write, " at"), members, func(n *node) { n.membershipWrite = write })
 }
 
+// SlowJournals has each sync of the journal take this much longer.
+func (w *World) SlowJournals(sync time.Duration, members ...membership.ID) {
+	w.each(fmt.Sprint("slow syncs by ", sync, " at"), members, func(n *node) { n.journalSync = sync })
+}
+
 // FillDisks leaves the servers' disks with only their reserve, or makes room again.
 func (w *World) FillDisks(full bool, members ...membership.ID) {
 	w.each(fmt.Sprint("set full=", full, " at"), members, func(n *node) { n.disk.full = full })

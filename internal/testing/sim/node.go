@@ -25,6 +25,7 @@ type node struct {
 	process *process // nil while it is down
 
 	membershipWrite time.Duration                    // how long a write of the membership takes
+	journalSync     time.Duration                    // added to each
 	lastArrival     [membership.Voters]time.Duration // of what it has sent to each, while those are slow
 
 	lastCurrentRead time.Duration // when a client last had an unflagged answer from it
@@ -77,6 +78,7 @@ func (n *node) start() {
 	} else {
 		p.replica, err = replication.New(replication.Config{
 			ID: n.member, Boot: boot, Saved: n.disk.membership, Names: names, Past: w.past, Stores: p, Log: log,
+			Overloaded: func() bool { return w.Overloaded.Has(n.member) },
 		}, n.disk, p, n.clock())
 	}
 	if err != nil {
@@ -152,7 +154,7 @@ func (p *process) sync() {
 	}
 	epoch, seq := p.disk.Last()
 	p.syncing = true
-	p.after(delay, func() {
+	p.after(delay+p.journalSync, func() {
 		p.syncing = false
 		if p.disk.has(epoch, seq) {
 			p.disk.synced = max(p.disk.synced, seq)

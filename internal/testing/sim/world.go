@@ -47,7 +47,8 @@ type Weather struct {
 
 // A World is one simulated grid, with its clients.
 type World struct {
-	Weather Weather
+	Weather    Weather
+	Overloaded membership.Set // the servers that say so
 
 	now    time.Duration
 	events eventQueue

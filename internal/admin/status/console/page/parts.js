@@ -25,7 +25,7 @@ export function show(id, ...children) {
 }
 
 export const modeTones = { "two-site": "good", "single-site": "warn", "read-only": "bad" };
-const stateTones = { up: "good", "catching-up": "warn", draining: "warn", "left-out": "warn", "cut-off": "bad", down: "bad", incompatible: "bad" };
+const stateTones = { up: "good", "catching-up": "warn", draining: "warn", "left-out": "warn", slow: "warn", "cut-off": "bad", down: "bad", incompatible: "bad" };
 export const toneOf = (node) => (node.state === "up" && (node.full || node.disk || node.bug) ? "warn" : stateTones[node.state] ?? "idle");
 export const stateOf = (node) =>
   (node.disk ? `disk ${node.disk.kind}` : node.bug && node.state !== "up" ? "met a bug" : node.state === "up" && node.full ? "full" : node.state.replace("-", " "));

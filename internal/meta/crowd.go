@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// This file keeps a crowd of clients from costing an overloaded server its lease. Neither part
-// does anything for fewer than a thousand. See journal/127-a-crowd-and-the-lease.md.
+// This file keeps a crowd of clients from costing an overloaded server its lease.
+// See journal/127-a-crowd-and-the-lease.md and journal/217-load-never-moves-the-lease.md.
 const (
 	crowdSize = 1000
 
@@ -17,8 +17,10 @@ const (
 	keepAlive        = 200 * time.Millisecond
 	longestKeepAlive = time.Second
 
-	// passesInTurn is how many go through a turnstile before it yields.
-	passesInTurn = 512
+	// turnstileFrom is how many streams it takes to make the run queue long.
+	turnstileFrom = 128
+	// turnLasts is how long a turnstile stays open before it yields.
+	turnLasts = 10 * time.Millisecond
 )
 
 // A turnstile keeps Go's run queue short. That queue has no priorities, and a renewal of the
@@ -27,10 +29,10 @@ type turnstile struct {
 	streams atomic.Int64 // that use it
 
 	mu     sync.Mutex
-	passed uint
+	opened time.Time
 }
 
-func (t *turnstile) crowded() bool { return t.streams.Load() > crowdSize }
+func (t *turnstile) crowded() bool { return t.streams.Load() > turnstileFrom }
 
 // giveWay is for a goroutine that always has more to do, and would keep its processor for 10 ms at a time.
 func (t *turnstile) giveWay() {
@@ -47,9 +49,9 @@ func (t *turnstile) pass() {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.passed++
-	if t.passed%passesInTurn == 0 {
+	if time.Since(t.opened) >= turnLasts {
 		runtime.Gosched()
+		t.opened = time.Now()
 	}
 }
 

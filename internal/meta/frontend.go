@@ -213,6 +213,9 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if err := stream.RecvMsg(&weighed); err != nil {
 			return err
 		}
+		if !c.Peer.Role.Server() {
+			f.readers.turnstile.pass()
+		}
 		batch := &weighed.Requests
 		c.heard.Store(int64(f.now()))
 		f.retirement.hear(c.Peer, batch.OldestProtocol)

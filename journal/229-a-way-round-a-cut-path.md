@@ -3,7 +3,7 @@
 *2027-01-08.*
 
 **Problem.** A centre that lost its path to the primary's site was read-only, though the grid was whole and the centre could reach two servers that were in sync. Thirty centres have sixty paths to lose.
-Contents already went round ([X1640](bugs/README.md)); changes did not.
+Contents already went round ([X1640](bugs/X1640-an-upload-had-one-first-hop.md)); changes did not.
 
 | option | |
 |---|---|

@@ -60,12 +60,17 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 	}
 	c.From.session.Store(c.Session)
 	p.lost.note(c.From.Peer, c.Session, c.GetKeepAlive().GetLost())
+	origin := sessions.Origin{Stream: c.From.Number, Request: c.Id}
 	if tooMany {
-		p.sessions.Spare(orphans)
-		p.sessions.KeepSketch(c.Session, holds)
-		return nil, wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", c.From.Who)
+		return reply, p.sessions.InOrder(c.Session, origin, func() error {
+			p.sessions.Spare(orphans)
+			p.sessions.KeepSketch(c.Session, holds)
+			return wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", c.From.Who)
+		})
 	}
-	return reply, p.sessions.Durably(c.From.Ctx, c.Session, func() error { return p.sessions.KeepFor(c.From.Who, c.Session, holds) })
+	return reply, p.sessions.Durably(c.From.Ctx, c.Session, func() error {
+		return p.sessions.InOrder(c.Session, origin, func() error { return p.sessions.KeepFor(c.From.Who, c.Session, holds) })
+	})
 }
 
 // KeepPassed notes the files that a client has reported to a follower.

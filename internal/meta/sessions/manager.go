@@ -156,6 +156,7 @@ type session struct {
 
 	pinsKnown bool // it has itself reported in this epoch, and has not merely been given up on
 
+	order     reportOrder
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold
 	share     share

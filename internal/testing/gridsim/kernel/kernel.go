@@ -120,6 +120,8 @@ type Thread struct {
 	UID, GID uint32
 	Groups   []uint32
 	Umask    uint32
+	// Drowsy has the thread wake late from some replies that have a time-out, which runs only from then.
+	Drowsy bool
 
 	kernel      *Kernel
 	id          uint32

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -101,6 +102,9 @@ func (t *Thread) enter(dir *inode, name string, out *fuse.EntryOut, r request) (
 	k, asked := t.kernel, t.kernel.version
 	if err := t.send(r); err != nil {
 		return nil, err
+	}
+	if t.Drowsy && out.EntryTimeout() > 0 && rand.IntN(4) == 0 {
+		time.Sleep(rand.N(2 * time.Second))
 	}
 	d := &dentry{until: time.Now().Add(out.EntryTimeout())}
 	if out.NodeId != 0 {

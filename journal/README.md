@@ -201,3 +201,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [200. Stores, new files and refused retries are kept too](200-kept-stores-and-creations.md). Whoever waits goes on at a setback, as after a lapse.
 - [229. A way round a cut path](229-a-way-round-a-cut-path.md). A follower forwards the connection of a client that has lost the primary's site.
 - [223. Write-behind for one tree, and quick commands with no credential](223-write-behind-for-one-tree.md). Where the choice is kept, and how bytes cross the mount's socket.
+- [210. A change's rules as a pure function of a snapshot](210-rules-as-pure-functions.md). Claims, differences, and a guard on what a save costs.

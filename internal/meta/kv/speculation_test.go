@@ -37,23 +37,23 @@ func TestWhenASpeculationStands(t *testing.T) {
 		do   func(Txn)
 		want string // of the counter; empty if the transaction must be run again
 	}{
-		"a difference":            {func(tx Txn) { tx.Get(other); Add(tx, increment) }, "++"},
-		"two":                     {func(tx Txn) { Add(tx, increment); Add(tx, increment) }, "+++"},
-		"in a nested transaction": {func(tx Txn) { d := NewDraft(tx); Add(d, increment); d.MergeInto(tx) }, "++"},
-		"in one that is dropped":  {func(tx Txn) { Add(NewDraft(tx), increment) }, ""},
-		"a plain update":          {func(tx Txn) { increment(tx) }, ""},
-		"a look before":           {func(tx Txn) { tx.Peek(counter); Add(tx, increment) }, ""},
-		"a look after":            {func(tx Txn) { Add(tx, increment); tx.Get(counter) }, ""},
-		"a write after":           {func(tx Txn) { Add(tx, increment); tx.Delete(counter) }, ""},
+		"a difference":            {func(tx Txn) { tx.Get(other); _ = Add(tx, increment) }, "++"},
+		"two":                     {func(tx Txn) { _ = Add(tx, increment); _ = Add(tx, increment) }, "+++"},
+		"in a nested transaction": {func(tx Txn) { d := NewDraft(tx); _ = Add(d, increment); d.MergeInto(tx) }, "++"},
+		"in one that is dropped":  {func(tx Txn) { _ = Add(NewDraft(tx), increment) }, ""},
+		"a plain update":          {func(tx Txn) { _ = increment(tx) }, ""},
+		"a look before":           {func(tx Txn) { tx.Peek(counter); _ = Add(tx, increment) }, ""},
+		"a look after":            {func(tx Txn) { _ = Add(tx, increment); tx.Get(counter) }, ""},
+		"a write after":           {func(tx Txn) { _ = Add(tx, increment); tx.Delete(counter) }, ""},
 		"a scan":                  {func(tx Txn) { tx.Scan(other, PrefixEnd(other), nil) }, ""},
 		"the record's number":     {func(tx Txn) { Record(tx, 8) }, ""},
 		"the same, within a difference": {func(tx Txn) {
-			Add(tx, func(tx Txn) error { tx.Put(counter, []byte{'0' + byte(Record(tx, 8))}); return nil })
+			_ = Add(tx, func(tx Txn) error { tx.Put(counter, []byte{'0' + byte(Record(tx, 8))}); return nil })
 		}, "9"},
 	} {
 		keys, written := new(Memory), NewWritten(8)
 		s := Speculate(keys.Clone(), 7, func(tx Txn) bool { c.do(tx); return true })
-		keys.Update(increment)
+		_ = keys.Update(increment)
 		written.Note(counter, 8)
 		var settled Settlement
 		var got []byte

@@ -110,7 +110,8 @@ func TestWhatADifferenceRefusesIsRunAgain(t *testing.T) {
 			req.Id += 1000
 			first := r.start(c.first(r, req))
 			second := r.start(req)
-			r.finish(first)
+			_, err := r.finish(first)
+			r.must(err)
 			stood, err := r.finish(second)
 			if second.speculation == nil || stood || (err == nil) != (c.want == nil) || err != nil && wire.KindOf(err) != c.want {
 				t.Errorf("run ahead: %v; stood: %v; gave %v, want %v", second.speculation != nil, stood, err, c.want)

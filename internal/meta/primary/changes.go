@@ -195,7 +195,7 @@ func (c *change) conclude(err error) {
 		c.waiting = forCopy
 		p.spawn(c.copyFirst)
 	case c.GetOpenSession() != nil && reply.Failure == nil:
-		p.sessions.Keep(reply.Session, nil)
+		_ = p.sessions.Keep(reply.Session, nil) // only holds can be refused
 		c.From.session.Store(reply.Session)
 		c.answer(reply)
 	default:

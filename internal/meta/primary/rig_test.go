@@ -57,7 +57,8 @@ func newRig(t testing.TB) *rig {
 		r.stores[site], err = catalog.Register(tx, name, site, &wire.RegisterStore{Boot: 1, Address: name + ":1"})
 		r.must(err)
 	}
-	r.Propose(1, tx.Changes())
+	_, _, err = r.Propose(1, tx.Changes())
+	r.must(err)
 	return r
 }
 

@@ -22,6 +22,8 @@ type Kernel interface {
 	Grow(node, size uint64)
 	Prune(nodes []uint64)
 	Drain(ctx context.Context, node uint64) bool
+	AwaitWriteBacks(ctx context.Context, node uint64)
+	Cached(ctx context.Context, node uint64, r ranges.Range) uint64
 }
 
 // A Machine is where a mount's callers run: a *caller.Proc, or the simulation's.

@@ -54,6 +54,9 @@ func (m *fakeMachine) OpenInodes(uint32) map[uint64]bool  { return nil }
 func (m *fakeMachine) MayWriteTo(uint32, uint64) bool     { return true }
 func (m *fakeMachine) IsLocked(uint64) bool               { return true }
 
+func (m *fakeMachine) AwaitWriteBacks(context.Context, uint64)             {}
+func (m *fakeMachine) Cached(context.Context, uint64, ranges.Range) uint64 { return 0 }
+
 // DropPages writes down only the drops of a whole file. The others come when leases end, and so with time.
 func (m *fakeMachine) DropPages(node uint64, r ranges.Range) {
 	m.with(func() {
@@ -180,4 +183,9 @@ func (n fakeInode) Stat(caller.Role) (wait func() error, err error) {
 	attr, _ := n.getAttr(from(statterPID, n.node), 0)
 	n.with(func() { n.notes = append(n.notes, fmt.Sprint("a child's stat shows ", attr.Size)) })
 	return func() error { return nil }, nil
+}
+
+func (n fakeInode) WriteBack(caller.Flush) error {
+	n.with(func() { n.notes = append(n.notes, "a child has the pages written back") })
+	return nil
 }

@@ -55,6 +55,8 @@ type Inode interface {
 	Links() uint32
 	// Stat starts a child that asks for the attributes, as a Program or as a Statter.
 	Stat(as Role) (wait func() error, err error)
+	// WriteBack has a Finder make the kernel write back the dirty pages, and keep them.
+	WriteBack(Flush) error
 	Close() error
 }
 

@@ -26,6 +26,7 @@ type Proc struct {
 	syscalls [251]syscallFile
 
 	finders, statters children
+	flusher           flusher
 }
 
 // MountedOn must come before the first request is served. It sends no request itself, as it asks for no attribute.
@@ -42,6 +43,7 @@ func deviceName(stat *unix.Statx_t) string {
 
 // Close closes the files that were kept open.
 func (p *Proc) Close() {
+	p.flusher.close()
 	for i := range p.syscalls {
 		p.syscalls[i].mu.Lock()
 		p.syscalls[i].close()

@@ -86,7 +86,8 @@ type Device struct {
 	lastDrain atomic.Uint64
 	replies   sync.Map // of channels, by request; see Replied
 
-	pollFor time.Duration // see PollFor
+	pollFor    time.Duration // see PollFor
+	background background
 
 	reading  sync.Mutex
 	turns    [maxTurns]turn
@@ -121,6 +122,7 @@ func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger)
 	if gate, ok := fs.(Gate); ok {
 		d.admits = gate.Admits
 	}
+	d.background.limit = uint64(max(o.MaxBackground/2, 1))
 	size := max(o.MaxWrite, quickTransfer) + os.Getpagesize()
 	d.buffers.New = func() any { return new(make([]byte, size)) }
 	var err error

@@ -98,16 +98,17 @@ func (w *worker) answer(request []byte) {
 		n, status = w.protocol.HandleRequest(w.vectors[:1], w.vectors[1:])
 	}
 	w.vectors = [2][]byte{}
-	if w.large != nil {
-		w.buffers.Put(w.large)
-		w.large = nil
-	}
 	if !status.Ok() { // the reason has been logged, and its caller must not wait for ever
 		n = int(unsafe.Sizeof(fuse.OutHeader{}))
 		*(*fuse.OutHeader)(unsafe.Pointer(&reply[0])) = fuse.OutHeader{Length: uint32(n), Status: -int32(status), Unique: unique}
 	}
 	if n > 0 {
 		w.sendBy(write, reply[:n])
+	}
+	w.background.end(request)
+	if w.large != nil {
+		w.buffers.Put(w.large)
+		w.large = nil
 	}
 	if sent, awaited := w.replies.LoadAndDelete(unique); awaited {
 		close(sent.(chan struct{}))

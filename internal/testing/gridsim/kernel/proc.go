@@ -117,6 +117,8 @@ func (k *Kernel) reach(n *inode) reached {
 func (r reached) Size() uint64  { return r.attr.Size }
 func (r reached) Links() uint32 { return r.attr.Nlink }
 
+func (r reached) WriteBack(caller.Flush) error { return r.kernel.writeBack(r.inode) }
+
 func (r reached) Close() error {
 	r.kernel.put(r.inode)
 	return nil

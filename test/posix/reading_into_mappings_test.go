@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -155,91 +154,6 @@ func wantResident(memory []byte) error {
 		return fmt.Errorf("these pages are resident: %v (%v)", resident, errno)
 	}
 	return nil
-}
-
-// Any other pin is out of the mount's sight. Here it is another mount's read. Its bytes are saved, unless the
-// mapping's pages have to be taken back while it is under way. See journal/bugs/X30-pins-that-the-mount-cannot-see.md.
-func TestX30WhatAnotherFileSystemReadsIntoAMappingIsSavedUnlessItsPagesAreTakenBack(t *testing.T) {
-	gridtest.Long(t)
-	t.Parallel()
-	pinWhile(t, false)
-}
-
-// The kernel drops all of a file's pages whenever a direct descriptor is mapped, and those that a direct write touches.
-// The mount has them all dropped when it saves their stores.
-func TestX30PinnedPagesThatNoOtherMachineChangesAreKept(t *testing.T) {
-	knownbug.Open(t, "X30")
-	gridtest.Long(t)
-	t.Parallel()
-	pinWhile(t, true)
-}
-
-// pinWhile runs the cases that are an open bug, and wants their bytes saved. Or it runs all but two, and pins what is lost.
-func pinWhile(t *testing.T, openBug bool) {
-	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
-	data := bytes.Repeat([]byte("input "), 16<<10)
-	// The input is read through a third mount, which is held up meanwhile.
-	slow := mountAgain(t, g)
-	for kind, here := range map[string]string{"a new kernel": g.Mount(gridtest.South), "an old one": g.AddMount(gridtest.South, "--old-kernel")} {
-		for meanwhile, takenBack := range map[string]bool{
-			"nothing": false, "another mapping": false, "another open": false, "a write here": false, "an msync": false,
-			"a chmod": true, "an unlock": true, "a rename": true, "a write elsewhere": true,
-		} {
-			direct := kind == "a new kernel" && (meanwhile == "another mapping" || meanwhile == "a write here")
-			if direct != openBug && !takenBack {
-				continue
-			}
-			t.Run(kind+", "+meanwhile, func(t *testing.T) {
-				dir := twins{here, g.Mount(gridtest.North)}.fresh(t)
-				must(t, os.WriteFile(slow.dir+"/in", data, 0o644))
-				in, out := open(t, slow.dir+"/in", pinning), open(t, dir.join("out").here, os.O_RDWR|os.O_CREATE)
-				must(t, out.Truncate(int64(len(data))))
-				memory := mapFile(t, out, len(data), unix.PROT_READ|unix.PROT_WRITE)
-
-				must(t, slow.process.Process.Signal(unix.SIGSTOP))
-				var reader errgroup.Group
-				reader.Go(func() error { return readWhole(in, memory) })
-				gridtest.Eventually(t, "the buffer to be pinned", func() error { return wantResident(memory) })
-				time.Sleep(100 * time.Millisecond)
-				var err error
-				switch meanwhile {
-				case "another mapping":
-					mapFile(t, out, len(data), unix.PROT_READ)
-				case "another open":
-					err = open(t, out.Name(), os.O_RDWR).Close()
-				case "a write here":
-					_, err = out.WriteAt(data[:1], 0)
-				case "an msync":
-					err = unix.Msync(memory, unix.MS_SYNC)
-				case "a chmod":
-					err = out.Chmod(0o600)
-				case "an unlock":
-					err = errors.Join(flock(out, unix.LOCK_EX), flock(out, unix.LOCK_UN))
-				case "a rename":
-					err = errors.Join(os.Rename(out.Name(), out.Name()+"2"), os.Rename(out.Name()+"2", out.Name()))
-				case "a write elsewhere":
-					other := open(t, dir.join("out").there, os.O_WRONLY)
-					_, err = other.WriteAt(data[:1], 0)
-					err = errors.Join(err, other.Close())
-				}
-				must(t, errors.Join(err, slow.process.Process.Signal(unix.SIGCONT)))
-				must(t, errors.Join(reader.Wait(), unix.Msync(memory, unix.MS_SYNC), out.Close()))
-				if openBug && meanwhile == "a write elsewhere" { // the page that was written to cannot be kept
-					copy(memory, data[:os.Getpagesize()])
-					must(t, unix.Msync(memory, unix.MS_SYNC))
-				}
-				if takenBack && !openBug { // the mapping and the file agree that the bytes are not there, and a second read is saved
-					wantContents(t, dir.join("out").there, string(memory))
-					must(t, expect(bytes.Count(memory[1:], []byte{0}), len(data)-1))
-					must(t, errors.Join(readWhole(in, memory), unix.Msync(memory, unix.MS_SYNC)))
-				}
-				got, err := os.ReadFile(dir.join("out").there)
-				if zeros := bytes.Count(got, []byte{0}); !bytes.Equal(got, data) {
-					t.Errorf("%d of the file's %d bytes are still zeros: %v", zeros, len(got), err)
-				}
-			})
-		}
-	}
 }
 
 // gatherInputs has four workers fill one mapped array, each row from a small file of its own.

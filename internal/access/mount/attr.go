@@ -136,6 +136,7 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 	if err != nil {
 		return stat{}, err
 	}
+	k.growToShow(attr)
 	return k.truncated(k.show(attr)), nil
 }
 

@@ -34,7 +34,7 @@ func (k kernelInode) Send(todo pagecache.Correction) {
 		defer func() { <-fs.drops }()
 	}
 	if todo.Drop {
-		fs.kernel.DropPages(k.n.ID, ranges.All)
+		k.drop(todo)
 	} else {
 		k.voidReplies()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -128,6 +129,8 @@ func (l liveChanges) saveBeforeRename(c *call, dir *node, name string, toDir *no
 		case n.Ino == found.Ino, isDir && n.IsBelow(found.Ino):
 			if n.Ino == found.Ino {
 				*moves = append(*moves, func() { n.Parent.Store(&toDir.Node) })
+			} else if !c.fs.awaitsWriteBack && n.Attr.Load().Nlink == 1 { // so this rename does not have its lock
+				c.inKernel(n).writeBack(caller.Locked)
 			}
 			if err := cmp.Or(l.saveBeforeChange(c, n), n.failedWriter()); err != nil {
 				return err

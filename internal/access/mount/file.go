@@ -229,6 +229,7 @@ func (f *openFile) allocate(c *call, mode uint32, offset, length uint64) (err er
 	defer c.inKernel(n).beginResize(zero && extend)()
 	sizes := n.cache.Bounds()
 	if zero { // the kernel would zero parts of pages, unknown to their twins
+		c.inKernel(n).dropRanges(ranges.New(ranges.Of(offset, length)))
 		err = c.inKernel(n).savePages()
 	}
 	if err == nil {
@@ -251,7 +252,7 @@ func (f *openFile) allocate(c *call, mode uint32, offset, length uint64) (err er
 var errReadIsStarved = wire.Errorf(wire.Interrupted, "a read is waiting for allocations to pause")
 
 func (f *openFile) seek(c *call, from int64, toHole bool) (int64, error) {
-	if err := c.inKernel(f.node).settlePages(); err != nil {
+	if err := c.inKernel(f.node).settlePages(caller.Unlocked); err != nil {
 		return 0, err
 	}
 	if f.node.pages.Load().KeepsStores() { // they may lie in holes, and a file may always be shown as having none

@@ -41,7 +41,8 @@ type fileSystem struct {
 	direct     bool // the kernel keeps a write past the page cache in order with stores to its pages
 	seeSyscall bool // it is safe to ask which system call a caller is in
 	// unlocksWritten says that whole pages are not locked while they are written through the cache.
-	unlocksWritten bool
+	awaitsWriteBack bool // a page counts as being written back until the mount has answered
+	unlocksWritten  bool
 
 	nodes    *nodes.Table
 	names    namer
@@ -58,8 +59,8 @@ type fileSystem struct {
 	calls    atomic.Int64   // in progress
 	stopping atomic.Bool    // they are to give up
 	dropping sync.WaitGroup // see dropWritten and shrink
-	leaving  atomic.Pointer[leavingName]
-	drops    chan struct{} // has one for each of maxDrops that is under way
+	leaving  sync.Map       // of *leavingName
+	drops    chan struct{}  // has one for each of maxDrops that is under way
 }
 
 func newFileSystem(o Options, machine Machine) *fileSystem {
@@ -97,7 +98,8 @@ func (fs *fileSystem) adapt(kernel Kernel) {
 	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
 	fs.seeSyscall = settings.SupportsVersion(7, 33)
-	fs.unlocksWritten = settings.SupportsVersion(7, 34) // Linux 5.14
+	fs.unlocksWritten = settings.SupportsVersion(7, 34)               // Linux 5.14
+	fs.awaitsWriteBack = fs.direct && settings.SupportsVersion(7, 44) // Linux 6.16
 }
 
 // admits refuses callers that cannot be seen. The kernel gives every caller outside the mount's PID namespace the number zero,

@@ -21,7 +21,7 @@ func findersName(node uint64) string { return nodePrefix + strconv.FormatUint(no
 // for the mount where a caller's files cannot be seen. It must wait for nothing, and open nothing else.
 type finderTree struct{ *live }
 
-// A leavingName is one that the kernel is removing or replacing, with the root locked. So there is one at a time.
+// A leavingName is one that the kernel has at hand while the root may be locked, as when it is removing or replacing the name.
 type leavingName struct {
 	dir, node uint64
 	name      string
@@ -29,22 +29,30 @@ type leavingName struct {
 
 // findLeaving has a finder reach the node by such a name. To look up a new name, the kernel would wait for
 // the root's lock. The names that lead to this one it has at hand, and only asks whether they are still right.
-func (k kernelInode) findLeaving(dir *node, name string) caller.Inode {
-	fs := k.c.fs
+func (fs *fileSystem) findLeaving(wanted caller.Wanted, dir *node, name string) caller.Inode {
 	above, ok := fs.nodes.PathTo(&dir.Node)
 	if !ok {
 		return nil
 	}
-	leaving := &leavingName{dir.ID, k.n.ID, name}
-	fs.leaving.Store(leaving)
-	defer fs.leaving.CompareAndSwap(leaving, nil)
-	return fs.inodes.Find(filepath.Join(above, name), k.wanted(), findWithin)
+	leaving := &leavingName{dir.ID, wanted.Node, name}
+	fs.leaving.Store(leaving, nil)
+	defer fs.leaving.Delete(leaving)
+	return fs.inodes.Find(filepath.Join(above, name), wanted, findWithin)
+}
+
+func (fs *fileSystem) leavingAt(dir uint64, name string) *leavingName {
+	for l := range fs.leaving.Range {
+		if l := l.(*leavingName); l.dir == dir && l.name == name {
+			return l
+		}
+	}
+	return nil
 }
 
 func (t finderTree) lookup(c *call, name string) (stat, error) {
 	var found *nodes.Node
 	number, byNumber := strings.CutPrefix(name, nodePrefix)
-	if l := t.fs.leaving.Load(); l != nil && l.dir == c.nodeID && l.name == name {
+	if l := t.fs.leavingAt(c.nodeID, name); l != nil {
 		found = t.fs.nodes.Retain(l.node)
 	} else if byNumber && c.nodeID == wire.RootIno {
 		id, _ := strconv.ParseUint(number, 10, 64)

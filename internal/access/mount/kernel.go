@@ -22,7 +22,7 @@ type Kernel interface {
 	Grow(node, size uint64)
 	Prune(nodes []uint64)
 	Drain(ctx context.Context, node uint64) bool
-	AwaitWriteBacks(ctx context.Context, node uint64)
+	AwaitPages(ctx context.Context, node uint64, reads bool)
 	Cached(ctx context.Context, node uint64, r ranges.Range) uint64
 }
 

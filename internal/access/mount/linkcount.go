@@ -54,7 +54,7 @@ func (l liveChanges) countLinks(c *call, dir *node, name string, locked ...*node
 		switch {
 		case inode != nil:
 		case rootLocked:
-			inode = k.findLeaving(dir, name)
+			inode = c.fs.findLeaving(k.wanted(), dir, name)
 		default:
 			inode = c.fs.inodes.Find(findersName(n.ID), k.wanted(), findWithin)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -117,7 +118,7 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	}
 	var unsaved error
 	if held && lock.Kind != wire.Lock_EXCLUSIVE {
-		unsaved = c.inKernel(f.node).settlePages() // Lock tells the holder of an exclusive lock of what is dropped
+		unsaved = c.inKernel(f.node).settlePages(caller.Locked) // Lock tells the holder of an exclusive lock of what is dropped
 		c.inKernel(f.node).catchUpSisters()
 	}
 	request := files.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().LocksOpenFile() }}

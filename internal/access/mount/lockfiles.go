@@ -82,7 +82,7 @@ func (t *lockTable) refuseStores(c *call, locked *node) {
 		}
 		for _, f := range c.fs.writable.list() {
 			if l.mayCoverStores(f) {
-				f.node.cache.Drop(c.inKernel(f.node))
+				c.inKernel(f.node).writeBack(caller.Locked)
 			}
 		}
 	}

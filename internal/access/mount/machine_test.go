@@ -54,7 +54,7 @@ func (m *fakeMachine) OpenInodes(uint32) map[uint64]bool  { return nil }
 func (m *fakeMachine) MayWriteTo(uint32, uint64) bool     { return true }
 func (m *fakeMachine) IsLocked(uint64) bool               { return true }
 
-func (m *fakeMachine) AwaitWriteBacks(context.Context, uint64)             {}
+func (m *fakeMachine) AwaitPages(context.Context, uint64, bool)            {}
 func (m *fakeMachine) Cached(context.Context, uint64, ranges.Range) uint64 { return 0 }
 
 // DropPages writes down only the drops of a whole file. The others come when leases end, and so with time.

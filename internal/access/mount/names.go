@@ -50,9 +50,7 @@ func (l *live) find(c *call, dir *node, name string) (stat, error) {
 		return stat{}, inDir(err)
 	}
 	n := fs.names.found(c, seen, attr, stale)
-	if n.cache.Paged() && n.cache.Bounds().Floor < attr.Size { // the kernel may have made up pages beyond its end
-		_ = c.inKernel(n).catchUpToShow(attr, false) // whoever reads will meet the failure
-	}
+	c.inKernel(n).growToShow(attr)
 	s := fs.statOf(n, c.inKernel(n).show(attr))
 	s.standIn = n.StandsInAs()
 	if made := n.takeMade(c.from.Pid); made != nil {
@@ -132,6 +130,7 @@ func (l liveChanges) link(c *call, id uint64, name string) (stat, error) {
 		return stat{}, inDir(err)
 	}
 	k := c.inKernel(l.named(c, name, reply.Attr))
+	k.growToShow(reply.Attr)
 	return l.fs.statOf(k.n, k.impose(k.show(reply.Attr))), nil
 }
 

@@ -167,6 +167,9 @@ func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *op
 	} else {
 		f.catchUp(c)
 	}
+	if f.mappable { // the pages that had no twins are gone
+		n.cache.Spare(true)
+	}
 	return f
 }
 

@@ -3,8 +3,11 @@ package mount
 import (
 	"context"
 	"os"
+	"slices"
 
+	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // This file has the pages that programs can store to. The kernel does not say whether it wants a page for
@@ -17,7 +20,7 @@ func (fs *fileSystem) addMapper(f *openFile) {
 	defer n.mapping.Unlock()
 	n.mappers++
 	if n.mappers == 1 {
-		n.pages.Store(f.NewPages(func(r ranges.Range) { fs.kernel.DropPages(n.ID, r) }))
+		n.pages.Store(f.NewPages(nodePages{fs, n}))
 		n.cache.Spoil() // the pages that there are have no twins, and no lease
 	} else {
 		n.pages.Load().Join(f.Handle)
@@ -30,8 +33,21 @@ func (fs *fileSystem) removeMapper(n *node) {
 	n.mappers--
 	if n.mappers == 0 {
 		fs.mapped.remove(fs.stIno(n.Ino), n)
+		n.cache.Spare(false)
 		n.pages.Swap(nil).Close()
 	}
+}
+
+// drop makes a correction's Drop. A flagged open may be of other bytes than the twins, so then no page is spared.
+func (k kernelInode) drop(todo pagecache.Correction) {
+	pages, open := k.n.pages.Load(), k.n.open.list()
+	i := slices.IndexFunc(open, func(f *openFile) bool { return f.mappable && !f.releasing.Load() })
+	if !todo.Sparing || pages == nil || i < 0 || k.n.flagged() {
+		k.c.fs.kernel.DropPages(k.n.ID, ranges.All)
+		return
+	}
+	k.dropRanges(ranges.New(ranges.Of(todo.Cut, ranges.End)))
+	pages.DropChanged(context.WithoutCancel(k.c), open[i].Handle, todo.Longer)
 }
 
 // dropRanges has the kernel write back and forget some pages, for a write through the page cache. That
@@ -91,19 +107,10 @@ func (k kernelInode) dropOverwritten(written ranges.Range) {
 	k.catchUpSisters()
 }
 
-// savePages saves all that has been stored through the node's mappings.
-func (k kernelInode) savePages() error {
-	pages := k.n.pages.Load()
-	if pages != nil {
-		k.n.cache.Drop(k)
+// growToShow comes before a reply that may have a larger size. The kernel may have made up
+// pages beyond its end, and it would drop all pages if it took the size from the reply.
+func (k kernelInode) growToShow(a *wire.Attr) {
+	if k.n.cache.Paged() && k.n.cache.Bounds().Floor < a.Size {
+		_ = k.catchUpToShow(a, false) // whoever reads will meet the failure
 	}
-	return pages.Save(k.c)
-}
-
-// settlePages is savePages for a call that another's failure is not to fail.
-func (k kernelInode) settlePages() error {
-	if err := k.savePages(); k.c.Err() != nil {
-		return err
-	}
-	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/config"
-	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -263,7 +262,7 @@ func mappedPages(t *testing.T, g *grid, here, _ *Engine) {
 	for m := range machines {
 		e := g.engine(t)
 		h := reopen(t, e, first, readWrite)
-		pages, mapped := h.NewPages(func(ranges.Range) {}), make([]byte, 4*pageSize)
+		pages, mapped := h.NewPages(new(idleKernel)), make([]byte, 4*pageSize)
 		defer pages.Close()
 		_, err := pages.Read(ctx, h, mapped, 0)
 		check(t, err)
@@ -290,7 +289,7 @@ func pagesOutlastTheirVnode(t *testing.T, g *grid, here, there *Engine) {
 	ctx := t.Context()
 	closed := g.create(t, here, []byte("old"))
 	writer := reopen(t, there, closed, readWrite)
-	pages := closed.NewPages(func(ranges.Range) {})
+	pages := closed.NewPages(new(idleKernel))
 	defer pages.Close()
 	check(t, closed.Close(ctx))
 	h := reopen(t, here, writer, readWrite)
@@ -313,7 +312,7 @@ func storeToAnOldPage(t *testing.T, g *grid, here, there *Engine) {
 	writer, opener := reopen(t, there, h, readWrite), reopen(t, here, h, readWrite)
 	opener.access.router = metaclient.New(metaclient.Options{Dialer: g.Dialer(config.Admin)})
 	opener.access.router.Close()
-	pages := opener.NewPages(func(ranges.Range) {})
+	pages := opener.NewPages(new(idleKernel))
 	defer pages.Close()
 
 	check(t, writer.WriteAt(ctx, []byte("new"), 0))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/cluster/witness"
@@ -162,3 +163,11 @@ func wantSaved(t fataler, e *Engine, h *Handle, want []byte) {
 	defer other.Discard()
 	wantContents(t, other, want)
 }
+
+// An idleKernel has no pages.
+type idleKernel struct{}
+
+func (idleKernel) Drop(ranges.Range)                           {}
+func (idleKernel) WriteBack(context.Context)                   {}
+func (idleKernel) AwaitReplies(context.Context)                {}
+func (idleKernel) Cached(context.Context, ranges.Range) uint64 { return 0 }

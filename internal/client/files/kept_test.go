@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -71,7 +70,7 @@ func TestX1760StoresAreKept(t *testing.T) {
 			ctx, there := t.Context(), g.engine(t)
 			h := g.create(t, g.engine(t), []byte("old"))
 			check(t, h.Truncate(ctx, 6))
-			pages := h.NewPages(func(ranges.Range) {})
+			pages := h.NewPages(new(idleKernel))
 			defer pages.Close()
 			mapPage(t, pages, h)
 			limitAlice(t, there, 1)

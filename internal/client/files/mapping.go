@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"os"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
@@ -18,8 +20,8 @@ type (
 )
 
 // NewPages returns the Pages of a file that the handle has open for writing.
-func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
-	return h.vnode.engine.mappings.NewPages(h, dropPages)
+func (h *Handle) NewPages(kernel mmap.Kernel) *Pages {
+	return h.vnode.engine.mappings.NewPages(h, kernel)
 }
 
 // SaveStores is mmap.Mappings's.
@@ -34,6 +36,29 @@ func (h *Handle) Mapped() mmap.File { return mappedFile{h} }
 type mappedFile struct{ *Handle }
 
 func (f mappedFile) Ino() uint64 { return f.vnode.ino }
+
+// Marks gives each page the fingerprint of its extents.
+func (f mappedFile) Marks(ctx context.Context, off int64, pages int) []mmap.Mark {
+	size, marks := int64(os.Getpagesize()), slices.Repeat([]mmap.Mark{mmap.Unmarked}, pages)
+	pieces, end, err := f.locate(ctx, off, size*int64(pages))
+	if err != nil {
+		return marks
+	}
+	prints, unsaved := make([]wire.Fingerprint, pages), make([]bool, pages)
+	for _, whole := range pieces {
+		for i := (whole.off - off) / size; off+i*size < whole.end(); i++ {
+			p := whole.clip(off+i*size, off+(i+1)*size)
+			unsaved[i] = unsaved[i] || p.buffer != nil
+			prints[i].Add(uint64(p.off), uint64(p.length), p.blob.GetId().GetSession(), p.blob.GetId().GetNumber(), uint64(p.at))
+		}
+	}
+	for i := range marks {
+		if !unsaved[i] && off+int64(i)*size < end {
+			marks[i] = mmap.Mark(prints[i] | 1<<63) // so that a hole has one too
+		}
+	}
+	return marks
+}
 
 func (f mappedFile) IsOpenTo(uid uint32) bool {
 	f.vnode.mu.Lock()
@@ -79,10 +104,11 @@ func (f mappedFile) TakeLease(ctx context.Context, lease *wire.RangeLease) (term
 	take := &wire.TakeRanges{File: f.access.ref(), Grant: f.access.held(), Lease: lease}
 	term = router.BeginTerm()
 	reply, err := router.Do(ctx, &wire.Request{Caller: f.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
-	if err == nil && lease.First && (f.MayBeGivenUp() || reply.Attr.GetGeneration() > f.Attr().Generation) {
+	if err == nil && (lease.First || len(lease.Ahead) > 0) && (f.MayBeGivenUp() || reply.Attr.GetGeneration() > f.Attr().Generation) {
 		err = f.Refresh(ctx)
 	}
-	return term, reply.GetLeased() != nil, err
+	lacking := ranges.FromBounds(lease.Ahead).Without(ranges.FromBounds(reply.GetLeased().GetBounds()))
+	return term, reply.GetLeased() != nil && len(lacking) == 0, err
 }
 
 // A merge is an mmap.Merge. Its handle has a private vnode, which stays at the generation that it has read.

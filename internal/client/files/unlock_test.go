@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -35,7 +34,7 @@ func TestX1120ALockOutlastsTheSaveOfAKilledProgramsStores(t *testing.T) {
 			ctx := t.Context()
 			h := g.create(t, g.engine(t), []byte("old"))
 			next := reopen(t, g.engine(t), h, readWrite)
-			pages, mapped := h.NewPages(func(ranges.Range) {}), make([]byte, pageSize)
+			pages, mapped := h.NewPages(new(idleKernel)), make([]byte, pageSize)
 			defer pages.Close()
 			check(t, h.Lock(ctx, LockRequest{Lock: exclusiveLock()}))
 			_, err := pages.Read(ctx, h, mapped, 0)
@@ -73,7 +72,7 @@ func TestX1126ALockOutlastsAKilledProgramsSavesOfOtherFiles(t *testing.T) {
 			check(t, lock.Lock(ctx, LockRequest{Lock: exclusiveLock()}))
 			resume := data.vnode.writing.Unlock
 			if via == "mapping" { // the lock's descriptor is closed first, so nobody has asked for a save
-				pages := data.NewPages(func(ranges.Range) {})
+				pages := data.NewPages(new(idleKernel))
 				defer pages.Close()
 				_, err := pages.Read(ctx, data, make([]byte, pageSize), 0)
 				check(t, err)

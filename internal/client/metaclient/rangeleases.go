@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/cache"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -33,6 +34,9 @@ type RangeLease struct {
 	id       uint64
 	onRecall func()
 	recalled atomic.Bool
+
+	onPartRecall func(*wire.RangeLeaseName)
+	partRecall   uint64 // the number of the last; guarded by table.mu
 }
 
 // A leasedFile is what a client can have one lease on: a file's written bytes, or its mapped pages.
@@ -81,6 +85,36 @@ func (r *Router) NewRangeLease(ino uint64, maps bool, onRecall func()) *RangeLea
 	}
 	t.byFile[l.leasedFile] = l
 	return l
+}
+
+// NewMappingLease is NewRangeLease for a mapping lease. A recall of part of it goes to onPartRecall, which
+// must only start a goroutine, and is answered by Yield or End.
+func (r *Router) NewMappingLease(ino uint64, onRecall func(), onPartRecall func(*wire.RangeLeaseName)) *RangeLease {
+	l := r.NewRangeLease(ino, true, onRecall)
+	l.table.mu.Lock()
+	defer l.table.mu.Unlock()
+	l.onPartRecall = onPartRecall
+	return l
+}
+
+// Yield answers a recall of part of a mapping lease. If it fails, End must follow.
+func (r *Router) Yield(ctx context.Context, l *RangeLease, recall uint64, part ranges.Set) error {
+	names := []*wire.RangeLeaseName{{Ino: l.ino, Id: l.id, Recall: recall, Part: part.Bounds()}}
+	_, err := r.Do(ctx, &wire.Request{Op: &wire.Request_EndRangeLeases{EndRangeLeases: &wire.EndRangeLeases{Leases: names}}})
+	t := l.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err == nil && l.partRecall == recall && !l.Recalled() {
+		delete(t.saving, l)
+	}
+	return err
+}
+
+// Wanted reports whether all or part of the lease has been recalled, and not yet given up.
+func (l *RangeLease) Wanted() bool {
+	l.table.mu.Lock()
+	defer l.table.mu.Unlock()
+	return l.table.saving[l] || l.Recalled()
 }
 
 // BeginTerm comes before a change that names a range lease is sent.
@@ -160,6 +194,12 @@ func (t *rangeLeases) recall(names []*wire.RangeLeaseName) {
 		switch {
 		case l == nil || l.id != name.Id:
 			t.end(name, true)
+		case name.Recall != 0 && l.onPartRecall != nil:
+			if name.Recall > l.partRecall { // or else it is a repeat
+				l.partRecall, t.saving[l] = name.Recall, true
+				t.recalled.Notify()
+				l.onPartRecall(name)
+			}
 		case !l.Recalled():
 			l.recalled.Store(true)
 			t.saving[l] = true

@@ -34,7 +34,13 @@ type rangeRecall struct {
 	session  uint64
 	sent     time.Duration // or an earlier one was, to the same session for the same change
 	repeated time.Duration // when it was last sent
+	maps     bool          // it is a mapping lease
 	awaited  bool          // changes to the file are put aside for it
+
+	// These are for a recall of part of a mapping lease.
+	number uint64
+	part   []uint64
+	asker  *Wait
 }
 
 // A Wait remembers, over all runs of one change, when it first recalled from each session. A holder's
@@ -42,7 +48,13 @@ type rangeRecall struct {
 type Wait struct {
 	began   map[uint64]time.Duration
 	refusal error
+
+	storesSaved map[uint64]bool
+	gaveWay     bool // see AdmitMappersWrite
 }
+
+// StoresSaved returns the mapping leases whose holders have saved all their stores at the change's request.
+func (w *Wait) StoresSaved() map[uint64]bool { return w.storesSaved }
 
 // Refusal returns the error with which a resumed change is to fail, if it has waited too long for a live holder.
 func (w *Wait) Refusal() error {
@@ -132,7 +144,7 @@ func (t *Table[C]) AdmitWrite(now time.Duration, job C, wait *Wait, ino uint64, 
 
 // AdmitMappersWrite is AdmitWrite for a client with a mapping lease on the file. Its kernel may
 // be unable to answer a recall until this change is made, so it does not queue behind others.
-// It cannot starve them, since they recall that lease, and a new one takes its turn.
+// So as not to starve them, it waits once for the leases of written bytes that they have recalled.
 func (t *Table[C]) AdmitMappersWrite(now time.Duration, job C, wait *Wait, ino uint64, inTheWay []wire.RangeHolder) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -142,10 +154,22 @@ func (t *Table[C]) AdmitMappersWrite(now time.Duration, job C, wait *Wait, ino u
 			awaits = append(awaits, r)
 		}
 	}
-	if len(awaits) > 0 {
-		t.putAside(Change[C]{Job: job, awaits: awaits})
+	s := wire.WritersSubject(ino)
+	givesWay := t.queued[s] > 0 && !wait.gaveWay
+	if givesWay {
+		for _, r := range t.recalls[s] {
+			if r.ranges != nil && !r.ranges.maps {
+				awaits = append(awaits, r.ranges)
+			}
+		}
+		wait.gaveWay, t.due = true, true
+		t.Resumable()
 	}
-	return len(awaits) == 0
+	if len(awaits) == 0 && !givesWay {
+		return true
+	}
+	t.putAside(Change[C]{Job: job, awaits: awaits})
+	return false
 }
 
 func (t *Table[C]) recallRanges(now time.Duration, wait *Wait, ino uint64, held wire.RangeHolder) *rangeRecall {
@@ -158,6 +182,9 @@ func (t *Table[C]) recallRanges(now time.Duration, wait *Wait, ino uint64, held 
 	if r.session != held.Session {
 		r.session, r.sent = held.Session, wait.begin(now, held.Session)
 		t.stats.Recalled++
+		if r.maps = held.Maps; held.InPart {
+			r.number, r.part, r.asker = t.Epoch<<40+t.stats.Recalled, held.Part, wait
+		}
 		t.sendRecall(now, r)
 	}
 	if s := wire.WritersSubject(ino); !r.awaited && now < t.lapsesAt(r) {
@@ -178,7 +205,7 @@ func (t *Table[C]) stopAwaiting(r *rangeRecall) {
 func (t *Table[C]) sendRecall(now time.Duration, r *rangeRecall) {
 	r.repeated = now
 	if h := t.sessions[r.session]; h != nil && h.state != departed {
-		h.say().RecalledRanges = append(h.say().RecalledRanges, &wire.RangeLeaseName{Ino: r.ino, Id: r.id})
+		h.say().RecalledRanges = append(h.say().RecalledRanges, &wire.RangeLeaseName{Ino: r.ino, Id: r.id, Recall: r.number, Part: r.part})
 		h.silence.expect(now)
 	}
 }
@@ -199,12 +226,33 @@ func (t *Table[C]) EndRanges(ino, id uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if r := t.rangeRecalls[rangeLease{ino, id}]; r != nil {
-		delete(t.rangeRecalls, r.rangeLease)
-		if h := t.sessions[r.session]; h != nil && h.state != departed {
-			h.silence.expected = false // a Tick may have come since the change was heard
-		}
-		t.stopAwaiting(r)
+		t.endRangeRecall(r)
 	}
+}
+
+// YieldRanges is EndRanges for a change that answers a recall of part of a mapping lease.
+func (t *Table[C]) YieldRanges(ino, id, number uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.rangeRecalls[rangeLease{ino, id}]
+	if r == nil || r.number != number {
+		return
+	}
+	if len(r.part) == 0 {
+		if r.asker.storesSaved == nil {
+			r.asker.storesSaved = map[uint64]bool{}
+		}
+		r.asker.storesSaved[id] = true
+	}
+	t.endRangeRecall(r)
+}
+
+func (t *Table[C]) endRangeRecall(r *rangeRecall) {
+	delete(t.rangeRecalls, r.rangeLease)
+	if h := t.sessions[r.session]; h != nil && h.state != departed {
+		h.silence.expected = false // a Tick may have come since the change was heard
+	}
+	t.stopAwaiting(r)
 }
 
 func (t *Table[C]) expireRangeRecalls(now time.Duration) {

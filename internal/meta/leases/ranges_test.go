@@ -150,11 +150,12 @@ func TestAMappersChangeWaitsOnlyForWhatIsInItsWay(t *testing.T) {
 	s, bobsLease := newStory(t), wire.RangeHolder{Session: 8, Lease: 80}
 	s.writer(7, 1)
 	s.writer(8, 2)
-	s.want("a write", s.writes("write", file, adasLease, bobsLease), false)
-	s.want("Ada's truncation", s.table.AdmitMappersWrite(s.now, "truncate", new(Wait), file, []wire.RangeHolder{bobsLease}), false)
+	adasMapping, wait := wire.RangeHolder{Session: 7, Lease: adasLease.Lease, Maps: true}, new(Wait)
+	s.want("a write", s.writes("write", file, adasMapping, bobsLease), false)
+	s.want("Ada's truncation", s.table.AdmitMappersWrite(s.now, "truncate", wait, file, []wire.RangeHolder{bobsLease}), false)
 	s.table.EndRanges(file, bobsLease.Lease)
 	s.resumes("truncate")
-	s.want("again", s.table.AdmitMappersWrite(s.now, "truncate", new(Wait), file, nil), true)
+	s.want("again", s.table.AdmitMappersWrite(s.now, "truncate", wait, file, nil), true)
 	s.table.EndRanges(file, adasLease.Lease)
 	s.resumes("write")
 }
@@ -191,4 +192,27 @@ func TestX81ARangeLeaseOutlastsItsHoldersBacklog(t *testing.T) {
 	}
 	s.wait(holdGrace)
 	s.resumes("write")
+}
+
+func TestAMapperThatKeepsWritingDoesNotStarveOthers(t *testing.T) {
+	s, wait := newStory(t), new(Wait)
+	s.writer(7, 1)
+	s.want("a truncation", s.writes("truncate", file, adasLease), false)
+	s.want("Ada's next lease", s.table.AdmitMappersWrite(s.now, "write", wait, file, nil), false)
+	s.resumes()
+	s.table.EndRanges(file, adasLease.Lease)
+	s.resumes("truncate", "write")
+}
+
+func TestX30OnlyTheAnswerToItsOwnRecallShowsAChangeThatStoresAreSaved(t *testing.T) {
+	s, wait := newStory(t), new(Wait)
+	ada, mapping := s.writer(7, 1), wire.RangeHolder{Session: 7, Lease: 70, Maps: true, InPart: true}
+	s.want("a touch", s.table.AdmitWrite(s.now, "touch", wait, file, []wire.RangeHolder{mapping}), false)
+	number := s.table.Outbox(ada).GetRecalledRanges()[0].Recall
+	s.table.YieldRanges(file, mapping.Lease, number-1)
+	s.resumes()
+	s.want("saved, after an older answer", wait.StoresSaved()[mapping.Lease], false)
+	s.table.YieldRanges(file, mapping.Lease, number)
+	s.resumes("touch")
+	s.want("saved", wait.StoresSaved()[mapping.Lease], true)
 }

@@ -38,6 +38,8 @@ type Callbacks interface {
 	AdmitWrite(ino uint64, inTheWay []wire.RangeHolder, mapper bool) bool
 	// EndRanges says that the change ends a range lease.
 	EndRanges(ino, lease uint64)
+	// YieldRanges says that the change answers a recall of part of one.
+	YieldRanges(ino, lease, recall uint64)
 }
 
 // A RecalledLease is a hold or a delegation that a change takes from its holder.

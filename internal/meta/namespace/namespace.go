@@ -46,6 +46,8 @@ type Env struct {
 	Callbacks Callbacks
 	// Waited says that Callbacks has put the change aside before.
 	Waited bool
+	// StoresSaved has the mapping leases whose holders have saved all their stores at this change's request.
+	StoresSaved map[uint64]bool
 
 	leases leaseFacts
 }

@@ -147,7 +147,11 @@ func (c *claims) admit(table Callbacks) error {
 		return wire.Recalling
 	}
 	for _, lease := range c.endedLeases {
-		table.EndRanges(lease.Ino, lease.Id)
+		if lease.Recall != 0 {
+			table.YieldRanges(lease.Ino, lease.Id, lease.Recall)
+		} else {
+			table.EndRanges(lease.Ino, lease.Id)
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package namespace
 import (
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -14,7 +15,7 @@ import (
 
 // makeWay has the change wait until no other session's lease conflicts with a scope.
 func (c *call) makeWay(f *writers.File, n *inode, s writers.Scope) {
-	c.recall(f, n, f.InTheWay(c.session, s, n.contents.Size))
+	c.recall(f, n, s, f.InTheWay(c.session, s, n.contents.Size))
 }
 
 // makeWayForResize is for a mount's truncation or fallocate. A kernel writes no page back during
@@ -24,18 +25,24 @@ func (c *call) makeWayForResize(f *writers.File, n *inode, s writers.Scope) {
 	if f.IsMapper(c.session) {
 		inTheWay = slices.DeleteFunc(inTheWay, func(l *writers.Lease) bool { return l.Stalled })
 	}
-	c.recall(f, n, inTheWay)
+	c.recall(f, n, s, inTheWay)
 }
 
-func (c *call) recall(f *writers.File, n *inode, inTheWay []*writers.Lease) {
+// recall asks of a mapping lease only the part that is in the scope.
+func (c *call) recall(f *writers.File, n *inode, s writers.Scope, inTheWay []*writers.Lease) {
 	if f.Alone(c.session) {
 		return
 	}
 	holders := make([]wire.RangeHolder, len(inTheWay))
 	for i, l := range inTheWay {
-		holders[i] = wire.RangeHolder{Session: l.Session, Lease: l.ID}
+		has := f.Scope(l)
+		holders[i] = wire.RangeHolder{Session: l.Session, Lease: l.ID, Maps: has.Maps}
+		if has.Maps && len(f.Leases) < writers.MaxLeases && gate.Retired(c.r) {
+			part := s.Ranges.Without(s.Ranges.Without(has.Ranges))
+			holders[i].InPart, holders[i].Part = true, part[:min(len(part), wire.MaxLeasedRanges/2)].Bounds()
+		}
 	}
-	c.claims.writes = append(c.claims.writes, writeClaim{n.ino, holders, f.IsMapper(c.session)})
+	c.claims.writes = append(c.claims.writes, writeClaim{n.ino, holders, f.IsMapper(c.session) && !s.Maps})
 	for _, l := range inTheWay {
 		f.Lapse(l)
 	}
@@ -51,7 +58,9 @@ func (c *call) recallWriters(n *inode, change *wire.AttrChange) error {
 // makeWayForAttrs guards a time against the saves of holders that did not answer, too. Those
 // still clear set-ID bits, which nobody gave to bytes that they could not see.
 func (c *call) makeWayForAttrs(f *writers.File, n *inode, change *wire.AttrChange) {
-	c.makeWay(f, n, writers.Whole())
+	inTheWay := f.InTheWay(c.session, writers.Whole(), n.contents.Size)
+	inTheWay = slices.DeleteFunc(inTheWay, func(l *writers.Lease) bool { return c.env.StoresSaved[l.ID] })
+	c.recall(f, n, writers.Scope{}, inTheWay)
 	if setsTime(change) {
 		f.TimeSet()
 	}
@@ -88,12 +97,15 @@ func (c *call) takeRanges(op *wire.TakeRanges) (result, error) {
 	f := writers.Load(c.r, n.ino)
 	needed := writers.Scope{Ranges: ranges.New(ranges.Of(op.Offset, op.Length)), Appends: op.Append}
 	ask, l := op.Lease, f.Find(op.Lease.Id)
-	if !ask.First && (l == nil || l.Lapsed || l.Session != c.session || !f.HasRoom(l) || f.Scope(l).Maps != ask.Maps) {
+	if !ask.First && (l == nil || l.Lapsed || l.Session != c.session || !ask.Maps && !f.HasRoom(l) || f.Scope(l).Maps != ask.Maps) {
 		return result{file: n, show: showAttr}, nil // the reply shows that it has not grown
 	}
 	switch {
 	case ask.Maps && !ask.First:
-		return result{file: n, show: showAttr}, nil // it has all that it can have
+		needed = writers.Scope{Ranges: ranges.FromBounds(ask.Ahead), Maps: true}
+		if len(needed.Ranges) == 0 || len(needed.Ranges.Union(f.Scope(l).Ranges)) > wire.MaxLeasedRanges {
+			return result{file: n, show: showAttr}, nil
+		}
 	case ask.Maps:
 		needed = writers.Mapping()
 	case ask.Whole && c.seemsAlone(f):
@@ -170,8 +182,16 @@ func (c *call) endRangeLeases(op *wire.EndRangeLeases) error {
 		return wire.TooLarge
 	}
 	for _, name := range op.GetLeases() {
+		if name.GetRecall() != 0 && (len(op.Leases) > 1 || len(name.Part) > 4*wire.MaxLeasedRanges) {
+			return wire.TooLarge
+		}
 		f := writers.Load(c.r, name.GetIno())
 		switch l := f.Find(name.GetId()); {
+		case name.GetRecall() != 0:
+			if !f.Yield(l, ranges.FromBounds(name.Part)) {
+				return wire.Overwritten
+			}
+			c.claims.endedLeases = append(c.claims.endedLeases, name)
 		case l != nil && name.Lapse:
 			f.Lapse(l)
 			c.claims.endedLeases = append(c.claims.endedLeases, name)

@@ -103,3 +103,21 @@ func TestALateSaveLeavesALaterTime(t *testing.T) {
 		})
 	}
 }
+
+func TestX30AMappingLeaseYieldsAndRegainsRanges(t *testing.T) {
+	g := newGrid(t)
+	a, b := g.root, g.connect(auth.RoleAdmin, "admin")
+	file, mapping := a.create("f", 0o666).Attr.Ref(), &wire.RangeLease{Id: 1, Maps: true}
+	yield := &wire.EndRangeLeases{Leases: []*wire.RangeLeaseName{{Ino: file.Ino, Id: 1, Recall: 1, Part: []uint64{10, ranges.End}}}}
+	a.takes(file, &wire.RangeLease{Id: 1, Maps: true, First: true}, 0, 0)
+	a.ok(yield)
+	equal(t, "the writer's", b.takes(file, &wire.RangeLease{Id: 2, First: true, Ahead: []uint64{0, 5}}, 10, 10), "[10 20]")
+	equal(t, "what is left", a.takes(file, mapping, 0, 0), "[0 10]")
+	a.refused(wire.Overwritten, a.writeOf(file, mapping, 9, "aa"))
+	a.ok(a.writeOf(file, mapping, 8, "aa"))
+
+	equal(t, "regained", a.takes(file, &wire.RangeLease{Id: 1, Maps: true, Ahead: []uint64{10, 30}}, 0, 0), "[0 30]")
+	equal(t, "the writer's, which was in the way", b.takes(file, &wire.RangeLease{Id: 2}, 40, 1), "[]")
+	b.takes(file, &wire.RangeLease{Id: 3, First: true}, 0, 1)
+	a.refused(wire.Overwritten, yield) // it has lapsed
+}

@@ -173,3 +173,7 @@ func (c *jobCallbacks) AdmitWrite(ino uint64, inTheWay []wire.RangeHolder, mappe
 }
 
 func (c *jobCallbacks) EndRanges(ino, lease uint64) { c.leases.EndRanges(ino, lease) }
+
+func (c *jobCallbacks) YieldRanges(ino, lease, recall uint64) {
+	c.leases.YieldRanges(ino, lease, recall)
+}

@@ -239,7 +239,7 @@ func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 	began, size := s.now(), tx.Size()
 	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
 	if j.from != nil {
-		env.Waited = j.resumed
+		env.Waited, env.StoresSaved = j.resumed, j.wait.StoresSaved()
 		env.Callbacks = &jobCallbacks{leases: s.leases, overtaken: &s.overtaken, now: s.now, job: j, record: env.Record}
 	}
 	j.waiting = forNothing

@@ -396,6 +396,7 @@ type RangeLease struct {
 	Last  bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`          // for a Save: the lease ends
 	// It is a mapping lease, which covers the stores through mappings anywhere in the file.
 	// Any number of sessions can have one, each beside its lease for written bytes.
+	// It waits for the ranges ahead, which are those that it has yielded and wants back.
 	Maps bool `protobuf:"varint,6,opt,name=maps,proto3" json:"maps,omitempty"`
 	// For a Save: its first append may continue a record that an earlier save began. So the save fails with
 	// Overwritten if the lease has lapsed, and another session has since changed the file's end.
@@ -488,8 +489,13 @@ type RangeLeaseName struct {
 	Ino   uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// For EndRangeLeases: it does not end, as its holder cannot save until a change of its own is made.
-	Stall         bool `protobuf:"varint,3,opt,name=stall,proto3" json:"stall,omitempty"` // other mappers' truncations may pass it
-	Lapse         bool `protobuf:"varint,4,opt,name=lapse,proto3" json:"lapse,omitempty"` // any change may
+	Stall bool `protobuf:"varint,3,opt,name=stall,proto3" json:"stall,omitempty"` // other mappers' truncations may pass it
+	Lapse bool `protobuf:"varint,4,opt,name=lapse,proto3" json:"lapse,omitempty"` // any change may
+	// A recall with a number is for part of a mapping lease. The holder saves its stores to that part, or all its
+	// stores if there is no part. It may then end the lease, or name the number in EndRangeLeases with the part that it
+	// yields. That fails with OVERWRITTEN unless the lease is live.
+	Recall        uint64   `protobuf:"varint,5,opt,name=recall,proto3" json:"recall,omitempty"`
+	Part          []uint64 `protobuf:"varint,6,rep,packed,name=part,proto3" json:"part,omitempty"` // the start and end of each range
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +556,20 @@ func (x *RangeLeaseName) GetLapse() bool {
 		return x.Lapse
 	}
 	return false
+}
+
+func (x *RangeLeaseName) GetRecall() uint64 {
+	if x != nil {
+		return x.Recall
+	}
+	return 0
+}
+
+func (x *RangeLeaseName) GetPart() []uint64 {
+	if x != nil {
+		return x.Part
+	}
+	return nil
 }
 
 // LeasedRanges is all that a range lease allows.
@@ -769,12 +789,14 @@ const file_leases_proto_rawDesc = "" +
 	"\x05ahead\x18\x04 \x03(\x04R\x05ahead\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x12\n" +
 	"\x04maps\x18\x06 \x01(\bR\x04maps\x12)\n" +
-	"\x10continues_record\x18( \x01(\bR\x0fcontinuesRecord\"^\n" +
+	"\x10continues_record\x18( \x01(\bR\x0fcontinuesRecord\"\x8a\x01\n" +
 	"\x0eRangeLeaseName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05stall\x18\x03 \x01(\bR\x05stall\x12\x14\n" +
-	"\x05lapse\x18\x04 \x01(\bR\x05lapse\"R\n" +
+	"\x05lapse\x18\x04 \x01(\bR\x05lapse\x12\x16\n" +
+	"\x06recall\x18\x05 \x01(\x04R\x06recall\x12\x12\n" +
+	"\x04part\x18\x06 \x03(\x04R\x04part\"R\n" +
 	"\fLeasedRanges\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x18\n" +
 	"\aappends\x18\x02 \x01(\bR\aappends\x12\x10\n" +

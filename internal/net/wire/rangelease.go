@@ -8,7 +8,13 @@ const (
 )
 
 // A RangeHolder is a range lease, and the session that has it.
-type RangeHolder struct{ Session, Lease uint64 }
+type RangeHolder struct {
+	Session, Lease uint64
+	Maps           bool // it is a mapping lease
+	// InPart says that a mapping lease need only yield Part. See RangeLeaseName.Recall.
+	InPart bool
+	Part   []uint64
+}
 
 // HearsRecalls reports whether a change comes from a client that is to hear the recalls of
 // its session's range leases, on the stream that brought it.

@@ -17,10 +17,12 @@ import (
 type background struct {
 	limit          uint64 // well below the kernel's
 	read, answered atomic.Uint64
-	writeBacks     sync.Map // of writeBack, by request
+	transfers      sync.Map // of transfer, by request
 }
 
-type writeBack struct {
+// A transfer is a read or a write-back of pages.
+type transfer struct {
+	read     bool
 	node     uint64
 	answered chan struct{}
 }
@@ -30,16 +32,22 @@ func mayBeBackground(request []byte) bool {
 	return op == opRead || op == opWrite || op == opRelease
 }
 
-func isWriteBack(request []byte) bool {
-	return header(request).Opcode == opWrite && native.Uint32(request[unsafe.Offsetof(fuse.WriteIn{}.WriteFlags):])&fuse.WRITE_CACHE != 0
+func isTransfer(request []byte) bool {
+	switch header(request).Opcode {
+	case opRead:
+		return native.Uint32(request[unsafe.Offsetof(fuse.ReadIn{}.ReadFlags):])&fuse.READ_LOCKOWNER == 0
+	case opWrite:
+		return native.Uint32(request[unsafe.Offsetof(fuse.WriteIn{}.WriteFlags):])&fuse.WRITE_CACHE != 0
+	}
+	return false
 }
 
 func (b *background) begin(request []byte) {
 	if mayBeBackground(request) {
 		b.read.Add(1)
 	}
-	if isWriteBack(request) {
-		b.writeBacks.Store(header(request).Unique, writeBack{header(request).NodeId, make(chan struct{})})
+	if isTransfer(request) {
+		b.transfers.Store(header(request).Unique, transfer{header(request).Opcode == opRead, header(request).NodeId, make(chan struct{})})
 	}
 }
 
@@ -47,15 +55,16 @@ func (b *background) end(request []byte) {
 	if mayBeBackground(request) {
 		b.answered.Add(1)
 	}
-	if isWriteBack(request) {
-		if w, ok := b.writeBacks.LoadAndDelete(header(request).Unique); ok {
-			close(w.(writeBack).answered)
+	if isTransfer(request) {
+		if w, ok := b.transfers.LoadAndDelete(header(request).Unique); ok {
+			close(w.(transfer).answered)
 		}
 	}
 }
 
-// AwaitWriteBacks returns once the handlers have had all of a node's pages that the kernel has queued so far, or ctx has ended.
-func (d *Device) AwaitWriteBacks(ctx context.Context, node uint64) {
+// AwaitPages returns once all the write-backs of a node's pages that the kernel has queued so far have been
+// answered, and perhaps the reads too, or ctx has ended.
+func (d *Device) AwaitPages(ctx context.Context, node uint64, reads bool) {
 	b := &d.background
 	for range 2 { // a page's second write is queued only when its first is answered
 		for {
@@ -64,8 +73,8 @@ func (d *Device) AwaitWriteBacks(ctx context.Context, node uint64) {
 				break
 			}
 		}
-		for _, w := range b.writeBacks.Range {
-			if w := w.(writeBack); w.node == node {
+		for _, w := range b.transfers.Range {
+			if w := w.(transfer); w.node == node && (reads || !w.read) {
 				select {
 				case <-w.answered:
 				case <-ctx.Done():

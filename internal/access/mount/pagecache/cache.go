@@ -55,9 +55,11 @@ type Cache struct {
 	imposed  *Imposed
 	undo     undoSizes
 
-	view   View   // of every page, unless it is zero
-	padded bool   // some page may be filled out with zeros,
-	zeros  uint64 // from this offset on
+	view    View   // of every page, unless it is zero
+	padded  bool   // some page may be filled out with zeros,
+	zeros   uint64 // from this offset on
+	cut     uint64 // how far below the largest of all sizes a reply has cut the file, since the last drop
+	sparing bool   // see Spare
 
 	drops uint64        // how many have begun
 	busy  chan struct{} // nil unless a correction is under way; closed when that is done
@@ -68,6 +70,9 @@ func (k *Cache) told(size uint64) {
 	if !k.sized {
 		k.size.Floor, k.sized = math.MaxUint64, true
 		k.undo.Bounds = Bounds{size, size}
+	}
+	if size < k.likely && k.Paged() { // the kernel may make up pages of zeros for the reads that it has begun
+		k.cut = max(k.cut, math.MaxInt64-size)
 	}
 	k.fallsTo(size)
 	k.unvoided = max(k.unvoided, size)
@@ -136,6 +141,13 @@ func (k *Cache) Spoil() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.view = View{}
+}
+
+// Spare says whether every page has a twin, by which to tell if it has changed.
+func (k *Cache) Spare(sparing bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.sparing = sparing
 }
 
 // Paged reports whether the kernel may have pages.

@@ -1,5 +1,7 @@
 package pagecache
 
+import "math"
+
 // MaxRounds bounds how often a call starts again because the file has changed meanwhile.
 const MaxRounds = 16
 
@@ -7,6 +9,11 @@ const MaxRounds = 16
 type Correction struct {
 	Drop bool   // all pages, having written back the dirty ones
 	Grow uint64 // the size to this, unless it is zero
+
+	// A Drop that is Sparing need take only the pages that have changed, those from Cut on,
+	// and if the file is Longer those that are filled out with zeros.
+	Sparing, Longer bool
+	Cut             uint64
 }
 
 // A Link is one request's way to the kernel's inode. Methods that take a Link may wait for any page. So their caller must
@@ -41,7 +48,11 @@ func (k *Cache) correct(l Link, plan func() (todo Correction, needed bool)) {
 		return
 	}
 	if todo.Drop {
-		k.drops, k.padded = k.drops+1, false
+		todo.Cut, k.cut = math.MaxInt64-k.cut, 0
+		k.padded = k.padded && todo.Sparing && !todo.Longer
+		if !todo.Sparing {
+			k.drops++
+		}
 	}
 	k.busy, k.unvoided, k.growing = make(chan struct{}), 0, todo.Grow
 	k.raise(todo.Grow)
@@ -79,8 +90,11 @@ func (k *Cache) Follow(l Link, view func() View, size func() uint64) {
 				todo.Drop, k.view = now != k.view && k.Paged(), now
 			}
 			end := size()
-			todo.Drop = todo.Drop || k.exposes(end) && round < MaxRounds
-			if again = todo.Drop; !again && k.size.Floor < end {
+			todo.Longer = k.exposes(end) && round < MaxRounds
+			todo.Drop = todo.Drop || todo.Longer
+			if again = todo.Drop; again {
+				todo.Sparing = k.sparing
+			} else if k.size.Floor < end {
 				todo.Grow, k.size.Floor = end, end
 			}
 			return todo, todo != Correction{}
@@ -105,7 +119,7 @@ func (k *Cache) Show(l Link, size func() uint64) {
 					k.likely = now
 				}
 			}
-			return Correction{Drop: true}, again
+			return Correction{Drop: true, Sparing: k.sparing, Longer: true}, again
 		})
 	}
 }

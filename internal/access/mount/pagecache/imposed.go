@@ -18,7 +18,9 @@ type Imposed struct {
 func (k *Cache) Impose(l Link, size func() uint64) {
 	k.impose(l, func() uint64 {
 		now := size()
+		cut := k.cut
 		k.told(now)
+		k.cut = cut // the kernel waits for its reads before it takes this size, or drops their pages after
 		return now
 	})
 }

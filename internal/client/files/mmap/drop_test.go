@@ -12,6 +12,13 @@ type noFile struct{}
 
 func (noFile) Mapped() File { return nil }
 
+type dropper struct {
+	Kernel
+	drop func(ranges.Range)
+}
+
+func (d dropper) Drop(r ranges.Range) { d.drop(r) }
+
 func TestX1680ADropDoesNotWaitForAReadThatWaitsForARecall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		workers := wait.NewWorkers()
@@ -19,12 +26,12 @@ func TestX1680ADropDoesNotWaitForAReadThatWaitsForARecall(t *testing.T) {
 		locked, recalled := ranges.Of(0, 4096), &mapLease{retired: true, begun: make(chan struct{}), over: make(chan struct{})}
 		close(recalled.begun)
 		dropped := make(chan ranges.Range, 2)
-		p := New(nil, workers, nil).NewPages(noFile{}, func(r ranges.Range) {
+		p := New(nil, workers, nil).NewPages(noFile{}, dropper{drop: func(r ranges.Range) {
 			if r.From < locked.To {
 				<-t.Context().Done()
 			}
 			dropped <- r
-		})
+		}})
 		p.leases.current = recalled
 		go func() {
 			synctest.Wait() // the drop meets the locked page before its read is known

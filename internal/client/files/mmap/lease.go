@@ -45,6 +45,7 @@ type mapLeases struct {
 	waiting map[*ranges.Range]struct{}
 	drops   map[*drop]struct{}
 	watches map[*watch]struct{}
+	reads   []chan struct{} // that have been admitted; each is closed once its pages have their twins
 	closed  bool
 }
 
@@ -63,9 +64,12 @@ type mapLease struct {
 	begun chan struct{} // closed once the read that asked for it has its answer
 	over  chan struct{} // closed once its pages have been dropped and saved
 
-	asking chan struct{} // nil unless the primary is being asked; closed when it has answered
-	term   metaclient.Term
-	given  ranges.Set // includes every page that the kernel has
+	asking    chan struct{} // nil unless the primary is being asked; closed when it has answered
+	yielding  chan struct{} // nil unless part of it is being yielded; closed when that is over
+	term      metaclient.Term
+	held      ranges.Set // what it has not yielded
+	regaining ranges.Set // what the primary is being asked to give back
+	given     ranges.Set // includes every page that the kernel has
 	// refused says that the primary did not grant it, as when the grid is read-only. Pages are
 	// given all the same, since programs may only be reading, but their stores cannot be saved.
 	refused bool
@@ -165,7 +169,10 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 		switch l := m.current; {
 		case l == nil:
 			m.current = p.newLease()
-			next = p.ask(m.current)
+			next = p.ask(m.current, false)
+		case !l.retired && l.held.Covers(pages) && work.IsClosed(l.begun) && l.Holds(l.term):
+			l.give(pages)
+			return nil
 		case excess && !l.crowdedAt.IsZero() && time.Now().After(l.crowdedAt):
 			// Refusing it would be SIGBUS, unless it is read ahead, and FUSE does not say which it is.
 			l.late = including(l.late, pages)
@@ -174,14 +181,16 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 			next = l.over
 		case l.asking != nil:
 			next = l.asking
-		case l.refused || l.lapsed || l.Holds(l.term):
+		case l.yielding != nil:
+			next = l.yielding
+		case l.refused || l.lapsed:
 			l.give(pages)
 			return nil
 		case l.Recalled():
 			p.retireLocked(l) // nobody else will, if it was another node's lease that took its place
 			next = l.over
 		default:
-			next = p.ask(l)
+			next = p.ask(l, !l.held.Covers(pages))
 		}
 		l, first := m.current, !work.IsClosed(m.current.begun)
 		if _, known := m.waiting[&pages]; !known && !first {
@@ -202,7 +211,7 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 		m.mu.Unlock()
 		err := awaitOrLookAgain(ctx, next, excess && !first)
 		m.mu.Lock()
-		if err != nil || first {
+		if _, waits := m.waiting[&pages]; err != nil || !waits {
 			return err
 		}
 	}
@@ -224,20 +233,22 @@ func awaitOrLookAgain(ctx context.Context, done <-chan struct{}, soon bool) erro
 }
 
 func (p *Pages) newLease() *mapLease {
-	l := &mapLease{begun: make(chan struct{}), over: make(chan struct{})}
-	l.RangeLease = p.router.NewRangeLease(p.leases.file().Ino(), true, func() {
-		p.workers.SpawnAlways(func() { p.retire(l) })
-	})
+	l := &mapLease{begun: make(chan struct{}), over: make(chan struct{}), held: ranges.Set{ranges.All}}
+	l.RangeLease = p.router.NewMappingLease(p.leases.file().Ino(),
+		func() { p.workers.SpawnAlways(func() { p.retire(l) }) },
+		func(recall *wire.RangeLeaseName) { p.workers.SpawnAlways(func() { p.yield(l, recall) }) })
 	return l
 }
 
-// ask has the primary begin a lease, or show that it is still live. The caller holds mapLeases.mu.
-func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
-	m, first := &p.leases, !work.IsClosed(l.begun)
+// ask has the primary begin a lease, or show that it is still live, or give back what it has yielded. The caller holds mapLeases.mu.
+func (p *Pages) ask(l *mapLease, regain bool) (answered <-chan struct{}) {
+	m, first, name := &p.leases, !work.IsClosed(l.begun), l.name()
+	if name.First = first; regain {
+		l.regaining = ranges.Set{ranges.All}.Without(l.held)
+		name.Ahead = l.regaining.Bounds()
+	}
 	l.asking = make(chan struct{})
 	p.workers.SpawnAlways(func() {
-		name := l.name()
-		name.First = first
 		term, live, err := m.file().TakeLease(p.workers.Context(), name)
 		m.mu.Lock()
 		l.term, l.refused = term, err != nil
@@ -245,11 +256,13 @@ func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
 			l.failure = err
 			close(l.begun)
 		}
-		if err == nil && !live {
+		if err == nil && !live || err != nil && regain {
 			p.retireLocked(l)
+		} else if regain && !l.retired {
+			m.regained(l)
 		}
 		close(l.asking)
-		l.asking = nil
+		l.asking, l.regaining = nil, nil
 		m.mu.Unlock()
 		if err != nil {
 			p.retireOnceWritable(l)
@@ -280,12 +293,19 @@ func (p *Pages) retireLocked(l *mapLease) {
 		return
 	}
 	l.retired = true
-	p.workers.SpawnAlways(func() { p.giveWayIfStuck(l) })
+	yielding := l.yielding
+	p.workers.SpawnAlways(func() { p.giveWayIfStuck(l, l.over) })
 	p.workers.SpawnAlways(func() {
 		ctx, m := p.workers.Context(), &p.leases
 		if !work.IsClosed(l.begun) && work.Await(ctx, l.begun) == nil {
 			wait.Sleep(ctx, firstUse)
 		}
+		if yielding != nil {
+			_ = work.Await(ctx, yielding) // if ctx has ended, so does the rest
+		}
+		m.mu.Lock()
+		l.held = nil
+		m.mu.Unlock()
 		p.takeBack(ctx, l)
 		_ = p.Save(ctx) // the file's writers hear of a failure
 		p.mu.Lock()
@@ -311,19 +331,19 @@ func (m *mapLeases) lapseAgain() {
 	}
 }
 
-// takeBack has the kernel write back and forget the pages that it was given under a lease, and then
+// takeBack has the kernel write back and forget the pages that a lease no longer holds, and then
 // those that it was given meanwhile. Clean pages need no request, so reads are held longer each time, until none gets by.
 func (p *Pages) takeBack(ctx context.Context, l *mapLease) {
 	m := &p.leases
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for patience := crowdedAfter; len(l.given) > 0 && ctx.Err() == nil; patience = min(2*patience, lapseAfter) {
+	for patience := crowdedAfter; len(l.given.Without(l.held)) > 0 && ctx.Err() == nil; patience = min(2*patience, lapseAfter) {
 		l.crowdedAt = time.Now().Add(patience)
-		given := l.given
+		given := l.given.Without(l.held)
 		m.mu.Unlock()
 		p.Drop(ctx, given)
 		m.mu.Lock()
-		l.given, l.late = l.late, nil
+		l.given, l.late = l.given.Without(l.given.Without(l.held)).Union(l.late), nil
 	}
 	l.crowdedAt = time.Time{}
 }
@@ -360,7 +380,7 @@ func (p *Pages) Drop(ctx context.Context, pages ranges.Set) {
 		p.workers.SpawnAlways(func() {
 			defer close(dropped)
 			for _, r := range pages.Without(ranges.New(locked...)) {
-				p.dropPages(r)
+				p.kernel.Drop(r)
 			}
 		})
 		select {
@@ -376,12 +396,12 @@ func (p *Pages) Drop(ctx context.Context, pages ranges.Set) {
 // giveWayIfStuck breaks a cycle between two mappers, each of which has a call that waits for the
 // other's recall. The kernel writes no page back while it truncates, and it keeps a page that it
 // lacks locked while it writes part of that through the cache.
-func (p *Pages) giveWayIfStuck(l *mapLease) {
+func (p *Pages) giveWayIfStuck(l *mapLease, answered <-chan struct{}) {
 	var stuck time.Duration
 	for stalled := false; ; {
 		before := p.writtenBack.Load()
 		select {
-		case <-l.over:
+		case <-answered:
 			return
 		case <-p.workers.Context().Done():
 			return
@@ -390,10 +410,10 @@ func (p *Pages) giveWayIfStuck(l *mapLease) {
 		write, resize := p.leases.file().WaitingCall()
 		stuck += stallAfter / 2
 		switch {
-		case !write && !resize, p.writtenBack.Load() != before, p.merging.Load(), !l.Recalled():
+		case !write && !resize, p.writtenBack.Load() != before, p.merging.Load(), !l.Wanted():
 			stuck = 0
 		case resize && !stalled && stuck >= stallAfter:
-			l.Stall()
+			l.Stall() // the primary then takes no yield
 			stalled, stuck = true, 0
 		case !resize && stuck >= lapseAfter:
 			l.Lapse()

@@ -1,5 +1,6 @@
 // Package mmap saves what programs store through shared mappings, and keeps those stores in order with
-// other machines' writes. pages.go and save.go have the first job, and lease.go the second.
+// other machines' writes. pages.go and save.go have the first job, lease.go and yield.go the second.
+// changed.go keeps the kernel's pages up to date.
 package mmap
 
 import (
@@ -27,8 +28,7 @@ import (
 const (
 	// maxDirtyPages bounds the bytes that have been written back and not merged, over all files.
 	maxDirtyPages = 32 << 20
-	// maxTwins bounds the disk that one file's twins take. Beyond it the kernel is asked to
-	// drop its pages, and they start afresh.
+	// maxTwins is how much disk one file's twins take before they are first swept.
 	maxTwins = 2 << 30
 
 	parallelReads = 64 // for one merge
@@ -41,6 +41,8 @@ const (
 type File interface {
 	Ino() uint64
 	ReadAt(ctx context.Context, p []byte, off int64) (int, error)
+	// Marks returns the Mark of each of some pages.
+	Marks(ctx context.Context, off int64, pages int) []Mark
 	// IsOpenTo reports whether a user has the file open, or has unsaved work in it.
 	IsOpenTo(uid uint32) bool
 	// Save saves the bytes that have been written to the file, which come before any store. A failure drops none.
@@ -51,11 +53,23 @@ type File interface {
 	Lose(error)
 	// WaitingCall reports whether a write, or a truncation or the like, is waiting for another machine.
 	WaitingCall() (write, resize bool)
-	// TakeLease asks for a mapping lease, or whether one is still live. If the lease is new,
+	// TakeLease asks for a mapping lease, or whether one is still live. If the lease is new or has grown,
 	// the file is then brought up to the writes that the lease has had saved.
 	TakeLease(context.Context, *wire.RangeLease) (term metaclient.Term, live bool, err error)
 	// BeginMerge opens the newest generation for a Merge within a range. It saves nothing while a Guard is lost.
 	BeginMerge(ctx context.Context, from, to int64, under locks.Guards) (Merge, error)
+}
+
+// A Kernel has one file's pages.
+type Kernel interface {
+	// Drop has some pages written back and forgotten.
+	Drop(ranges.Range)
+	// WriteBack has the dirty pages written back, and kept.
+	WriteBack(context.Context)
+	// AwaitReplies waits until the kernel has its answers to the reads and write-backs that it has begun.
+	AwaitReplies(context.Context)
+	// Cached returns the length of a run of pages that it has, at the start of a range.
+	Cached(context.Context, ranges.Range) uint64
 }
 
 // An Opening has a File.
@@ -101,25 +115,28 @@ func New(router *metaclient.Router, workers *wait.Workers, scratch func() (spool
 // See journal/072-mapped-pages.md.
 type Pages struct {
 	*Mappings
-	dropPages func(ranges.Range) // has the kernel write back and forget some of its pages
-	pending   atomic.Bool
-	leases    mapLeases
+	kernel  Kernel
+	pending atomic.Bool
+	leases  mapLeases
 	// keptCleared counts the times that kept stores have been saved or dropped.
 	keptCleared atomic.Uint64
 	// These show that a recall is getting somewhere.
 	writtenBack atomic.Uint64
 	merging     atomic.Bool
 
-	mu       sync.Mutex // held through a merge, which every page that is read may depend on
-	twins    *twins
-	retiring *twins // those of the pages that are being dropped
-	broken   error  // why some page has no twin
-	dirty    map[int64]*dirtyPage
-	writer   File           // the last to write a page back
-	under    locks.Guards   // the locks that the stores may rely on
-	tooLate  error          // one of them had been lost when some dirty page was written back
-	refused  []ranges.Range // writes that failed, whose bytes the kernel's pages may have
-	written  []*Store       // writes that succeeded, whose pages the kernel has yet to drop
+	mu        sync.Mutex // held through a merge, which every page that is read may depend on
+	twins     *twins
+	retiring  *twins // those that are being swept
+	twinLimit int64  // the size at which they next are
+	marks     marks
+	padded    ranges.Set // what the kernel has filled out with zeros
+	broken    error      // why some page has no twin
+	dirty     map[int64]*dirtyPage
+	writer    File           // the last to write a page back
+	under     locks.Guards   // the locks that the stores may rely on
+	tooLate   error          // one of them had been lost when some dirty page was written back
+	refused   []ranges.Range // writes that failed, whose bytes the kernel's pages may have
+	written   []*Store       // writes that succeeded, whose pages the kernel has yet to drop
 
 	kept      int64        // how much was dirty at the last setback; zero once that has been saved or dropped
 	retrying  bool         // a goroutine is trying the kept stores again
@@ -132,9 +149,9 @@ type dirtyPage struct {
 }
 
 // NewPages returns the Pages of a file that is open for writing. They outlast that opening.
-func (m *Mappings) NewPages(h Opening, dropPages func(ranges.Range)) *Pages {
+func (m *Mappings) NewPages(h Opening, kernel Kernel) *Pages {
 	p := &Pages{
-		Mappings: m, dropPages: dropPages, twins: newTwins(m.scratch), dirty: map[int64]*dirtyPage{},
+		Mappings: m, kernel: kernel, twins: newTwins(m.scratch), twinLimit: maxTwins, marks: marks{}, dirty: map[int64]*dirtyPage{},
 		leases: mapLeases{drops: map[*drop]struct{}{}, waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
 	}
 	p.Join(h)
@@ -163,18 +180,29 @@ func (p *Pages) Read(ctx context.Context, h Opening, pages []byte, off int64) (i
 	if err := p.admit(ctx, read); err != nil {
 		return 0, err
 	}
+	defer p.leases.beginRead()()
 	p.leases.noteRead(read)
 	if p.isDirty(off, off+int64(len(pages))) {
 		if err := p.Settle(ctx); err != nil {
 			return 0, err
 		}
 	}
-	return p.readOver(pages, off, func() (int, error) { return h.Mapped().ReadAt(ctx, pages, off) }, func(n int) {
+	var marked []Mark
+	fill := func() (n int, err error) {
+		n, marked, err = readMarked(ctx, h.Mapped(), pages, off)
+		return n, err
+	}
+	return p.readOver(pages, off, fill, func(n int) {
 		clear(pages[n:]) // as the kernel does
 		if p.kept > 0 {
 			p.rebase(pages, off)
 		}
 		p.keepTwins(pages, off)
+		for i, mark := range marked {
+			at := off + int64(i)*pageSize
+			p.marks.set(at, p.markUnlessDirty(at, mark))
+		}
+		p.padded = including(p.padded.Without(ranges.Set{read}), ranges.Range{From: read.From + uint64(n), To: read.To})
 	})
 }
 
@@ -197,6 +225,11 @@ func (p *Pages) Wrote(data []byte, off int64) (dropped func()) {
 	defer p.mu.Unlock()
 	p.noteSpoolError(errors.Join(p.twins.update(data, off), p.retiring.update(data, off)))
 	p.written = append(p.written, written)
+	for at := off - off%pageSize; at < off+int64(len(data)); at += pageSize {
+		if p.twins.has(at) || p.retiring.has(at) {
+			p.marks.set(at, Unmarked)
+		}
+	}
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -217,17 +250,9 @@ func (p *Pages) MayHaveStores() bool {
 
 func (p *Pages) keepTwins(data []byte, off int64) {
 	p.noteSpoolError(errors.Join(p.twins.write(data, off), p.retiring.update(data, off)))
-	if p.twins.size < maxTwins || p.retiring != nil {
-		return
+	if p.twins.size >= p.twinLimit && p.retiring == nil && !p.twins.closed {
+		p.sweepTwins()
 	}
-	p.retiring, p.twins = p.twins, newTwins(p.scratch)
-	p.workers.SpawnAlways(func() {
-		p.dropPages(ranges.All)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.retiring.close()
-		p.retiring = nil
-	})
 }
 
 // WriteBack takes whole pages, of which the last may end with the file.
@@ -271,6 +296,7 @@ func (p *Pages) takePages(h File, pages []byte, off int64) error {
 			p.dirtyPages.Add(pageSize)
 		}
 		page.update(stored)
+		p.marks.set(at, Unmarked)
 		at += pageSize
 	}
 	p.setWriter(h)
@@ -307,13 +333,21 @@ func (p *Pages) Refuse(written ranges.Range) (dropped func()) {
 	}
 }
 
+func (p *Pages) readTwin(twin []byte, at int64) (found bool, err error) {
+	for _, t := range [...]*twins{p.twins, p.retiring} {
+		if t.has(at) {
+			err = t.read(twin, at)
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // twinOf returns a page's twin. If it has none, every byte is to count as written.
 func (p *Pages) twinOf(at int64, stored []byte) ([]byte, error) {
 	twin := make([]byte, pageSize)
-	for _, t := range [...]*twins{p.twins, p.retiring} {
-		if t.has(at) {
-			return twin, t.read(twin, at)
-		}
+	if found, err := p.readTwin(twin, at); found || err != nil {
+		return twin, err
 	}
 	for _, w := range slices.Backward(p.written) {
 		if within := at - w.Offset; within >= 0 && within+pageSize <= int64(len(w.Data)) {

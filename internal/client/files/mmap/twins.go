@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 )
 
@@ -89,6 +90,35 @@ func (t *twins) read(page []byte, at int64) error {
 		return err
 	}
 	return io.ErrUnexpectedEOF
+}
+
+func (t *twins) copyFrom(other *twins, at int64) error {
+	page := make([]byte, pageSize)
+	if err := other.read(page, at); err != nil {
+		return err
+	}
+	return t.write(page, at)
+}
+
+// pages returns those that have twins.
+func (t *twins) pages() ranges.Set {
+	var pages []ranges.Range
+	for word := range t.known {
+		for at := word * wordSize; at < (word+1)*wordSize; at += pageSize {
+			if t.has(at) {
+				pages = append(pages, ranges.Of(uint64(at), uint64(pageSize)))
+			}
+		}
+	}
+	return ranges.New(pages...)
+}
+
+// room returns the free space on their disk, or none if that is not known.
+func (t *twins) room() int64 {
+	if disk, ok := t.file.(interface{ Room() int64 }); ok {
+		return disk.Room()
+	}
+	return 0
 }
 
 func (t *twins) close() {

@@ -6,8 +6,8 @@
 // a recall. One that has lapsed is in nobody's way. It is kept only to say what its holder
 // may still save, which is whatever nobody has changed since.
 //
-// A mapping lease is for stores through mappings, which can be anywhere in the file. It
-// conflicts with others' writes, but not with their appends or mapping leases.
+// A mapping lease is for stores through mappings, and begins with the whole file. It
+// conflicts with others' writes, to which it can yield ranges, but not with their appends or mapping leases.
 //
 // Invariants:
 //   - No two live leases conflict.
@@ -77,11 +77,8 @@ func ScopeOf(edits []*wire.Edit) Scope {
 // conflicts reports whether the order of two scopes' work matters, in a file of the given
 // size. That of appends is left to their saves.
 func (s Scope) conflicts(other Scope, size uint64) bool {
-	switch {
-	case s.Maps:
-		return !other.Maps && len(other.Ranges) > 0
-	case other.Maps:
-		return len(s.Ranges) > 0
+	if s.Maps || other.Maps {
+		return s.Maps != other.Maps && s.Ranges.Overlaps(other.Ranges)
 	}
 	return s.Ranges.Overlaps(other.Ranges) || s.Appends && other.Ranges.Limit() > size || other.Appends && s.Ranges.Limit() > size
 }
@@ -287,6 +284,19 @@ func (f *File) Lapse(l *Lease) { l.Lapsed, f.changed = true, true }
 
 // Stall marks a mapping lease whose holder cannot answer until its own truncation is made.
 func (f *File) Stall(l *Lease) { l.Stalled, f.changed = l.scope.Maps, true }
+
+// Yield takes ranges from a mapping lease. It reports false, and takes none, unless the lease can go on.
+func (f *File) Yield(l *Lease, part ranges.Set) bool {
+	if l == nil || !l.scope.Maps || l.Lapsed || l.Stalled {
+		return false
+	}
+	left := f.Scope(l).Ranges.Without(part)
+	if len(left) > wire.MaxLeasedRanges {
+		return false
+	}
+	f.setScope(l, left, false)
+	return true
+}
 
 // IsMapper reports whether a session has a live mapping lease.
 func (f *File) IsMapper(session uint64) bool {

@@ -87,8 +87,8 @@ func (k *Kernel) Replied(uint64) <-chan struct{} { return nil }
 // Drain has nothing to wait for, as the mount hears of each release at once.
 func (k *Kernel) Drain(_ context.Context, node uint64) bool { return k.inodes[node] != nil }
 
-// AwaitWriteBacks has nothing to wait for either.
-func (k *Kernel) AwaitWriteBacks(context.Context, uint64) {}
+// AwaitPages has nothing to wait for either.
+func (k *Kernel) AwaitPages(context.Context, uint64, bool) {}
 
 // Cached answers as a kernel that cannot tell.
 func (k *Kernel) Cached(_ context.Context, _ uint64, r ranges.Range) uint64 { return r.To - r.From }

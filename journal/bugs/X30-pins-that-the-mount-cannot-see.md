@@ -1,4 +1,4 @@
-# X30. What is put into a pinned page of a mapping can vanish (open)
+# X30. What is put into a pinned page of a mapping can vanish
 
 **Found by** a developer, while working on related bugs.
 
@@ -41,3 +41,24 @@ So they lose the bytes as another machine's write does.
 - **This machine's own calls need no drop.** They need the stores written back, and `msync` does that and keeps the pinned bytes, as the test shows. No FUSE message asks for it, but a child of the mount's could call `sync_file_range`.
   `fsync` would not do, as it takes the inode's lock, which a `chmod` or a rename holds. That is reasoned, and not built.
 - **Another machine's write of one byte loses every page.** A mapping lease covers the whole file. With ranges, only the written pages would have to go.
+
+## How it ended at last
+
+**Fixed,** by [195](../195-pages-are-dropped-only-when-they-change.md): the mount no longer drops a page whose bytes nobody has changed. That covers an unlock, a rename, a link, a seek, a change of attributes and a punch here;
+another machine's write, store, hole, `touch` or growth; and one case that nobody had listed, a mapping's passing 2 GiB.
+
+**The rest is no fault of ours.** A page is now dropped only in these cases.
+
+1. *Another call changes its bytes.* Only a new read shows them. `NOTIFY_STORE` would overwrite stores, and leave later ones unannounced.
+2. *The kernel drops it, and sends no request that could be refused first.* `fuse_file_mmap` drops all pages at every mapping of a direct descriptor, and `fuse_direct_io` those that are written.
+   `fuse_do_setattr` drops all at a change of size, so only refusing `ftruncate` on every mapped file would help. Whether a descriptor is direct is fixed by its `open`, which does not say whether it will be mapped.
+   Making later opens of a mapped file cached would leave the earlier ones, and cut the writes of programs that pin nothing (X1683).
+3. *A reply lowers the size,* and the kernel drops all pages. `FUSE_EXPLICIT_INVAL_DATA` would stop that. But where only the reply can lower the size, any message would void it, so that drop is all that removes old pages.
+4. *A fault has ended the lease, or a page cannot be compared with the file.* Then any page may have been changed.
+5. *The pages that the kernel has outgrow the disk for their twins,* or one save recalls over 2,048 separate ranges. Keeping them would take unbounded room.
+6. *Neither `/proc` nor the mount's own path leads a child to the inode.* Then a drop is the only way to the stores.
+
+**None can be refused.** A pin sends what a store sends, a read and later a write-back, and nothing when it ends. So a rule that fails every such pin fails programs that only store, and then map, write or truncate.
+Keeping the dropped pages takes unbounded room, for the same reason. No promise is broken: the bytes never enter the file, the mapping shows that, and `close` saves all that it shows.
+
+**Test.** `TestX30PinnedPagesThatNobodyChangesAreKept` has 20 cases, with and without `--old-kernel`, and pins exactly which pages each loses.

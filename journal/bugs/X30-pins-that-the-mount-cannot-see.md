@@ -55,10 +55,13 @@ another machine's write, store, hole, `touch` or growth; and one case that nobod
    Making later opens of a mapped file cached would leave the earlier ones, and cut the writes of programs that pin nothing (X1683).
 3. *A reply lowers the size,* and the kernel drops all pages. `FUSE_EXPLICIT_INVAL_DATA` would stop that. But where only the reply can lower the size, any message would void it, so that drop is all that removes old pages.
 4. *A fault has ended the lease, or a page cannot be compared with the file.* Then any page may have been changed.
-5. *The pages that the kernel has outgrow the disk for their twins,* or one save recalls over 2,048 separate ranges. Keeping them would take unbounded room.
+5. *The pages that the kernel has outgrow the disk for their twins,* or one save would cut the lease into over 2,048 ranges. Keeping them would take unbounded room, here or in the primary.
 6. *Neither `/proc` nor the mount's own path leads a child to the inode.* Then a drop is the only way to the stores.
 
 **None can be refused.** A pin sends what a store sends, a read and later a write-back, and nothing when it ends. So a rule that fails every such pin fails programs that only store, and then map, write or truncate.
 Keeping the dropped pages takes unbounded room, for the same reason. No promise is broken: the bytes never enter the file, the mapping shows that, and `close` saves all that it shows.
 
 **Test.** `TestX30PinnedPagesThatNobodyChangesAreKept` has 20 cases, with and without `--old-kernel`, and pins exactly which pages each loses.
+
+**Attacked** by another, by reading only. Cases 1, 4 and 6 stood, and so did the refusal. Case 2's `mmap` holds only while cached descriptors have X1682 or X1683, so look again if both are ever cured.
+The attack also asked why a save of many ranges is not recalled in parts. It is, but all the gaps must be in the lease at once when the save is made.

@@ -36,7 +36,7 @@ func (s *Server) accept(r *http.Request, body []byte) (*wire.Request, error) {
 }
 
 func discardUnknown(m protoreflect.Message) {
-	protorange.Range(m, func(path protopath.Values) error {
+	_ = protorange.Range(m, func(path protopath.Values) error { // it fails only if this function does
 		if part, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
 			part.SetUnknown(nil)
 		}

@@ -35,7 +35,7 @@ func (s *Server) translate(w http.ResponseWriter, r *http.Request) {
 	}
 	var t translation
 	t.ID, t.Found = find(uint32(id))
-	json.NewEncoder(w).Encode(t)
+	_ = json.NewEncoder(w).Encode(t) // the caller may have gone
 }
 
 // translate takes a number that the mount cannot be asked about to have no counterpart, which fails its file's copy.

@@ -89,7 +89,7 @@ func Start(o Options) (*Server, error) {
 	closed := make(chan struct{})
 	s.serving.Go(func() {
 		defer close(closed)
-		s.web.Serve(listener{socket, o.AllowOther, places})
+		_ = s.web.Serve(listener{socket, o.AllowOther, places}) // it ends with Close
 	})
 	s.serving.Go(func() { s.showWritingBehind(closed) })
 	return s, nil

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -58,5 +59,23 @@ func TestACopyThroughAMountIsWholeOrAbsentWhateverDies(t *testing.T) {
 	}
 	if _, err := os.Stat(south + "/half"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a look for the killed command's file gave %v", err)
+	}
+}
+
+func TestACopyThroughAMountReadsThePast(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--stores=1", "--rtt=1ms")
+	top, local := g.Mount(gridtest.North), t.TempDir()
+	succeed(t, os.Mkdir(top+"/p", 0o755))
+	g.Run("versions", "on", "/p")
+	succeed(t, os.WriteFile(top+"/p/f", []byte("old"), 0o644))
+	then := top + "/p/.twinfs-versions/@" + time.Now().UTC().Format(time.RFC3339Nano)
+	succeed(t, os.WriteFile(top+"/p/f", []byte("newer"), 0o644))
+	for _, dest := range []string{top + "/copy", local + "/copy"} {
+		g.Run("cp", "-r", then, dest)
+		if got, err := os.ReadFile(dest + "/f"); string(got) != "old" {
+			t.Errorf("%s has %q: %v", dest, got, err)
+		}
 	}
 }

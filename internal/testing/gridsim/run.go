@@ -231,6 +231,9 @@ func (r *run) startSideWork(ctx context.Context) error {
 	r.side.Go(func() { r.wanderOn(ctx, r.behind) })
 	r.side.Go(func() { r.watchLosses(ctx) })
 	r.side.Go(func() { r.rewrite(ctx) })
+	if r.world.Bursts {
+		r.side.Go(func() { r.saveBursts(ctx) })
+	}
 	r.side.Go(func() { r.wanderWith(ctx, r.library) })
 	r.side.Go(func() { oneOf(r.administer, func(ctx context.Context) { r.lie(ctx, liar) })(ctx) })
 	return nil

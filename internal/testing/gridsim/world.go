@@ -29,6 +29,7 @@ type world struct {
 	StepGap     time.Duration
 	LargestFile int
 	WanderGap   time.Duration
+	Bursts      bool // see saveBursts
 }
 
 func oneOf[T any](choices ...T) T { return choices[rand.IntN(len(choices))] }
@@ -55,6 +56,7 @@ func drawWorld(deck []faults.Fault) world {
 		ClientMemory:  oneOf[int64](64<<10, 128<<20),
 		MetadataCache: oneOf[int64](16<<10, 192<<20, 192<<20),
 		Workers:       1,
+		Bursts:        rand.IntN(3) == 0,
 		StepGap:       oneOf(150*time.Millisecond, 250*time.Millisecond),
 		WanderGap:     oneOf(200*time.Millisecond, time.Second, time.Second),
 		LargestFile:   oneOf(4<<10, 100<<10, 600<<10),

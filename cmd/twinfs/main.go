@@ -204,6 +204,9 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 			log := a.log.With("node", name)
 			fs := vfs.Default
 			if node, ok := grid.Node(name); ok {
+				if err := refuseUnmounted(node.Data, "/etc/fstab", "/etc/mtab"); err != nil {
+					return err
+				}
 				release, err := grid.ClaimMachine(node)
 				if err != nil {
 					return err

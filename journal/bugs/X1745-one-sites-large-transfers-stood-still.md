@@ -3,3 +3,4 @@
 - **Showed:** once, in [the audit's](../182-auditing-after-0.2.0.md) load with seed 15003, after an upgrade and as servers were restarted in turn. For 150 s, saves of over 256 KiB from Southmere took from 17 to 156 s, on a link with no cap. Northgate's took 7 s at most. All succeeded.
 - **Cause:** not found. It fits a pacer at its least rate, 250 kB/s. The pacer has not changed since 0.2.0. The grid and the emulated link shared four processors with two other grids, so probes may have been late one way.
 - **Test:** none. The audit reports a call of over 150 s.
+- **Since:** [X1941](X1941-a-busy-far-server-passed-for-a-full-link.md) removes one way for that to happen. A restarted coordinator also forgets the peak rate that its floor is a share of.

@@ -61,6 +61,9 @@ type governor struct {
 	surge      float64       // the bold growth that is too recent to have shown in the delay
 	drainUntil time.Duration
 
+	// farLateness is that of the server which stamps the probes. It stamps them late while it waits for a processor.
+	farLateness time.Duration
+
 	repairing  bool // much of the traffic is repair's
 	lastRepair time.Duration
 }
@@ -111,7 +114,7 @@ func (g *governor) woke(late time.Duration) {
 
 // starved is how long any step may now be kept waiting for a processor.
 func (g *governor) starved() time.Duration {
-	return min(8*max(g.lateness-calmLateness, 0), mostStarved)
+	return min(8*max(max(g.lateness, g.farLateness)-calmLateness, 0), mostStarved)
 }
 
 // target is the queue to aim for. On overloaded machines even the least delayed probe

@@ -12,8 +12,9 @@ type pipe struct {
 	governor
 	capacity, foreign float64 // bytes a second
 	delay             time.Duration
-	drift             float64 // of the far clock
-	stalls            bool    // some probes are held up by a busy processor
+	drift             float64       // of the far clock
+	stalls            bool          // some probes are held up by a busy processor
+	farWait           time.Duration // in the far server's run queue, which is empty for a moment each second
 
 	now     time.Duration
 	backlog float64
@@ -41,6 +42,9 @@ func (p *pipe) run(d time.Duration) (share float64, longest time.Duration) {
 		queued := time.Duration(p.backlog / p.capacity * float64(time.Second))
 		if longest = max(longest, queued); p.stalls && p.dice.IntN(4) == 0 {
 			queued += time.Duration(p.dice.IntN(4)) * time.Millisecond
+		}
+		if p.now%time.Second > 50*time.Millisecond {
+			queued += p.farWait
 		}
 		p.probes = append(p.probes, probeInFlight{p.now, queued})
 		for ; len(p.probes) > 0 && p.probes[0].sent+p.probes[0].queued+p.delay <= p.now; p.probes = p.probes[1:] {
@@ -165,5 +169,16 @@ func TestRepairBeginsAtARateThatTheLinkHasCarried(t *testing.T) {
 	g.observe(4*time.Millisecond, 9*time.Millisecond)
 	if g.adjust(time.Minute, demand{bytes: 600e3, repair: 600e3, limited: true}); g.rate > 120e6 {
 		t.Errorf("after traffic of 100 MB/s, repair begins at %.0f", g.rate/1e6)
+	}
+}
+
+func TestX1941ABusyServerAtTheFarEndIsNotAFullLink(t *testing.T) {
+	for _, wait := range []time.Duration{15 * time.Millisecond, 41 * time.Millisecond} {
+		p := newPipe(2000, 9*time.Millisecond)
+		p.farWait, p.farLateness = wait, wait/2
+		p.run(10 * time.Second)
+		if share, _ := p.run(time.Minute); share < 0.9 {
+			t.Errorf("beside a server whose run queue is %v, it used %.2f%% of the link", wait, 100*share)
+		}
 	}
 }

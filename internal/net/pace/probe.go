@@ -34,6 +34,9 @@ func (c *Coordinator) Echo(stream wire.Pacing_EchoServer) error {
 			return err
 		}
 		p.Arrived, p.Padding = int64(c.now()), nil
+		c.mu.Lock()
+		p.Lateness = int64(c.governor.lateness)
+		c.mu.Unlock()
 		err = stream.Send(p)
 	}
 }
@@ -90,6 +93,7 @@ func (c *Coordinator) probeVia(ctx context.Context, conn *grpc.ClientConn) (hear
 		}
 		now, sent := c.now(), time.Duration(p.Sent)
 		c.governor.observe(time.Duration(p.Arrived)-sent, now-sent)
+		c.governor.farLateness = time.Duration(p.Lateness)
 		if c.window.room(now) <= 0 {
 			c.asked.Notify()
 		}

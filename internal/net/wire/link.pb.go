@@ -267,7 +267,8 @@ type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
 	Arrived       int64                  `protobuf:"varint,2,opt,name=arrived,proto3" json:"arrived,omitempty"`
-	Padding       []byte                 `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"` // shows how long that many bytes take; it is not sent back
+	Padding       []byte                 `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`    // shows how long that many bytes take; it is not sent back
+	Lateness      int64                  `protobuf:"varint,6,opt,name=lateness,proto3" json:"lateness,omitempty"` // in an echo: the nanoseconds by which that server's timers have been late
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +322,13 @@ func (x *Probe) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *Probe) GetLateness() int64 {
+	if x != nil {
+		return x.Lateness
+	}
+	return 0
 }
 
 // LinkPolicy is what an operator has said about the link.
@@ -543,11 +551,12 @@ const file_link_proto_rawDesc = "" +
 	"\aquantum\x18\x02 \x01(\x04R\aquantum\"2\n" +
 	"\x06Permit\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x04R\x04flow\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"O\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"k\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aarrived\x18\x02 \x01(\x03R\aarrived\x12\x18\n" +
-	"\apadding\x18\x03 \x01(\fR\apadding\"M\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\x12\x1a\n" +
+	"\blateness\x18\x06 \x01(\x03R\blateness\"M\n" +
 	"\n" +
 	"LinkPolicy\x12%\n" +
 	"\x0erepair_percent\x18\x01 \x01(\rR\rrepairPercent\x12\x18\n" +

@@ -116,6 +116,7 @@ func (m *Probe) CloneVT() *Probe {
 	r := new(Probe)
 	r.Sent = m.Sent
 	r.Arrived = m.Arrived
+	r.Lateness = m.Lateness
 	if rhs := m.Padding; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -338,6 +339,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 		return false
 	}
 	if string(this.Padding) != string(that.Padding) {
+		return false
+	}
+	if this.Lateness != that.Lateness {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -686,6 +690,11 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lateness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lateness))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Padding) > 0 {
 		i -= len(m.Padding)
 		copy(dAtA[i:], m.Padding)
@@ -967,6 +976,9 @@ func (m *Probe) SizeVT() (n int) {
 	l = len(m.Padding)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lateness != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lateness))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1602,6 +1614,25 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				m.Padding = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lateness", wireType)
+			}
+			m.Lateness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lateness |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"container/heap"
 	"context"
 	"slices"
 	"sync"
@@ -17,7 +18,8 @@ type Pool struct {
 	used     int64
 	persons  map[Person]int64
 	accounts map[string]int64
-	waiting  map[Person][]*waiter // each in order of arrival
+	waiting  map[Person]*line
+	ready    map[string]*lines // by account: those whose first waiter is within its person's limit
 	arrivals uint64
 }
 
@@ -31,7 +33,7 @@ type waiter struct {
 
 // NewPool returns a pool of the given size. With zero, only the policy limits it.
 func NewPool(size int64, policy Policy) *Pool {
-	return &Pool{size: size, policy: policy, persons: map[Person]int64{}, accounts: map[string]int64{}, waiting: map[Person][]*waiter{}}
+	return &Pool{size: size, policy: policy, persons: map[Person]int64{}, accounts: map[string]int64{}, waiting: map[Person]*line{}, ready: map[string]*lines{}}
 }
 
 // limitOf reports false for someone whose use need not be counted.
@@ -62,7 +64,7 @@ func (p *Pool) Acquire(ctx context.Context, who Person, n int64) error {
 	if !p.withdraw(w) {
 		p.add(who, -n) // it was served in the meantime
 	}
-	p.serve()
+	p.serve(who.Account)
 	return ctx.Err()
 }
 
@@ -89,7 +91,7 @@ func (p *Pool) Release(who Person, n int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.add(who, -n)
-	p.serve()
+	p.serve(who.Account)
 }
 
 // request returns nil if it could take n, and otherwise a place in the queue.
@@ -100,12 +102,14 @@ func (p *Pool) request(who Person, limit Limit, n int64) *waiter {
 	}
 	p.arrivals++
 	w := &waiter{who: who, limit: limit, n: n, arrival: p.arrivals, served: make(chan struct{})}
-	p.waiting[who] = append(p.waiting[who], w)
-	if len(p.waiting[who]) > 1 {
+	if l := p.waiting[who]; l != nil {
+		l.waiters = append(l.waiters, w)
 		return w
 	}
-	p.serve()
-	if len(p.waiting[who]) == 0 {
+	p.waiting[who] = &line{waiters: []*waiter{w}, place: -1}
+	p.rank(who)
+	p.serve(who.Account)
+	if p.waiting[who] == nil {
 		return nil
 	}
 	return w
@@ -117,6 +121,7 @@ func (p *Pool) add(who Person, n int64) {
 	p.used += n
 	addTo(p.persons, who, n)
 	addTo(p.accounts, who.Account, n)
+	p.rank(who)
 }
 
 func addTo[K comparable](sums map[K]int64, key K, n int64) {
@@ -132,22 +137,49 @@ func addTo[K comparable](sums map[K]int64, key K, n int64) {
 
 // withdraw reports whether w was still waiting.
 func (p *Pool) withdraw(w *waiter) bool {
-	queue := p.waiting[w.who]
-	switch i := slices.Index(queue, w); {
+	l := p.waiting[w.who]
+	if l == nil {
+		return false
+	}
+	switch i := slices.Index(l.waiters, w); {
 	case i < 0:
 		return false
-	case len(queue) == 1:
-		delete(p.waiting, w.who)
 	case i == 0:
-		queue[0], p.waiting[w.who] = nil, queue[1:]
+		l.waiters[0], l.waiters = nil, l.waiters[1:]
 	default:
-		p.waiting[w.who] = slices.Delete(queue, i, i+1)
+		l.waiters = slices.Delete(l.waiters, i, i+1)
 	}
+	p.rank(w.who)
 	return true
 }
 
-func (p *Pool) serve() {
-	for w := p.next(); w != nil && fits(p.used, w.n, p.size); w = p.next() {
+// rank puts a person's line where it belongs, after a change to the line or to what the person has.
+func (p *Pool) rank(who Person) {
+	l := p.waiting[who]
+	if l == nil {
+		return
+	}
+	ready := p.ready[who.Account]
+	if ready == nil {
+		ready = new(lines)
+	}
+	if l.place >= 0 {
+		heap.Remove(ready, l.place)
+	}
+	if l.has = p.persons[who]; len(l.waiters) == 0 {
+		delete(p.waiting, who)
+	} else if w := l.waiters[0]; fits(l.has, w.n, w.limit.Person) {
+		heap.Push(ready, l)
+	}
+	if p.ready[who.Account] = ready; len(*ready) == 0 {
+		delete(p.ready, who.Account)
+	}
+}
+
+// serve follows a change in an account's use, or among its waiters.
+func (p *Pool) serve(account string) {
+	for l := p.next(account); l != nil && fits(p.used, l.waiters[0].n, p.size); l = p.next(account) {
+		w := l.waiters[0]
 		p.withdraw(w)
 		p.add(w.who, w.n)
 		close(w.served)
@@ -156,28 +188,57 @@ func (p *Pool) serve() {
 
 // next returns whose turn it is. Others do not pass while that one waits for room, in its
 // account or in the pool, or small requests could keep a large one out for ever.
-func (p *Pool) next() (next *waiter) {
-	if len(p.waiting) == 0 {
-		return nil
+func (p *Pool) next(changed string) (next *line) {
+	if p.size == 0 {
+		return p.nextIn(changed) // accounts share nothing
 	}
-	firstOf := map[string]*waiter{}
-	for who, queue := range p.waiting {
-		if w := queue[0]; fits(p.persons[who], w.n, w.limit.Person) && p.precedes(w, firstOf[who.Account]) {
-			firstOf[who.Account] = w
-		}
-	}
-	for account, w := range firstOf {
-		if fits(p.accounts[account], w.n, w.limit.Account) && p.precedes(w, next) {
-			next = w
+	for account := range p.ready {
+		if l := p.nextIn(account); l != nil && (next == nil || l.precedes(next)) {
+			next = l
 		}
 	}
 	return next
 }
 
-func (p *Pool) precedes(w, other *waiter) bool {
-	if other == nil {
-		return true
+func (p *Pool) nextIn(account string) *line {
+	if ready := p.ready[account]; ready != nil {
+		if w := (*ready)[0].waiters[0]; fits(p.accounts[account], w.n, w.limit.Account) {
+			return (*ready)[0]
+		}
 	}
-	has, otherHas := p.persons[w.who], p.persons[other.who]
-	return has < otherHas || has == otherHas && w.arrival < other.arrival
+	return nil
+}
+
+// A line is one person's waiters, in order of arrival.
+type line struct {
+	waiters []*waiter
+	has     int64 // what the person has taken
+	place   int   // among its account's ready lines, or -1
+}
+
+func (l *line) precedes(other *line) bool {
+	return l.has < other.has || l.has == other.has && l.waiters[0].arrival < other.waiters[0].arrival
+}
+
+// lines implements heap.Interface. Thousands of a centre's users may wait at once, and each turn must not look at them all.
+type lines []*line
+
+func (h *lines) Len() int           { return len(*h) }
+func (h *lines) Less(i, j int) bool { return (*h)[i].precedes((*h)[j]) }
+
+func (h *lines) Swap(i, j int) {
+	(*h)[i], (*h)[j] = (*h)[j], (*h)[i]
+	(*h)[i].place, (*h)[j].place = i, j
+}
+
+func (h *lines) Push(l any) {
+	l.(*line).place = len(*h)
+	*h = append(*h, l.(*line))
+}
+
+func (h *lines) Pop() any {
+	last := len(*h) - 1
+	l := (*h)[last]
+	l.place, (*h)[last], *h = -1, nil, (*h)[:last]
+	return l
 }

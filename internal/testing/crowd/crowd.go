@@ -151,7 +151,7 @@ func (c *Crowd) client(ctx context.Context, i int) error {
 				router.SetOpenFiles(func() []*wire.Hold { return holds })
 			}
 			c.connected.Add(1)
-			c.work(ctx, member{router, caller}, i < c.Saving)
+			c.work(ctx, member{router, dialer, caller}, i < c.Saving)
 			return nil
 		case errors.Is(err, wire.Unauthorized):
 			return err

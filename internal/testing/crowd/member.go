@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -23,6 +25,7 @@ var savesTop = []byte("crowd-saves")
 // A member is one client, and the user that it acts for.
 type member struct {
 	router *metaclient.Router
+	dialer *transport.Dialer
 	caller *wire.Caller // nil unless the credential is a centre's
 }
 
@@ -62,6 +65,8 @@ func (c *Crowd) work(ctx context.Context, m member, saves bool) {
 
 // save fills a directory of the member's own until ctx ends.
 func (c *Crowd) save(ctx context.Context, m member) {
+	engine := files.New(files.Options{Router: m.router, Dialer: m.dialer})
+	defer engine.Close()
 	var dir *wire.Ref
 	contents := make([]byte, saveBytes)
 	for n := 0; wait.Sleep(ctx, saveEvery/2+rand.N(saveEvery)); n++ {
@@ -73,16 +78,15 @@ func (c *Crowd) save(ctx context.Context, m member) {
 				}
 				return err
 			}
-			session, err := m.router.Session(ctx)
+			put, err := engine.Put(ctx, m.caller, &wire.Create{Dir: dir, Name: fmt.Append(nil, n), Mode: 0o644})
 			if err != nil {
 				return err
 			}
-			save := &wire.Save{
-				Uploads: []*wire.Upload{{Id: session.NewBlob(), Size: saveBytes, Checksum: wire.Checksum(0, contents), Inline: contents}},
-				Edits:   []*wire.Edit{{Length: saveBytes}}, Brief: true,
+			if err := put.Write(ctx, contents); err != nil {
+				put.Abort()
+				return err
 			}
-			create := &wire.Create{Dir: dir, Name: fmt.Append(nil, n), Mode: syscall.S_IFREG | 0o644, Exclusive: true, Save: save}
-			_, err = m.do(ctx, &wire.Request{Op: &wire.Request_Create{Create: create}})
+			_, err = put.Commit(ctx)
 			return err
 		})
 	}

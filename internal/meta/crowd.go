@@ -60,6 +60,7 @@ func (t *turnstile) pass() {
 // has fallen behind no time in which to catch up.
 type keepAlivePacer struct {
 	bookedUntil atomic.Int64 // by the server's clock
+	overloaded  func() bool  // by a crowd; may be nil
 }
 
 // book counts a keep-alive. One that is lost in a race does no harm.
@@ -70,5 +71,8 @@ func (p *keepAlivePacer) book(now time.Duration) {
 
 // stretch returns how much longer than keepAlive a waiting client is to go without one.
 func (p *keepAlivePacer) stretch(now time.Duration) time.Duration {
+	if p.overloaded != nil && p.overloaded() {
+		return longestKeepAlive - keepAlive
+	}
 	return max(time.Duration(p.bookedUntil.Load())-now-keepAlive, 0)
 }

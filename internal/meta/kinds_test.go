@@ -49,7 +49,7 @@ func TestEveryKindOfRequestTakesItsTurnAndIsChargedUntilItIsLetGo(t *testing.T) 
 func testKind(t *testing.T, kind protoreflect.FieldDescriptor) {
 	const limit = 64 * paddingBytes
 	f := &frontend{driver: &driver{}, rules: &rules.Runner{}, tasks: &tasks{}, limits: newClientLimits(), now: func() time.Duration { return 0 }}
-	f.readers = &readers{turns: f.limits.Turns, tasks: f.tasks}
+	f.readers = &readers{turns: f.limits.Turns, listingTurns: f.limits.Turns, tasks: f.tasks}
 	memory := limits.NewPool(0, limits.ForAll(limits.Limit{Account: limit}))
 	ctx, hangUp := context.WithCancel(t.Context())
 	defer hangUp()

@@ -18,6 +18,8 @@ type clientLimits struct {
 	memory  *limits.Pool // the cost of unanswered requests
 	// subjects are those that lease requests name. Each takes a lock that every change needs.
 	subjects *limits.Rate
+	// listings are turns of their own, so that a centre's look-ups do not wait behind its listings.
+	listings *limits.Pool
 
 	primary.Limits
 }
@@ -28,14 +30,16 @@ func newClientLimits() clientLimits {
 		return limits.ByRole(map[auth.Role]limits.Limit{auth.RoleUser: {Person: user, Account: 4 * user}, auth.RoleCentre: {Account: centre}})
 	}
 	turns := int64(max(2, procs.Most()/2))
+	inTurns := limits.ByRole(map[auth.Role]limits.Limit{
+		auth.RoleUser: {Person: turns, Account: 2 * turns}, auth.RoleCentre: {Person: turns, Account: 4 * turns},
+	})
 	return clientLimits{
+		listings: limits.NewPool(0, inTurns),
 		streams:  limits.NewPool(0, byStream(1024, 16384)),
 		memory:   limits.NewPool(0, byStream(256<<20, 2<<30)),
 		subjects: limits.NewRate(4*time.Second, byStream(1<<17, 1<<20)),
 		Limits: primary.Limits{
-			Turns: limits.NewPool(0, limits.ByRole(map[auth.Role]limits.Limit{
-				auth.RoleUser: {Person: turns, Account: 2 * turns}, auth.RoleCentre: {Person: turns, Account: 4 * turns},
-			})),
+			Turns:  limits.NewPool(0, inTurns),
 			Holds:  limits.NewRate(4*time.Second, byStream(1<<17, 1<<19)),
 			Ranges: limits.NewRate(100*time.Second, byStream(20, 200)),
 		},

@@ -64,6 +64,7 @@ type server struct {
 	link         *link
 	stores       storeReports
 	retirement   *retirement
+	load         overloadGauge
 	relay        *relay.Service
 
 	damagedDatabases atomic.Pointer[[]string]
@@ -187,9 +188,8 @@ func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) 
 	keepers := s.newKeepers()
 	s.tasks.start(keepers.closeIdle)
 	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
-	load := new(overloadGauge)
-	s.tasks.start(load.run)
-	c.Overloaded = load.overloaded
+	s.tasks.start(s.load.run)
+	c.Overloaded = s.load.overloaded
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
 	if err == nil {
 		s.driver.setReplica(r)
@@ -204,8 +204,9 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 		driver: s.driver, database: s.database, rules: s.rules, stores: &s.stores, administer: s.administer,
 		limits: limits, now: holder.Now, tasks: s.tasks, names: names, subscribers: newSubscribers(s.driver.news),
 		successors: holder.Dialer.Cred.Successors, retirement: s.retirement,
-		readers: &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, now: holder.Now, tasks: s.tasks},
+		readers: &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, listingTurns: limits.listings, now: holder.Now, tasks: s.tasks},
 	}
+	f.keepAlives.overloaded = func() bool { return f.readers.turnstile.crowded() && s.load.overloaded() }
 	f.reports = &reports{holder: holder, driver: s.driver, channels: map[membership.ID]*grpc.ClientConn{}}
 	s.tasks.start(f.reports.closeAfter)
 	wire.RegisterReportsServer(holder.Server, f.reports)

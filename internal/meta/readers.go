@@ -32,6 +32,7 @@ type readers struct {
 
 	// A listing can cost a hundred other reads, which must not wait behind thousands of them.
 	queue, listings chan []call
+	listingTurns    *limits.Pool
 
 	cold  coldness
 	stall commitStall
@@ -41,27 +42,38 @@ type readers struct {
 func (r *readers) start() {
 	r.queue, r.listings = make(chan []call, readQueue), make(chan []call, readQueue)
 	for range 4 * procs.Most() {
-		r.tasks.start(func(ctx context.Context) {
-			ctx, cancel := context.WithCancel(ctx) // a shared one's channel would be contended
-			defer cancel()
-			for {
-				select {
-				case reads := <-r.queue:
-					r.answerReads(reads)
-				case listing := <-r.listings:
-					r.answerReads(listing)
-				case <-ctx.Done():
-					return
-				}
-				r.turnstile.giveWay()
-			}
-		})
+		r.tasks.start(func(ctx context.Context) { r.serve(ctx, r.queue, r.turnstile.giveWay) })
+		// Listings queue with the streams, and so get only the time that those leave. Otherwise pings would
+		// go unanswered, and the clients would take their listings to another server.
+		r.tasks.start(func(ctx context.Context) { r.serve(ctx, r.listings, r.turnstile.pass) })
 	}
+}
+
+func (r *readers) serve(ctx context.Context, queue chan []call, rest func()) {
+	ctx, cancel := context.WithCancel(ctx) // a shared one's channel would be contended
+	defer cancel()
+	for {
+		select {
+		case reads := <-queue:
+			r.answerReads(reads)
+			rest()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *readers) laneOf(reads []call) (queue chan []call, turns *limits.Pool) {
+	if reads[0].GetReadDir() != nil {
+		return r.listings, r.listingTurns
+	}
+	return r.queue, r.turns
 }
 
 // answerReads ends the turn that they share.
 func (r *readers) answerReads(reads []call) {
-	defer r.turns.Release(reads[0].person(), 1)
+	_, turns := r.laneOf(reads)
+	defer turns.Release(reads[0].person(), 1)
 	for _, c := range reads {
 		r.answerRead(c)
 	}
@@ -98,15 +110,21 @@ func (b *bundler) handOver() {
 		return
 	}
 	r, ctx, who := b.readers, reads[0].from.Ctx, reads[0].person()
-	queue := r.queue
-	if reads[0].GetReadDir() != nil {
-		queue = r.listings
+	queue, turns := r.laneOf(reads)
+	// Even a read that has waited for its turn goes to a reader. Thirty centres have hundreds of turns between them.
+	enqueue := func() {
+		select {
+		case queue <- reads:
+		case <-ctx.Done():
+			turns.Release(who, 1)
+			refuseAll(reads)
+		}
 	}
 	switch {
-	case !r.turns.TryAcquire(who, 1):
+	case !turns.TryAcquire(who, 1):
 		r.tasks.Go(func() { // the stream may have others' requests behind these
-			if r.turns.Acquire(ctx, who, 1) == nil {
-				r.answerReads(reads)
+			if turns.Acquire(ctx, who, 1) == nil {
+				enqueue()
 			} else {
 				refuseAll(reads)
 			}
@@ -114,12 +132,7 @@ func (b *bundler) handOver() {
 	case b.batch == 1 && queue != r.listings && !r.cold.holds():
 		r.answerReads(reads)
 	default:
-		select {
-		case queue <- reads:
-		case <-ctx.Done():
-			r.turns.Release(who, 1)
-			refuseAll(reads)
-		}
+		enqueue()
 	}
 }
 

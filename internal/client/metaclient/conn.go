@@ -105,8 +105,25 @@ func (l *conn) live() bool { return l.state == live }
 func (l *conn) silent() bool { return l.state == suspect || l.state == down }
 
 // suspectDue returns when a server that has been asked will have been silent for too long. Its answer
-// may be behind a long message, so the time runs from the last part of that.
-func (l *conn) suspectDue() time.Time { return later(l.asked, l.pulse.Flowed()).Add(suspectAfter) }
+// may be behind a long message, so the time runs from the last part of that. A server that has said that it is
+// crowded gets longer, since its reads would be repeated at another that is just as busy.
+func (l *conn) suspectDue() time.Time {
+	return later(l.asked, l.pulse.Flowed()).Add(suspectAfter + 2*l.stretch)
+}
+
+// saidCrowded returns when the server, having at least the given standing, last said that it was crowded.
+func (l *conn) saidCrowded(least transport.Standing) time.Time {
+	standing := transport.Running
+	if l.availability.GetWritable() {
+		standing = transport.Writable
+	} else if l.availability.GetRole() >= wire.Availability_FOLLOWER {
+		standing = transport.Current
+	}
+	if l.stretch > 0 && l.availability != nil && standing >= least {
+		return later(l.heard, l.pulse.Crowded(least))
+	}
+	return l.pulse.Crowded(least)
+}
 
 func (l *conn) lastSignOfLife() time.Time {
 	return later(l.heard, later(l.pulse.Flowed(), l.pulse.Crowded(transport.Running)))

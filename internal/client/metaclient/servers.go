@@ -113,7 +113,7 @@ func (s *serverSet) allowForSlowness(now time.Time) {
 // lastNotice returns when any server of at least the given standing last said that it was crowded.
 func (s *serverSet) lastNotice(least transport.Standing) (last time.Time) {
 	for _, l := range s.conns {
-		last = later(last, l.pulse.Crowded(least))
+		last = later(last, l.saidCrowded(least))
 	}
 	return last
 }

@@ -519,10 +519,11 @@ func TestX61OnlyDeadStoresMakeASiteStoreless(t *testing.T) {
 		befall func(*disk)
 		want   wire.Sites
 	}{
-		"silent":  {func(d *disk) { d.off = true }, wire.SiteSet(1)},
-		"failing": {func(d *disk) { d.fault = &wire.DiskFault{Kind: wire.DiskFault_FAILING} }, wire.SiteSet(1)},
-		"hung":    {func(d *disk) { d.fault = &wire.DiskFault{Kind: wire.DiskFault_HUNG} }, 0},
-		"full":    {func(d *disk) { d.full = true }, 0},
+		"silent":     {func(d *disk) { d.off = true }, wire.SiteSet(1)},
+		"failing":    {func(d *disk) { d.fault = &wire.DiskFault{Kind: wire.DiskFault_FAILING} }, wire.SiteSet(1)},
+		"hung":       {func(d *disk) { d.fault = &wire.DiskFault{Kind: wire.DiskFault_HUNG} }, wire.SiteSet(1)},
+		"rebuilding": {func(d *disk) { d.fault = &wire.DiskFault{Kind: wire.DiskFault_REBUILDING} }, 0},
+		"full":       {func(d *disk) { d.full = true }, 0},
 	} {
 		t.Run(how, func(t *testing.T) {
 			withRig(t, func(g *rig) {
@@ -540,6 +541,26 @@ func TestX61OnlyDeadStoresMakeASiteStoreless(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestX1900DisksThatAreOnlySlowDoNotMakeASiteStoreless(t *testing.T) {
+	withRig(t, func(g *rig) {
+		setFault := func(fault *wire.DiskFault) {
+			g.locked(func() {
+				for id := uint32(south1); id <= south3; id++ {
+					g.disks[id].fault = fault
+				}
+			})
+		}
+		for range 4 {
+			setFault(&wire.DiskFault{Kind: wire.DiskFault_HUNG})
+			if time.Sleep(storelessAfter - 2*downAfter); g.repairer.Storeless() != 0 {
+				g.Fatal("a site whose disks still finish their probes is given up")
+			}
+			setFault(nil)
+			time.Sleep(downAfter)
+		}
+	})
 }
 
 func TestX1088AStoreThatWasRemovedAndStillRunsDoesNotKeepItsSiteIn(t *testing.T) {

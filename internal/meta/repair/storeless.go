@@ -13,7 +13,8 @@ import (
 const storelessAfter = 30 * time.Second
 
 // Storeless returns the site in sync whose stores have all been dead for storelessAfter, if the
-// other could take saves alone. A store that says that its disk is full or slow is not dead.
+// other could take saves alone. A store whose disk is full or slow is not dead, but one whose disk
+// has hung for all that time is.
 func (r *Repairer) Storeless() wire.Sites { return r.clusterState.Load().storeless }
 
 // findStoreless goes on from an earlier primary's finding, if that is recorded. The lease must leave a storeless
@@ -22,7 +23,7 @@ func (r *Repairer) findStoreless(sc *clusterState, now time.Duration, recorded w
 	var dead, alive wire.Sites
 	for _, s := range sc.stores {
 		h, _ := r.heartbeats.last(s)
-		lastSign, needed := max(h.heard, h.struggled, sc.since[s.Site]), storelessAfter
+		lastSign, needed := max(h.heard, h.rebuilt, sc.since[s.Site]), storelessAfter
 		if recorded.Has(s.Site) && lastSign < downAfter { // none since the promotion
 			needed = downAfter
 		}

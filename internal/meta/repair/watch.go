@@ -83,7 +83,7 @@ type heartbeat struct {
 	room        catalog.Room
 	failing     bool          // its disk is
 	readOnly    bool          // and that is all that is wrong with it
-	struggled   time.Duration // the last time that it hung, or was rebuilding its index
+	rebuilt     time.Duration // the last time that it was rebuilding its index
 	complained  time.Duration // the last time with a failing disk
 }
 
@@ -169,8 +169,8 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 	if fault := req.GetDisk(); fault != nil && fault.Kind != wire.DiskFault_FULL {
 		r.heartbeats.change(peer.Name, func(h *heartbeat) {
 			h.failing, h.readOnly, h.complained = true, fault.Kind == wire.DiskFault_READ_ONLY, r.clock.now()
-			if fault.Kind == wire.DiskFault_HUNG || fault.Kind == wire.DiskFault_REBUILDING {
-				h.struggled = r.clock.now()
+			if fault.Kind == wire.DiskFault_REBUILDING {
+				h.rebuilt = r.clock.now()
 			}
 		})
 		if err == nil && s.State == catalog.Up {

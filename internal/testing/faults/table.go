@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
@@ -61,6 +62,8 @@ var Table = []Fault{
 	{"site-loses-disks", Allowance{SingleSite: true, OldDisks: true}, siteLosesDisks},
 	{"site-wiped", Allowance{SingleSite: true, OldDisks: true}, siteIsWiped},
 	{"site-rolls-back", Allowance{SingleSite: true, OldDisks: true}, siteRollsBack},
+	{"site-stores-die", singleSite, func(n *Injector) { n.storeless(func(stores ...string) { n.Do(n.killOrPause(), stores...) }) }},
+	{"site-store-disks-hang", singleSite, func(n *Injector) { n.storeless(func(stores ...string) { n.breakDisk(faultfs.Hang, stores...) }) }},
 	{"site-loses-stores", Outage, siteLosesStores},
 	{"link-cut", refusals, func(n *Injector) { n.cut(n.home, n.away); n.split("") }},
 	{"link-cut-one-way", refusals, func(n *Injector) { from := n.anySite(); n.cutOneWay(from, n.other(from)); n.split("") }},
@@ -199,6 +202,18 @@ func metaLimps(n *Injector) {
 	}
 	n.goesOn(status.TwoSite)
 	n.restart(meta) // or a server that has limped before would stay out for minutes
+}
+
+// storeless strikes all of a site's stores. Saves must wait, with no error, until the site is dropped.
+func (n *Injector) storeless(strike func(stores ...string)) {
+	const droppedWithin = 45 * time.Second
+	site := n.anySite()
+	strike(n.nodes(config.RoleStore, site)...)
+	began := time.Now()
+	if n.awaitMode(status.SingleSite); n.err == nil && time.Since(began) > droppedWithin {
+		n.workload.Failed(fmt.Sprintf("%s was dropped only after %v", site, time.Since(began)))
+	}
+	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
 }
 
 // siteLosesStores leaves a site only its metadata servers, and has an operator step in.

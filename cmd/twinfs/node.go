@@ -62,7 +62,7 @@ otherwise kept for 30 days.`,
 	return registryFamily("node", "Add, drain and remove stores, and replace any node, on a live grid",
 		"  twinfs node add northgate-store4 --site northgate --address n6:7400\n"+
 			"  twinfs node drain northgate-store1\n  twinfs node remove northgate-store1",
-		nodeAddCommand(a), nodeDrainCommand(a), undrain, nodeRemoveCommand(a), nodeReplaceCommand(a), list, release)
+		nodeAddCommand(a), nodeServiceCommand(a), nodeDrainCommand(a), undrain, nodeRemoveCommand(a), nodeReplaceCommand(a), list, release)
 }
 
 func (r *registry) upkeep(req *wire.Upkeep) (*wire.UpkeepReply, error) {

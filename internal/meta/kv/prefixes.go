@@ -17,6 +17,7 @@ const prefixMark = '~'
 const (
 	ProtocolTable  Prefix = 'p' // the oldest protocol that the grid still speaks; see package gate
 	OrphanCalendar Prefix = 'o' // the ages of the deletion queues' places, which may be out of date; see catalog/orphans.go
+	ServiceTable   Prefix = 'h' // store: until when repair holds off for it
 	StorelessTable Prefix = 'z' // site: its stores have all been dead for long enough to go on without it
 	AbsenceTable   Prefix = 'a' // when metadata servers have lately been out of sync; see namespace/absence.go
 	CaughtTable    Prefix = 'k' // inode, and a version or zero: a safety net is to keep that; see namespace/safetynet.go

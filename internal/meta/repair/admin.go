@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -65,6 +66,14 @@ func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.Store
 	}
 	if err != nil || req.GetAction() == wire.ChangeStore_SHOW {
 		return before, err
+	}
+	if req.Action == wire.ChangeStore_SERVICE {
+		if before.Info.State == wire.StoreInfo_GONE && req.Lasts != 0 {
+			return nil, wire.Errorf(wire.Invalid, "store %s has already been given up", req.Name)
+		}
+		return before, r.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) error {
+			return catalog.Service(tx, env, before.Info.Id, time.Duration(req.Lasts))
+		})
 	}
 	change := map[wire.ChangeStore_Action]func(kv.Txn, uint32) (*catalog.Store, error){
 		wire.ChangeStore_DRAIN: catalog.Drain, wire.ChangeStore_REMOVE: catalog.Remove, wire.ChangeStore_RESTORE: catalog.Reinstate,

@@ -30,6 +30,7 @@ type clusterState struct {
 	// The stores at each site that are up, and those that are down but not given up.
 	running, silent [2]int
 	usable          wire.Spread // the machines with a store that could take a new copy
+	serviced        []uint32    // the stores that an operator has said to wait for
 	storeless       wire.Sites  // see Storeless
 	sites           wire.Sites
 	since           [2]time.Duration // when each site was last seen out of sync
@@ -260,8 +261,10 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 	var place uint64
 	var recorded wire.Sites
 	var retired bool
+	var serviced []uint32
 	err := r.primary.View(ctx, func(rd kv.Reader) (err error) {
 		recorded, retired = catalog.Storeless(rd), gate.Retired(rd)
+		serviced = catalog.Serviced(rd, time.Now().UnixNano())
 		if table, err = catalog.Table(rd); err == nil {
 			place, err = catalog.LastPlace(rd)
 		}
@@ -272,7 +275,7 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 	}
 	was, now := r.clusterState.Load(), r.clock.now()
 	is := &clusterState{
-		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since,
+		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since, serviced: serviced,
 		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news, outdated: was.outdated,
 		storeWorkers: make(map[uint32]*storeWorker, len(table)), unreadable: was.unreadable, removed: map[string]bool{},
 		reported:     reports.observe(now, place, r.primary.Unreported()),
@@ -343,6 +346,7 @@ func (r *Repairer) verdict(s *catalog.Store) func(kv.Txn, uint32) (*catalog.Stor
 		}
 	case s.State == catalog.Up:
 		return catalog.MarkDown
+	case slices.Contains(sc.serviced, s.ID):
 	case sc.sites.Has(s.Site) && now-max(h.heard, sc.since[s.Site], siteBack) > r.tuning.StoreGoneAfter && sc.mayGiveUp(s.Site) && r.HasStore(s.Site):
 		return catalog.GiveUp
 	}

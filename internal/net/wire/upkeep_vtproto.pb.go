@@ -250,6 +250,7 @@ func (m *ChangeStore) CloneVT() *ChangeStore {
 	r.Name = m.Name
 	r.Action = m.Action
 	r.Force = m.Force
+	r.Lasts = m.Lasts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -859,6 +860,9 @@ func (this *ChangeStore) EqualVT(that *ChangeStore) bool {
 		return false
 	}
 	if this.Force != that.Force {
+		return false
+	}
+	if this.Lasts != that.Lasts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1788,6 +1792,11 @@ func (m *ChangeStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lasts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lasts))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Force {
 		i--
 		if m.Force {
@@ -2539,6 +2548,9 @@ func (m *ChangeStore) SizeVT() (n int) {
 	}
 	if m.Force {
 		n += 2
+	}
+	if m.Lasts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lasts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4243,6 +4255,25 @@ func (m *ChangeStore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Force = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lasts", wireType)
+			}
+			m.Lasts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lasts |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/activity"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/meta/rules"
@@ -51,6 +52,7 @@ type frontend struct {
 	keepAlives  keepAlivePacer
 	subscribers *subscribers
 	lockHolders lockHolders
+	activity    activity.Table
 	streams     atomic.Uint64 // ever opened
 }
 
@@ -72,6 +74,9 @@ func (c call) forPrimary() primary.Call {
 func (c call) answer(reply *wire.Reply) {
 	reply.Id = c.Id
 	c.countAndAudit(reply.Failure)
+	if c.from.count != nil {
+		c.from.count(c.Request, reply.Failure)
+	}
 	if reply.Failure == nil && (c.GetSetLock() != nil || c.GetKeepAlive() != nil) {
 		c.from.holders.heard(c.Session, c.from)
 	}
@@ -83,6 +88,7 @@ func (c call) refuse(err error) { c.answer(&wire.Reply{Failure: wire.FailureOf(e
 // A caller is one client's stream.
 type caller struct {
 	primary.Client
+	count      func(*wire.Request, *wire.Failure) // for twinfs top; nil for the grid's own nodes
 	names      *auditNames
 	budget     *semaphore.Weighted
 	memory     *limits.Pool // the server's, which the budget's costs also come from
@@ -173,6 +179,7 @@ func (f *frontend) Calls(stream wire.Meta_CallsServer) error {
 	peer := transport.Peer(ctx)
 	c := &caller{names: f.names, budget: semaphore.NewWeighted(streamBudget), memory: f.limits.memory, holders: &f.lockHolders, pinged: true}
 	c.Client = primary.Client{Ctx: ctx, Peer: peer, Who: limits.Of(peer.Holder()), Number: f.streams.Add(1), Replies: c, Wake: wait.NewNotifier()}
+	c.count = f.counterOf(c)
 	c.quiet = time.NewTimer(keepAlive)
 	defer c.quiet.Stop()
 	if err := f.admitStream(c); err != nil {

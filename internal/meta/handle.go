@@ -62,6 +62,9 @@ func (f *frontend) carryOut(c call) (*wire.Reply, error) {
 	if err := f.admit(c); err != nil {
 		return nil, err
 	}
+	if c.GetGetStatus().GetActivity() {
+		return f.reportActivity(c)
+	}
 	switch op := c.Op.(type) {
 	case *wire.Request_GetStatus, *wire.Request_Promote, *wire.Request_Switchover, *wire.Request_ForceSingleSite, *wire.Request_FinishUpgrade:
 		return f.administer(c)

@@ -5054,6 +5054,7 @@ func (x *ForceSingleSite) GetOnlySite() uint32 {
 // GetStatus' reply: status.
 type GetStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Activity      bool                   `protobuf:"varint,210,opt,name=activity,proto3" json:"activity,omitempty"` // asks for Status.activity alone, which only an administrator may see
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5086,6 +5087,13 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *GetStatus) GetActivity() bool {
+	if x != nil {
+		return x.Activity
+	}
+	return false
 }
 
 // Promote makes the server that is asked primary although the membership cannot
@@ -5710,8 +5718,9 @@ const file_meta_proto_rawDesc = "" +
 	"\rFinishUpgrade\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\".\n" +
 	"\x0fForceSingleSite\x12\x1b\n" +
-	"\tonly_site\x18\x01 \x01(\rR\bonlySite\"\v\n" +
-	"\tGetStatus\"H\n" +
+	"\tonly_site\x18\x01 \x01(\rR\bonlySite\"(\n" +
+	"\tGetStatus\x12\x1b\n" +
+	"\bactivity\x18\xd2\x01 \x01(\bR\bactivity\"H\n" +
 	"\aPromote\x12\x1b\n" +
 	"\tlose_site\x18\x01 \x01(\tR\bloseSite\x12 \n" +
 	"\vrevocations\x18\x02 \x01(\fR\vrevocations2<\n" +

@@ -1833,6 +1833,7 @@ func (m *GetStatus) CloneVT() *GetStatus {
 		return (*GetStatus)(nil)
 	}
 	r := new(GetStatus)
+	r.Activity = m.Activity
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5070,6 +5071,9 @@ func (this *GetStatus) EqualVT(that *GetStatus) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Activity != that.Activity {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -10571,6 +10575,18 @@ func (m *GetStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Activity {
+		i--
+		if m.Activity {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -12820,6 +12836,9 @@ func (m *GetStatus) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Activity {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -24745,6 +24764,26 @@ func (m *GetStatus) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetStatus: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Activity", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Activity = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

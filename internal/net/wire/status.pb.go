@@ -67,7 +67,7 @@ func (x PeerBuild_Fit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PeerBuild_Fit.Descriptor instead.
 func (PeerBuild_Fit) EnumDescriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1, 0}
+	return file_status_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // Status is the grid as one metadata server sees it.
@@ -106,6 +106,7 @@ type Status struct {
 	OldPeers         []string               `protobuf:"bytes,131,rep,name=old_peers,json=oldPeers,proto3" json:"old_peers,omitempty"`                    // the holders that are connected to it with a protocol that is to be retired
 	Forwarded        []*Forwarded           `protobuf:"bytes,229,rep,name=forwarded,proto3" json:"forwarded,omitempty"`                                  // the connections that this server carries to the primary
 	LostChanges      []*LostChange          `protobuf:"bytes,160,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"`           // from the primary: as mounts have lately told it
+	Activity         []*Activity            `protobuf:"bytes,210,rep,name=activity,proto3" json:"activity,omitempty"`                                    // of this server's clients, in the last minute
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -371,6 +372,98 @@ func (x *Status) GetLostChanges() []*LostChange {
 	return nil
 }
 
+func (x *Status) GetActivity() []*Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
+// Activity is what one user has asked from one machine. See package activity.
+type Activity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	Machine       string                 `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
+	Requests      uint64                 `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Deletions     uint64                 `protobuf:"varint,6,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Activity) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Activity) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Activity) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *Activity) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *Activity) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Activity) GetDeletions() uint64 {
+	if x != nil {
+		return x.Deletions
+	}
+	return 0
+}
+
 // PeerBuild is a node that has called this server, or a client that it has lately refused.
 type PeerBuild struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +478,7 @@ type PeerBuild struct {
 
 func (x *PeerBuild) Reset() {
 	*x = PeerBuild{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +490,7 @@ func (x *PeerBuild) String() string {
 func (*PeerBuild) ProtoMessage() {}
 
 func (x *PeerBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +503,7 @@ func (x *PeerBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBuild.ProtoReflect.Descriptor instead.
 func (*PeerBuild) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerBuild) GetRole() string {
@@ -461,7 +554,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +566,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +579,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Traffic) GetBoot() uint64 {
@@ -528,7 +621,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +633,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +646,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bucket) GetSeconds() float64 {
@@ -588,7 +681,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +693,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +706,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VoterStatus) GetName() string {
@@ -697,7 +790,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +802,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +815,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Event) GetTime() int64 {
@@ -751,7 +844,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vrelay.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xbe\v\n" +
+	"link.proto\x1a\vrelay.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xf0\v\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -790,13 +883,21 @@ const file_status_proto_rawDesc = "" +
 	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\x12\x1c\n" +
 	"\told_peers\x18\x83\x01 \x03(\tR\boldPeers\x123\n" +
 	"\tforwarded\x18\xe5\x01 \x03(\v2\x14.twinfs.v1.ForwardedR\tforwarded\x129\n" +
-	"\flost_changes\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\vlostChanges\x1aS\n" +
+	"\flost_changes\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\vlostChanges\x120\n" +
+	"\bactivity\x18\xd2\x01 \x03(\v2\x13.twinfs.v1.ActivityR\bactivity\x1aS\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinfs.v1.DiskFaultR\x05value:\x028\x01\x1aP\n" +
 	"\rDiskCareEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01J\x04\ba\x10b\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01J\x04\ba\x10b\"\xa0\x01\n" +
+	"\bActivity\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x18\n" +
+	"\amachine\x18\x03 \x01(\tR\amachine\x12\x1a\n" +
+	"\brequests\x18\x04 \x01(\x04R\brequests\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1c\n" +
+	"\tdeletions\x18\x06 \x01(\x04R\tdeletions\"\xc7\x01\n" +
 	"\tPeerBuild\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -849,51 +950,53 @@ func file_status_proto_rawDescGZIP() []byte {
 }
 
 var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_status_proto_goTypes = []any{
 	(PeerBuild_Fit)(0),  // 0: twinfs.v1.PeerBuild.Fit
 	(*Status)(nil),      // 1: twinfs.v1.Status
-	(*PeerBuild)(nil),   // 2: twinfs.v1.PeerBuild
-	(*Traffic)(nil),     // 3: twinfs.v1.Traffic
-	(*Bucket)(nil),      // 4: twinfs.v1.Bucket
-	(*VoterStatus)(nil), // 5: twinfs.v1.VoterStatus
-	(*Event)(nil),       // 6: twinfs.v1.Event
-	nil,                 // 7: twinfs.v1.Status.DiskFaultsEntry
-	nil,                 // 8: twinfs.v1.Status.DiskCareEntry
-	(*StoreInfo)(nil),   // 9: twinfs.v1.StoreInfo
-	(*Backlog)(nil),     // 10: twinfs.v1.Backlog
-	(*Position)(nil),    // 11: twinfs.v1.Position
-	(*LinkPolicy)(nil),  // 12: twinfs.v1.LinkPolicy
-	(*LinkUse)(nil),     // 13: twinfs.v1.LinkUse
-	(*Forwarded)(nil),   // 14: twinfs.v1.Forwarded
-	(*LostChange)(nil),  // 15: twinfs.v1.LostChange
-	(*DiskFault)(nil),   // 16: twinfs.v1.DiskFault
-	(*DiskCare)(nil),    // 17: twinfs.v1.DiskCare
+	(*Activity)(nil),    // 2: twinfs.v1.Activity
+	(*PeerBuild)(nil),   // 3: twinfs.v1.PeerBuild
+	(*Traffic)(nil),     // 4: twinfs.v1.Traffic
+	(*Bucket)(nil),      // 5: twinfs.v1.Bucket
+	(*VoterStatus)(nil), // 6: twinfs.v1.VoterStatus
+	(*Event)(nil),       // 7: twinfs.v1.Event
+	nil,                 // 8: twinfs.v1.Status.DiskFaultsEntry
+	nil,                 // 9: twinfs.v1.Status.DiskCareEntry
+	(*StoreInfo)(nil),   // 10: twinfs.v1.StoreInfo
+	(*Backlog)(nil),     // 11: twinfs.v1.Backlog
+	(*Position)(nil),    // 12: twinfs.v1.Position
+	(*LinkPolicy)(nil),  // 13: twinfs.v1.LinkPolicy
+	(*LinkUse)(nil),     // 14: twinfs.v1.LinkUse
+	(*Forwarded)(nil),   // 15: twinfs.v1.Forwarded
+	(*LostChange)(nil),  // 16: twinfs.v1.LostChange
+	(*DiskFault)(nil),   // 17: twinfs.v1.DiskFault
+	(*DiskCare)(nil),    // 18: twinfs.v1.DiskCare
 }
 var file_status_proto_depIdxs = []int32{
-	5,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
-	9,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
-	10, // 2: twinfs.v1.Status.backlog:type_name -> twinfs.v1.Backlog
-	6,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
-	11, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
-	3,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
-	7,  // 6: twinfs.v1.Status.disk_faults:type_name -> twinfs.v1.Status.DiskFaultsEntry
-	8,  // 7: twinfs.v1.Status.disk_care:type_name -> twinfs.v1.Status.DiskCareEntry
-	12, // 8: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
-	13, // 9: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
-	2,  // 10: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
-	14, // 11: twinfs.v1.Status.forwarded:type_name -> twinfs.v1.Forwarded
-	15, // 12: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
-	0,  // 13: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
-	4,  // 14: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	11, // 15: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	16, // 16: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
-	17, // 17: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
+	10, // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
+	11, // 2: twinfs.v1.Status.backlog:type_name -> twinfs.v1.Backlog
+	7,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
+	12, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
+	4,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
+	8,  // 6: twinfs.v1.Status.disk_faults:type_name -> twinfs.v1.Status.DiskFaultsEntry
+	9,  // 7: twinfs.v1.Status.disk_care:type_name -> twinfs.v1.Status.DiskCareEntry
+	13, // 8: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
+	14, // 9: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
+	3,  // 10: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
+	15, // 11: twinfs.v1.Status.forwarded:type_name -> twinfs.v1.Forwarded
+	16, // 12: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
+	2,  // 13: twinfs.v1.Status.activity:type_name -> twinfs.v1.Activity
+	0,  // 14: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
+	5,  // 15: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	12, // 16: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	17, // 17: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
+	18, // 18: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -912,7 +1015,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,13 +68,15 @@ type peer struct {
 	pinging [2]bool         // on quick, and on spare
 	closed  bool
 
-	flowed     time.Time // the pulse's, at the last tick
-	answered   time.Time // when it last answered a ping
-	revived    time.Time // when it last answered after leaving the client unanswered
-	lapsesFrom time.Time // when, giving no answer, it was first waited for or last listed as up
-	jammedFrom time.Time // when, with no new connection getting through, it was first waited for
-	revivals   int       // in a row
-	disowned   time.Time // when it was last given up on its own word
+	flowed      time.Time // the pulse's, at the last tick
+	answered    time.Time // when it last answered a ping
+	revived     time.Time // when it last answered after leaving the client unanswered
+	lapsesFrom  time.Time // when, giving no answer, it was first waited for or last listed as up
+	jammedFrom  time.Time // when, with no new connection getting through, it was first waited for
+	ignoredFrom time.Time // when it was first found to be leaving the client unanswered
+	overloaded  time.Time // when it was last known to be running all the same
+	revivals    int       // in a row
+	disowned    time.Time // when it was last given up on its own word
 
 	silent, unheard, sincePing, idle, backedOff int // in ticks
 }

@@ -20,6 +20,9 @@ const (
 	// At the usual pace, the crowd's pings and repeated requests would take all its time.
 	crowdedPace = 10
 
+	// outlivesSilence is longer than a silent store stays listed as up, even if a failover intervenes.
+	outlivesSilence = 12 * time.Second
+
 	// jamLasts is for how long a store that the primary hears is waited for, while no new connection gets through
 	// to it. It outlasts the idle connections that take the room. A firewall that is set wrongly looks the same for ever.
 	jamLasts = 2 * idleTicks * tick
@@ -87,12 +90,26 @@ func (c *Client) onlySlow(store *wire.StoreInfo, allowed lapse) bool {
 	if !p.pulse.Accepted() && !p.crowded() {
 		return false
 	}
-	unanswered := p.unansweredLocked()
+	// An answer on one connection says nothing of another, whose next handshake may still be waiting.
+	unanswered := p.unansweredLocked() || now.Sub(p.pulse.KeptWaiting()) < transport.LongestHandshake
+	p.noteOverloadLocked(c.storeList.current.Load(), store.Id, now)
 	if unanswered && inReach && (listedUp(store) || p.lapsesFrom.IsZero() && allowed.unlisted > 0) {
 		p.lapsesFrom = now
 	}
-	return now.Sub(p.revived) < revivalLasts || p.crowded() || inReach && now.Sub(p.pulse.Crowded(transport.Running)) < allowed.crowded ||
-		unanswered && now.Sub(p.lapsesFrom) <= allowed.unlisted
+	return now.Sub(p.revived) < revivalLasts || p.crowded() || unanswered && now.Sub(p.lapsesFrom) <= allowed.unlisted ||
+		inReach && min(now.Sub(p.pulse.Crowded(transport.Running)), now.Sub(p.overloaded)) < allowed.crowded
+}
+
+// noteOverloadLocked is for a store that is too crowded even to tell this client so. The heartbeats of a store
+// that hangs stop when its answers do. So one that is still listed as up long after its last answer is running.
+func (p *peer) noteOverloadLocked(l *listing, id uint32, now time.Time) {
+	switch {
+	case !p.unansweredLocked():
+	case !p.ignoredFrom.After(p.answered):
+		p.ignoredFrom = now
+	case l != nil && l.byID[id] != nil && listedUp(l.byID[id]) && l.fetched.Sub(p.ignoredFrom) > outlivesSilence:
+		p.overloaded = l.fetched
+	}
 }
 
 // jammedLocked reports whether a store is still waited for that new connections do not reach, though

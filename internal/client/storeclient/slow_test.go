@@ -76,3 +76,51 @@ func TestX1771WaitingForADropTakesInTheUsualPatience(t *testing.T) {
 		}
 	}
 }
+
+// The store's kernel takes the connection, and the store is too busy to come to it, even to send a notice.
+func TestO15AStoreThatIsTooBusyToSaySoIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	backlog, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer backlog.Close()
+	up := &wire.StoreInfo{Id: 1, Name: "store", Address: backlog.Addr().String(), State: wire.StoreInfo_UP}
+	down := up.CloneVT()
+	down.State = wire.StoreInfo_DOWN
+	c := New(Options{
+		Dialer: testgrid.New(t).Dialer(config.Admin), CurrentAt: func(bool) bool { return true },
+		Stores: func(ctx context.Context) ([]*wire.StoreInfo, error) { <-ctx.Done(); return nil, ctx.Err() },
+	})
+	defer c.Close()
+	p, err := c.acquire(up)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.release()
+	for p.conns[1].Connect(); p.pulse.KeptWaiting().IsZero(); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for _, test := range []struct {
+		what     string
+		answers  bool          // pings, on another connection
+		listedAt time.Duration // for the last time as up, after it was first found not to answer
+		now      *wire.StoreInfo
+		want     bool
+	}{
+		{"answers only pings", true, 0, up, true},
+		{"hangs", false, 3 * time.Second, down, false},
+		{"has had late heartbeats since", false, 20 * time.Second, down, true},
+	} {
+		began := time.Now().Add(-time.Minute)
+		c.storeList.current.Store(&listing{byID: map[uint32]*wire.StoreInfo{1: up}, fetched: began.Add(test.listedAt)})
+		p.mu.Lock()
+		if p.answered, p.ignoredFrom, p.lapsesFrom = (time.Time{}), began, began; test.answers {
+			p.answered = time.Now()
+		}
+		p.mu.Unlock()
+		if got := c.onlySlow(test.now, toRead); got != test.want {
+			t.Errorf("a store that %s is waited for: %v", test.what, got)
+		}
+	}
+}

@@ -19,6 +19,8 @@ const (
 
 	// crowdedTimeout is how long a crowded server may be silent before a client leaves it.
 	crowdedTimeout = 30 * time.Second
+	// LongestHandshake is how long after one handshake has run out of time the next may still be waiting, with no notice.
+	LongestHandshake = crowdedTimeout + handshakeTimeout
 	// crowdedLasts is how long a server counts as crowded after it has said so.
 	crowdedLasts = 2 * time.Minute
 )

@@ -16,7 +16,8 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
-// A crowded grid has half of the processors, and the crowd has the rest.
+// A crowded grid has half of the processors, and the crowd has the rest. That is too little for the
+// crowd to refill its caches promptly, so the savers have a share of their own. Otherwise their times would be the crowd's.
 type crowded struct {
 	grid
 	clients int
@@ -26,18 +27,21 @@ type crowded struct {
 func cachingCrowd(t *trial) {
 	const processes, kills = 4, 10 // one process has too few descriptors for 10,000 clients
 	t.onGrid(func(g grid) {
-		each := g.scale(2500)
-		c := crowded{g, processes * each, filepath.Join(g.dir, "calls.json")}
+		each, savers := g.scale(2250), g.scale(1000)
+		c := crowded{g, processes*each + savers, filepath.Join(g.dir, "calls.json")}
 		for _, p := range g.processes() {
 			c.confine(p.Name)
 		}
-		command := append([]string{"taskset", "-c", c.processors(1)},
-			g.benchCommand("crowd", "--caching=1000", "--centres=30", flag("users", g.scale(40_000)))...)
-		g.exec(append(command, "--clients=0", "--for=1ms")...) // makes the users and directories
-		command = append(command, flag("clients", each), flag("saving", each/10), flag("record", c.calls), "--for=1h")
+		command := func(processors string, flags ...string) []string {
+			return slices.Concat([]string{"taskset", "-c", processors},
+				g.benchCommand("crowd", "--caching=1000", "--centres=30", flag("users", g.scale(40_000)), flag("record", c.calls), "--for=1h"), flags)
+		}
+		saving := command(c.processors(4, 5), flag("clients", savers), flag("saving", savers))
+		reading := command(c.processors(5, 8), flag("clients", each))
+		g.exec(command(c.processors(4, 8), "--clients=0", "--for=1ms")...) // makes the users and directories
 
 		began, epoch := time.Now(), g.epoch()
-		defer g.inBackground(slices.Repeat([][]string{command}, processes)...)()
+		defer g.inBackground(append(slices.Repeat([][]string{reading}, processes), saving)...)()
 		c.settle("the crowd arrives", began, epoch)
 		c.watch("steady")
 		for n := range kills {
@@ -53,8 +57,8 @@ func cachingCrowd(t *trial) {
 	}, "--mounts=1")
 }
 
-// processors lists the first or the second half of those that this process may use.
-func (c crowded) processors(half int) string {
+// processors lists those that this process may use, from one eighth of them to another.
+func (c crowded) processors(from, to int) string {
 	var allowed unix.CPUSet
 	c.check(unix.SchedGetaffinity(0, &allowed))
 	var all []string
@@ -63,11 +67,11 @@ func (c crowded) processors(half int) string {
 			all = append(all, fmt.Sprint(cpu))
 		}
 	}
-	return strings.Join([][]string{all[:(len(all)+1)/2], all[len(all)/2:]}[half], ",")
+	return strings.Join(all[len(all)*from/8:(len(all)*to+7)/8], ",")
 }
 
 func (c crowded) confine(process string) {
-	c.exec("taskset", "-apc", c.processors(0), fmt.Sprint(c.process(process).PID))
+	c.exec("taskset", "-apc", c.processors(0, 4), fmt.Sprint(c.process(process).PID))
 }
 
 // since sums up the calls that have ended since a time.

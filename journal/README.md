@@ -14,6 +14,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [7. Who may become primary](007-promotion.md). Only the server with the newest journal becomes primary.
 - [69. Split brain: preventing it, and keeping both histories when that fails](069-split-brain.md). An empty witness vouches for nobody, and a split brain stops the grid until an operator chooses.
 - [135. The stores remember the membership](135-the-stores-remember.md). Old disks are found out by the stores, at no cost to a failover; and orphans wait 30 days.
+- [219. A site still cannot rejoin without the witness](219-no-rejoin-without-the-witness.md). Restoring one site would then be enough for a wrong answer.
 - [175. Attacking the keepers](175-attacking-the-keepers.md). No second writer; two needless read-only spells; what slow stores cost a failover.
 - [6. The journal carries keys and values, not operations](006-physical-records.md). The journal carries keys and values, not operations.
 - [38. The journal crosses the link twice](038-journal-crosses-twice.md). Each far server gets its own stream, since a relay saved 12% of the bytes and no time.
@@ -125,6 +126,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [3. Connections: noticing silence, and what made gRPC faster](003-connections.md). Noticing silence, and what made gRPC faster.
 - [33. Ten thousand clients: handshakes, idle connections and starved leases](033-ten-thousand-clients.md). Ten thousand handshakes caused failovers. Write buffers starved the lease; and a gate that was not kept.
 - [127. A crowd of caching clients must not cost the lease](127-a-crowd-and-the-lease.md). Go's run queue, keep-alives and listings turned overload into failovers.
+- [217. Load never moves the lease](217-load-never-moves-the-lease.md). Lean listings, waiting for a slow primary, and a short run queue. Ten thousand clients cause no further failover, but saves still pause for too long.
+- [218. A limping server steps aside](218-limping-servers.md). How a limp is told from load, and why it never costs a site.
 - [60. Two hundred stores on one machine](060-many-stores-on-one-machine.md). Idle ticks, spare threads and fresh pages.
 - [52. Listing, choosing and redialling among many stores](052-choosing-stores.md). Clients get only what has changed, and write to a few stores each. A client asks three stores before a large upload, since chance alone cost a quarter of the throughput. Channels to stores that refuse take turns, so a thousand cost little more than a few.
 - [45. Loading a hundred million files](045-namespace-generator.md). Filling a grid with a hundred million files, for benchmarks.

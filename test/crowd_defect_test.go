@@ -13,7 +13,6 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/transport"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -32,7 +31,6 @@ func oOneProcessorGrid(t *testing.T, flags ...string) *gridtest.Grid {
 // journal/127, in small. After a failover every client fills its cache again, all at once. The servers that
 // are left have a quarter of a processor each, in turns of 10 ms, which stands for four times as many clients.
 func TestO14OneFailoverUnderACrowdCausesNoOther(t *testing.T) {
-	knownbug.Open(t, "O14")
 	gridtest.Long(t)
 	for name, clients := range map[string]int{"control, 100 clients": 100, "990 clients": 990} {
 		t.Run(name, func(t *testing.T) {
@@ -113,6 +111,6 @@ func TestO15AJobThatStartsOnBusyMetadataServersIsOnlySlow(t *testing.T) {
 }
 
 func TestO15AJobThatStartsOnBusyStoresIsOnlySlow(t *testing.T) {
-	knownbug.Open(t, "O15")
+	gridtest.Long(t)
 	startAJobOnBusyServers(t, config.RoleStore, 1000)
 }

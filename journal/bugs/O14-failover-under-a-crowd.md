@@ -1,12 +1,11 @@
-# O14. One failover under a caching crowd causes more (open)
+# O14. One failover under a caching crowd caused more
 
 **Found by** the review of 0f0cbb5.
 
-**Shows.** With 990 clients that each cache 1,024 directories, and servers with a quarter of a processor, one kill moves the epoch on about ten times.
+**Showed.** With 990 clients that each cached 1,024 directories, and servers with a quarter of a processor, one kill moved the epoch on about ten times.
 
-**Cause.** Each new epoch empties every cache, and the refill shares Go's run queue with the voter.
+**Cause.** Each new epoch empties every cache. The voter shared a lock and Go's run queue with the refill, and clients whose renewals were late fetched their answers again.
 
-**Not tried yet.** Admit lease requests and listings by how late the voter's tick is, and have clients wait a random while before they ask for callbacks again.
-Judging either needs eight idle cores. [O6's fix](O6-waits-add-up.md) may help, and was not measured here.
+**Fix.** [217](../217-load-never-moves-the-lease.md), which also has what failed and what it costs.
 
-**Test.** `TestO14OneFailoverUnderACrowdCausesNoOther`, marked as a known bug.
+**Tests.** `TestO14...`, in `test`, `meta/leases` and `client/cache`.

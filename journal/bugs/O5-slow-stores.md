@@ -12,5 +12,7 @@
 - **Failed next, as O15:** allowing 30 s after a refusal. 5 to 9 of 1,000 reads still failed, at stores that were unlisted for up to 89 s, and too crowded even to refuse for up to 87.
   A read now allows two minutes (`TestO15AJobThatStartsOnBusyStoresIsOnlySlow`). The other cause was [X191](X191-second-connection-to-a-busy-store.md).
   Allowing as long after a late answer failed too: in the simulation, a read at stores that were paused twice took over a minute.
-- **Still open, as O15:** on a very busy machine that test then passed once, and once had 1 of 1,000 reads fail, after 48 s. Presumably that client got no refusal from either store, and both went unlisted
-  for 10 s, which is how hung stores look. Allowing 30 s for that was part of the attempt above, whose one run passed. But a read at hung stores must end within a minute.
+- **The rest of O15:** 1 of 1,000 reads still failed in about half the runs. We had guessed that both stores were unlisted, but in a run whose logs were kept, one was listed as up, and the read's handshake there had run out of time.
+  By reading: a ping was then answered on another connection, and the next handshake's 30 s in the kernel's queue counted as a failure. A read now waits that out. It also allows two minutes for a store whose heartbeats went on
+  12 s after its answers stopped, which a hung store's do not. The test then passed three times of three, and `TestO15AStoreThatIsTooBusyToSaySoIsWaitedFor` has both cases.
+- **Left:** such stores' heartbeats were late by up to 30 s, so a site whose stores are all that overloaded could be dropped. A store that gives nobody any sign of life cannot be told from one that hangs.

@@ -42,6 +42,7 @@ waited 2.8 s at most and none failed, while those inside the crowd waited 16 s. 
 Steady, the primary used 3.7 to 4.0 cores and 1.6 to 1.7 GiB, with 1,000 saves a second.
 
 ## Missed
-- **Saves go on after 5 to 13 s, not 3, and one got `EROFS`.** A save queues at the turnstile with everyone's renewals, in both directions. A lane for streams that save is the next thing to try.
+- **Saves go on after 5 to 13 s, not 3, and one got `EROFS`.** A save queues at the turnstile with everyone's renewals, in both directions.
+  [A lane for streams that save](patches/217-a-lane-for-savers.patch) was tried once, with 2,500 clients. More saves got through during the refill, but the longest took 4.2 s against 2.8, so it was not kept.
 - **The primary uses nearly 4 cores, not 2.** About half is gRPC's reading and writing, for some 25,000 renewals a second. A longer term for a crowd would cut that, and lengthen the wait for a frozen holder.
 - A listing is still repeated if its server is silent for 1.2 s, or up to 4.4 s if it has said that it is overloaded.

@@ -25,3 +25,6 @@ The options were reasoned from the kernel's source. Only the chosen ones were bu
 
 **Costs.** A write to a page that another machine has in a writable mapping now waits for a recall each time, where only the first write did. Catching up fetches the changed pages at once, and not when they are next touched.
 A mount that has saved stores for an unlock keeps one idle child.
+
+**Checked** with direct reads from a local disk into 256 rows of a mapping, while another mount wrote between the rows and this one locked the file and changed its mode.
+One run before lost 17 rows. Eighteen runs after lost none. The path for kernels before 6.16 has run only on a newer one, with `--old-kernel`.

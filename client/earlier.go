@@ -30,7 +30,9 @@ type Earlier struct {
 	Until   time.Time // when the name ceased to have it
 	By      int       // whose doing that was
 	Deleted bool      // its file is in the trash
-	Stale   bool      // the list possibly was
+	// Overwritten says that its file went on to have other contents.
+	Overwritten bool
+	Stale       bool // the list possibly was
 }
 
 // KeepVersions is [Dir.SetTrash], and has the project keep earlier versions of its files for as long.
@@ -85,7 +87,7 @@ func (d *Dir) earlier(ctx context.Context, name string) (versions []Earlier, err
 	for _, e := range past.Earlier() {
 		versions = append(versions, Earlier{
 			Name: e.Name(), Label: e.Label(), Size: int64(e.Attr.Size), Mode: fileMode(e.Attr.Mode), ModTime: time.Unix(0, e.Attr.Mtime),
-			Until: time.Unix(0, e.Until), By: int(e.By), Deleted: e.Deleted(), Stale: d.stale || past.Stale,
+			Until: time.Unix(0, e.Until), By: int(e.By), Deleted: e.Deleted(), Overwritten: e.Version != 0, Stale: d.stale || past.Stale,
 		})
 	}
 	return versions, nil
@@ -164,7 +166,7 @@ func (d *Dir) undelete(ctx context.Context, f history.File, replaced *wire.Attr)
 		switch past, err := history.ReadAt(ctx, d.read, d.ref, name, time.Now().UnixNano()); {
 		case err != nil:
 			return err
-		case past.Since == 0 && !f.Entry.InSafetyNet || replaced.Mode&syscall.S_IFMT == syscall.S_IFDIR:
+		case past.Since == 0 && !past.Trash && !f.Entry.InSafetyNet || replaced.Mode&syscall.S_IFMT == syscall.S_IFDIR:
 			return wire.Errorf(wire.Exists, "what has the name now would not be kept; move that away first")
 		}
 	}

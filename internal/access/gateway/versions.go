@@ -1,21 +1,33 @@
 package gateway
 
 import (
+	"cmp"
+	"errors"
 	"io/fs"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/client/history"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// maxVersions is how many of the newest the file browser is shown.
+// maxVersions is how many the file browser is sent at a time.
 const maxVersions = 500
 
-// listVersions lists a file's earlier versions or, for a directory, what the names that it has lost last had.
+// listVersions lists a file's earlier versions or, for a directory, what has been deleted from it.
 func (x *exchange) listVersions() error {
 	return x.list(true, func(l *listing) error {
 		versions, err := x.versionsOf(l)
+		if err != nil {
+			return err
+		}
+		if versions, err = olderThan(versions, x.URL.Query().Get("after")); err != nil {
+			return err
+		}
+		answer, err := x.whatIsKept(l)
 		if err != nil {
 			return err
 		}
@@ -29,11 +41,11 @@ func (x *exchange) listVersions() error {
 			r := row{Name: url.PathEscape(v.Name), Dir: v.Mode.IsDir(), Size: v.Size, Modified: v.ModTime.UnixMilli()}
 			shown, stale = append(shown, version{r, url.PathEscape(v.Label), v.Until.UnixMilli()}), stale || v.Stale
 		}
-		return x.reply(map[string]any{"versions": shown, "stale": stale, "more": len(versions) > maxVersions})
+		answer["versions"], answer["stale"], answer["more"] = shown, stale, len(versions) > maxVersions
+		return x.reply(answer)
 	})
 }
 
-// versionsOf returns the newest first.
 func (x *exchange) versionsOf(l *listing) (versions []client.Earlier, err error) {
 	if !l.self.IsDir() {
 		return x.grid.EarlierVersions(x.ctx, x.path)
@@ -42,18 +54,51 @@ func (x *exchange) versionsOf(l *listing) (versions []client.Earlier, err error)
 		versions, err = x.grid.EarlierIn(x.ctx, x.path)
 		return err
 	})
-	slices.SortFunc(versions, func(a, b client.Earlier) int { return b.Until.Compare(a.Until) })
-	seen := map[string]bool{}
-	for _, e := range l.entries {
-		seen[e.name] = true
+	return slices.DeleteFunc(versions, func(v client.Earlier) bool {
+		return !v.Deleted || v.Overwritten || v.Mode.Type()&^fs.ModeDir != 0
+	}), err
+}
+
+// olderThan sorts versions, newest first, and returns those that come after a label, if there is one.
+func olderThan(versions []client.Earlier, label string) ([]client.Earlier, error) {
+	order := func(a, b client.Earlier) int {
+		return cmp.Or(cmp.Compare(b.Until.UnixMilli(), a.Until.UnixMilli()), cmp.Compare(a.Label, b.Label))
 	}
-	var lost []client.Earlier
-	for _, v := range versions {
-		if !seen[v.Name] && v.Deleted && v.Mode.Type()&^fs.ModeDir == 0 {
-			lost, seen[v.Name] = append(lost, v), true
+	if slices.SortFunc(versions, order); label == "" {
+		return versions, nil
+	}
+	_, until, ok := history.SplitLabel(label)
+	if !ok {
+		return nil, wire.Errorf(wire.Invalid, "after must be the label of a version")
+	}
+	return slices.DeleteFunc(versions, func(v client.Earlier) bool { return order(v, client.Earlier{Until: until, Label: label}) <= 0 }), nil
+}
+
+// whatIsKept describes the project's trash. It also names the nearest folder on the way that has been made again,
+// since what the earlier one held is listed nowhere below it.
+func (x *exchange) whatIsKept(l *listing) (map[string]any, error) {
+	answer, dir := map[string]any{}, path.Clean(x.path)
+	if !l.self.IsDir() {
+		dir = path.Dir(dir)
+	}
+	project, err := x.grid.ProjectOf(x.ctx, dir)
+	if project != nil {
+		answer["trash"], answer["keepsVersions"] = project.Trash.Milliseconds(), project.Versions
+	} else if err == nil {
+		answer["trash"] = 0
+	}
+	for ; err == nil && dir != path.Dir(dir); dir = path.Dir(dir) {
+		var earlier []client.Earlier
+		earlier, err = x.grid.EarlierVersions(x.ctx, dir)
+		if slices.ContainsFunc(earlier, func(v client.Earlier) bool { return v.Mode.IsDir() }) {
+			answer["remade"] = (&url.URL{Path: dir}).EscapedPath()
+			break
 		}
 	}
-	return lost, err
+	if errors.Is(err, fs.ErrPermission) { // a token's scopes end somewhere
+		err = nil
+	}
+	return answer, err
 }
 
 // downloadEarlier and restore take a path that ends in a version's label.

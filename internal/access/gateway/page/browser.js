@@ -53,9 +53,22 @@ async function load() {
   if (typing) view.folder.filter.focus();
 }
 
+// No script can remove the cookies that have the tokens. So signing out first sets one for which the gateway ignores them.
+const signedOut = "__Host-twinfs-out0=1";
+
+const finishSigningOut = () => attempt("POST", own + "logout", { signal: AbortSignal.timeout(5000) });
+
+async function signOut() {
+  document.cookie = signedOut + "; Path=/; Secure; SameSite=Lax";
+  view.turn++;
+  view.folder = login.me = null;
+  drawHeader("/");
+  fill($("view"), el("div.card.middle", el("h1", "You have signed out"), button("", load, "Sign in again")));
+  await finishSigningOut().then(() => location.assign("/"), () => {}); // or else the next visit finishes it
+}
+
 function drawHeader(path) {
   const me = login.me, names = path.split("/").filter(Boolean);
-  const signOut = () => attempt("POST", own + "logout").finally(() => location.assign("/"));
   fill($("who"), me && (byLink ? el("span", `Shared by ${me.user} until `, dateOf(me.linkExpires)) : [me.user, me.signedIn && button(".plain.small", signOut, "Sign out")]));
   const steps = names.map((name, i) => ["/" + names.slice(0, i + 1).join("/"), shownName(name)]).filter(([to]) => to.startsWith(topPath));
   if (!byLink) steps.unshift(["/", "All files"]);
@@ -65,6 +78,7 @@ function drawHeader(path) {
 
 async function signInCard(refusal) {
   login.me = null;
+  if (document.cookie.includes(signedOut)) await finishSigningOut().catch(() => {});
   const issuers = await attempt("GET", own + "issuers").then(answer => answer.json(), () => []);
   return el("div.card.middle",
     el("h1", "Your research files, safe at two sites"),

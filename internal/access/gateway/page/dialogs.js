@@ -101,25 +101,46 @@ function askToShare(path, row) {
 // showVersions is of one file or, for a folder, of the files that have been deleted from it.
 function showVersions(path, row) {
   const dialog = row.dir ? new Dialog("Deleted files") : new Dialog("Earlier versions of ", shownName(row.name));
-  const dir = row.dir ? path : parentOf(path);
+  const dir = row.dir ? path : parentOf(path), all = [];
   const item = version => el("li",
     el("div", row.dir ? shownName(version.name) : exactTimes.format(version.modified),
       el("small", (version.dir ? "Folder" : sizeOf(version.size)) + " · ", row.dir ? "deleted " : "replaced ", dateOf(version.until))),
     !version.dir && iconButton("down", "Download", () => { dialog.close(); download(join(dir, version.label), version, "earlier"); }),
-    dialog.button(".small", "Restore", async () => {
-      await post(join(dir, version.label), "restore");
-      dialog.close();
-      refresh();
-    }));
-  dialog.run(async () => {
-    const { versions, stale, more } = await ask(path, "versions", { stale: "accept" });
+    dialog.button(".small", "Restore", async () => { await restore(dir, version); dialog.close(); }));
+  const lookIn = (folder, label) => button(".small", () => { dialog.close(); showVersions(folder, { dir: true }); }, label);
+  const showMore = async () => {
+    const answer = await ask(path, "versions", { stale: "accept", after: unescaped(all.at(-1)?.label ?? "") });
+    all.push(...answer.versions);
     dialog.show(
-      stale && staleNotice(),
-      versions.length === 0 ? el("p.soft", "There are none.") : el("ul.items", versions.map(item)),
-      el("p.hint", row.dir
-        ? "What is deleted here or through WebDAV is kept for seven days while there is room, or for as long as its project’s trash says."
-        : "Unless its project keeps versions, a file has them only if it changed during an outage and was replaced within a day."),
-      versions.some(version => version.dir) && el("p.hint", "A folder comes back empty. What it had is then among its own deleted files."),
-      more && el("p.soft", "Only the newest are shown."));
-  });
+      answer.stale && staleNotice(),
+      all.length > 0 ? el("ul.items", all.map(item)) : el("p.soft", row.dir ? "None of yours are listed in this folder." : "None of yours are listed under this name."),
+      answer.more && dialog.button("", "Show older ones", showMore),
+      answer.remade && el("p.hint", "An earlier folder named ", shownName(answer.remade.split("/").at(-1)), " was deleted, with what it had. ", lookIn(parentOf(answer.remade), "Show it")),
+      !row.dir && el("p.hint", "If it has been renamed or moved, look for its old name among that folder’s deleted files. ", lookIn(dir, "Deleted files")),
+      el("p.hint", whatIsKept(answer)),
+      all.some(version => version.dir) && el("p.hint", "A folder comes back empty. What it had is then among its own deleted files."));
+  };
+  dialog.run(showMore);
+}
+
+function whatIsKept({ trash, keepsVersions }) {
+  if (trash === undefined) return "";
+  if (trash === 0) return "There is no trash here. What is deleted here or through WebDAV is kept for seven days while there is room, and so is what is replaced in an outage.";
+  const [unit, length] = [["day", 86_400_000], ["hour", 3_600_000], ["minute", 60_000]].find(([, length]) => trash % length === 0) ?? ["second", 1000];
+  const time = count(Math.floor(trash / length), unit);
+  return keepsVersions
+    ? `This project keeps deleted files and earlier versions for ${time}.`
+    : `This project keeps deleted and replaced files for ${time}, but not what a program overwrites in place.`;
+}
+
+// restore asks first if something has the name now.
+async function restore(dir, version) {
+  const putBack = async () => { await post(join(dir, version.label), "restore"); refresh(); };
+  const now = await send("HEAD", join(dir, version.name)).catch(error => { if (error.status !== 404) throw error; });
+  if (!now) return putBack();
+  if (version.dir || !now.headers.get("ETag")) throw new Error("Something else has that name now. Rename it first.");
+  const dialog = new Dialog("Replace ", shownName(version.name), "?");
+  dialog.show(
+    el("p", "A newer file has this name. It was last changed ", dateOf(now.headers.get("Last-Modified")), ", and will become an earlier version."),
+    dialog.choices(".primary", "Replace", putBack));
 }

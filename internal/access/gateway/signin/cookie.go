@@ -23,6 +23,8 @@ type cookie struct {
 var (
 	tokenCookie   = cookie{name: "token"}
 	refreshCookie = cookie{name: "refresh"}
+	// outCookie is set by the page, which can sign out while the gateway is down.
+	outCookie     = cookie{name: "out"}
 	attemptCookie = cookie{name: "login", life: attemptLife}
 )
 

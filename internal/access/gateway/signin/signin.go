@@ -57,7 +57,12 @@ func New(prefix string, settings *certs.Settings) *Handler {
 }
 
 // Token returns the token of a browser that has signed in, or "".
-func Token(r *http.Request) string { return tokenCookie.read(r) }
+func Token(r *http.Request) string {
+	if outCookie.read(r) != "" {
+		return ""
+	}
+	return tokenCookie.read(r)
+}
 
 // Issuers returns those through which a browser can sign in.
 func (h *Handler) Issuers() []string {
@@ -166,19 +171,19 @@ func keep(w http.ResponseWriter, r *http.Request, issuerURL string, l *login.Log
 	if claims, err := token.Peek(l.Token); err != nil || claims.Issuer != issuerURL {
 		return fmt.Errorf("%s gave no JSON Web Token of its own", issuerURL)
 	}
-	return errors.Join(tokenCookie.write(w, r, l.Token), refreshCookie.write(w, r, url.QueryEscape(l.Refresh)))
+	return errors.Join(tokenCookie.write(w, r, l.Token), refreshCookie.write(w, r, url.QueryEscape(l.Refresh)), outCookie.write(w, r, ""))
 }
 
 // refreshOf returns a browser's refresh token, and the issuer that gave it.
 func refreshOf(r *http.Request) (refresh, issuerURL string) {
 	refresh, _ = url.QueryUnescape(refreshCookie.read(r))
-	claims, _ := token.Peek(Token(r))
+	claims, _ := token.Peek(tokenCookie.read(r))
 	return refresh, claims.Issuer
 }
 
 func (h *Handler) renew(w http.ResponseWriter, r *http.Request) {
 	refresh, issuerURL := refreshOf(r)
-	if refresh == "" {
+	if refresh == "" || outCookie.read(r) != "" {
 		http.Error(w, "there is no login to renew", http.StatusForbidden)
 		return
 	}
@@ -196,7 +201,7 @@ func (h *Handler) logout(w http.ResponseWriter, r *http.Request) {
 	if refresh, issuerURL := refreshOf(r); refresh != "" {
 		_ = h.with(r.Context(), issuerURL, func(p *login.Provider) error { return p.Revoke(r.Context(), refresh) })
 	}
-	fail(w, errors.Join(tokenCookie.write(w, r, ""), refreshCookie.write(w, r, "")))
+	fail(w, errors.Join(tokenCookie.write(w, r, ""), refreshCookie.write(w, r, ""), outCookie.write(w, r, "")))
 }
 
 func fail(w http.ResponseWriter, err error) {

@@ -24,7 +24,7 @@ Each figure is from one run. The steps in one row were not measured apart. *The 
 - **Renewals are still sent once a term while none is answered.** With only one in flight, a holder with a slow way back would look dead, and lose what it had buffered. Late answers now count.
 - **Any lease that ends after a read began will do.** The proof is at `Cache.Answer`. `TestACacheNeverGivesAnOldAnswer` checks 7,500 such answers, and fails at its second lagging seed if the lease is stretched by a second.
 - **A lean listing has callbacks for 64 subdirectories.** Plain files need none of their own, so their attributes and layouts are as usable as before. A program that walks more gets the page again in full, in the background.
-  With no delay, a walk of 1,000 in order misses no look-up, and a scattered one at most four. That costs a second listing. Asking for the other callbacks under the first one's seal would spare it, but fails once the listing is 10 to 20 s old. `ls -lR` was not timed.
+  With no delay, a walk of 1,000 in order misses no look-up, and a scattered one at most four. That costs a second listing. Asking for the other callbacks under the first one's seal would spare it, but fails once the listing is 10 to 20 s old. At a centre, a first `ls -l` of 400 subdirectories took 0.46 and 0.51 s before, and 0.43 and 0.44 after; `ls -lR` took 4.8 and 4.6 s.
 - **The `bulk` lock stays,** for a crowd that does walk the directory.
 
 ## Ten thousand clients

@@ -25,10 +25,13 @@ func (l *live) subject(node uint64) uint64 { return l.fs.nodes.InoOf(node) }
 
 func (l *live) stat(c *call, kernelAsks bool) (stat, error) {
 	n := c.node()
+	if !n.open.empty() && (kernelAsks || n.cache.Paged()) {
+		defer c.inKernel(n).noteReader()
+	}
 	a, err := l.describe(c, n, kernelAsks)
 	switch {
 	case errors.Is(err, errRemoved): // a working directory or an open FIFO outlives its inode on the servers
-		s := l.fs.statOf(n, c.inKernel(n).tell(n.Attr.Load()))
+		s := l.fs.statOf(n, c.inKernel(n).show(n.Attr.Load()))
 		s.links = 0
 		return s, nil
 	case err != nil:
@@ -45,7 +48,7 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		return nil, err
 	}
 	if fs.inodes.RoleOf(c.from.Pid) == caller.Statter {
-		return n.answerStatter()
+		return k.answerStatter()
 	}
 	question := files.SizeAndTimes
 	if kernelAsks {
@@ -56,7 +59,7 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		if err != nil {
 			return nil, err
 		}
-		return k.asOf(answer, k.tell(expected)), nil
+		return k.showAsOf(answer, expected), nil
 	}
 	reply, err := c.getAttr(n, false)
 	if err := fs.paths.revalidateToShow(c, n); err != nil {
@@ -82,7 +85,7 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 	case err != nil:
 		return nil, err
 	}
-	return k.asOf(answer, k.show(newest)), nil
+	return k.showAsOf(answer, newest), nil
 }
 
 // getAttr needs no permission beyond the node's handle signature, and so no groups.

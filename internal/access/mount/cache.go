@@ -1,7 +1,10 @@
 package mount
 
 import (
+	"cmp"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
@@ -18,11 +21,14 @@ const (
 
 // A kernelInode is one call's way to the kernel's inode of a node. It sends what package pagecache decides.
 type kernelInode struct {
-	c *call
-	n *node
+	c    *call
+	n    *node
+	held ranges.Range // has the pages that the kernel may keep from a drop until this call is answered
 }
 
-func (c *call) inKernel(n *node) kernelInode { return kernelInode{c, n} }
+func (c *call) inKernel(n *node) kernelInode { return kernelInode{c: c, n: n} }
+
+func (k kernelInode) holding(pages ranges.Range) kernelInode { return kernelInode{k.c, k.n, pages} }
 
 // Send implements pagecache.Link.
 func (k kernelInode) Send(todo pagecache.Correction) {
@@ -39,26 +45,59 @@ func (k kernelInode) Send(todo pagecache.Correction) {
 		k.voidReplies()
 	}
 	if todo.Grow > 0 {
-		fs.kernel.Grow(k.n.ID, todo.Grow)
+		k.grow(todo.Grow)
 	}
 }
 
+// grow returns once the kernel has raised its size, which it does before it waits for the last page.
+func (k kernelInode) grow(size uint64) {
+	k.unlessBlocked(func() { k.c.fs.kernel.Grow(k.n.ID, size) })
+}
+
+// unlessBlocked sends the kernel a message, and leaves it to finish by itself if it meets a locked page.
+func (k kernelInode) unlessBlocked(send func()) {
+	k.c.stepAside()
+	k.c.fs.dropping.Add(1)
+	k.c.fs.threads.UnlessBlocked(func() {
+		defer k.c.fs.dropping.Done()
+		send()
+	})
+}
+
+// DropFrom implements pagecache.Link.
+func (k kernelInode) DropFrom(offset uint64) {
+	k.c.corrected = true
+	rest := ranges.Set{{From: pageAt(offset).From, To: ranges.End}}
+	free := rest.Without(ranges.New(k.held))
+	for _, r := range rest.Without(free) {
+		k.unlessBlocked(func() { k.c.fs.kernel.DropPages(k.n.ID, r) })
+	}
+	k.dropRanges(free)
+}
+
 // Corrected, Thread, Replied, Await and AwaitRun are the rest of pagecache.Link.
-func (k kernelInode) Corrected() bool          { return k.c.corrected }
-func (k kernelInode) Thread() uint32           { return k.c.from.Pid }
-func (k kernelInode) Replied() <-chan struct{} { return k.c.fs.kernel.Replied(k.c.unique) }
+func (k kernelInode) Corrected() bool { return k.c.corrected }
+func (k kernelInode) Thread() uint32  { return k.c.from.Pid }
+
+func (k kernelInode) Replied() <-chan struct{} {
+	if k.c.replied == nil {
+		k.c.replied = k.c.fs.kernel.Replied(k.c.unique)
+	}
+	return k.c.replied
+}
 
 func (k kernelInode) Await(done <-chan struct{}) {
 	k.c.stepAside()
 	<-done
 }
 
-func (k kernelInode) AwaitRun(thread uint32) {
+func (k kernelInode) AwaitRun(thread uint32) (sleep string) {
+	k.c.stepAside()
 	if thread == 0 {
 		time.Sleep(takenIn)
-	} else {
-		caller.Thread{ID: thread, Of: k.c.fs.threads}.AwaitRun(imposedWithin)
+		return ""
 	}
+	return caller.Thread{ID: thread, Of: k.c.fs.threads}.AwaitRun(imposedWithin)
 }
 
 // voidReplies has the kernel ignore the size in the reply to any request that it has made so far.
@@ -81,28 +120,30 @@ func (k kernelInode) tell(a *wire.Attr) (shown *wire.Attr) {
 }
 
 // show is tell for a reply that can wait for pages.
-func (k kernelInode) show(a *wire.Attr) (shown *wire.Attr) {
+func (k kernelInode) show(a *wire.Attr) *wire.Attr { return k.showAsOf(nil, a) }
+
+// showAsOf is show for a stat. It returns the stat's own answer, and not the one that has the writes made since, whose size
+// and times may yet change. But if the file has shrunk since, it returns the latter.
+func (k kernelInode) showAsOf(stat, a *wire.Attr) (shown *wire.Attr) {
 	if k.n.losingNames.Load() > 0 { // the count of links may be the lower one already
 		k.n.cache.Void(k)
 	}
-	k.n.cache.Show(k, k.overlaying(a, &shown))
+	if a.Mode&unix.S_IFMT != unix.S_IFREG {
+		return cmp.Or(stat, k.tell(a))
+	}
+	k.n.cache.Show(k, func() uint64 {
+		if shown = k.c.fs.engine.Overlay(a); stat != nil && stat.Size <= shown.Size {
+			shown = stat
+		}
+		return shown.Size
+	})
 	return shown
 }
 
 // impose is tell for a reply whose size nothing can void. It must be the last thing in the call that can wait.
 func (k kernelInode) impose(a *wire.Attr) (shown *wire.Attr) {
-	k.n.cache.Impose(k, k.overlaying(a, &shown))
+	k.n.cache.Impose(k.holding(ranges.All), k.overlaying(a, &shown)) // during a truncation the kernel writes no page back
 	return shown
-}
-
-// asOf returns a stat's own answer, and not the one that has the writes made since, whose size and times
-// may yet change. If the file has shrunk since, it returns the latter, for which the kernel has been prepared.
-func (k kernelInode) asOf(stat, now *wire.Attr) *wire.Attr {
-	if stat.Size > now.Size {
-		return now
-	}
-	k.n.cache.Tell(func() uint64 { return stat.Size })
-	return stat
 }
 
 func (f *openFile) view() pagecache.View { return pagecache.View(f.View()) }

@@ -41,10 +41,11 @@ type call struct {
 	from        origin
 	patience    patience
 	interrupted <-chan struct{}
-	lookedUp    string         // the name, if it is a look-up
-	wantsSize   bool           // of an extended attribute, and not its value
-	corrected   bool           // it has sent the kernel a correction, which voids any size in its reply
-	lockChecks  []func() error // see guard
+	lookedUp    string          // the name, if it is a look-up
+	wantsSize   bool            // of an extended attribute, and not its value
+	corrected   bool            // it has sent the kernel a correction, which voids any size in its reply
+	replied     <-chan struct{} // see Kernel.Replied, which may be asked only once
+	lockChecks  []func() error  // see guard
 
 	mu      sync.Mutex
 	waiting context.Context // nil until Done is asked for, or the call ends

@@ -2,14 +2,11 @@ package mount
 
 import (
 	"bytes"
-	"errors"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
-	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
@@ -71,40 +68,6 @@ func (f *openFile) readDirect(c *call, t transfer, buf []byte) (int, error) {
 	return n, err
 }
 
-// readPages fills the kernel's page cache.
-func (f *openFile) readPages(c *call, t transfer, buf []byte) (n int, err error) {
-	f.node.cache.Filling(f.view())
-	for round := 0; ; round++ {
-		if pages := f.node.pages.Load(); pages != nil {
-			c.fs.mapped.add(c.fs.stIno(f.node.Ino), f.node)
-			n, err = pages.Read(c, f.Handle, buf, int64(t.offset))
-		} else {
-			n, err = f.ReadAt(c, buf, int64(t.offset))
-		}
-		end := t.offset + uint64(n)
-		if err != nil || n == len(buf) || f.node.cache.Pad(end, false) {
-			return n, err
-		}
-		if round == pagecache.MaxRounds {
-			break
-		}
-		if err := c.inKernel(f.node).shrink(f, end, findForPagesWithin); errors.Is(err, errOutOfSight) {
-			break
-		} else if err != nil {
-			return 0, err // the kernel asks again for a page that it needs
-		}
-	}
-	// The kernel has to take the end from this reply, as it will unless that is voided. One that is wholly beyond
-	// the end would give a false one, and void the true one. Several pages are only ever read ahead, which may fail.
-	if n == 0 && len(buf) > os.Getpagesize() {
-		return 0, errBeyondTheEnd
-	}
-	f.node.cache.Pad(t.offset+uint64(n), true)
-	return n, nil
-}
-
-var errBeyondTheEnd = wire.Errorf(wire.Invalid, "reading ahead beyond the end of the file")
-
 func (f *openFile) write(c *call, t transfer, data []byte) (err error) {
 	defer f.clock.Since(stages.Write, time.Now())
 	n, length := f.node, uint64(len(data))
@@ -116,6 +79,9 @@ func (f *openFile) write(c *call, t transfer, data []byte) (err error) {
 		c.inKernel(n).dropRefused(t.offset, length)
 	}
 	if !t.writeBack {
+		if err != nil {
+			n.cache.WriteFailed(c.inKernel(n).writing(t, length), t.offset)
+		}
 		f.refused.Note(&n.cache, sizes, err != nil)
 		n.cache.EndWrite(sizes, t.offset+length, err != nil)
 	}
@@ -147,10 +113,9 @@ func (f *openFile) writeBytes(c *call, t transfer, data []byte) error {
 	if err != nil {
 		return err
 	}
-	f.node.cache.GoneOn(c.inKernel(f.node))
-	f.node.cache.Reaches(t.offset + uint64(len(data)))
+	c.inKernel(f.node).wrote(t, uint64(len(data)))
 	if t.cached {
-		f.node.cache.Written()
+		f.node.cache.Written(t.offset + uint64(len(data)))
 		if f.node.checkStandIns() != nil { // a page at either end may be locked until the reply
 			c.fs.dropping.Go(func() { c.fs.kernel.DropPages(f.node.ID, ranges.All) })
 		}
@@ -238,7 +203,7 @@ func (f *openFile) allocate(c *call, mode uint32, offset, length uint64) (err er
 	if err != nil {
 		n.cache.Spoil() // it may be saved all the same, and the kernel will keep its pages
 	} else if extend {
-		n.cache.Reaches(offset + length)
+		c.inKernel(n).allocated(ranges.Of(offset, length))
 	}
 	if err == nil && c.from.Uid != 0 { // the kernel has no flag for it here
 		err = f.clearSetID(c)

@@ -26,6 +26,7 @@ type node struct {
 	staleOpens atomic.Int32 // of a directory: opens that have had a possibly stale answer
 
 	cache            pagecache.Cache
+	readers          pageReaders
 	starvation       pagecache.Starvation
 	resizing         atomic.Pointer[resize] // the last
 	shrinking        sync.Mutex             // held through shrink

@@ -175,13 +175,8 @@ func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *op
 
 // bypassesCache chooses direct I/O for a new descriptor. See journal/176-reads-bypass-the-page-cache-again.md.
 //
-// The page cache cuts a write after a partial page, and each part may be saved alone. And no message keeps
-// a read of it from giving zeros that the file never had:
-//
-//  1. Another machine shortens the file. A read gets the last page, which is filled out with zeros, and waits for the next.
-//  2. The file grows. The mount drops the page, and the kernel takes the larger size.
-//  3. The read goes on. Only now does it look at the size, and it copies that much from the old page.
-//
+// The page cache cuts a write after a partial page, and each part may be saved alone. And a read of the page cache
+// may have to give way to a write: see errGivesWay.
 // So the page cache is used only where direct I/O is no cure, or is worse.
 func (f *openFile) bypassesCache(c *call, kernelFlags uint32) bool {
 	switch {
@@ -203,6 +198,7 @@ func (f *openFile) bypassesCache(c *call, kernelFlags uint32) bool {
 func (fs *fileSystem) forgetOpen(f *openFile) {
 	f.used()
 	f.node.open.remove(f)
+	f.node.forgetCallers()
 	if f.writable {
 		fs.writable.remove(f)
 	}

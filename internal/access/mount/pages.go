@@ -43,11 +43,43 @@ func (k kernelInode) drop(todo pagecache.Correction) {
 	pages, open := k.n.pages.Load(), k.n.open.list()
 	i := slices.IndexFunc(open, func(f *openFile) bool { return f.mappable && !f.releasing.Load() })
 	if !todo.Sparing || pages == nil || i < 0 || k.n.flagged() {
-		k.c.fs.kernel.DropPages(k.n.ID, ranges.All)
+		k.c.fs.kernel.DropPages(k.n.ID, ranges.Range{From: todo.From, To: ranges.End})
 		return
 	}
 	k.dropRanges(ranges.New(ranges.Of(todo.Cut, ranges.End)))
-	pages.DropChanged(context.WithoutCancel(k.c), open[i].Handle, todo.Longer)
+	pages.DropChanged(context.WithoutCancel(k.c), open[i].Handle)
+}
+
+var pageSize = uint64(os.Getpagesize())
+
+// pageAt returns the page that has an offset.
+func pageAt(offset uint64) ranges.Range { return ranges.Of(offset/pageSize*pageSize, pageSize) }
+
+// writing returns the inode with the pages that a write may keep locked: its last, unless it fills that one.
+func (k kernelInode) writing(t transfer, length uint64) kernelInode {
+	switch last := pageAt(t.offset + length - 1); {
+	case !t.cached:
+	case !k.c.fs.unlocksWritten:
+		return k.holding(ranges.Range{From: pageAt(t.offset).From, To: last.To})
+	case t.offset > last.From || t.offset+length < last.To:
+		return k.holding(last)
+	}
+	return k
+}
+
+// wrote prepares the kernel for the end of a write that has been made.
+func (k kernelInode) wrote(t transfer, length uint64) {
+	k.n.cache.GoneOn(k)
+	if t.cached {
+		k.n.cache.MayLeaveGap(t.offset)
+	}
+	k.n.cache.Extend(k.writing(t, length), ranges.Of(t.offset, length))
+}
+
+// allocated is wrote for an allocation. That must not wait for a read, which may be waiting for it: see pagecache.Starvation.
+func (k kernelInode) allocated(r ranges.Range) {
+	k.n.cache.MayLeaveGap(r.To)
+	k.n.cache.Extend(k.holding(ranges.All), r)
 }
 
 // dropRanges has the kernel write back and forget some pages, for a write through the page cache. That
@@ -69,7 +101,7 @@ func (k kernelInode) dropRanges(set ranges.Set) {
 // dropWritten follows a write through the page cache to a file that could be mapped. The whole
 // pages that it leaves there could be stored to with no read, and so with no mapping lease.
 func (k kernelInode) dropWritten(offset, length uint64, dropped func()) {
-	page := uint64(os.Getpagesize())
+	page := pageSize
 	switch whole := (ranges.Range{From: (offset + page - 1) / page * page, To: (offset + length) / page * page}); {
 	case whole.From >= whole.To:
 		dropped()
@@ -87,7 +119,7 @@ func (k kernelInode) dropWritten(offset, length uint64, dropped func()) {
 // dropRefused follows a write through the page cache that failed. The kernel put the bytes in its pages
 // before it asked, and may keep them there, or write them back as a mapping's stores.
 func (k kernelInode) dropRefused(offset, length uint64) {
-	k.n.cache.Written()
+	k.n.cache.Written(offset + length)
 	k.n.cache.Spoil()
 	dropped := k.n.pages.Load().Refuse(ranges.Of(offset, length))
 	k.dropWritten(offset, length, func() {})

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -24,22 +26,77 @@ const (
 	// findForPagesWithin is a read's patience with a finder, which may have to queue for the mount's root.
 	// Whoever has the root locked may be waiting for this very page, which the read's failure sets free.
 	findForPagesWithin = 10 * time.Second
-	// growWithin is how long a Grow is given to raise the size, after which it is taken to be waiting for a page.
-	growWithin = 200 * time.Millisecond
+	// writerWithin bounds a read's wait for a write whose end the kernel has yet to take.
+	writerWithin = time.Second
 	// longestPause is between looks at the kernel's size.
 	longestPause = 125 * time.Millisecond
 )
 
 var (
-	errOutOfSight = errors.New("the kernel's inode cannot be reached")
+	errOutOfSight = wire.Errorf(wire.Unreachable, "the kernel's inode cannot be reached")
 	errRootIsBusy = wire.Errorf(wire.Unreachable, "the kernel's inode was not reached in time")
 	errKeepsSize  = wire.Errorf(wire.Unreachable, "the kernel keeps a size that is too large")
+	// errGivesWay is EINTR, as the read's failure is what lets the write finish, and most programs then read again by themselves.
+	errGivesWay = wire.Errorf(wire.Interrupted, "a write keeps the kernel's size beyond the end of the file")
 )
 
 // A smallerSize is what shrink is after. Opens of one node may differ, if some are flagged.
 type smallerSize struct {
-	of   *openFile
-	size uint64
+	of       *openFile
+	within   pagecache.Bounds
+	answered atomic.Bool
+}
+
+// readPages fills the kernel's page cache. The kernel pads a short answer with zeros, so that waits until the kernel's size
+// cannot reach into them. Or it fails, and the kernel asks again for a page that it needs and was only reading ahead.
+func (f *openFile) readPages(c *call, t transfer, buf []byte) (n int, err error) {
+	k, cache := c.inKernel(f.node), &f.node.cache
+	cache.Filling(f.view())
+	k.noteReader()
+	for began := time.Now(); time.Since(began) < shrinkWithin; {
+		if pages := f.node.pages.Load(); pages != nil {
+			c.fs.mapped.add(c.fs.stIno(f.node.Ino), f.node)
+			n, err = pages.Read(c, f.Handle, buf, int64(t.offset))
+		} else {
+			n, err = f.ReadAt(c, buf, int64(t.offset))
+		}
+		if err != nil {
+			return 0, err
+		}
+		read := ranges.Of(t.offset, uint64(n))
+		if n == len(buf) || cache.Pad(k, read.To) {
+			if n > 0 && cache.Filled(read) {
+				k.voidReplies()
+			}
+			return n, nil
+		}
+		if err := k.awaitWriter(ranges.Of(t.offset, uint64(len(buf))), f, read.To); err != nil {
+			return 0, err
+		}
+		if err := k.shrink(f, read.To, findForPagesWithin); err != nil && !errors.Is(err, errWriterIsBusy) {
+			return 0, err
+		}
+	}
+	return 0, errKeepsSize
+}
+
+var errWriterIsBusy = errors.New("a write may yet raise the kernel's size")
+
+// awaitWriter returns once no write can raise the kernel's size beyond the file's, or the file has grown beyond the end of a short read.
+// A write drops the pages that it covers, so a read that has locked one of those soon gives way.
+func (k kernelInode) awaitWriter(locked ranges.Range, f *openFile, end uint64) error {
+	for began := time.Now(); ; {
+		written, done := k.n.cache.AwaitExtension(k, min(end, f.size()))
+		waited := time.Since(began)
+		switch inTheWay := locked.From < written.To && written.From < locked.To; {
+		case done || f.size() > end:
+			return nil
+		case waited > writerWithin, inTheWay && waited > takenIn:
+			return errGivesWay
+		case !wait.Sleep(k.c, 200*time.Microsecond+waited/8):
+			return wire.Interrupted
+		}
+	}
 }
 
 // shrink returns once the kernel's size is no more than a given one, or the file has grown beyond that.
@@ -51,7 +108,7 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 	n.cache.AwaitImposed(k, size)
 	n.shrinking.Lock()
 	defer n.shrinking.Unlock()
-	if !mayExceed() {
+	if !mayExceed() || f.size() > size {
 		return nil
 	}
 	inode, err := k.find(patience)
@@ -59,7 +116,6 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 		return err
 	}
 	defer inode.Close()
-	n.shrinksTo.Store(&smallerSize{f, size})
 	defer n.shrinksTo.Store(nil)
 	measure := func() uint64 {
 		k.voidReplies()
@@ -67,29 +123,42 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 		return inode.Size()
 	}
 	var statting atomic.Bool
-	stats := 0
+	var stats int
+	var lastStat time.Time
+	lastResize := n.resizing.Load()
 	for began := time.Now(); time.Since(began) < shrinkWithin; {
 		if !statting.Load() { // measuring would void the stat's reply
-			if n.cache.Measure(time.Since(began) > growWithin, measure); !mayExceed() || f.size() > size {
+			n.cache.AwaitImposed(k, size)
+			if _, done := n.cache.AwaitExtension(k, min(size, f.size())); !done {
+				return errWriterIsBusy
+			}
+			if n.cache.Measure(measure); !mayExceed() || f.size() > size {
 				n.starvation.Over()
 				return nil
 			}
+			last := pageAt(f.size()) // if that is locked, no read is copying from it
+			k.unlessBlocked(func() { c.fs.kernel.DropPages(n.ID, last) })
+			n.shrinksTo.Store(&smallerSize{of: f, within: pagecache.Bounds{Floor: last.From, Ceiling: min(last.To, size)}})
 			ended, err := inode.Stat(caller.Statter)
 			if err != nil {
 				return errors.Join(errOutOfSight, err)
 			}
-			stats++
+			stats, lastStat = stats+1, time.Now()
 			statting.Store(true)
 			c.fs.dropping.Go(func() {
 				_ = ended() // the size says whether it worked
 				statting.Store(false)
 			})
-		} else if inode.Size() <= size { // the stat goes on to wait for the caller's pages
+		} else if inode.Size() <= size || n.shrinksTo.Load().answered.Load() && time.Since(lastStat) > takenIn+time.Since(began)/2 {
+			// The stat goes on to wait for the caller's pages, and meanwhile a write may raise the size again.
 			statting.Store(false)
 			continue
+		} else if f.size() > size {
+			return nil
 		}
-		if !n.starvation.Waiting(began, time.Now(), stats-1) {
-			break
+		writeIsToBlame := n.resizing.Load() == lastResize && n.hasCachedWriters()
+		if !n.starvation.Waiting(began, time.Now(), stats-1, writeIsToBlame) {
+			return errGivesWay
 		}
 		if !wait.Sleep(c, min(200*time.Microsecond+time.Since(began)/8, longestPause)) {
 			return wire.Interrupted
@@ -118,11 +187,12 @@ func (k kernelInode) find(patience time.Duration) (caller.Inode, error) {
 }
 
 // answerStatter answers shrink's child, which must wait for nothing, since pages may be waiting for it.
-func (n *node) answerStatter() (a *wire.Attr, err error) {
-	goal := n.shrinksTo.Load()
-	if goal == nil || !n.cache.TellSmaller(goal.size, func() uint64 { a = goal.of.Attr(); return a.Size }) {
+func (k kernelInode) answerStatter() (a *wire.Attr, err error) {
+	goal := k.n.shrinksTo.Load()
+	if goal == nil || !k.n.cache.TellSmaller(k, goal.within, func() uint64 { a = goal.of.Attr(); return a.Size }) {
 		return nil, errno(unix.EAGAIN)
 	}
+	goal.answered.Store(true)
 	return a, nil
 }
 
@@ -136,4 +206,8 @@ func (k kernelInode) shrinkForAppenders(f *openFile, size uint64) {
 
 func (n *node) hasAppenders() bool {
 	return slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.appends })
+}
+
+func (n *node) hasCachedWriters() bool {
+	return slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.writable && !f.direct.Load() })
 }

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -215,3 +218,28 @@ func MountType(dir string) (kind string) {
 
 // EscapeForTable writes a path as tables of mounts do.
 var EscapeForTable = strings.NewReplacer(`\`, `\134`, " ", `\040`, "\t", `\011`, "\n", `\012`).Replace
+
+// UnlessBlocked implements Threads. Where /proc does not show the thread, a call that takes sleepWithin is taken to be blocked.
+func (*Proc) UnlessBlocked(call func()) {
+	done, started := make(chan struct{}), make(chan string, 1)
+	go func() {
+		defer close(done)
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		self, _ := os.Readlink("/proc/thread-self") // /proc may be another namespace's
+		started <- self
+		call()
+	}()
+	self := <-started
+	for began := time.Now(); ; {
+		select {
+		case <-done:
+			return
+		case <-time.After(200*time.Microsecond + time.Since(began)/8):
+		}
+		status, err := os.ReadFile(filepath.Join("/proc", self, "status"))
+		if strings.HasPrefix(field(status, "State"), blocked) || err != nil && time.Since(began) > sleepWithin {
+			return
+		}
+	}
+}

@@ -38,6 +38,8 @@ type Threads interface {
 	ShowsDescriptors(tid uint32) bool
 	// MayWriteTo reports whether a size is within a thread's limit for files, at which the kernel cuts a write for good.
 	MayWriteTo(tid uint32, size uint64) bool
+	// UnlessBlocked makes a system call in a thread of the mount's. It returns when the call does, or waits for one of the kernel's locks.
+	UnlessBlocked(call func())
 }
 
 // A Mapping is some of a caller's memory, which is shared with a file of this mount's and can be stored to.
@@ -105,25 +107,39 @@ func (t Thread) Started() string {
 	return ""
 }
 
-// progress reports whether the thread wants a processor, and for how many ticks it has had one.
-func (t Thread) progress() (runnable bool, ticks uint64) {
+// progress returns the thread's state, as ps shows it, and for how many ticks it has had a processor.
+func (t Thread) progress() (_ string, ticks uint64) {
 	const state, userTime, systemTime = 0, 11, 12
 	fields := t.stat()
 	if len(fields) <= systemTime {
-		return false, 0
+		return "", 0
 	}
 	user, _ := strconv.ParseUint(string(fields[userTime]), 10, 64)
 	system, _ := strconv.ParseUint(string(fields[systemTime]), 10, 64)
-	return string(fields[state]) == "R", user + system
+	return string(fields[state]), user + system
 }
 
+// The states of a thread that wants a processor, and of one that waits for a page or another of the kernel's locks.
+const runnable, blocked = "R", "D"
+
 // AwaitRun returns once a thread that has been woken sleeps again, or has run for a whole tick of either kind.
-func (t Thread) AwaitRun(within time.Duration) {
-	runnable, first := t.progress()
-	for began, ticks := time.Now(), first; runnable && ticks < first+3 && time.Since(began) < within; {
+// If the thread is then blocked, AwaitRun returns a name for that sleep, which no other sleep of the thread's has.
+func (t Thread) AwaitRun(within time.Duration) (sleep string) {
+	state, first := t.progress()
+	for began, ticks := time.Now(), first; state == runnable && ticks < first+3 && time.Since(began) < within; {
 		time.Sleep(100*time.Microsecond + time.Since(began)/8)
-		runnable, ticks = t.progress()
+		state, ticks = t.progress()
 	}
+	if state != blocked {
+		return ""
+	}
+	return blocked + field(t.Of.Read(t.ID, "status"), "voluntary_ctxt_switches")
+}
+
+// Idle reports whether the thread has gone, or is waiting for something other than a processor or one of the kernel's locks.
+func (t Thread) Idle() bool {
+	state, _ := t.progress()
+	return state != runnable && state != blocked
 }
 
 const (

@@ -18,15 +18,18 @@
 //  3. A stat's reply gives the larger size. The kernel sets that size first, and only then drops its pages.
 //  4. In between, a read finds the page of step 1, and takes the zeros for the appended bytes.
 //
-// So a padded page is dropped before a larger size is shown (Show), and a short read is not answered while the
+// So a padded page is dropped before the size grows (see padding), and a short read is not answered while the
 // kernel's size may be beyond its end (Pad). See journal/bugs/L7-the-kernels-size-and-pages.md.
 package pagecache
 
 import (
 	"math"
+	"os"
 	"sync"
 	"sync/atomic"
 )
+
+var pageSize = uint64(os.Getpagesize())
 
 // A View names the contents that pages were read from. No file has the zero View.
 type View struct{ Vnode, Moves uint64 }
@@ -55,11 +58,14 @@ type Cache struct {
 	imposed  *Imposed
 	undo     undoSizes
 
-	view    View   // of every page, unless it is zero
-	padded  bool   // some page may be filled out with zeros,
-	zeros   uint64 // from this offset on
-	cut     uint64 // how far below the largest of all sizes a reply has cut the file, since the last drop
-	sparing bool   // see Spare
+	extension *extension // the last, unless the kernel has surely taken its end
+	wroteTo   uint64     // that end, in either case
+
+	view     View   // of every page, unless it is zero
+	filled   uint64 // no page has been given bytes beyond this offset
+	paddings []*padding
+	cut      uint64 // how far below the largest of all sizes a reply has cut the file, since the last drop
+	sparing  bool   // see Spare
 
 	drops uint64        // how many have begun
 	busy  chan struct{} // nil unless a correction is under way; closed when that is done
@@ -88,38 +94,12 @@ func (k *Cache) raise(size uint64) {
 	k.lately, k.likely = max(k.lately, size), max(k.likely, size)
 }
 
-// exposes reports whether a size would reach into zeros that the file may not have.
-func (k *Cache) exposes(size uint64) bool { return k.padded && size > k.zeros }
-
 // Tell notes the size in a reply that cannot wait for pages. That size is either noted before a correction is
 // planned, or no older than the file was then.
 func (k *Cache) Tell(size func() uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.told(size())
-}
-
-// Reaches notes the end of a write or an allocation, which the kernel is sure to take.
-func (k *Cache) Reaches(end uint64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.size.Floor = max(k.size.Floor, end)
-	k.raise(end)
-}
-
-// Pad notes a short read of pages, and reports true, if the kernel's size cannot be beyond the read's end,
-// or that is to be risked.
-func (k *Cache) Pad(end uint64, risk bool) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.size.Ceiling > end && !risk {
-		return false
-	}
-	if !k.padded || end < k.zeros {
-		k.padded, k.zeros = true, end
-	}
-	k.fallsTo(end) // the kernel takes it for the file's end
-	return true
 }
 
 // Bounds returns those of the kernel's size.
@@ -153,8 +133,13 @@ func (k *Cache) Spare(sparing bool) {
 // Paged reports whether the kernel may have pages.
 func (k *Cache) Paged() bool { return k.paged.Load() }
 
-// Written notes a write through the page cache.
-func (k *Cache) Written() { k.paged.Store(true) }
+// Written notes a write through the page cache, by its end.
+func (k *Cache) Written(end uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.paged.Store(true)
+	k.filled = max(k.filled, end)
+}
 
 // Filling comes before a read of pages. A flagged open may have a vnode of its own, and two first reads may cross.
 func (k *Cache) Filling(from View) {
@@ -168,12 +153,10 @@ func (k *Cache) Filling(from View) {
 }
 
 // Measure brings the ceiling down to the size that the kernel has. The function must void the replies that are on
-// their way, and then look; it runs without the lock. If grown is set, a Grow that is under way has raised the size already.
-func (k *Cache) Measure(grown bool, sizeInKernel func() uint64) {
+// their way, and then look; it runs without the lock.
+func (k *Cache) Measure(sizeInKernel func() uint64) {
 	k.mu.Lock()
-	if k.lately = k.growing; grown {
-		k.lately = 0
-	}
+	k.lately = k.unvoidable()
 	k.mu.Unlock()
 	size := sizeInKernel()
 	k.mu.Lock()
@@ -181,15 +164,17 @@ func (k *Cache) Measure(grown bool, sizeInKernel func() uint64) {
 	k.size.Ceiling = max(size, k.lately)
 }
 
-// TellSmaller is Tell for a reply that is meant to lower the kernel's size. It notes nothing, and
-// reports false, if the file has grown beyond the limit.
-func (k *Cache) TellSmaller(limit uint64, size func() uint64) bool {
+// TellSmaller is Tell for a reply that is meant to lower the kernel's size. The page at which the kernel will cut must have been
+// dropped. So it notes nothing, and reports false, if the file no longer ends within the given bounds, or a larger size is on its way.
+func (k *Cache) TellSmaller(l Link, within Bounds, size func() uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := size()
-	if now <= limit {
-		k.told(now)
-		k.likely = now
+	if !within.has(now) || k.unvoidable() > now {
+		return false
 	}
-	return now <= limit
+	k.mayCut(l, now)
+	k.told(now)
+	k.likely = now
+	return true
 }

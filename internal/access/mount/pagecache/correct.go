@@ -7,17 +7,17 @@ const MaxRounds = 16
 
 // A Correction is the messages that put the kernel right. Any Correction voids the replies that are on their way.
 type Correction struct {
-	Drop bool   // all pages, having written back the dirty ones
+	Drop bool   // the pages, having written back the dirty ones,
+	From uint64 // from this offset on
 	Grow uint64 // the size to this, unless it is zero
 
-	// A Drop that is Sparing need take only the pages that have changed, those from Cut on,
-	// and if the file is Longer those that are filled out with zeros.
-	Sparing, Longer bool
-	Cut             uint64
+	// A Drop that is Sparing need take only the pages that have changed, and those from Cut on.
+	Sparing bool
+	Cut     uint64
 }
 
-// A Link is one request's way to the kernel's inode. Methods that take a Link may wait for any page. So their caller must
-// hold none, which is true of every request but a read or write of pages. Those of imposed.go wait for no page.
+// A Link is one request's way to the kernel's inode. The methods in this file may wait for any page. So their caller must
+// hold none, which is true of every request but a read or write of pages.
 type Link interface {
 	// Send returns when the kernel has made a correction.
 	Send(Correction)
@@ -30,7 +30,12 @@ type Link interface {
 	// Replied returns a channel that is closed once the reply has been sent, or nil if a reply takes effect as it is made.
 	Replied() <-chan struct{}
 	// AwaitRun returns once a thread that a reply has woken has passed that reply to the kernel.
-	AwaitRun(thread uint32)
+	// If the thread is then waiting for one of the kernel's locks, AwaitRun names that sleep.
+	AwaitRun(thread uint32) (sleep string)
+	// DropFrom drops the pages from an offset on, but does not wait for one that this request may hold.
+	DropFrom(offset uint64)
+	// AwaitReaders returns once each read that had a page before the last drop has looked at the size.
+	AwaitReaders()
 }
 
 // correct sends the correction that plan asks for, if any. A file has one correction at a time, so plan, which
@@ -48,9 +53,13 @@ func (k *Cache) correct(l Link, plan func() (todo Correction, needed bool)) {
 		return
 	}
 	if todo.Drop {
-		todo.Cut, k.cut = math.MaxInt64-k.cut, 0
-		k.padded = k.padded && todo.Sparing && !todo.Longer
+		if todo.From == 0 {
+			todo.Cut, k.cut = math.MaxInt64-k.cut, 0
+		}
 		if !todo.Sparing {
+			k.filled = min(k.filled, todo.From)
+		}
+		if !todo.Sparing && todo.From == 0 {
 			k.drops++
 		}
 	}
@@ -70,35 +79,33 @@ func (k *Cache) Void(l Link) {
 	k.correct(l, func() (Correction, bool) { return Correction{}, true })
 }
 
-// Drop has the kernel write back the dirty pages, and forget all pages. A drop that begins meanwhile will do.
-func (k *Cache) Drop(l Link) {
-	if !k.Paged() {
-		return
-	}
-	k.mu.Lock()
-	before := k.drops
-	k.mu.Unlock()
-	k.correct(l, func() (Correction, bool) { return Correction{Drop: true}, k.drops == before })
-}
-
 // Follow returns once the kernel has no page that is older than the view, and no smaller size. The pages go first.
 func (k *Cache) Follow(l Link, view func() View, size func() uint64) {
-	for round, again := 0, true; again; round++ {
-		k.AwaitImposed(l, size())
+	k.correct(l, func() (todo Correction, needed bool) {
+		now := view()
+		todo.Drop, k.view = now != k.view && k.Paged(), now
+		todo.Sparing = k.sparing
+		return todo, todo.Drop
+	})
+	end := size() // what is added from now on is not owed to this caller
+	for round := 1; ; round++ {
+		k.AwaitImposed(l, end)
+		var exposed []*padding
 		k.correct(l, func() (todo Correction, needed bool) {
-			if now := view(); round == 0 {
-				todo.Drop, k.view = now != k.view && k.Paged(), now
+			if end = min(end, size()); round == MaxRounds { // the file is being shortened again and again
+				end = min(end, lowest(k.paddings))
 			}
-			end := size()
-			todo.Longer = k.exposes(end) && round < MaxRounds
-			todo.Drop = todo.Drop || todo.Longer
-			if again = todo.Drop; again {
-				todo.Sparing = k.sparing
-			} else if k.size.Floor < end {
+			if exposed = k.exposed(end); exposed == nil && k.size.Floor < end {
 				todo.Grow, k.size.Floor = end, end
 			}
-			return todo, todo != Correction{}
+			return todo, todo.Grow > 0
 		})
+		if exposed == nil {
+			return
+		}
+		k.mu.Lock()
+		k.uncover(l, exposed)
+		k.mu.Unlock()
 	}
 }
 
@@ -109,17 +116,28 @@ func (k *Cache) CatchUp(l Link, view func() View, size func() uint64) {
 	k.correct(l, func() (Correction, bool) { return Correction{}, k.unvoided > size() })
 }
 
-// Show is Tell for a reply that can wait for pages. The reply must give the size that the function returned last.
+// Show is Tell for a reply that can wait for pages. The reply must give the size that the function returns.
 func (k *Cache) Show(l Link, size func() uint64) {
-	for round, again := 0, true; again; round++ {
-		k.correct(l, func() (Correction, bool) {
-			now := size()
-			if again = k.exposes(now) && round < MaxRounds; !again {
-				if k.told(now); !l.Corrected() {
-					k.likely = now
-				}
-			}
-			return Correction{Drop: true, Sparing: k.sparing, Longer: true}, again
-		})
+	if k.Paged() {
+		k.AwaitImposed(l, size())
+		k.AwaitExtension(l, size())
 	}
+	k.boundPaddings(l)
+	var exposed []*padding
+	k.correct(l, func() (todo Correction, needed bool) {
+		now := size()
+		if exposed = k.inTheWay(now); exposed == nil && !l.Corrected() { // or the reply is void
+			// The kernel must not cut a page under a read that has seen a larger size, or is about to.
+			todo = Correction{Drop: now%pageSize != 0 && now < min(k.filled, k.size.Ceiling), From: now}
+			if needed = todo.Drop || k.Paged() && k.unvoidable() > now; !needed {
+				k.mayCut(l, now)
+				k.likely = now
+			}
+		}
+		k.told(now)
+		return todo, needed
+	})
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.uncover(l, exposed)
 }

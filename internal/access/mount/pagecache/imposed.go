@@ -16,13 +16,20 @@ type Imposed struct {
 
 // Impose is Tell for such a reply. It must be the last thing in the call that can wait.
 func (k *Cache) Impose(l Link, size func() uint64) {
+	var exposed []*padding
 	k.impose(l, func() uint64 {
 		now := size()
+		exposed = k.inTheWay(now)
+		k.extension = nil // the caller has the inode's lock
+		k.mayCut(l, now)
 		cut := k.cut
 		k.told(now)
 		k.cut = cut // the kernel waits for its reads before it takes this size, or drops their pages after
 		return now
 	})
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.uncover(l, exposed)
 }
 
 // impose asks for the size once no earlier one is on its way.
@@ -80,6 +87,15 @@ func (k *Cache) GoneOn(l Link) {
 }
 
 func (s *Imposed) isFor(l Link) bool { return s.thread != 0 && s.thread == l.Thread() }
+
+func (s *Imposed) isSent() bool {
+	select {
+	case <-s.sent:
+		return true
+	default:
+		return false
+	}
+}
 
 func (k *Cache) lastImposed() *Imposed {
 	k.mu.Lock()

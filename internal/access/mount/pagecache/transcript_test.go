@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
 )
 
 // A script is one file's Cache, the file as the mount has it, and a Link that writes down what it is asked to do.
@@ -20,6 +22,8 @@ type script struct {
 	now        time.Time
 
 	thread    uint32
+	blocked   uint32 // a thread
+	sent      chan struct{}
 	corrected bool
 	out       []string
 }
@@ -28,7 +32,9 @@ func (s *script) say(format string, args ...any) { s.out = append(s.out, fmt.Spr
 
 func (s *script) Send(c Correction) {
 	s.corrected = true
-	if c.Drop {
+	if c.Drop && c.From > 0 {
+		s.DropFrom(c.From)
+	} else if c.Drop {
 		s.say("-> drop pages")
 	} else {
 		s.say("-> void replies")
@@ -41,8 +47,21 @@ func (s *script) Send(c Correction) {
 func (s *script) Corrected() bool          { return s.corrected }
 func (s *script) Await(<-chan struct{})    {}
 func (s *script) Thread() uint32           { return s.thread }
-func (s *script) Replied() <-chan struct{} { return make(chan struct{}) }
-func (s *script) AwaitRun(thread uint32)   { s.say("waits for thread %d to run", thread) }
+func (s *script) Replied() <-chan struct{} { return s.sent }
+func (s *script) AwaitReaders()            { s.say("waits for the readers") }
+
+func (s *script) DropFrom(offset uint64) {
+	s.corrected = true
+	s.say("-> drop pages from %d", offset)
+}
+
+func (s *script) AwaitRun(thread uint32) (sleep string) {
+	s.say("waits for thread %d to run", thread)
+	if thread == s.blocked {
+		return "one long sleep"
+	}
+	return ""
+}
 
 func (s *script) viewNow() View   { return s.file }
 func (s *script) sizeNow() uint64 { return s.fileSize }
@@ -52,7 +71,7 @@ func (s *script) write(end uint64, reached, failed bool) {
 	if reached {
 		s.fileSize = max(s.fileSize, end)
 		s.GoneOn(s)
-		s.Reaches(end)
+		s.Extend(s, ranges.Range{To: end})
 	}
 	s.refusal.Note(&s.Cache, before, failed)
 	s.EndWrite(before, end, failed)
@@ -71,18 +90,19 @@ func (s *script) steps() map[string]func(n uint64) {
 		"open-truncating":  func(uint64) { s.fileSize = 0; s.Empty(s, s.file) },
 		"use":              func(uint64) { s.Emptied() },
 		"chmod":            func(uint64) { s.Impose(s, s.sizeNow); s.Truncated(s.fileSize) },
-		"save-pages":       func(uint64) { s.Drop(s) },
 		"void":             func(uint64) { s.Void(s) },
 		"spoil":            func(uint64) { s.Spoil() },
 		"write":            func(end uint64) { s.write(end, true, false) },
-		"write-cached":     func(end uint64) { s.write(end, true, false); s.Written() },
+		"write-cached":     func(end uint64) { s.write(end, true, false); s.Written(end) },
 		"write-fails":      func(end uint64) { s.write(end, false, true) },
 		"write-fails-late": func(end uint64) { s.write(end, true, true) },
+		"block":            func(thread uint64) { s.blocked = uint32(thread) },
+		"append-beyond":    func(end uint64) { s.Extend(s, ranges.Range{To: end}) },
 		"read-whole-page":  func(uint64) { s.Filling(s.file) },
-		"read-last-page":   func(uint64) { s.Filling(s.file); s.say("answered: %v", s.Pad(s.fileSize, false)) },
-		"read-at-a-risk":   func(end uint64) { s.Filling(s.file); s.Pad(end, true) },
-		"own-stat":         func(limit uint64) { s.say("answered: %v", s.TellSmaller(limit, s.sizeNow)) },
-		"measure":          func(size uint64) { s.Measure(false, func() uint64 { return size }) },
+		"fill":             func(to uint64) { s.Filling(s.file); s.say("voids: %v", s.Filled(ranges.Range{To: to})) },
+		"read-last-page":   func(uint64) { s.Filling(s.file); s.say("answered: %v", s.Pad(s, s.fileSize)) },
+		"own-stat":         func(limit uint64) { s.say("answered: %v", s.TellSmaller(s, Bounds{0, limit}, s.sizeNow)) },
+		"measure":          func(size uint64) { s.Measure(func() uint64 { return size }) },
 		"lock-inode":       func(uint64) { s.Narrow(s, func(uint64) { s.Follow(s, s.viewNow, s.sizeNow) }) },
 		"lock-inode-only":  func(uint64) { s.Narrow(s, func(uint64) {}) },
 		"bounds":           func(uint64) { s.say("the kernel's size is in %v", s.Bounds()) },
@@ -92,10 +112,13 @@ func (s *script) steps() map[string]func(n uint64) {
 		"follows-refusal":  func(size uint64) { s.say("%v", s.refusal.Explains(&s.Cache, size)) },
 		"allocate":         func(zeroes uint64) { s.allocate(zeroes != 0) },
 		"read-has-waited": func(ms uint64) {
-			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, int(ms/100)))
+			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, int(ms/100), false))
 		},
 		"slow-read-has-waited": func(ms uint64) {
-			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, 1))
+			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, 1, false))
+		},
+		"read-beside-writers-has-waited": func(ms uint64) {
+			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, int(ms/100), true))
 		},
 		"read-is-done": func(uint64) { s.starvation.Over() },
 	}
@@ -123,7 +146,9 @@ func TestTranscripts(t *testing.T) {
 					d.Fatalf(t, "no step is called %q", name)
 				}
 				s.corrected, s.out = false, nil
+				s.sent = make(chan struct{})
 				step(n)
+				close(s.sent)
 				for _, said := range s.out {
 					fmt.Fprintf(&all, "%s: %s\n", strings.TrimSpace(line), said)
 				}

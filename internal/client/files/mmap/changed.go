@@ -68,9 +68,8 @@ func (m *mapLeases) beginRead() (end func()) {
 	}
 }
 
-// DropChanged has the kernel forget the pages that the file now has other bytes for. If the file is about to
-// be shown as longer, so too those that the kernel has filled out with zeros.
-func (p *Pages) DropChanged(ctx context.Context, h Opening, longer bool) {
+// DropChanged has the kernel forget the pages that the file now has other bytes for.
+func (p *Pages) DropChanged(ctx context.Context, h Opening) {
 	m, given := &p.leases, ranges.Set(nil)
 	m.mu.Lock()
 	reads := slices.Clone(m.reads)
@@ -84,9 +83,6 @@ func (p *Pages) DropChanged(ctx context.Context, h Opening, longer bool) {
 
 	p.mu.Lock()
 	batches, spoilt := slices.Sorted(maps.Keys(p.marks)), ranges.New(p.refused...)
-	if longer {
-		spoilt, p.padded = spoilt.Union(p.padded), nil
-	}
 	p.mu.Unlock()
 	p.Drop(ctx, spoilt)
 	for _, start := range batches {

@@ -84,7 +84,7 @@ func TestX30OnlyPagesWithOtherBytesAreDropped(t *testing.T) {
 	} {
 		r.dropped, r.reads = nil, 0
 		step.change()
-		if r.pages.DropChanged(t.Context(), r, false); !slices.Equal(r.dropped, step.dropped) || r.reads != step.reads {
+		if r.pages.DropChanged(t.Context(), r); !slices.Equal(r.dropped, step.dropped) || r.reads != step.reads {
 			t.Errorf("%s: dropped %v after %d reads", step.name, r.dropped, r.reads)
 		}
 	}

@@ -134,3 +134,16 @@ func (r reached) Stat(as caller.Role) (wait func() error, err error) {
 		})
 	}), nil
 }
+
+// UnlessBlocked implements caller.Threads. In virtual time, a call that takes any time is blocked.
+func (k *Kernel) UnlessBlocked(call func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		call()
+	}()
+	select {
+	case <-done:
+	case <-time.After(time.Microsecond):
+	}
+}

@@ -98,7 +98,7 @@ func TestX1682NorDoesOneThroughThePageCache(t *testing.T) {
 	besideATruncator(t, os.O_WRONLY|os.O_APPEND, []int{10, 5000}, "--old-kernel")
 }
 
-func TestX1682NorDoesAWriteThroughThePageCache(t *testing.T) {
+func TestX1800NoSizeCutsAWriteThroughThePageCache(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	besideATruncator(t, os.O_RDWR, []int{10, 4096, 20000}, "--old-kernel")

@@ -48,7 +48,7 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		return nil, err
 	}
 	if fs.inodes.RoleOf(c.from.Pid) == caller.Statter {
-		return k.answerStatter()
+		return k.answerStatter(false)
 	}
 	question := files.SizeAndTimes
 	if kernelAsks {
@@ -104,6 +104,13 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 	n, k := c.node(), c.inKernel(c.node())
 	if err := l.fs.names.refuseStandIn(c, n); err != nil {
 		return stat{}, err
+	}
+	if l.fs.inodes.RoleOf(c.from.Pid) == caller.Statter {
+		a, err := k.answerStatter(true)
+		if err != nil {
+			return stat{}, err
+		}
+		return l.fs.statOf(n, a), nil
 	}
 	f, _ := change.through.(*openFile)
 	var err error

@@ -21,14 +21,17 @@ const (
 
 // A kernelInode is one call's way to the kernel's inode of a node. It sends what package pagecache decides.
 type kernelInode struct {
-	c    *call
-	n    *node
-	held ranges.Range // has the pages that the kernel may keep from a drop until this call is answered
+	c      *call
+	n      *node
+	held   ranges.Range // has the pages that the kernel may keep from a drop until this call is answered
+	locked bool         // the caller is known to hold the inode's lock
 }
 
 func (c *call) inKernel(n *node) kernelInode { return kernelInode{c: c, n: n} }
 
-func (k kernelInode) holding(pages ranges.Range) kernelInode { return kernelInode{k.c, k.n, pages} }
+func (k kernelInode) holding(pages ranges.Range) kernelInode {
+	return kernelInode{k.c, k.n, pages, k.locked}
+}
 
 // Send implements pagecache.Link.
 func (k kernelInode) Send(todo pagecache.Correction) {
@@ -175,11 +178,20 @@ func (k kernelInode) catchUpToShow(shown *wire.Attr, kernelAsks bool) error {
 	}
 	// The kernel asks for itself in order to use its own size, as lseek does, and any caller's message may void the
 	// reply. If the reply is all that can make the size smaller, this call sends none. The kernel then drops the pages.
-	if kernelAsks && mustShrink && k.shrink(f, size, findWithin) != nil && n.cache.SeemsToExceed(size) {
-		return nil
+	if kernelAsks && mustShrink {
+		k.locked = k.MayBeWriting() && c.systemCall().Number == unix.SYS_LSEEK
+		switch err := k.shrink(f, size, findWithin); {
+		case err == nil:
+		case !k.MayBeWriting():
+			if n.cache.SeemsToExceed(size) {
+				return nil
+			}
+		case !c.systemCall().Reads(): // this reply will be voided, and an untraced lseek would give the old size
+			return errGivesWay
+		}
 	}
 	n.cache.Follow(k, f.view, sizeNow)
-	if c.corrected && !kernelAsks {
+	if (c.corrected || k.MayBeWriting()) && !kernelAsks {
 		k.shrinkForAppenders(f, size)
 	}
 	return nil

@@ -198,7 +198,7 @@ func (f *openFile) bypassesCache(c *call, kernelFlags uint32) bool {
 func (fs *fileSystem) forgetOpen(f *openFile) {
 	f.used()
 	f.node.open.remove(f)
-	f.node.forgetCallers()
+	f.node.forgetCallers(f)
 	if f.writable {
 		fs.writable.remove(f)
 	}

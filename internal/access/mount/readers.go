@@ -51,7 +51,10 @@ func (k kernelInode) AwaitReaders() {
 }
 
 // forgetCallers follows a release. With no descriptor left, no read or write is under way.
-func (n *node) forgetCallers() {
+func (n *node) forgetCallers(released *openFile) {
+	if goal := n.shrinksTo.Load(); goal != nil && goal.of == released {
+		n.shrinksTo.CompareAndSwap(goal, nil)
+	}
 	n.cache.Closed(n.open.empty)
 	n.readers.mu.Lock()
 	defer n.readers.mu.Unlock()

@@ -17,8 +17,20 @@ import (
 
 // No message makes the kernel's size smaller, and the mount is not told whether a reply has. So where it matters,
 // the mount reaches the kernel's inode from outside, has a child make a stat of it, and looks at the result.
+//
+// A stat must not change the size beside a write through the page cache, or zeros are saved:
+//
+//  1. A stat's reply sets the kernel's size to 10.
+//  2. A write copies its bytes into the first page, unlocks that page, and queues its request.
+//  3. The caller of step 1 zeroes the page from 10 on.
+//  4. The mount reads the request, whose bytes are that page's.
+//
+// So while a descriptor could make such a write, those replies are voided (see pagecache.Show), and the child sets the
+// times instead. That takes the inode's lock, as the write does, and the mount answers with the size and changes nothing.
 
 const (
+	// lockedOutAfter is how long the child may wait for the inode's lock, whose holder may be waiting for this call.
+	lockedOutAfter = 100 * time.Millisecond
 	// shrinkWithin bounds the wait for the kernel to take a smaller size.
 	shrinkWithin = 30 * time.Second
 	// findWithin bounds the look among a caller's files, which can need a lock that a fault keeps while it waits for this very page.
@@ -44,6 +56,7 @@ var (
 type smallerSize struct {
 	of       *openFile
 	within   pagecache.Bounds
+	locked   bool // shrink's caller holds the inode's lock
 	answered atomic.Bool
 }
 
@@ -105,6 +118,9 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 	c, n := k.c, k.n
 	mayExceed := func() bool { return n.cache.Bounds().Ceiling > size }
 	c.stepAside()
+	if k.locked {
+		n.cache.Closed(func() bool { return true }) // no write is under way
+	}
 	n.cache.AwaitImposed(k, size)
 	n.shrinking.Lock()
 	defer n.shrinking.Unlock()
@@ -116,7 +132,6 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 		return err
 	}
 	defer inode.Close()
-	defer n.shrinksTo.Store(nil)
 	measure := func() uint64 {
 		k.voidReplies()
 		c.corrected = true
@@ -125,7 +140,8 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 	var statting atomic.Bool
 	var stats int
 	var lastStat time.Time
-	lastResize := n.resizing.Load()
+	var goal *smallerSize
+	var toucher caller.Thread
 	for began := time.Now(); time.Since(began) < shrinkWithin; {
 		if !statting.Load() { // measuring would void the stat's reply
 			n.cache.AwaitImposed(k, size)
@@ -138,8 +154,14 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 			}
 			last := pageAt(f.size()) // if that is locked, no read is copying from it
 			k.unlessBlocked(func() { c.fs.kernel.DropPages(n.ID, last) })
-			n.shrinksTo.Store(&smallerSize{of: f, within: pagecache.Bounds{Floor: last.From, Ceiling: min(last.To, size)}})
-			ended, err := inode.Stat(caller.Statter)
+			goal = &smallerSize{of: f, locked: k.locked, within: pagecache.Bounds{Floor: last.From, Ceiling: min(last.To, size)}}
+			n.shrinksTo.Store(goal)
+			var ended func() error
+			if toucher = (caller.Thread{Of: c.fs.threads}); k.MayBeWriting() {
+				toucher.ID, ended, err = inode.Touch()
+			} else {
+				ended, err = inode.Stat(caller.Statter)
+			}
 			if err != nil {
 				return errors.Join(errOutOfSight, err)
 			}
@@ -149,15 +171,15 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 				_ = ended() // the size says whether it worked
 				statting.Store(false)
 			})
-		} else if inode.Size() <= size || n.shrinksTo.Load().answered.Load() && time.Since(lastStat) > takenIn+time.Since(began)/2 {
+		} else if inode.Size() <= size || goal.answered.Load() && time.Since(lastStat) > takenIn+time.Since(began)/2 {
 			// The stat goes on to wait for the caller's pages, and meanwhile a write may raise the size again.
 			statting.Store(false)
 			continue
 		} else if f.size() > size {
 			return nil
 		}
-		writeIsToBlame := n.resizing.Load() == lastResize && n.hasCachedWriters()
-		if !n.starvation.Waiting(began, time.Now(), stats-1, writeIsToBlame) {
+		lockedOut := toucher.ID != 0 && time.Since(lastStat) > lockedOutAfter && toucher.AwaitRun(0) != "" && !goal.answered.Load()
+		if lockedOut || !n.starvation.Waiting(began, time.Now(), stats-1) { // the child may yet lower the size, for the next try
 			return errGivesWay
 		}
 		if !wait.Sleep(c, min(200*time.Microsecond+time.Since(began)/8, longestPause)) {
@@ -187,9 +209,13 @@ func (k kernelInode) find(patience time.Duration) (caller.Inode, error) {
 }
 
 // answerStatter answers shrink's child, which must wait for nothing, since pages may be waiting for it.
-func (k kernelInode) answerStatter() (a *wire.Attr, err error) {
-	goal := k.n.shrinksTo.Load()
-	if goal == nil || !k.n.cache.TellSmaller(k, goal.within, func() uint64 { a = goal.of.Attr(); return a.Size }) {
+func (k kernelInode) answerStatter(touches bool) (a *wire.Attr, err error) {
+	goal, tell := k.n.shrinksTo.Load(), k.n.cache.TellSmaller
+	if touches {
+		tell = k.n.cache.ImposeSmaller
+	}
+	if goal == nil || !touches && !goal.locked && k.MayBeWriting() ||
+		!tell(k, goal.within, func() uint64 { a = goal.of.Attr(); return a.Size }) {
 		return nil, errno(unix.EAGAIN)
 	}
 	goal.answered.Store(true)
@@ -208,6 +234,7 @@ func (n *node) hasAppenders() bool {
 	return slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.appends })
 }
 
-func (n *node) hasCachedWriters() bool {
-	return slices.ContainsFunc(n.open.list(), func(f *openFile) bool { return f.writable && !f.direct.Load() })
+// MayBeWriting implements pagecache.Link.
+func (k kernelInode) MayBeWriting() bool {
+	return !k.locked && slices.ContainsFunc(k.n.open.list(), func(f *openFile) bool { return f.writable && !f.direct.Load() })
 }

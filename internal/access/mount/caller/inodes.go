@@ -55,6 +55,8 @@ type Inode interface {
 	Links() uint32
 	// Stat starts a child that asks for the attributes, as a Program or as a Statter.
 	Stat(as Role) (wait func() error, err error)
+	// Touch starts a Statter that sets the times, which the kernel does under the inode's lock.
+	Touch() (pid uint32, wait func() error, err error)
 	// WriteBack has a Finder make the kernel write back the dirty pages, and keep them.
 	WriteBack(Flush) error
 	Close() error
@@ -197,4 +199,13 @@ func (n inode) Stat(as Role) (wait func() error, err error) {
 		return n.proc.statters.start(child)
 	}
 	return new(children).start(child)
+}
+
+func (n inode) Touch() (pid uint32, wait func() error, err error) {
+	child := exec.Command("touch", "-c", "/proc/self/fd/3")
+	child.ExtraFiles = []*os.File{n.File}
+	if wait, err = n.proc.statters.start(child); err != nil {
+		return 0, nil, err
+	}
+	return uint32(child.Process.Pid), wait, nil
 }

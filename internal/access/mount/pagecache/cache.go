@@ -169,7 +169,10 @@ func (k *Cache) Measure(sizeInKernel func() uint64) {
 func (k *Cache) TellSmaller(l Link, within Bounds, size func() uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	now := size()
+	return k.tellSmaller(l, within, size())
+}
+
+func (k *Cache) tellSmaller(l Link, within Bounds, now uint64) bool {
 	if !within.has(now) || k.unvoidable() > now {
 		return false
 	}

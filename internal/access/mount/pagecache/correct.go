@@ -32,6 +32,8 @@ type Link interface {
 	// AwaitRun returns once a thread that a reply has woken has passed that reply to the kernel.
 	// If the thread is then waiting for one of the kernel's locks, AwaitRun names that sleep.
 	AwaitRun(thread uint32) (sleep string)
+	// MayBeWriting reports whether a write through the page cache may be under way, or begin before this request's caller goes on.
+	MayBeWriting() bool
 	// DropFrom drops the pages from an offset on, but does not wait for one that this request may hold.
 	DropFrom(offset uint64)
 	// AwaitReaders returns once each read that had a page before the last drop has looked at the size.
@@ -127,9 +129,9 @@ func (k *Cache) Show(l Link, size func() uint64) {
 	k.correct(l, func() (todo Correction, needed bool) {
 		now := size()
 		if exposed = k.inTheWay(now); exposed == nil && !l.Corrected() { // or the reply is void
-			// The kernel must not cut a page under a read that has seen a larger size, or is about to.
+			// The kernel must not cut a page under a read that has seen a larger size, or is about to. Nor under a write.
 			todo = Correction{Drop: now%pageSize != 0 && now < min(k.filled, k.size.Ceiling), From: now}
-			if needed = todo.Drop || k.Paged() && k.unvoidable() > now; !needed {
+			if needed = todo.Drop || k.Paged() && k.unvoidable() > now || k.wouldCut(now) && l.MayBeWriting(); !needed {
 				k.mayCut(l, now)
 				k.likely = now
 			}

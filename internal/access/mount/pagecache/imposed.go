@@ -32,6 +32,17 @@ func (k *Cache) Impose(l Link, size func() uint64) {
 	k.uncover(l, exposed)
 }
 
+// ImposeSmaller is TellSmaller for such a reply.
+func (k *Cache) ImposeSmaller(l Link, within Bounds, size func() uint64) (told bool) {
+	k.impose(l, func() uint64 {
+		now := size()
+		k.extension = nil // the caller has the inode's lock
+		told = k.tellSmaller(l, within, now)
+		return now
+	})
+	return told
+}
+
 // impose asks for the size once no earlier one is on its way.
 func (k *Cache) impose(l Link, size func() uint64) {
 	k.mu.Lock()

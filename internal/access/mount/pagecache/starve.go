@@ -8,9 +8,6 @@ import (
 // A read is starved once it has waited this long for a smaller size, and the kernel has ignored that size this often.
 const starvedAfter, starvedBy = time.Second, 4
 
-// givesWayAfter is in place of starvedAfter beside a write. The write may lose the page's lock to several reads in a row.
-const givesWayAfter = 30 * time.Millisecond
-
 // Starvation keeps allocations and truncations from holding up a read of a file's end:
 //
 //  1. Another machine shortens the file.
@@ -18,8 +15,8 @@ const givesWayAfter = 30 * time.Millisecond
 //  3. A program calls fallocate. Until that call returns, the kernel ignores every size that it is told.
 //  4. If the program does so in a loop, the read starves. So once a read has waited for starvedAfter, such
 //     allocations are refused before they begin.
-//  5. An allocation that zeroes a range also waits for the locked page. So does a truncation, and a write through the page cache that
-//     lengthens the file, during both of which the kernel ignores sizes too. None can be refused by then. So the read fails.
+//  5. An allocation that zeroes a range also waits for the locked page. So does a truncation, during which the
+//     kernel ignores sizes too. Neither can be refused by then. So the read fails.
 //     The kernel asks again for a page that it was only reading ahead, and by then step 4 keeps further allocations out.
 type Starvation struct {
 	mu            sync.Mutex
@@ -43,11 +40,7 @@ func (s *Starvation) Resizing(waitsForPages bool) {
 
 // Waiting is for a call that has been waiting for a smaller size, and reports whether the call may go on waiting.
 // The call must ask again within starvedAfter. On a slow machine it may have waited long, and yet have had few sizes ignored.
-// The mount hears nothing of a write that waits for a page, so the caller says whether it suspects one.
-func (s *Starvation) Waiting(since, now time.Time, ignored int, suspectsWrite bool) bool {
-	if suspectsWrite && ignored >= starvedBy {
-		return now.Sub(since) <= givesWayAfter
-	}
+func (s *Starvation) Waiting(since, now time.Time, ignored int) bool {
 	if now.Sub(since) <= starvedAfter || ignored < starvedBy {
 		return true
 	}

@@ -24,6 +24,7 @@ type script struct {
 	thread    uint32
 	blocked   uint32 // a thread
 	sent      chan struct{}
+	writing   bool
 	corrected bool
 	out       []string
 }
@@ -44,6 +45,7 @@ func (s *script) Send(c Correction) {
 	}
 }
 
+func (s *script) MayBeWriting() bool       { return s.writing }
 func (s *script) Corrected() bool          { return s.corrected }
 func (s *script) Await(<-chan struct{})    {}
 func (s *script) Thread() uint32           { return s.thread }
@@ -112,15 +114,13 @@ func (s *script) steps() map[string]func(n uint64) {
 		"follows-refusal":  func(size uint64) { s.say("%v", s.refusal.Explains(&s.Cache, size)) },
 		"allocate":         func(zeroes uint64) { s.allocate(zeroes != 0) },
 		"read-has-waited": func(ms uint64) {
-			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, int(ms/100), false))
+			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, int(ms/100)))
 		},
 		"slow-read-has-waited": func(ms uint64) {
-			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, 1, false))
+			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, 1))
 		},
-		"read-beside-writers-has-waited": func(ms uint64) {
-			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, int(ms/100), true))
-		},
-		"read-is-done": func(uint64) { s.starvation.Over() },
+		"open-cached-writer": func(uint64) { s.writing = true },
+		"read-is-done":       func(uint64) { s.starvation.Over() },
 	}
 }
 

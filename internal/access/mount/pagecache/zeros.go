@@ -40,9 +40,14 @@ func (k *Cache) pad(p padding) {
 	}), &p)
 }
 
-// mayCut comes before told. It notes a cut, unless the kernel surely has that size.
+// wouldCut reports whether a reply's size may have the kernel cut a page: it is inside one, and may not be the kernel's own.
+func (k *Cache) wouldCut(size uint64) bool {
+	return k.sized && size%pageSize != 0 && (k.size != Bounds{size, size} || k.extension != nil || k.growing != 0)
+}
+
+// mayCut comes before told, and notes any cut.
 func (k *Cache) mayCut(l Link, size uint64) {
-	if k.sized && size%pageSize != 0 && (k.size != Bounds{size, size} || k.extension != nil || k.growing != 0) {
+	if k.wouldCut(size) {
 		if sent := l.Replied(); sent != nil {
 			k.pad(padding{size, true, l.Thread(), sent})
 		}

@@ -147,3 +147,13 @@ func (k *Kernel) UnlessBlocked(call func()) {
 	case <-time.After(time.Microsecond):
 	}
 }
+
+func (r reached) Touch() (pid uint32, wait func() error, err error) {
+	r.users++
+	return 0, r.kernel.child(caller.Statter, func(t *Thread) error {
+		defer r.kernel.put(r.inode)
+		return t.call(unix.SYS_UTIMENSAT, [6]uint64{}, func() error {
+			return t.setattr(r.inode, fuse.SetAttrInCommon{Valid: fuse.FATTR_MTIME | fuse.FATTR_MTIME_NOW})
+		})
+	}), nil
+}

@@ -22,7 +22,7 @@ A short read is no longer answered "at a risk" when the kernel's size cannot be 
 2. A write that lengthens the file has the kernel ignore all sizes, and then waits for that page.
 
 Only the read's failure frees the page. It gives `EINTR`, since nothing has happened and most programs read again by themselves. A mapping gets `SIGBUS`, as it may beside any truncation.
-The read gives way once the kernel has ignored four sizes and 30 ms have passed, or sooner if a write that has been answered is waiting for its page.
+[X1800](bugs/X1800-a-stat-zeroed-a-write.md) changed how the size is lowered beside a cached write, after the figures below were taken.
 
 **Measured,** on four shared cores. Four readers and a writer used one mount, while another emptied the file and appended. There were six runs of 10 s: `read` with `--old-kernel`, and `sendfile`, beside appends and beside cached writes.
 Of 1.6 million reads none had a zero, hung or gave `EIO`. In each run 34 to 106 gave `EINTR`, and up to 19 calls took over a second.

@@ -193,7 +193,7 @@ func (t *rangeLeases) recall(names []*wire.RangeLeaseName) {
 		}
 		switch {
 		case l == nil || l.id != name.Id:
-			t.end(name, true)
+			t.end(&wire.RangeLeaseName{Ino: name.Ino, Id: name.Id}, true)
 		case name.Recall != 0 && l.onPartRecall != nil:
 			if name.Recall > l.partRecall { // or else it is a repeat
 				l.partRecall, t.saving[l] = name.Recall, true

@@ -40,8 +40,11 @@ func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
 		return err
 	}
 	to, known := r.Dialer.Grid.Node(first.To)
-	if !known || !r.Serves(to) {
-		return wire.Errorf(wire.Unreachable, "%s does not forward to %.64q", r.Dialer.Cred.Identity().Name, first.To)
+	switch relay := r.Dialer.Cred.Identity().Name; {
+	case !known:
+		return wire.Errorf(wire.Unauthorized, "%s does not forward to %.64q, which is no node of the grid", relay, first.To)
+	case !r.Serves(to):
+		return wire.Errorf(wire.Unreachable, "%s does not forward to %s just now", relay, to.Name)
 	}
 	release, err := r.Server.ReserveDescriptor(peer)
 	if err != nil {

@@ -109,6 +109,8 @@ type caller struct {
 	lockQuestion atomic.Uint64 // to be sent
 
 	committed atomic.Pointer[wire.Position] // to be sent
+	watched   uint64                        // a session; guarded by the commitWatch's lock
+	leftWatch bool                          // likewise
 
 	mu          sync.Mutex
 	replies     []*wire.Reply

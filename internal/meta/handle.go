@@ -70,6 +70,8 @@ func (f *frontend) carryOut(c call) (*wire.Reply, error) {
 		return f.administer(c)
 	case *wire.Request_AskHolder:
 		return &wire.Reply{}, nil // handle asks first
+	case *wire.Request_WatchCommits:
+		return f.watchCommits(c)
 	case *wire.Request_AnswerHolder:
 		f.lockHolders.answered(c.from, op.AnswerHolder.GetQuestion())
 		return &wire.Reply{}, nil

@@ -249,6 +249,7 @@ func (s *server) deliver(m *wire.PeerMessage) {
 		s.rules.Clocks.Grid.Follow(gridclock.Reading{Clock: m.Append.GrantClock, Now: at})
 	}
 	if m.Append == nil || s.checkpointer.admit(m.Append) {
+		s.driver.commits.noteRecords(m.Append.GetRecords())
 		s.driver.deliver(m)
 	}
 }

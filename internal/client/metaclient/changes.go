@@ -148,7 +148,7 @@ func (d *dispatcher) advanceChanges(now time.Time) {
 		primary.probe(now)
 		return
 	}
-	provisional := d.servers.farFollower(primary) != nil
+	far := d.servers.farFollower(primary)
 	slices.SortFunc(q.unsent, func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
 	// Behind one very slow change, later ones wait here rather than be refused there.
 	sent := 0
@@ -159,8 +159,11 @@ func (d *dispatcher) advanceChanges(now time.Time) {
 				c.epoch = primary.availability.Epoch
 			}
 			req := c.attempt()
-			req.LowWater, req.Provisional = q.lowWater, provisional
+			req.LowWater, req.Provisional = q.lowWater, far != nil
 			primary.send(c, req, now)
+			if far != nil {
+				far.watch(req.Session, req.Secret)
+			}
 		}
 	}
 	q.unsent = slices.Delete(q.unsent, 0, sent)
@@ -261,9 +264,9 @@ func (d *dispatcher) giveUp(c *Call, err error) {
 	c.spared = time.Now()
 }
 
-// A provisional reply is one whose record is not yet committed. A client at the site that lacks the
-// primary asks for those. One is final as soon as a server at the client's site says that its record is
-// committed, which is a round trip of the link before the primary's own word could come.
+// A provisional reply is one whose record is not yet committed. A client that is away from the
+// primary asks for those. One is final as soon as a server at the other site says that its record is
+// committed, which is up to a round trip of the link before the primary's own word could come.
 // See journal/093-far-site-commits.md.
 type provisional struct {
 	call  *Call
@@ -279,7 +282,7 @@ func (r streamer) noteProvisional(replies []*wire.Reply) {
 		}
 		if c := r.l.calls[reply.Id]; c != nil && c.class == wire.Change && reply.OnceCommitted != nil {
 			r.d.changes.provisional = append(r.d.changes.provisional, provisional{c, reply})
-			if near := r.d.servers.farFollower(r.l); near != nil && last.Compare(reply.OnceCommitted) != 0 {
+			if near := r.d.servers.farFollower(r.l); near != nil && !near.out.watching && last.Compare(reply.OnceCommitted) != 0 {
 				last = reply.OnceCommitted
 				near.out.awaited = append(near.out.awaited, last)
 				near.out.ready.Notify()

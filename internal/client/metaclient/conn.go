@@ -55,7 +55,8 @@ type conn struct {
 	echoed        time.Time // when a ping last put off the deadline of the changes in flight
 	probationEnds time.Time // from when a word from it ends its probation; zero if it is on none
 
-	stretch time.Duration // of its keep-alives, when it last spoke
+	roundTrip time.Duration // the least that an answer has taken on the present stream
+	stretch   time.Duration // of its keep-alives, when it last spoke
 
 	calls        map[uint64]*Call // in flight
 	late         map[uint64]*Call // queries that were taken back for its silence, and that it has yet to answer
@@ -70,6 +71,9 @@ type outbox struct {
 	requests    []*wire.Request
 	awaited     []*wire.Position // records whose commits the server is to tell of
 	receipts    []*wire.Receipt  // a store's, for the primary
+	opened      time.Time        // when the server was asked for the stream
+	watched     uint64           // the session whose commits the server has been asked to tell of
+	watching    bool             // it has agreed, so they need not be awaited one by one
 	ping        bool
 	atWork      bool
 	surrender   *wire.LeaseRequest // of a lease that was granted on this stream
@@ -97,6 +101,22 @@ func (l *conn) role() wire.Availability_Role {
 // takesChanges reports whether the server says that it does, and is in reach to stay.
 func (l *conn) takesChanges() bool {
 	return l.live() && l.availability.GetWritable() && l.probationEnds.IsZero()
+}
+
+// remoteFrom is a round trip that no server at the client's own site needs.
+const remoteFrom = 2 * time.Millisecond
+
+// isRemote reports whether the server is at another place, whichever site the client prefers.
+func (l *conn) isRemote() bool { return l.roundTrip >= remoteFrom }
+
+// watch asks the server, once, to tell of a session's commits. No call waits for the answer, whose id has the session's number.
+func (l *conn) watch(session, secret uint64) {
+	if session > l.out.watched {
+		l.out.watched, l.out.watching = session, false
+		op := &wire.Request_WatchCommits{WatchCommits: new(wire.WatchCommits)}
+		l.out.requests = append(l.out.requests, &wire.Request{Id: watchBit | session, Session: session, Secret: secret, Op: op})
+		l.out.ready.Notify()
+	}
 }
 
 func (l *conn) live() bool { return l.state == live }

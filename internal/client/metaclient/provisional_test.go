@@ -74,3 +74,22 @@ func TestP5AChangeWaitsForAsLongAsItsFileIsBeingCopied(t *testing.T) {
 		})
 	})
 }
+
+func TestOnlyAClientThatIsAwayFromThePrimaryAsksTheOtherSiteOfItsCommits(t *testing.T) {
+	for lag, asks := range map[time.Duration]bool{200 * time.Microsecond: false, 9 * time.Millisecond: true} {
+		scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+			g.stand(&wire.Availability{Role: wire.Availability_FOLLOWER}, north1)
+			g.kill(south1)
+			g.each([]int{south1}, func(s *scriptedServer) { s.down, s.lag, s.availability = false, lag, primary(2) })
+			g.warmUp(t, r)
+			if _, err := r.Do(t.Context(), change("one")); err != nil {
+				t.Fatal(err)
+			}
+			r.dispatcher.withServers(func(s *serverSet) {
+				if asked := s.conns[north1].out.watching || s.conns[north2].out.watching; asked != asks {
+					t.Errorf("%v from a primary at the site that it prefers, it has asked: %v", lag, asked)
+				}
+			})
+		})
+	}
+}

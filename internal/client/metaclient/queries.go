@@ -13,6 +13,9 @@ import (
 // queryBit keeps the ids of queries apart from those of changes, which are dense.
 const queryBit = 1 << 62
 
+// watchBit does the same for a WatchCommits.
+const watchBit = 1 << 63
+
 // queries are the calls that may safely be repeated: all but changes.
 type queries struct {
 	last   uint64

@@ -149,8 +149,11 @@ func (s *serverSet) grantor() (newest *grantor) {
 // farFollower returns the server that can tell of commits sooner than the primary, or nil if there is nothing to gain. Each
 // client keeps to one, and they are spread over both.
 func (s *serverSet) farFollower(primary *conn) (chosen *conn) {
+	if primary.near && !primary.isRemote() {
+		return nil
+	}
 	for _, l := range s.conns {
-		if !primary.near && l.near && l.role() == wire.Availability_FOLLOWER && (chosen == nil || s.prefersSecond) {
+		if l.near != primary.near && l.detour == nil && l.role() == wire.Availability_FOLLOWER && (chosen == nil || s.prefersSecond) {
 			chosen = l
 		}
 	}

@@ -97,6 +97,7 @@ func (r streamer) runStream(ctx context.Context) (served bool) {
 	r.d.mu.Unlock()
 
 	s, err := way.open(ctx)
+	out.opened = time.Now()
 	if err == nil {
 		r.d.workers.Go(func() { r.transmit(ctx, s, out) })
 	}
@@ -194,6 +195,9 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	if batch.LockQuestion != 0 {
 		r.d.onLockQuestion(lockQuestion{r.l.name, batch.LockQuestion})
 	}
+	if r.l.availability == nil {
+		r.l.roundTrip = now.Sub(out.opened)
+	}
 	was := r.l.role()
 	news := r.l.state == suspect || batch.Availability != nil || len(r.d.changes.unsent) > 0
 	switch {
@@ -219,11 +223,14 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	for _, reply := range batch.Replies {
 		c := r.answeredCall(reply)
 		switch {
+		case reply.Id == watchBit|out.watched:
+			out.watching = reply.Failure == nil
 		case c == nil: // given up
 		case c.class == wire.Change:
 			r.changeAnswered(c, reply, now)
 			news = news || !r.l.refused.IsZero()
 		default:
+			r.l.roundTrip = min(r.l.roundTrip, now.Sub(c.started))
 			requeued := r.queryAnswered(c, reply, now)
 			news = news || requeued
 		}

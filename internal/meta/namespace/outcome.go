@@ -22,6 +22,14 @@ const (
 	bucketVersion = 2
 )
 
+// SessionOfOutcome returns the session whose outcomes a key holds, or zero. Each change that succeeds writes such a key.
+func SessionOfOutcome(key []byte) uint64 {
+	if len(key) != keyHead+1 || key[0] != outcomeTable {
+		return 0
+	}
+	return idOf(key)
+}
+
 // shown says which parts a reply has.
 type shown uint32
 

@@ -124,7 +124,7 @@ func (x Create_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Create_Replace.Descriptor instead.
 func (Create_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 0}
+	return file_meta_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Edit_Kind int32
@@ -179,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40, 0}
+	return file_meta_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Lock_Kind int32
@@ -228,7 +228,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41, 0}
+	return file_meta_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with an Availability.
@@ -683,6 +683,7 @@ type Request struct {
 	//	*Request_GetStatus
 	//	*Request_Promote
 	//	*Request_AnswerHolder
+	//	*Request_WatchCommits
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1264,6 +1265,15 @@ func (x *Request) GetAnswerHolder() *AnswerHolder {
 	return nil
 }
 
+func (x *Request) GetWatchCommits() *WatchCommits {
+	if x != nil {
+		if x, ok := x.Op.(*Request_WatchCommits); ok {
+			return x.WatchCommits
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1468,6 +1478,10 @@ type Request_AnswerHolder struct {
 	AnswerHolder *AnswerHolder `protobuf:"bytes,87,opt,name=answer_holder,json=answerHolder,proto3,oneof"`
 }
 
+type Request_WatchCommits struct {
+	WatchCommits *WatchCommits `protobuf:"bytes,229,opt,name=watch_commits,json=watchCommits,proto3,oneof"`
+}
+
 func (*Request_Lookup) isRequest_Op() {}
 
 func (*Request_GetAttr) isRequest_Op() {}
@@ -1566,6 +1580,46 @@ func (*Request_Promote) isRequest_Op() {}
 
 func (*Request_AnswerHolder) isRequest_Op() {}
 
+func (*Request_WatchCommits) isRequest_Op() {}
+
+// WatchCommits is for a follower at the site that lacks the primary. From now on it sends Replies.committed on this
+// stream for each record that has a change of the request's session, without waiting for Requests.awaited.
+type WatchCommits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchCommits) Reset() {
+	*x = WatchCommits{}
+	mi := &file_meta_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchCommits) ProtoMessage() {}
+
+func (x *WatchCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchCommits.ProtoReflect.Descriptor instead.
+func (*WatchCommits) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{4}
+}
+
 // Expect makes a change fail with Changed unless, as it is made, a name has this
 // generation of this file.
 type Expect struct {
@@ -1589,7 +1643,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1655,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1668,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Expect) GetDir() *Ref {
@@ -1736,7 +1790,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1802,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1815,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2057,7 +2111,7 @@ type Made struct {
 
 func (x *Made) Reset() {
 	*x = Made{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2123,7 @@ func (x *Made) String() string {
 func (*Made) ProtoMessage() {}
 
 func (x *Made) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2136,7 @@ func (x *Made) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Made.ProtoReflect.Descriptor instead.
 func (*Made) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Made) GetGeneration() uint64 {
@@ -2115,7 +2169,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2181,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2194,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lookup) GetDir() *Ref {
@@ -2175,7 +2229,7 @@ type GetAttr struct {
 
 func (x *GetAttr) Reset() {
 	*x = GetAttr{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2241,7 @@ func (x *GetAttr) String() string {
 func (*GetAttr) ProtoMessage() {}
 
 func (x *GetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2254,7 @@ func (x *GetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttr.ProtoReflect.Descriptor instead.
 func (*GetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetAttr) GetFile() *Ref {
@@ -2231,7 +2285,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2297,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2310,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Access) GetFile() *Ref {
@@ -2301,7 +2355,7 @@ type ReadDir struct {
 
 func (x *ReadDir) Reset() {
 	*x = ReadDir{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2367,7 @@ func (x *ReadDir) String() string {
 func (*ReadDir) ProtoMessage() {}
 
 func (x *ReadDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2380,7 @@ func (x *ReadDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDir.ProtoReflect.Descriptor instead.
 func (*ReadDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadDir) GetDir() *Ref {
@@ -2398,7 +2452,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2464,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2477,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetName() []byte {
@@ -2471,7 +2525,7 @@ type ReadLink struct {
 
 func (x *ReadLink) Reset() {
 	*x = ReadLink{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2537,7 @@ func (x *ReadLink) String() string {
 func (*ReadLink) ProtoMessage() {}
 
 func (x *ReadLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2550,7 @@ func (x *ReadLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLink.ProtoReflect.Descriptor instead.
 func (*ReadLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadLink) GetFile() *Ref {
@@ -2526,7 +2580,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2592,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2605,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Open) GetFile() *Ref {
@@ -2615,7 +2669,7 @@ type GetXattr struct {
 
 func (x *GetXattr) Reset() {
 	*x = GetXattr{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2681,7 @@ func (x *GetXattr) String() string {
 func (*GetXattr) ProtoMessage() {}
 
 func (x *GetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2694,7 @@ func (x *GetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattr.ProtoReflect.Descriptor instead.
 func (*GetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetXattr) GetFile() *Ref {
@@ -2667,7 +2721,7 @@ type ListXattr struct {
 
 func (x *ListXattr) Reset() {
 	*x = ListXattr{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2733,7 @@ func (x *ListXattr) String() string {
 func (*ListXattr) ProtoMessage() {}
 
 func (x *ListXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2746,7 @@ func (x *ListXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattr.ProtoReflect.Descriptor instead.
 func (*ListXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListXattr) GetFile() *Ref {
@@ -2712,7 +2766,7 @@ type ListStores struct {
 
 func (x *ListStores) Reset() {
 	*x = ListStores{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2778,7 @@ func (x *ListStores) String() string {
 func (*ListStores) ProtoMessage() {}
 
 func (x *ListStores) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2791,7 @@ func (x *ListStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStores.ProtoReflect.Descriptor instead.
 func (*ListStores) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListStores) GetHave() uint64 {
@@ -2758,7 +2812,7 @@ type OpenSession struct {
 
 func (x *OpenSession) Reset() {
 	*x = OpenSession{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2824,7 @@ func (x *OpenSession) String() string {
 func (*OpenSession) ProtoMessage() {}
 
 func (x *OpenSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2837,7 @@ func (x *OpenSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSession.ProtoReflect.Descriptor instead.
 func (*OpenSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 // TakeInodes gives the session a further range of inode numbers. Reply: inode_range.
@@ -2795,7 +2849,7 @@ type TakeInodes struct {
 
 func (x *TakeInodes) Reset() {
 	*x = TakeInodes{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2861,7 @@ func (x *TakeInodes) String() string {
 func (*TakeInodes) ProtoMessage() {}
 
 func (x *TakeInodes) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2874,7 @@ func (x *TakeInodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInodes.ProtoReflect.Descriptor instead.
 func (*TakeInodes) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 // CloseSession releases the session's locks. No change of it happens afterwards.
@@ -2832,7 +2886,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2898,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2911,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 // KeepAlive keeps a session from expiring. Reply: a fresh session grant.
@@ -2874,7 +2928,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +2940,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +2953,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeepAlive) GetHolds() []*Hold {
@@ -2935,7 +2989,7 @@ type PassedReport struct {
 
 func (x *PassedReport) Reset() {
 	*x = PassedReport{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3001,7 @@ func (x *PassedReport) String() string {
 func (*PassedReport) ProtoMessage() {}
 
 func (x *PassedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3014,7 @@ func (x *PassedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedReport.ProtoReflect.Descriptor instead.
 func (*PassedReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PassedReport) GetSession() uint64 {
@@ -2992,7 +3046,7 @@ type ReportTaken struct {
 
 func (x *ReportTaken) Reset() {
 	*x = ReportTaken{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3058,7 @@ func (x *ReportTaken) String() string {
 func (*ReportTaken) ProtoMessage() {}
 
 func (x *ReportTaken) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3071,7 @@ func (x *ReportTaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportTaken.ProtoReflect.Descriptor instead.
 func (*ReportTaken) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 // Hold keeps an inode, and the blobs of its layouts from version up to until, in being.
@@ -3039,7 +3093,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3105,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3118,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -3178,7 +3232,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3244,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3257,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -3360,7 +3414,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3426,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3439,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EndHold) GetDir() *Ref {
@@ -3415,7 +3469,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3481,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3494,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reserve) GetDir() *Ref {
@@ -3477,7 +3531,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3543,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3556,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -3546,7 +3600,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3612,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3625,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Join) GetGeneration() uint64 {
@@ -3609,7 +3663,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3675,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3688,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -3681,7 +3735,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3747,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3760,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -3774,7 +3828,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3840,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3853,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -3862,7 +3916,7 @@ type LastName struct {
 
 func (x *LastName) Reset() {
 	*x = LastName{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +3928,7 @@ func (x *LastName) String() string {
 func (*LastName) ProtoMessage() {}
 
 func (x *LastName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +3941,7 @@ func (x *LastName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastName.ProtoReflect.Descriptor instead.
 func (*LastName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LastName) GetDir() uint64 {
@@ -3922,7 +3976,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +3988,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4001,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -4005,7 +4059,7 @@ type KeepDigests struct {
 
 func (x *KeepDigests) Reset() {
 	*x = KeepDigests{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4071,7 @@ func (x *KeepDigests) String() string {
 func (*KeepDigests) ProtoMessage() {}
 
 func (x *KeepDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4084,7 @@ func (x *KeepDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepDigests.ProtoReflect.Descriptor instead.
 func (*KeepDigests) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeepDigests) GetGeneration() uint64 {
@@ -4070,7 +4124,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4136,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4149,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -4188,7 +4242,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4254,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4267,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -4324,7 +4378,7 @@ type TakeRanges struct {
 
 func (x *TakeRanges) Reset() {
 	*x = TakeRanges{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4390,7 @@ func (x *TakeRanges) String() string {
 func (*TakeRanges) ProtoMessage() {}
 
 func (x *TakeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4403,7 @@ func (x *TakeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRanges.ProtoReflect.Descriptor instead.
 func (*TakeRanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TakeRanges) GetFile() *Ref {
@@ -4405,7 +4459,7 @@ type EndRangeLeases struct {
 
 func (x *EndRangeLeases) Reset() {
 	*x = EndRangeLeases{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4471,7 @@ func (x *EndRangeLeases) String() string {
 func (*EndRangeLeases) ProtoMessage() {}
 
 func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4484,7 @@ func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRangeLeases.ProtoReflect.Descriptor instead.
 func (*EndRangeLeases) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
@@ -4458,7 +4512,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4524,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4537,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -4544,7 +4598,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4610,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4623,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -4631,7 +4685,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4697,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4710,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -4719,7 +4773,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4731,7 +4785,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4744,7 +4798,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -4774,7 +4828,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +4840,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +4853,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -4834,7 +4888,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4846,7 +4900,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4859,7 +4913,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -4880,7 +4934,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +4946,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +4959,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -4925,7 +4979,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +4991,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5004,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -4970,7 +5024,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5036,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5049,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{47}
+	return file_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FinishUpgrade) GetForce() bool {
@@ -5016,7 +5070,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5028,7 +5082,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5041,7 +5095,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{48}
+	return file_meta_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -5061,7 +5115,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5073,7 +5127,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5086,7 +5140,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{49}
+	return file_meta_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetStatus) GetActivity() bool {
@@ -5108,7 +5162,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5174,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5187,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{50}
+	return file_meta_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -5160,7 +5214,7 @@ type Join_Range struct {
 
 func (x *Join_Range) Reset() {
 	*x = Join_Range{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5226,7 @@ func (x *Join_Range) String() string {
 func (*Join_Range) ProtoMessage() {}
 
 func (x *Join_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5239,7 @@ func (x *Join_Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join_Range.ProtoReflect.Descriptor instead.
 func (*Join_Range) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28, 0}
+	return file_meta_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Join_Range) GetOffset() uint64 {
@@ -5212,7 +5266,7 @@ type Rename_Aside struct {
 
 func (x *Rename_Aside) Reset() {
 	*x = Rename_Aside{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5224,7 +5278,7 @@ func (x *Rename_Aside) String() string {
 func (*Rename_Aside) ProtoMessage() {}
 
 func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5237,7 +5291,7 @@ func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename_Aside.ProtoReflect.Descriptor instead.
 func (*Rename_Aside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30, 0}
+	return file_meta_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Rename_Aside) GetIno() uint64 {
@@ -5303,7 +5357,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xee\x18\n" +
+	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xaf\x19\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -5382,8 +5436,10 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromote\x12>\n" +
-	"\ranswer_holder\x18W \x01(\v2\x17.twinfs.v1.AnswerHolderH\x00R\fanswerHolderB\x04\n" +
-	"\x02op\"\x8a\x02\n" +
+	"\ranswer_holder\x18W \x01(\v2\x17.twinfs.v1.AnswerHolderH\x00R\fanswerHolder\x12?\n" +
+	"\rwatch_commits\x18\xe5\x01 \x01(\v2\x17.twinfs.v1.WatchCommitsH\x00R\fwatchCommitsB\x04\n" +
+	"\x02op\"\x0e\n" +
+	"\fWatchCommits\"\x8a\x02\n" +
 	"\x06Expect\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -5742,7 +5798,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),  // 0: twinfs.v1.Availability.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
@@ -5752,258 +5808,260 @@ var file_meta_proto_goTypes = []any{
 	(*Replies)(nil),         // 5: twinfs.v1.Replies
 	(*Availability)(nil),    // 6: twinfs.v1.Availability
 	(*Request)(nil),         // 7: twinfs.v1.Request
-	(*Expect)(nil),          // 8: twinfs.v1.Expect
-	(*Reply)(nil),           // 9: twinfs.v1.Reply
-	(*Made)(nil),            // 10: twinfs.v1.Made
-	(*Lookup)(nil),          // 11: twinfs.v1.Lookup
-	(*GetAttr)(nil),         // 12: twinfs.v1.GetAttr
-	(*Access)(nil),          // 13: twinfs.v1.Access
-	(*ReadDir)(nil),         // 14: twinfs.v1.ReadDir
-	(*Entry)(nil),           // 15: twinfs.v1.Entry
-	(*ReadLink)(nil),        // 16: twinfs.v1.ReadLink
-	(*Open)(nil),            // 17: twinfs.v1.Open
-	(*GetXattr)(nil),        // 18: twinfs.v1.GetXattr
-	(*ListXattr)(nil),       // 19: twinfs.v1.ListXattr
-	(*ListStores)(nil),      // 20: twinfs.v1.ListStores
-	(*OpenSession)(nil),     // 21: twinfs.v1.OpenSession
-	(*TakeInodes)(nil),      // 22: twinfs.v1.TakeInodes
-	(*CloseSession)(nil),    // 23: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),       // 24: twinfs.v1.KeepAlive
-	(*PassedReport)(nil),    // 25: twinfs.v1.PassedReport
-	(*ReportTaken)(nil),     // 26: twinfs.v1.ReportTaken
-	(*Hold)(nil),            // 27: twinfs.v1.Hold
-	(*Create)(nil),          // 28: twinfs.v1.Create
-	(*EndHold)(nil),         // 29: twinfs.v1.EndHold
-	(*Reserve)(nil),         // 30: twinfs.v1.Reserve
-	(*Link)(nil),            // 31: twinfs.v1.Link
-	(*Join)(nil),            // 32: twinfs.v1.Join
-	(*Remove)(nil),          // 33: twinfs.v1.Remove
-	(*Rename)(nil),          // 34: twinfs.v1.Rename
-	(*AttrChange)(nil),      // 35: twinfs.v1.AttrChange
-	(*LastName)(nil),        // 36: twinfs.v1.LastName
-	(*SetAttr)(nil),         // 37: twinfs.v1.SetAttr
-	(*KeepDigests)(nil),     // 38: twinfs.v1.KeepDigests
-	(*SetXattr)(nil),        // 39: twinfs.v1.SetXattr
-	(*Save)(nil),            // 40: twinfs.v1.Save
-	(*TakeRanges)(nil),      // 41: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),  // 42: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),          // 43: twinfs.v1.Upload
-	(*Edit)(nil),            // 44: twinfs.v1.Edit
-	(*Lock)(nil),            // 45: twinfs.v1.Lock
-	(*TestLock)(nil),        // 46: twinfs.v1.TestLock
-	(*SetLock)(nil),         // 47: twinfs.v1.SetLock
-	(*AskHolder)(nil),       // 48: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),    // 49: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),      // 50: twinfs.v1.Switchover
-	(*FinishUpgrade)(nil),   // 51: twinfs.v1.FinishUpgrade
-	(*ForceSingleSite)(nil), // 52: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),       // 53: twinfs.v1.GetStatus
-	(*Promote)(nil),         // 54: twinfs.v1.Promote
-	(*Join_Range)(nil),      // 55: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),    // 56: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),    // 57: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 58: twinfs.v1.Position
-	(*Receipt)(nil),         // 59: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 60: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 61: twinfs.v1.Caller
-	(*Delegated)(nil),       // 62: twinfs.v1.Delegated
-	(*AccountQuery)(nil),    // 63: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 64: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 65: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),        // 66: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),  // 67: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),    // 68: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),     // 69: twinfs.v1.OpenVersion
-	(*AccountChange)(nil),   // 70: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 71: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 72: twinfs.v1.TrashChange
-	(*VersionChange)(nil),   // 73: twinfs.v1.VersionChange
-	(*Delegate)(nil),        // 74: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 75: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),       // 76: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),  // 77: twinfs.v1.AbortMultipart
-	(*Upkeep)(nil),          // 78: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 79: twinfs.v1.Ref
-	(*Failure)(nil),         // 80: twinfs.v1.Failure
-	(*Attr)(nil),            // 81: twinfs.v1.Attr
-	(*Layout)(nil),          // 82: twinfs.v1.Layout
-	(*Grant)(nil),           // 83: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 84: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 85: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 86: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 87: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 88: twinfs.v1.TrashPage
-	(*AccessKey)(nil),       // 89: twinfs.v1.AccessKey
-	(*Multipart)(nil),       // 90: twinfs.v1.Multipart
-	(*HistoryPage)(nil),     // 91: twinfs.v1.HistoryPage
-	(*Status)(nil),          // 92: twinfs.v1.Status
-	(*Dependencies)(nil),    // 93: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 94: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 95: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 96: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 97: twinfs.v1.LostChange
-	(*Digest)(nil),          // 98: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 99: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 100: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 101: twinfs.v1.BlobID
+	(*WatchCommits)(nil),    // 8: twinfs.v1.WatchCommits
+	(*Expect)(nil),          // 9: twinfs.v1.Expect
+	(*Reply)(nil),           // 10: twinfs.v1.Reply
+	(*Made)(nil),            // 11: twinfs.v1.Made
+	(*Lookup)(nil),          // 12: twinfs.v1.Lookup
+	(*GetAttr)(nil),         // 13: twinfs.v1.GetAttr
+	(*Access)(nil),          // 14: twinfs.v1.Access
+	(*ReadDir)(nil),         // 15: twinfs.v1.ReadDir
+	(*Entry)(nil),           // 16: twinfs.v1.Entry
+	(*ReadLink)(nil),        // 17: twinfs.v1.ReadLink
+	(*Open)(nil),            // 18: twinfs.v1.Open
+	(*GetXattr)(nil),        // 19: twinfs.v1.GetXattr
+	(*ListXattr)(nil),       // 20: twinfs.v1.ListXattr
+	(*ListStores)(nil),      // 21: twinfs.v1.ListStores
+	(*OpenSession)(nil),     // 22: twinfs.v1.OpenSession
+	(*TakeInodes)(nil),      // 23: twinfs.v1.TakeInodes
+	(*CloseSession)(nil),    // 24: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),       // 25: twinfs.v1.KeepAlive
+	(*PassedReport)(nil),    // 26: twinfs.v1.PassedReport
+	(*ReportTaken)(nil),     // 27: twinfs.v1.ReportTaken
+	(*Hold)(nil),            // 28: twinfs.v1.Hold
+	(*Create)(nil),          // 29: twinfs.v1.Create
+	(*EndHold)(nil),         // 30: twinfs.v1.EndHold
+	(*Reserve)(nil),         // 31: twinfs.v1.Reserve
+	(*Link)(nil),            // 32: twinfs.v1.Link
+	(*Join)(nil),            // 33: twinfs.v1.Join
+	(*Remove)(nil),          // 34: twinfs.v1.Remove
+	(*Rename)(nil),          // 35: twinfs.v1.Rename
+	(*AttrChange)(nil),      // 36: twinfs.v1.AttrChange
+	(*LastName)(nil),        // 37: twinfs.v1.LastName
+	(*SetAttr)(nil),         // 38: twinfs.v1.SetAttr
+	(*KeepDigests)(nil),     // 39: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),        // 40: twinfs.v1.SetXattr
+	(*Save)(nil),            // 41: twinfs.v1.Save
+	(*TakeRanges)(nil),      // 42: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),  // 43: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),          // 44: twinfs.v1.Upload
+	(*Edit)(nil),            // 45: twinfs.v1.Edit
+	(*Lock)(nil),            // 46: twinfs.v1.Lock
+	(*TestLock)(nil),        // 47: twinfs.v1.TestLock
+	(*SetLock)(nil),         // 48: twinfs.v1.SetLock
+	(*AskHolder)(nil),       // 49: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),    // 50: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),      // 51: twinfs.v1.Switchover
+	(*FinishUpgrade)(nil),   // 52: twinfs.v1.FinishUpgrade
+	(*ForceSingleSite)(nil), // 53: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),       // 54: twinfs.v1.GetStatus
+	(*Promote)(nil),         // 55: twinfs.v1.Promote
+	(*Join_Range)(nil),      // 56: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),    // 57: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),    // 58: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 59: twinfs.v1.Position
+	(*Receipt)(nil),         // 60: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 61: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 62: twinfs.v1.Caller
+	(*Delegated)(nil),       // 63: twinfs.v1.Delegated
+	(*AccountQuery)(nil),    // 64: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 65: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 66: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),        // 67: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),  // 68: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),    // 69: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),     // 70: twinfs.v1.OpenVersion
+	(*AccountChange)(nil),   // 71: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 72: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 73: twinfs.v1.TrashChange
+	(*VersionChange)(nil),   // 74: twinfs.v1.VersionChange
+	(*Delegate)(nil),        // 75: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 76: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),       // 77: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),  // 78: twinfs.v1.AbortMultipart
+	(*Upkeep)(nil),          // 79: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 80: twinfs.v1.Ref
+	(*Failure)(nil),         // 81: twinfs.v1.Failure
+	(*Attr)(nil),            // 82: twinfs.v1.Attr
+	(*Layout)(nil),          // 83: twinfs.v1.Layout
+	(*Grant)(nil),           // 84: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 85: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 86: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 87: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 88: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 89: twinfs.v1.TrashPage
+	(*AccessKey)(nil),       // 90: twinfs.v1.AccessKey
+	(*Multipart)(nil),       // 91: twinfs.v1.Multipart
+	(*HistoryPage)(nil),     // 92: twinfs.v1.HistoryPage
+	(*Status)(nil),          // 93: twinfs.v1.Status
+	(*Dependencies)(nil),    // 94: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 95: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 96: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 97: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 98: twinfs.v1.LostChange
+	(*Digest)(nil),          // 99: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 100: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 101: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 102: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	57,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	58,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	59,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
-	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
+	58,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	59,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	60,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	10,  // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
-	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	58,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	60,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	10,  // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
+	59,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	61,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	58,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
-	61,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
-	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	62,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
-	11,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	12,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	13,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	14,  // 17: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	16,  // 18: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	17,  // 19: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	18,  // 20: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	19,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	46,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	20,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	63,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	64,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	65,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	66,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	67,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	68,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	69,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
-	21,  // 31: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	23,  // 32: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	22,  // 33: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	28,  // 34: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	31,  // 35: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	33,  // 36: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	34,  // 37: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	37,  // 38: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	39,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	40,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	47,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	70,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	71,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	72,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	73,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
-	30,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	29,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	74,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	75,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	41,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	42,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	76,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	77,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	24,  // 54: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	78,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	50,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	52,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	51,  // 58: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
-	48,  // 59: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	53,  // 60: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	54,  // 61: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	49,  // 62: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	79,  // 63: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	80,  // 64: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	81,  // 65: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	82,  // 66: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	83,  // 67: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15,  // 68: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	45,  // 69: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	84,  // 70: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	85,  // 71: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	86,  // 72: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	87,  // 73: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	88,  // 74: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	89,  // 75: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	90,  // 76: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	91,  // 77: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	92,  // 78: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	93,  // 79: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	58,  // 80: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	10,  // 81: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	94,  // 82: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	75,  // 83: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	95,  // 84: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	96,  // 85: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	79,  // 86: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	79,  // 87: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	79,  // 88: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	35,  // 89: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	79,  // 90: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	83,  // 91: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	81,  // 92: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	82,  // 93: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	83,  // 94: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	79,  // 95: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	79,  // 96: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	83,  // 97: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	79,  // 98: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	79,  // 99: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	27,  // 100: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	97,  // 101: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	27,  // 102: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	83,  // 103: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
-	79,  // 104: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	40,  // 105: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 106: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	35,  // 107: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	39,  // 108: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	98,  // 109: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	79,  // 110: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	79,  // 111: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	79,  // 112: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	79,  // 113: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	32,  // 114: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	55,  // 115: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	28,  // 116: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	79,  // 117: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	79,  // 118: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	79,  // 119: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	56,  // 120: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	79,  // 121: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	35,  // 122: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	38,  // 123: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	36,  // 124: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	98,  // 125: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	79,  // 126: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	36,  // 127: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	79,  // 128: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	83,  // 129: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	43,  // 130: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	44,  // 131: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	35,  // 132: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	99,  // 133: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	79,  // 134: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	83,  // 135: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	99,  // 136: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	100, // 137: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	101, // 138: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	59,  // 139: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 140: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 141: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	79,  // 142: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	45,  // 143: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	79,  // 144: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	45,  // 145: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	83,  // 146: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 147: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	25,  // 148: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	5,   // 149: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	26,  // 150: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	149, // [149:151] is the sub-list for method output_type
-	147, // [147:149] is the sub-list for method input_type
-	147, // [147:147] is the sub-list for extension type_name
-	147, // [147:147] is the sub-list for extension extendee
-	0,   // [0:147] is the sub-list for field type_name
+	59,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	62,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	9,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
+	63,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	12,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	13,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	14,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	15,  // 17: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	17,  // 18: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	18,  // 19: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	19,  // 20: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	20,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	47,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	21,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	64,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	65,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	66,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	67,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	68,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	69,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	70,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	22,  // 31: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	24,  // 32: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	23,  // 33: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	29,  // 34: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	32,  // 35: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	34,  // 36: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	35,  // 37: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	38,  // 38: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	40,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	41,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	48,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	71,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	72,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	73,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	74,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	31,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	30,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	75,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	76,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	42,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	43,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	77,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	78,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	25,  // 54: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	79,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	51,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	53,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	52,  // 58: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	49,  // 59: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	54,  // 60: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	55,  // 61: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	50,  // 62: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	8,   // 63: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
+	80,  // 64: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	81,  // 65: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	82,  // 66: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	83,  // 67: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	84,  // 68: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	16,  // 69: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	46,  // 70: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	85,  // 71: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	86,  // 72: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	87,  // 73: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	88,  // 74: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	89,  // 75: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	90,  // 76: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	91,  // 77: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	92,  // 78: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	93,  // 79: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	94,  // 80: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	59,  // 81: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	11,  // 82: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	95,  // 83: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	76,  // 84: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	96,  // 85: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	97,  // 86: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	80,  // 87: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	80,  // 88: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	80,  // 89: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	36,  // 90: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	80,  // 91: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	84,  // 92: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	82,  // 93: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	83,  // 94: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	84,  // 95: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	80,  // 96: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	80,  // 97: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	84,  // 98: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	80,  // 99: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	80,  // 100: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	28,  // 101: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	98,  // 102: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	28,  // 103: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	84,  // 104: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
+	80,  // 105: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	41,  // 106: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 107: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	36,  // 108: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	40,  // 109: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	99,  // 110: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	80,  // 111: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	80,  // 112: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	80,  // 113: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	80,  // 114: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	33,  // 115: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	56,  // 116: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	29,  // 117: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	80,  // 118: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	80,  // 119: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	80,  // 120: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	57,  // 121: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	80,  // 122: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	36,  // 123: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	39,  // 124: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	37,  // 125: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	99,  // 126: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	80,  // 127: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	37,  // 128: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	80,  // 129: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	84,  // 130: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	44,  // 131: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	45,  // 132: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	36,  // 133: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	100, // 134: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	80,  // 135: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	84,  // 136: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	100, // 137: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	101, // 138: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	102, // 139: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	60,  // 140: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 141: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 142: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	80,  // 143: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	46,  // 144: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	80,  // 145: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	46,  // 146: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	84,  // 147: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 148: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	26,  // 149: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	5,   // 150: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	27,  // 151: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	150, // [150:152] is the sub-list for method output_type
+	148, // [148:150] is the sub-list for method input_type
+	148, // [148:148] is the sub-list for extension type_name
+	148, // [148:148] is the sub-list for extension extendee
+	0,   // [0:148] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6070,17 +6128,18 @@ func file_meta_proto_init() {
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),
 		(*Request_AnswerHolder)(nil),
+		(*Request_WatchCommits)(nil),
 	}
-	file_meta_proto_msgTypes[31].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[36].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[40].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[32].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[37].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -624,6 +624,31 @@ func (m *Request_AnswerHolder) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_WatchCommits) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_WatchCommits)(nil)
+	}
+	r := new(Request_WatchCommits)
+	r.WatchCommits = m.WatchCommits.CloneVT()
+	return r
+}
+
+func (m *WatchCommits) CloneVT() *WatchCommits {
+	if m == nil {
+		return (*WatchCommits)(nil)
+	}
+	r := new(WatchCommits)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WatchCommits) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Expect) CloneVT() *Expect {
 	if m == nil {
 		return (*Expect)(nil)
@@ -3298,6 +3323,31 @@ func (this *Request_VersionChange) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_WatchCommits) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_WatchCommits)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.WatchCommits, that.WatchCommits; p != q {
+		if p == nil {
+			p = &WatchCommits{}
+		}
+		if q == nil {
+			q = &WatchCommits{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_KeyQuery) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_KeyQuery)
 	if !ok {
@@ -3398,6 +3448,22 @@ func (this *Request_AbortMultipart) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *WatchCommits) EqualVT(that *WatchCommits) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *WatchCommits) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*WatchCommits)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Expect) EqualVT(that *Expect) bool {
 	if this == that {
 		return true
@@ -6884,6 +6950,33 @@ func (m *Request_VersionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_WatchCommits) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_WatchCommits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WatchCommits != nil {
+		size, err := m.WatchCommits.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xaa
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_KeyQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6992,6 +7085,39 @@ func (m *Request_AbortMultipart) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *WatchCommits) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *WatchCommits) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WatchCommits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Expect) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -11487,6 +11613,20 @@ func (m *Request_VersionChange) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_WatchCommits) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WatchCommits != nil {
+		l = m.WatchCommits.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Request_KeyQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -11543,6 +11683,16 @@ func (m *Request_AbortMultipart) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *WatchCommits) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Expect) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -16096,6 +16246,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_VersionChange{VersionChange: v}
 			}
 			iNdEx = postIndex
+		case 229:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchCommits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_WatchCommits); ok {
+				if err := oneof.WatchCommits.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WatchCommits{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_WatchCommits{WatchCommits: v}
+			}
+			iNdEx = postIndex
 		case 260:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyQuery", wireType)
@@ -16336,6 +16527,57 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *WatchCommits) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: WatchCommits: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: WatchCommits: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

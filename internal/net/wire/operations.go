@@ -214,6 +214,7 @@ var operations = tableOf(
 	noFile[*Request_AskHolder](ForPrimary, 0),
 	noFile[*Request_GetStatus](ForServer, 0),
 	noFile[*Request_AnswerHolder](ForServer, 0),
+	noFile[*Request_WatchCommits](ForServer, 0),
 	noFile[*Request_Promote](ForServer, 0),
 )
 

@@ -106,7 +106,7 @@ func (l liveChanges) setAttr(c *call, change attrChange) (stat, error) {
 		return stat{}, err
 	}
 	if l.fs.inodes.RoleOf(c.from.Pid) == caller.Statter {
-		a, err := k.answerStatter(true)
+		a, err := k.answerToucher()
 		if err != nil {
 			return stat{}, err
 		}

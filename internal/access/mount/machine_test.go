@@ -192,10 +192,9 @@ func (n fakeInode) WriteBack(caller.Flush) error {
 }
 
 func (n fakeInode) Touch() (pid uint32, wait func() error, err error) {
-	var out fuse.AttrOut
-	if in := (&fuse.SetAttrIn{SetAttrInCommon: fuse.SetAttrInCommon{InHeader: from(statterPID, n.node)}}); n.fs.SetAttr(nil, in, &out).Ok() {
-		n.setSize(n.node, out.Size)
-	}
-	n.with(func() { n.notes = append(n.notes, fmt.Sprint("a child's touch shows ", out.Size)) })
-	return statterPID, func() error { return nil }, nil
+	return statterPID, func() error {
+		in := &fuse.SetAttrIn{SetAttrInCommon: fuse.SetAttrInCommon{InHeader: from(statterPID, n.node)}}
+		n.fs.SetAttr(nil, in, new(fuse.AttrOut))
+		return nil
+	}, nil
 }

@@ -17,14 +17,15 @@ const takenIn = 20 * time.Millisecond
 
 // A resize is one call that may change a node's size. The kernel sends one at a time.
 type resize struct {
-	thread uint32
-	over   context.Context
-	end    context.CancelFunc
+	thread        uint32
+	waitsForPages bool
+	over          context.Context
+	end           context.CancelFunc
 }
 
 // beginResize returns the function to call just before the reply. See pagecache.Starvation for a resize that waits for pages.
 func (k kernelInode) beginResize(waitsForPages bool) (answered func()) {
-	r := &resize{thread: k.c.from.Pid}
+	r := &resize{thread: k.c.from.Pid, waitsForPages: waitsForPages}
 	k.n.starvation.Resizing(waitsForPages)
 	r.over, r.end = context.WithCancel(context.Background())
 	k.n.resizing.Store(r)

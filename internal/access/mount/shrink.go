@@ -25,12 +25,10 @@ import (
 //  3. The caller of step 1 zeroes the page from 10 on.
 //  4. The mount reads the request, whose bytes are that page's.
 //
-// So while a descriptor could make such a write, those replies are voided (see pagecache.Show), and the child sets the
-// times instead. That takes the inode's lock, as the write does, and the mount answers with the size and changes nothing.
+// So while a descriptor could make such a write, those replies are voided (see pagecache.Show), and the child makes its
+// stat under an inodeLock.
 
 const (
-	// lockedOutAfter is how long the child may wait for the inode's lock, whose holder may be waiting for this call.
-	lockedOutAfter = 100 * time.Millisecond
 	// shrinkWithin bounds the wait for the kernel to take a smaller size.
 	shrinkWithin = 30 * time.Second
 	// findWithin bounds the look among a caller's files, which can need a lock that a fault keeps while it waits for this very page.
@@ -56,7 +54,8 @@ var (
 type smallerSize struct {
 	of       *openFile
 	within   pagecache.Bounds
-	locked   bool // shrink's caller holds the inode's lock
+	locked   bool       // shrink's caller holds the inode's lock
+	lock     *inodeLock // or else this, unless no write can be under way
 	answered atomic.Bool
 }
 
@@ -77,17 +76,23 @@ func (f *openFile) readPages(c *call, t transfer, buf []byte) (n int, err error)
 			return 0, err
 		}
 		read := ranges.Of(t.offset, uint64(n))
-		if n == len(buf) || cache.Pad(k, read.To) {
+		ready := n == len(buf) || cache.Pad(k, read.To)
+		if !ready {
+			if err := k.awaitWriter(ranges.Of(t.offset, uint64(len(buf))), f, read.To); err != nil {
+				return 0, err
+			}
+			if err := k.shrink(f, read.To, findForPagesWithin); err != nil && !errors.Is(err, errWriterIsBusy) {
+				return 0, err
+			}
+			// The bytes are not read again, as the file may be shorter still, and the child keeps the inode's lock until this page is free.
+			// Whoever needs newer bytes drops the page after this reply.
+			ready = cache.Pad(k, read.To)
+		}
+		if ready {
 			if n > 0 && cache.Filled(read) {
 				k.voidReplies()
 			}
 			return n, nil
-		}
-		if err := k.awaitWriter(ranges.Of(t.offset, uint64(len(buf))), f, read.To); err != nil {
-			return 0, err
-		}
-		if err := k.shrink(f, read.To, findForPagesWithin); err != nil && !errors.Is(err, errWriterIsBusy) {
-			return 0, err
 		}
 	}
 	return 0, errKeepsSize
@@ -141,7 +146,15 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 	var stats int
 	var lastStat time.Time
 	var goal *smallerSize
-	var toucher caller.Thread
+	var lock *inodeLock
+	if last := n.shrinksTo.Load(); last != nil && last.lock.share() {
+		lock = last.lock
+	} else if k.MayBeWriting() {
+		lock = newInodeLock()
+	} else {
+		defer n.shrinksTo.Store(nil)
+	}
+	defer lock.release()
 	for began := time.Now(); time.Since(began) < shrinkWithin; {
 		if !statting.Load() { // measuring would void the stat's reply
 			n.cache.AwaitImposed(k, size)
@@ -154,21 +167,25 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 			}
 			last := pageAt(f.size()) // if that is locked, no read is copying from it
 			k.unlessBlocked(func() { c.fs.kernel.DropPages(n.ID, last) })
-			goal = &smallerSize{of: f, locked: k.locked, within: pagecache.Bounds{Floor: last.From, Ceiling: min(last.To, size)}}
+			goal = &smallerSize{of: f, locked: k.locked, lock: lock, within: pagecache.Bounds{Floor: last.From, Ceiling: min(last.To, size)}}
 			n.shrinksTo.Store(goal)
-			var ended func() error
-			if toucher = (caller.Thread{Of: c.fs.threads}); k.MayBeWriting() {
-				toucher.ID, ended, err = inode.Touch()
-			} else {
-				ended, err = inode.Stat(caller.Statter)
+			if lock != nil && !lock.held.Load() {
+				if err := k.take(lock, inode); err != nil {
+					return err
+				}
+				continue
 			}
+			lock.share()
+			ended, err := inode.Stat(caller.Statter)
 			if err != nil {
+				lock.release()
 				return errors.Join(errOutOfSight, err)
 			}
 			stats, lastStat = stats+1, time.Now()
 			statting.Store(true)
 			c.fs.dropping.Go(func() {
 				_ = ended() // the size says whether it worked
+				lock.release()
 				statting.Store(false)
 			})
 		} else if inode.Size() <= size || goal.answered.Load() && time.Since(lastStat) > takenIn+time.Since(began)/2 {
@@ -178,8 +195,7 @@ func (k kernelInode) shrink(f *openFile, size uint64, patience time.Duration) er
 		} else if f.size() > size {
 			return nil
 		}
-		lockedOut := toucher.ID != 0 && time.Since(lastStat) > lockedOutAfter && toucher.AwaitRun(0) != "" && !goal.answered.Load()
-		if lockedOut || !n.starvation.Waiting(began, time.Now(), stats-1) { // the child may yet lower the size, for the next try
+		if !n.starvation.Waiting(began, time.Now(), stats-1) {
 			return errGivesWay
 		}
 		if !wait.Sleep(c, min(200*time.Microsecond+time.Since(began)/8, longestPause)) {
@@ -214,7 +230,7 @@ func (k kernelInode) answerStatter(touches bool) (a *wire.Attr, err error) {
 	if touches {
 		tell = k.n.cache.ImposeSmaller
 	}
-	if goal == nil || !touches && !goal.locked && k.MayBeWriting() ||
+	if goal == nil || !touches && !goal.locked && k.MayBeWriting() && (goal.lock == nil || !goal.lock.held.Load()) ||
 		!tell(k, goal.within, func() uint64 { a = goal.of.Attr(); return a.Size }) {
 		return nil, errno(unix.EAGAIN)
 	}

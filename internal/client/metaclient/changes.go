@@ -160,6 +160,9 @@ func (d *dispatcher) advanceChanges(now time.Time) {
 			}
 			req := c.attempt()
 			req.LowWater, req.Provisional = q.lowWater, far != nil
+			if len(req.Followed) > 0 {
+				req.Followed = primary.out.told.tell(c.followed, now)
+			}
 			primary.send(c, req, now)
 			if far != nil {
 				far.watch(req.Session, req.Secret)

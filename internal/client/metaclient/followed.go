@@ -23,6 +23,7 @@ type followedLinks struct {
 // A linkReport is the links that one change names.
 type linkReport struct {
 	links []uint64
+	reads []time.Time // when each was last read
 	made  time.Time
 }
 
@@ -64,7 +65,36 @@ func (f *followedLinks) reportFor(req *wire.Request, now time.Time) linkReport {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sweep(now)
-	return linkReport{slices.Sorted(maps.Keys(f.byUser[req.Caller.GetUid()])), now}
+	links := f.byUser[req.Caller.GetUid()]
+	if len(links) == 0 {
+		return linkReport{}
+	}
+	r := linkReport{slices.AppendSeq(make([]uint64, 0, len(links)), maps.Keys(links)), make([]time.Time, len(links)), now}
+	slices.Sort(r.links)
+	for i, link := range r.links {
+		r.reads[i] = links[link]
+	}
+	return r
+}
+
+// toldLinks is when each link was last named on one stream. The primary applies what a change names to the
+// stream's later changes too, until one has been made (primary/followed.go). So each reading of a link need be
+// named only once, however many changes are in flight.
+type toldLinks map[uint64]time.Time
+
+// tell returns the part of a report that is news to the stream, for a change that is being sent on it now.
+func (told toldLinks) tell(r linkReport, now time.Time) (news []uint64) {
+	if told == nil {
+		return r.links
+	} else if len(told) > 16*wire.MaxFollowed {
+		clear(told)
+	}
+	for i, link := range r.links {
+		if !r.reads[i].Before(told[link]) {
+			news, told[link] = append(news, link), now
+		}
+	}
+	return news
 }
 
 // forget is for the report of a change that has been made.

@@ -37,3 +37,23 @@ func TestX979ALinkIsNamedUntilAChangeHasReportedIt(t *testing.T) {
 		t.Errorf("of too many, it names %v", links)
 	}
 }
+
+// Naming every directory in every change that was in flight once took a quarter of the primary's sequencer.
+func TestEachReadingOfALinkIsNamedOnceOnAStream(t *testing.T) {
+	var f followedLinks
+	told, toldAnew := toldLinks{}, toldLinks{}
+	var report linkReport
+	now := time.Now()
+	for dir := range uint64(wire.MaxFollowed - 1) { // each writer looks up its path and saves, and none is answered
+		f.note(nil, 1, now)
+		f.note(nil, 100+dir, now)
+		report = f.reportFor(change("a"), now.Add(1))
+		if news := told.tell(report, now.Add(2)); !slices.Equal(news, []uint64{1, 100 + dir}) {
+			t.Fatalf("save %d names %v", dir, news)
+		}
+		now = now.Add(3)
+	}
+	if news := toldAnew.tell(report, now); len(news) != wire.MaxFollowed {
+		t.Errorf("sent again on another stream, the last names only %v", news)
+	}
+}

@@ -208,6 +208,9 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 		r.l.probationEnds, news = time.Time{}, true
 	}
 	r.l.hear(batch.Availability, now)
+	if batch.OldestProtocol > wire.OldestProtocol && out.told == nil {
+		out.told = toldLinks{}
+	}
 	r.l.stretch = time.Duration(batch.KeepAliveStretch)
 	r.d.changes.lastSync = time.Duration(batch.LastSync)
 	if batch.Availability != nil {

@@ -44,8 +44,14 @@ func (c *call) targets(before kv.Reader, req *wire.Request) []Target {
 	case change != nil && change.Mtime != nil:
 		targets = append(targets, Target{Ino: e.Parts[0].Ref.GetIno(), Name: wholeTree})
 	}
-	links, theirDirs := c.followed(req.Followed)
-	return slices.Concat(targets, links, c.passed(append(dirs, theirDirs...)))
+	links, theirDirs := followed(c.r, req.Followed)
+	return slices.Concat(targets, links, passed(c.r, append(dirs, theirDirs...)))
+}
+
+// Followed returns the targets for symbolic links and directories that a path may have led through.
+func Followed(r kv.Reader, inos []uint64) []Target {
+	links, dirs := followed(r, inos)
+	return append(links, passed(r, dirs)...)
 }
 
 // written returns the names and inodes that a change wrote, and the directories that they are in. It leaves
@@ -100,12 +106,12 @@ func namesSymlink(r kv.Reader, entry []byte) bool {
 
 // followed returns the targets for the symbolic links that a client names, the directories that they are in, and those that it names.
 // A false word only costs whoever changes them a round trip.
-func (c *call) followed(inos []uint64) (targets []Target, dirs []uint64) {
+func followed(r kv.Reader, inos []uint64) (targets []Target, dirs []uint64) {
 	if len(inos) > wire.MaxFollowed || slices.Contains(inos, 0) {
 		return []Target{untoldPath}, nil
 	}
 	for _, ino := range inos {
-		switch link, err := loadInode(c.r, ino); {
+		switch link, err := loadInode(r, ino); {
 		case err == nil && link.isDir():
 			dirs = append(dirs, ino)
 		case err != nil || link.kind() != typeSymlink:
@@ -119,7 +125,7 @@ func (c *call) followed(inos []uint64) (targets []Target, dirs []uint64) {
 }
 
 // passed returns the targets for some directories and those above them.
-func (c *call) passed(dirs []uint64) (targets []Target) {
+func passed(r kv.Reader, dirs []uint64) (targets []Target) {
 	for _, ino := range dirs {
 		for !slices.ContainsFunc(targets, func(t Target) bool { return t.Ino == ino }) {
 			if len(targets) == maxPassed {
@@ -129,7 +135,7 @@ func (c *call) passed(dirs []uint64) (targets []Target) {
 			if ino == wire.RootIno {
 				break
 			}
-			dir, err := loadInode(c.r, ino)
+			dir, err := loadInode(r, ino)
 			if err != nil {
 				break
 			}

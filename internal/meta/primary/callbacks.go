@@ -1,11 +1,13 @@
 package primary
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -120,6 +122,7 @@ type jobCallbacks struct {
 	overtaken *overtaken
 	now       func() time.Duration
 	job       *job
+	state     kv.Reader
 	record    uint64
 	ends      leases.Ending
 }
@@ -141,7 +144,14 @@ func (c *jobCallbacks) AdmitTargets(targets []namespace.Target) bool {
 	if j.takesRangesOf != 0 && !j.delegated { // it changes nothing, but would have to be recalled
 		return !c.overtaken.holdsOff(c.now(), j, []namespace.Target{{Ino: j.takesRangesOf}})
 	}
-	return c.overtaken.admit(c.now(), j, targets)
+	if earlier := j.from.followed.before(j.arrival); len(earlier) > 0 {
+		targets = slices.Concat(targets, namespace.Followed(c.state, earlier))
+	}
+	admitted := c.overtaken.admit(c.now(), j, targets)
+	if admitted {
+		j.from.followed.noted(j.arrival)
+	}
+	return admitted
 }
 
 func (c *jobCallbacks) MayHold(dir uint64) bool {

@@ -133,6 +133,9 @@ func (p *Primary) newChange(call Call) *change {
 		answered: mayBeAnswered(c.Request), delegated: c.Delegated != nil, leased: isLeased(c.GetSave()),
 		takesRangesOf: c.GetTakeRanges().GetFile().GetIno(),
 	}
+	if c.Effects().Is(wire.ByPath) {
+		c.arrival = c.From.followed.arrive(c.Followed)
+	}
 	if c.Provisional {
 		c.provisional = c.answerProvisionally
 	}

@@ -31,6 +31,7 @@ type Client struct {
 	withdrawn  atomic.Pointer[[]uint64]      // as in its latest batch; nil for none
 	echoWanted atomic.Bool                   // it has yet to be told so
 	onEcho     atomic.Pointer[wait.Notifier] // set once one has been wanted
+	followed   unnotedLinks
 
 	// Only the goroutine that reads the stream changes these.
 	leaseholder  atomic.Pointer[leaseholder] // nil unless it caches

@@ -41,6 +41,7 @@ type job struct {
 	// These are in order with others' changes already, by a delegation or by a range lease.
 	delegated, leased bool
 	takesRangesOf     uint64 // the inode, if it asks for a range lease
+	arrival           uint64 // its number in from.followed, if it is made to a path
 	run               func(kv.Txn, namespace.Env)
 	// done is called once for each submit: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.

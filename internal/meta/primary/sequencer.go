@@ -240,7 +240,7 @@ func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
 	if j.from != nil {
 		env.Waited, env.StoresSaved = j.resumed, j.wait.StoresSaved()
-		env.Callbacks = &jobCallbacks{leases: s.leases, overtaken: &s.overtaken, now: s.now, job: j, record: env.Record}
+		env.Callbacks = &jobCallbacks{leases: s.leases, overtaken: &s.overtaken, now: s.now, job: j, state: metered, record: env.Record}
 	}
 	j.waiting = forNothing
 	j.run(metered, env)

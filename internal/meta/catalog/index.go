@@ -93,20 +93,3 @@ func (k *txnContext) index(b *Blob, c Copy) {
 	}
 	k.tx.Put(indexKey(c.Store, c.Serial), Entry{BlobName: b.BlobName}.encode())
 }
-
-// PrefetchCopies reads the keys that AddCopies is unlikely to find in a cache.
-func PrefetchCopies(r kv.Reader, receipts []*wire.Receipt) {
-	for _, receipt := range receipts {
-		r.Get(headKey(receipt.Ino))
-		r.Get(indexKey(receipt.Copy.GetStore(), receipt.Copy.GetSerial()))
-	}
-}
-
-// PrefetchUpload reads the keys that a save of the upload will find absent. The
-// upload need not have been checked.
-func PrefetchUpload(r kv.Reader, u *wire.Upload) {
-	receipts := u.GetReceipts()
-	for _, receipt := range receipts[:min(len(receipts), 2)] {
-		r.Get(indexKey(receipt.GetCopy().GetStore(), receipt.GetCopy().GetSerial()))
-	}
-}

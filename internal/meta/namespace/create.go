@@ -244,13 +244,12 @@ func (c *call) link(op *wire.Link) (result, error) {
 	return result{file: n, show: showAttr}, nil
 }
 
-// Prefetch reads the keys that a creation will find absent, and reports whether the
-// request is one. Proving that a key is absent is the slowest thing that it does.
-func Prefetch(r kv.Reader, req *wire.Request) bool {
+// Prefetch reads the keys that a creation will find absent.
+// Proving that a key is absent is the slowest thing that it does.
+func Prefetch(r kv.Reader, req *wire.Request) {
 	op := req.GetCreate()
 	if op != nil && checkName(op.Name) == nil {
 		r.Get(entryKey(op.Dir.GetIno(), op.Name))
 		r.Get(inodeKey(op.Ino))
 	}
-	return op != nil
 }

@@ -211,7 +211,11 @@ func (c *call) count(p place, delta int) error {
 		if isDir {
 			a.subdirs += uint64(delta)
 		}
-		a.time, a.revision = c.now, revision
+		now := c.now
+		if c.env.Early && a.revision == revision && a.time >= now && a.time-now < 2*int64(MaxEarly) {
+			now = a.time + 1 // tools tell that a directory has changed by the rise of its time
+		}
+		a.time, a.revision = now, revision
 		a.store(tx, dir)
 		return nil
 	})

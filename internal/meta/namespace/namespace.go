@@ -44,6 +44,8 @@ type Env struct {
 	Committed struct{ Epoch, Seq uint64 }
 	// Callbacks, if set, has a say in every change, once its rules have run.
 	Callbacks Callbacks
+	// Early says that the change is being run up to MaxEarly ahead of its turn, so others with later times may come before it.
+	Early bool
 	// Waited says that Callbacks has put the change aside before.
 	Waited bool
 	// StoresSaved has the mapping leases whose holders have saved all their stores at this change's request.

@@ -1,8 +1,9 @@
 package namespace
 
 import (
-	"fmt"
+	"reflect"
 	"slices"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -11,6 +12,9 @@ import (
 // A change is made in two steps. Propose runs the rules, which are a pure function of the keys, the request and
 // the Env. They take it that no lease is in their way, and list their claims. Make then puts the claims
 // to the table of leases, and lets the writes take effect only if the table admits them.
+
+// MaxEarly is how long before its turn a change may be run, and dated.
+const MaxEarly = 250 * time.Millisecond
 
 // A Proposal is the result of a change's rules, apart from their writes.
 type Proposal struct {
@@ -167,5 +171,8 @@ func (c *call) renumberLayout(tx kv.Txn) error {
 
 // Equal reports whether two runs of a change have given the same reply and claims.
 func (p *Proposal) Equal(q *Proposal) bool {
-	return p.Reply.EqualVT(q.Reply) && fmt.Sprint(p.claims) == fmt.Sprint(q.claims)
+	a, b := p.claims, q.claims
+	sameLeases := slices.EqualFunc(a.endedLeases, b.endedLeases, (*wire.RangeLeaseName).EqualVT)
+	a.endedLeases, b.endedLeases = nil, nil
+	return p.Reply.EqualVT(q.Reply) && sameLeases && reflect.DeepEqual(a, b)
 }

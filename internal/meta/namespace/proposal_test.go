@@ -33,7 +33,7 @@ func newRace(t *testing.T) *race {
 
 func (r *race) start(req *wire.Request) *runner {
 	r.env.Now += 1000
-	a := &runner{req: req, env: Env{Env: r.env, Peer: r.peer}}
+	a := &runner{req: req, env: Env{Env: r.env, Peer: r.peer, Early: true}}
 	a.env.Record = r.record + 1
 	a.speculation = kv.Speculate(r.keys.Clone(), r.record, func(tx kv.Txn) bool {
 		a.proposal = Propose(tx, a.env, req)

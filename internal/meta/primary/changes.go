@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
-	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -37,7 +35,6 @@ func (p *Primary) Change(call Call) {
 	if wire.HearsRecalls(c.Request) && p.ctx.Err() == nil {
 		c.From.joinLeases(p)
 	}
-	p.prefetch(call)
 	if u := awaitedUpload(c.Request); u != nil {
 		c.submitWithReceipts(u)
 	} else {
@@ -47,40 +44,6 @@ func (p *Primary) Change(call Call) {
 
 func takesRange(req *wire.Request) bool {
 	return req.GetOpenSession() != nil || req.GetTakeInodes() != nil
-}
-
-// prefetch brings a change's keys into the database's cache, if the sequencer is busy.
-// Most of a change's time goes in looking them up, and streams can do that side by side.
-// A creation's are known. Any other change is run, and its result thrown away, which
-// is worth it only when the sequencer is far behind.
-func (p *Primary) prefetch(c Call) {
-	farBehind := p.sequencer.jobs.Len() >= batchJobs/2 && c.Cost.Stream <= batchBytes
-	began := p.clocks.Now()
-	worthwhile := farBehind || c.GetCreate() != nil && p.sequencer.inFlight()
-	if !worthwhile || began < c.From.prefetchFrom {
-		return
-	}
-	if !p.limits.Turns.TryAcquire(c.Person(), 1) {
-		return
-	}
-	defer func() {
-		p.limits.Turns.Release(c.Person(), 1)
-		// The stream goes unread meanwhile, so costly changes are mostly left to the sequencer.
-		if took := p.clocks.Now() - began; took > batchTime {
-			c.From.prefetchFrom = began + 100*took
-		}
-	}()
-	view := p.database.View(metadb.Latest)
-	defer view.Close()
-	p.rules.Contain(c.From.Peer, func() *wire.Reply {
-		if !namespace.Prefetch(view, c.Request) {
-			return namespace.Change(kv.NewDraft(view), p.env(c.From.Peer), c.Request)
-		}
-		if uploads := c.GetCreate().GetSave().GetUploads(); len(uploads) > 0 {
-			catalog.PrefetchUpload(view, uploads[0]) // a new file seldom has more
-		}
-		return nil
-	})
 }
 
 // awaitedUpload returns a change's upload, if its receipts are to come from the stores.
@@ -121,6 +84,9 @@ type change struct {
 	submitted       time.Time
 	diskFull        bool // then
 
+	ahead    runAhead
+	proposal namespace.Proposal // of that run
+
 	// Of its last run.
 	reply *wire.Reply
 	sites wire.Sites
@@ -152,6 +118,9 @@ func (c *change) submit() {
 		return
 	}
 	c.submitted = time.Now()
+	if c.isWorthRunningAhead() {
+		c.primary.ahead.put(c)
+	}
 	c.primary.sequencer.submit(&c.job)
 }
 
@@ -164,7 +133,7 @@ func (c *change) runRules(tx kv.Txn, env namespace.Env) {
 		return
 	}
 	env.NoInline = !p.admission.Take(c.Request)
-	reply := p.rules.Change(tx, env, c.Request)
+	reply := c.make(tx, env)
 	c.reply, c.sites = reply, env.Sites
 	reply.Vacate = reply.Vacate || c.diskFull && c.Delegated != nil
 	reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.Arrived)), int64(c.awaitedReceipts)

@@ -20,6 +20,10 @@ type meter struct {
 	kv.Txn
 	explained time.Duration
 	written   int
+
+	// Every write passes through a meter, which notes it for the runs ahead.
+	keys   *kv.Written
+	record uint64
 }
 
 func (m *meter) count(price time.Duration, value []byte) {
@@ -43,10 +47,12 @@ func (m *meter) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 func (m *meter) Put(key, value []byte) {
 	m.count(perScanned, value)
 	m.written += len(key) + len(value)
+	m.keys.Note(key, m.record)
 	m.Txn.Put(key, value)
 }
 
 func (m *meter) Delete(key []byte) {
 	m.count(perScanned, nil)
+	m.keys.Note(key, m.record)
 	m.Txn.Delete(key)
 }

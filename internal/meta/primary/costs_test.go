@@ -1,9 +1,11 @@
 package primary
 
 import (
+	"math"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -73,10 +75,10 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 		shared, inline bool
 		most           saveCosts
 	}{
-		"own directories, stored": {false, false, saveCosts{27.5, 8.1, 292, 0.016, 1, 134}},
-		"own directories, inline": {false, true, saveCosts{21.8, 7.1, 1235, 0.016, 1, 109}},
-		"one directory, stored":   {true, false, saveCosts{26.5, 7.1, 268, 0.016, 1, 133}},
-		"one directory, inline":   {true, true, saveCosts{20.8, 6.1, 1211, 0.016, 1, 108}},
+		"own directories, stored": {false, false, saveCosts{30, 8.1, 292, 0.016, 1, 146}},
+		"own directories, inline": {false, true, saveCosts{27, 7.1, 1235, 0.016, 1, 130}},
+		"one directory, stored":   {true, false, saveCosts{30, 7.1, 268, 0.016, 1, 148}},
+		"one directory, inline":   {true, true, saveCosts{27, 6.1, 1211, 0.016, 1, 132}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -113,4 +115,25 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 func detectsRaces() bool {
 	build, _ := debug.ReadBuildInfo()
 	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// BenchmarkTheSequencer times only what cannot be done side by side.
+func BenchmarkTheSequencer(b *testing.B) {
+	for _, name := range []string{"own/stored", "own/inline", "shared/stored", "own/stored/in turn", "own/inline/in turn"} {
+		b.Run(name, func(b *testing.B) {
+			crowd := newCrowd(b, strings.Contains(name, "shared"))
+			b.ResetTimer()
+			for done := 0; done < b.N; done += len(crowd.dirs) {
+				b.StopTimer()
+				crowd.database.Commit(math.MaxUint64)
+				crowd.send(crowd.nextSaves(strings.Contains(name, "inline")))
+				if strings.Contains(name, "in turn") {
+					crowd.ahead.changes = nil
+				}
+				crowd.ahead.drain(crowd.runAhead)
+				b.StartTimer()
+				crowd.sequence()
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -49,6 +50,8 @@ type job struct {
 	// provisional, if set, is called before done, once the job is part of a numbered record.
 	provisional func(record *wire.Position)
 
+	// claimed is done by its run ahead, or by its turn if that comes first.
+	claimed sync.Once
 	progress
 }
 

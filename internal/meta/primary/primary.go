@@ -4,6 +4,7 @@
 // A client's change comes in at changes.go, and becomes a job. The sequencer (sequencer.go)
 // runs the jobs in turn, puts what they write in records, and ends each job once its
 // record is committed. Sessions and repair run their own jobs through transactions.go.
+// Under load, most of the work of a job is done ahead of its turn, on other cores (ahead.go).
 //
 // Invariants:
 //   - A job succeeds only if all that it read and wrote is committed, and the write lease
@@ -21,6 +22,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/replication"
@@ -96,6 +98,7 @@ type Primary struct {
 	limits   Limits
 
 	sequencer *sequencer
+	ahead     aheadQueue
 	own       transactions
 	leases    *leases.Table[*job]
 	admission *admission.Controller
@@ -131,8 +134,10 @@ func newSequencing(ctx context.Context, epoch uint64, c Config) *Primary {
 	p.sequencer = &sequencer{
 		ctx: p.ctx, fail: c.Fail, now: p.clocks.Now, lease: p.lease, replica: c.Replica, database: c.DB, rules: c.Rules,
 		leases: p.leases, resumable: resumable, overtaken: overtaken{echoed: resumable}, admission: p.admission,
-		jobs: fairqueue.New[job](), numbered: make(chan *batch, batchQueue), announced: make(chan *batch, batchQueue),
+		written: kv.NewWritten(writtenBits),
+		jobs:    fairqueue.New[job](), numbered: make(chan *batch, batchQueue), announced: make(chan *batch, batchQueue),
 	}
+	p.ahead.filled = wait.NewNotifier()
 	p.own = transactions{p.lease, c.DB, p.sequencer, c.Rules}
 	p.sessions = sessions.New(forSessions{p.own, p.clocks}, c.Tuning, c.Log)
 	return p
@@ -144,6 +149,9 @@ func (p *Primary) Run() {
 	duties.Go(p.sequencer.sequence)
 	duties.Go(p.sequencer.announce)
 	duties.Go(p.sequencer.confirm)
+	for range max(procs.Most()/2, 1) {
+		duties.Go(p.workAhead)
+	}
 	duties.Go(p.regulate)
 	duties.Go(p.tickLeases)
 	duties.Go(p.excuseSilence)

@@ -86,6 +86,7 @@ func (r *rig) Propose(epoch uint64, changes []byte) (uint64, time.Duration, erro
 // sequence runs the jobs that can be run, and answers them as if their records were committed.
 func (r *rig) sequence() {
 	s := r.sequencer
+	r.ahead.drain(r.runAhead)
 	for j := s.next(r.clock); j != nil; j = s.next(r.clock) {
 		s.runBatch(j)
 		for _, j := range (<-s.numbered).jobs {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -56,15 +57,17 @@ type sequencer struct {
 
 	jobs                *fairqueue.Queue[job]
 	numbered, announced chan *batch
+	stamped             atomic.Int64 // the time of the last job's turn
 
 	// These are for sequence alone.
-	overtaken overtaken
-	draft     kv.Draft                // the record that is being made
-	resumed   []*job                  // to be run before any in the queue
-	draining  map[*leases.Holder]bool // whose jobs may pass a rest, until nextRush
-	nextRush  time.Duration
-	wasRushed bool  // the last job did
-	stamped   int64 // the time that the last job was given
+	overtaken  overtaken
+	draft      kv.Draft                // the record that is being made
+	resumed    []*job                  // to be run before any in the queue
+	draining   map[*leases.Holder]bool // whose jobs may pass a rest, until nextRush
+	nextRush   time.Duration
+	wasRushed  bool // the last job did
+	written    *kv.Written
+	settlement kv.Settlement
 }
 
 // inFlight reports whether batches are queueing for their commits.
@@ -184,18 +187,19 @@ func (s *sequencer) runBatch(first *job) {
 		return
 	}
 	b := &batch{view: s.database.View(metadb.Latest)}
-	tx, env := &s.draft, s.rules.Env(auth.Identity{}, sites, s.replica.Availability().Parted)
-	env.Record = b.view.Seq() + 1
-	env.Committed.Epoch, env.Committed.Seq = s.lease.epoch, b.view.Seq() // as it will be, by any reply
+	tx, began := &s.draft, s.now()
+	defer func() { sequencerSeconds.Add((s.now() - began).Seconds()) }()
 	tx.Restart(b.view)
 	defer tx.Restart(nil)
-	closesAt := s.now() + batchTime
+	closesAt, parted := began+batchTime, s.replica.Availability().Parted
 	for j := first; j != nil; j = s.nextInBatch(b, tx, closesAt) {
 		if j.from != nil && (j.from.turnedAway.Load() || j.from.mayHaveGivenUp(s.now())) {
 			j.end(s.now(), wire.WrongServer)
 			continue
 		}
-		env.Now = s.stamp(env.Now)
+		j.claimed.Do(func() {})
+		env := s.env(auth.Identity{}, sites, parted, b.view)
+		s.stamped.Store(env.Now)
 		s.runJob(j, tx, env)
 		switch j.waiting {
 		case forNothing:
@@ -214,14 +218,19 @@ func (s *sequencer) runBatch(first *job) {
 	s.numbered <- b
 }
 
-// stamp gives each job a later time than the last, since a batch reads the clock only once, and the trash
-// and the history tell the order of changes by their times. It follows a clock that has been set back.
-func (s *sequencer) stamp(now int64) int64 {
-	if now <= s.stamped && s.stamped-now < int64(time.Millisecond) {
-		now = s.stamped + 1
+// env returns what a job is told, if it is to be in the record after a view.
+//
+// The time is later than that of any job which has had its turn, since the trash and the history
+// tell the order of changes by their times. It follows a clock that has been set back.
+func (s *sequencer) env(peer auth.Identity, sites wire.Sites, parted uint64, view *metadb.View) namespace.Env {
+	stamped := s.stamped.Load()
+	env := s.rules.Env(peer, sites, parted)
+	if env.Now <= stamped && stamped-env.Now < int64(time.Millisecond) {
+		env.Now = stamped + 1
 	}
-	s.stamped = now
-	return now
+	env.Record = view.Seq() + 1
+	env.Committed.Epoch, env.Committed.Seq = s.lease.epoch, view.Seq() // as it will be, by any reply
+	return env
 }
 
 // propose makes a record of what the batch's jobs wrote, if what they read was sound.
@@ -231,13 +240,16 @@ func (s *sequencer) propose(b *batch, tx *kv.Draft) (err error) {
 		return wire.WrongServer
 	}
 	b.seq, b.numbered, err = s.replica.Propose(s.lease.epoch, tx.Changes())
+	if b.seq > b.view.Seq()+1 {
+		s.written.NoteAll(b.seq)
+	}
 	return err
 }
 
 // runJob charges the job's person for it, whatever its outcome.
 func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 	began, size := s.now(), tx.Size()
-	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
+	metered := &meter{Txn: tx, keys: s.written, record: env.Record, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
 	if j.from != nil {
 		env.Waited, env.StoresSaved = j.resumed, j.wait.StoresSaved()
 		env.Callbacks = &jobCallbacks{leases: s.leases, overtaken: &s.overtaken, now: s.now, job: j, state: metered, record: env.Record}

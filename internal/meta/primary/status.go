@@ -18,6 +18,13 @@ var (
 	receiptWaits = monitor.New.NewCounterVec(prometheus.CounterOpts{
 		Name: "twinfs_receipt_waits_total", Help: "Saves that waited for the stores' receipts. If those were late, the client sends the save again.",
 	}, []string{"outcome"})
+	sequencerSeconds = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_sequencer_busy_seconds_total", Help: "Time spent making records. The primary is at its limit when this grows by one each second.",
+	})
+	runsAhead = monitor.New.NewCounterVec(prometheus.CounterOpts{
+		Name: "twinfs_runs_ahead_total", Help: "Changes that succeeded on a snapshot, ahead of their turns, by whether they had to be run again.",
+	}, []string{"outcome"})
+	runsStood, runsRepeated    = runsAhead.WithLabelValues("stood"), runsAhead.WithLabelValues("repeated")
 	receiptsCame, receiptsLate = receiptWaits.WithLabelValues("ok"), receiptWaits.WithLabelValues("late")
 )
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
@@ -42,6 +43,35 @@ func (t transactions) View(ctx context.Context, do func(kv.Reader) error) error 
 // Update runs a transaction, and returns once it is committed. Even if ctx ends,
 // it does not return while do may still be called.
 func (t transactions) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error {
+	return t.update(ctx, func(tx kv.Txn, env namespace.Env) error { return do(tx, env.Env) })
+}
+
+// UpdateAhead is Update for a transaction that may be run more than once. Its first run is on the caller's goroutine.
+func (t transactions) UpdateAhead(ctx context.Context, do func(kv.Txn, catalog.Env) error) error {
+	var ahead runAhead
+	succeeds := func(tx kv.Txn, env namespace.Env) bool { return do(tx, env.Env) == nil }
+	view := t.database.View(metadb.Latest)
+	bug := t.rules.Background(func() error {
+		ahead = t.sequencer.runAhead(view, auth.Identity{}, succeeds)
+		return nil
+	})
+	if view.Close() != nil || bug != nil {
+		return t.Update(ctx, do)
+	}
+	return t.update(ctx, func(tx kv.Txn, env namespace.Env) error {
+		writes := t.sequencer.settle(&ahead, tx, env)
+		if writes == nil {
+			return do(tx, env.Env)
+		}
+		if CheckRunsAhead.Load() {
+			ahead.check(writes, tx, env, succeeds)
+		}
+		writes.MergeInto(tx)
+		return nil
+	})
+}
+
+func (t transactions) update(ctx context.Context, do func(kv.Txn, namespace.Env) error) error {
 	var failed error
 	ran, done := make(chan struct{}), make(chan error, 1)
 	t.sequencer.submit(&job{
@@ -50,7 +80,7 @@ func (t transactions) Update(ctx context.Context, do func(kv.Txn, catalog.Env) e
 			draft := kv.NewDraft(tx)
 			failed = ctx.Err()
 			if failed == nil {
-				failed = t.rules.Background(func() error { return do(draft, env.Env) })
+				failed = t.rules.Background(func() error { return do(draft, env) })
 			}
 			if failed == nil {
 				failed = namespace.CheckSize(draft)

@@ -57,6 +57,8 @@ type Primary interface {
 	// Update runs a transaction, and returns once it is committed. If do fails,
 	// nothing is written.
 	Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error
+	// UpdateAhead is Update for a transaction that may be run more than once. Saves seldom wait behind it.
+	UpdateAhead(ctx context.Context, do func(kv.Txn, catalog.Env) error) error
 	// Retains reports whether a dead copy is to stay for a client that has its file open.
 	Retains(ctx context.Context, store uint32, d catalog.Dead) bool
 	// Pins reports whether such a client may be one that stays at its generation.

@@ -72,16 +72,12 @@ func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, 
 		answered, err = r.confirmCopies(ctx, p.clusterState, ordered, short, receipts)
 		failure = cmp.Or(failure, err)
 	}
-	// Transactions run one at a time, and saves wait behind this one.
-	_ = r.primary.View(ctx, func(rd kv.Reader) error {
-		catalog.PrefetchCopies(rd, receipts)
-		return nil
-	})
-	mended, err := update(ctx, r, func(tx kv.Txn, env catalog.Env) (int, error) {
-		if err := catalog.Tidy(tx, env, surplus, answered); err != nil {
-			return 0, err
+	var mended int
+	err = r.primary.UpdateAhead(ctx, func(tx kv.Txn, env catalog.Env) (err error) {
+		if err = catalog.Tidy(tx, env, surplus, answered); err == nil {
+			mended, err = catalog.AddCopies(tx, env, receipts, answered)
 		}
-		return catalog.AddCopies(tx, env, receipts, answered)
+		return err
 	})
 	if err == nil {
 		r.progress.add(bytes, mended)

@@ -183,6 +183,10 @@ func (g *rig) View(_ context.Context, do func(kv.Reader) error) error {
 	return do(keys)
 }
 
+func (g *rig) UpdateAhead(ctx context.Context, do func(kv.Txn, catalog.Env) error) error {
+	return g.Update(ctx, do)
+}
+
 func (g *rig) Update(_ context.Context, do func(kv.Txn, catalog.Env) error) (err error) {
 	var busy time.Duration
 	g.locked(func() { busy = g.committing })

@@ -29,6 +29,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/check"
 	"github.com/twinfs/twinfs/internal/testing/faults"
@@ -65,6 +66,7 @@ func Run(o Options, exit func(Result)) {
 		if o.StopAfter > 0 {
 			sched.StopAt(t.began.Add(o.StopAfter))
 		}
+		primary.CheckRunsAhead.Store(true)
 		invariant.Observe(func(v *invariant.Violation) { t.failf("%v\n%s", v, v.Stack) })
 		calls, err := simulate(context.Background(), o, t)
 		if err != nil {

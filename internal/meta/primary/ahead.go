@@ -1,0 +1,188 @@
+package primary
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// While the sequencer is busy, other goroutines run the jobs in its queue ahead of their turns, each on a
+// snapshot. The queue alone decides the order. In a job's turn, the sequencer checks that the run ahead read
+// nothing which has been written since, and then only adds the run's differences to the counters (kv.Speculation).
+// A job is run in its turn if its run ahead has failed, is out of date, or has not begun.
+//
+// A change keeps the time of its run ahead. That is later than the time of every change which it could
+// see, so dates are out of order only among changes that were in flight together, and read nothing of each other.
+//
+// See journal/211-rules-on-all-cores.md.
+
+// CheckRunsAhead is for simulations. It has changes run ahead however light the load, and then run in their
+// turns as well. An invariant is broken unless the two agree. It gains nothing else, and so is off in servers.
+var CheckRunsAhead atomic.Bool
+
+const (
+	// busyQueue is how many jobs must be waiting for a run ahead to be worth waking a goroutine.
+	busyQueue = 2
+	// aheadChunk is how many changes share a snapshot.
+	aheadChunk = 8
+	// maxAhead bounds the changes that wait to be run ahead.
+	maxAhead = 1 << 14
+	// writtenBits sizes the table of recent writes, at 4 MiB.
+	writtenBits = 18
+)
+
+// A runAhead is the result of a job's run on a snapshot. The zero value is none.
+type runAhead struct {
+	speculation *kv.Speculation
+	env         namespace.Env
+}
+
+// runAhead may be called by any goroutine. do reports whether the transaction succeeded.
+func (s *sequencer) runAhead(view *metadb.View, peer auth.Identity, do func(kv.Txn, namespace.Env) bool) runAhead {
+	mode := s.replica.Availability()
+	env := s.env(peer, mode.Sites, mode.Parted, view)
+	env.Early = true
+	return runAhead{kv.Speculate(view, view.Seq(), func(tx kv.Txn) bool { return do(tx, env) }), env}
+}
+
+// settle returns the writes of a run ahead as they are in its turn, until the next call, or nil if the job must be run again.
+func (s *sequencer) settle(a *runAhead, tx kv.Txn, env namespace.Env) *kv.Draft {
+	speculation := a.speculation
+	if a.speculation = nil; speculation == nil {
+		return nil
+	}
+	age := time.Duration(env.Now - a.env.Now)
+	if age < 0 || age >= namespace.MaxEarly || env.Sites != a.env.Sites || env.Parted != a.env.Parted || env.GrantClock != a.env.GrantClock ||
+		!s.settlement.Settle(speculation, tx, env.Record, s.written) {
+		runsRepeated.Inc()
+		return nil
+	}
+	runsStood.Inc()
+	return &s.settlement.Draft
+}
+
+// check runs a job in its turn, with the time of its run ahead. do reports whether its other results are the same.
+func (a *runAhead) check(settled *kv.Draft, tx kv.Txn, inTurn namespace.Env, do func(kv.Txn, namespace.Env) bool) {
+	serial, env := kv.NewDraft(tx), a.env
+	env.Record, env.Committed = inTurn.Record, inTurn.Committed
+	if same := do(serial, env); !same || !bytes.Equal(settled.Sorted(), serial.Sorted()) {
+		invariant.Panicf("a run ahead differs (reply and claims agree: %v). It wrote %.2000q, and in its turn %.2000q", same, settled.Sorted(), serial.Sorted())
+	}
+}
+
+// aheadQueue has the changes that wait to be run ahead.
+type aheadQueue struct {
+	filled wait.Notifier
+
+	mu      sync.Mutex
+	changes []*change
+	takers  int // that are awake
+}
+
+func (q *aheadQueue) put(c *change) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.changes) < maxAhead {
+		q.changes = append(q.changes, c)
+	}
+	if len(q.changes) > q.takers*aheadChunk {
+		q.filled.Notify()
+	}
+}
+
+// drain passes the changes to run, a few at a time, until there are none.
+func (q *aheadQueue) drain(run func([]*change)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.takers++; len(q.changes) > 0; {
+		n := min(len(q.changes), aheadChunk)
+		some := q.changes[:n]
+		if q.changes = q.changes[n:]; len(q.changes) >= aheadChunk {
+			q.filled.Notify()
+		}
+		q.mu.Unlock()
+		run(some)
+		clear(some)
+		q.mu.Lock()
+	}
+	q.takers--
+}
+
+// workAhead runs changes ahead of their turns until the primary ends.
+func (p *Primary) workAhead() {
+	for {
+		select {
+		case <-p.ahead.filled:
+			p.ahead.drain(p.runAhead)
+		case <-p.ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *Primary) runAhead(changes []*change) {
+	view := p.database.View(metadb.Latest)
+	defer view.Close()
+	for _, c := range changes {
+		c.claimed.Do(func() { c.runOn(view) })
+	}
+}
+
+// isWorthRunningAhead reports whether the sequencer is busy, and the change is cheap and likely to stand.
+// The sequencer waits for a run ahead that has begun, and charges no rest for that.
+func (c *change) isWorthRunningAhead() bool {
+	const few = 8
+	if s := c.primary.sequencer; s.jobs.Len() < busyQueue && !CheckRunsAhead.Load() {
+		return false
+	}
+	simple := c.GetCreate() != nil || c.GetSave() != nil || c.GetRemove() != nil || c.GetSetAttr() != nil || c.GetSetXattr() != nil
+	return simple && !c.Retry && c.repairs == maxRepairs && c.Cost.Stream <= batchBytes && len(c.save.GetEdits())+len(c.save.GetUploads()) <= few
+}
+
+func (c *change) runOn(view *metadb.View) {
+	p := c.primary
+	p.rules.Contain(c.From.Peer, func() *wire.Reply {
+		if c.Delegated != nil { // it follows its holder's last change, which no snapshot is likely to have
+			namespace.Prefetch(view, c.Request)
+			return nil
+		}
+		a := p.sequencer.runAhead(view, c.From.Peer, func(tx kv.Txn, env namespace.Env) bool {
+			c.proposal = namespace.Propose(tx, env, c.Request)
+			return c.proposal.Reply.Failure == nil
+		})
+		if view.Err() == nil { // otherwise a key may have seemed absent
+			c.ahead = a
+		}
+		return nil
+	})
+}
+
+// make is the change's turn.
+func (c *change) make(tx kv.Txn, env namespace.Env) *wire.Reply {
+	p := c.primary
+	if env.NoInline && inlineBytes(c.save) > 0 {
+		c.ahead.speculation = nil
+	}
+	return p.rules.Contain(env.Peer, func() *wire.Reply {
+		writes := p.sequencer.settle(&c.ahead, tx, env)
+		if writes == nil {
+			return namespace.Change(tx, env, c.Request)
+		}
+		if CheckRunsAhead.Load() {
+			c.ahead.check(writes, tx, env, func(tx kv.Txn, env namespace.Env) bool {
+				inTurn := namespace.Propose(tx, env, c.Request)
+				return inTurn.Equal(&c.proposal)
+			})
+		}
+		return c.proposal.Make(tx, writes, env, c.Request)
+	})
+}

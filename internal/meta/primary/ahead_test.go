@@ -1,0 +1,88 @@
+package primary
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/admission"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// sendAhead sends a change, and runs it ahead of its turn.
+func (s *stream) sendAhead(req *wire.Request) (id uint64) {
+	CheckRunsAhead.Store(true)
+	id = s.send(req)
+	CheckRunsAhead.Store(false)
+	c := s.rig.ahead.changes[0]
+	if s.rig.ahead.drain(s.rig.runAhead); c.ahead.speculation == nil {
+		s.rig.Fatalf("ahead of its turn, %v gave %v", req, c.proposal.Reply)
+	}
+	return id
+}
+
+func TestARunAheadAnswersForItsTurn(t *testing.T) {
+	chmod := func(s *stream, dir *wire.Ref) {
+		s.sendAhead(&wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: dir, Change: &wire.AttrChange{Mode: new(uint32(0o500))}}}})
+	}
+	for name, c := range map[string]struct {
+		before, after func(*stream, *wire.Ref)
+		want          func(*rig, *wire.Reply) bool
+	}{
+		"its stream closes the directory first": {before: chmod, want: failsWith(wire.AccessDenied)},
+		"it is withdrawn":                       {after: func(s *stream, _ *wire.Ref) { s.NoteAwaited(0, []uint64{s.last}) }, want: failsWith(wire.Unknown)},
+		"inline bytes are shut out": {
+			after: func(s *stream, _ *wire.Ref) { s.rig.admission.Adjust(time.Second, admission.Conditions{}) },
+			want:  failsWith(wire.NeedsCopy),
+		},
+		"a site is dropped": {
+			after: func(s *stream, _ *wire.Ref) { s.rig.availability.Sites, s.rig.availability.Parted = wire.SiteSet(0), 1 },
+			want:  func(_ *rig, reply *wire.Reply) bool { return wire.Sites(reply.Layout.GetSites()) == wire.SiteSet(0) },
+		},
+		"its turn is late": {
+			after: func(s *stream, _ *wire.Ref) { s.rig.clock += time.Second },
+			want: func(r *rig, reply *wire.Reply) bool {
+				return r.clocks.Wall().UnixNano()-reply.Attr.GetCtime() < int64(namespace.MaxEarly)
+			},
+		},
+	} {
+		r := newRig(t)
+		s := r.connect()
+		dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
+		if c.before != nil {
+			c.before(s, dir)
+		}
+		id := s.sendAhead(s.saveOf(dir, true))
+		if c.after != nil {
+			c.after(s, dir)
+		}
+		if r.sequence(); !c.want(r, s.replies[id]) {
+			t.Errorf("%s: the save gave %v", name, s.replies[id])
+		}
+	}
+}
+
+func failsWith(kind wire.Kind) func(*rig, *wire.Reply) bool {
+	return func(_ *rig, reply *wire.Reply) bool {
+		return reply.Failure != nil && wire.KindOf(reply.Failure.Err()) == kind
+	}
+}
+
+func TestADirectorysTimeRisesThoughAnEarlierRunHasALaterTurn(t *testing.T) {
+	r := newRig(t)
+	first, second := r.connect(), r.connect()
+	dir := first.mkdir(&wire.Ref{Ino: wire.RootIno})
+	id := first.send(first.createOf(dir, syscall.S_IFREG))
+	second.sendAhead(second.createOf(dir, syscall.S_IFREG))
+	r.clock += 10 * time.Millisecond
+	r.sequence()
+
+	view := r.database.View(metadb.Latest)
+	defer view.Close()
+	stat := namespace.Read(view, r.env(first.Peer), &wire.Request{Caller: caller, Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: dir}}})
+	if between := first.replies[id].Attr.Ctime; stat.Attr.GetMtime() <= between {
+		t.Errorf("the directory's time went from %d to %d", between, stat.Attr.GetMtime())
+	}
+}

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -21,7 +22,9 @@ const holdOffFor = time.Second
 type overtaken struct {
 	echoed wait.Notifier // rings when an echo that was asked for may have come
 
-	recent, older map[namespace.Target]lastChanges // together, at least those of wire.EchoLasts
+	// Together these have at least the changes of wire.EchoLasts, which may be millions. They go by
+	// hashOf, so that the collector finds no pointers in them. A shared hash costs only a needless echo.
+	recent, older map[uint64]lastChanges
 	recentSince   time.Duration
 
 	waiting []*turn // oldest first
@@ -53,12 +56,15 @@ type turn struct {
 // keyOf is the same whether a target is changed or passed.
 func keyOf(t namespace.Target) namespace.Target { return namespace.Target{Ino: t.Ino, Name: t.Name} }
 
-func (o *overtaken) last(t namespace.Target) lastChanges {
-	t = keyOf(t)
-	if l, ok := o.recent[t]; ok {
+var targetSeed = maphash.MakeSeed()
+
+func hashOf(t namespace.Target) uint64 { return maphash.Comparable(targetSeed, keyOf(t)) }
+
+func (o *overtaken) last(hash uint64) lastChanges {
+	if l, ok := o.recent[hash]; ok {
 		return l
 	}
-	return o.older[t]
+	return o.older[hash]
 }
 
 // admit reports whether a job may change its targets now. If not, it is kept until next returns it.
@@ -70,7 +76,7 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 		var needs time.Duration
 		for _, t := range targets {
 			if !t.Passed {
-				needs = max(needs, o.last(t).apartFrom(j.from.Number))
+				needs = max(needs, o.last(hashOf(t)).apartFrom(j.from.Number))
 			}
 		}
 		if needs > echo {
@@ -85,11 +91,12 @@ func (o *overtaken) admit(now time.Duration, j *job, targets []namespace.Target)
 		}
 	}
 	if o.recent == nil || now-o.recentSince >= wire.EchoLasts {
-		o.older, o.recent, o.recentSince = o.recent, map[namespace.Target]lastChanges{}, now
+		o.older, o.recent, o.recentSince = o.recent, map[uint64]lastChanges{}, now
 	}
 	for _, t := range targets {
 		if t != namespace.AnyPath {
-			o.recent[keyOf(t)] = lastChanges{by: j.from.Number, at: now, otherAt: o.last(t).apartFrom(j.from.Number)}
+			hash := hashOf(t)
+			o.recent[hash] = lastChanges{by: j.from.Number, at: now, otherAt: o.last(hash).apartFrom(j.from.Number)}
 		}
 	}
 	return true

@@ -17,6 +17,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files"
@@ -40,10 +41,11 @@ type mountFlags struct {
 
 	cacheDir               string
 	cacheSize, cacheMemory config.SizeFlag
+	fitsMemory             bool
 }
 
 func mountCommand(a *app) *cobra.Command {
-	f := mountFlags{cacheSize: 10 << 30, cacheMemory: files.DefaultCacheBytes}
+	f := mountFlags{cacheSize: 10 << 30}
 	cmd := &cobra.Command{
 		Use:   "mount DIR",
 		Short: "Mount the grid on a directory",
@@ -51,7 +53,10 @@ func mountCommand(a *app) *cobra.Command {
 command is stopped. A mount that was killed is cleared away first.`,
 		Example: "  twinfs mount ~/grid --site southmere\n  twinfs mount /grid --credential harwell --stale refuse",
 		Args:    argCount(1, 1),
-		RunE:    func(cmd *cobra.Command, args []string) error { return runMount(cmd.Context(), a, args[0], f) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			f.fitsMemory = !cmd.Flags().Changed("cache-memory")
+			return runMount(cmd.Context(), a, args[0], f)
+		},
 	}
 	flags := cmd.Flags()
 	// Refusing keeps old data from programs that never look at the flag; no gain in speed was measured or is expected. It is
@@ -68,7 +73,7 @@ command is stopped. A mount that was killed is cleared away first.`,
 	// inputs many times, above all at a centre. See journal/091-content-cache.md.
 	flags.StringVar(&f.cacheDir, "cache-dir", "", "a local `directory` in which to keep contents that have been read, across restarts")
 	flags.Var(&f.cacheSize, "cache-size", "how much to keep in --cache-dir")
-	flags.Var(&f.cacheMemory, "cache-memory", "how much of what has been read to keep in memory, beside the kernel's pages")
+	flags.Var(&f.cacheMemory, "cache-memory", "how much of what has been read to keep in memory (otherwise an eighth of it, up to 8 GiB, while programs can spare that)")
 	// Metrics let a monitor watch the mount; their cost was not measured. They are off because they need a port. Turn them
 	// on where Prometheus will fetch them. See journal/031-monitoring.md.
 	flags.StringVar(&f.metrics, "metrics", "", "serve metrics and health checks on `HOST:PORT`")
@@ -131,7 +136,8 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	defer observe(cmp.Or(a.credentialPath(dialer.Grid), dialer.Grid.Credential(config.Admin)), f.metrics, a.log)()
 	procs.WidenDescriptors()
-	procs.PreferHugePages(int64(f.cacheMemory))
+	cache, stopFitting := newCache(f, disk)
+	defer stopFitting()
 	procs.RelaxTimers()
 	defer procs.Fit(1)()
 	o := f.options
@@ -164,7 +170,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	o.Root = path.Clean(gridPath(o.Root))
 	o.Engine = files.New(files.Options{
 		Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool),
-		Cache: blockcache.New(int64(f.cacheMemory), disk), RootIsOpen: true, Log: a.log,
+		Cache: cache, RootIsOpen: true, Log: a.log,
 	})
 	defer o.Engine.Close()
 	commands, err := agent.Start(agent.Options{
@@ -184,6 +190,19 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	// Otherwise the first create would wait for this commit, holding its directory's lock.
 	refresher.Go(func() { _, _ = o.Router.Session(ctx) })
 	return mount.Run(ctx, dir, o)
+}
+
+// newCache returns a cache of the size that was asked for, or else one that follows the machine's memory until stop is called.
+func newCache(f mountFlags, disk *blockcache.Disk) (_ *blockcache.Cache, stop func()) {
+	if !f.fitsMemory {
+		procs.PreferHugePages(int64(f.cacheMemory))
+		return blockcache.New(int64(f.cacheMemory), disk), func() {}
+	}
+	share, fitter := blockcache.ShareOf(config.MachineMemory(), files.DefaultCacheBytes), wait.NewWorkers()
+	procs.PreferHugePages(min(share.Most, 512<<20))
+	cache := blockcache.New(share.Least, disk)
+	fitter.SpawnAlways(func() { cache.KeepWithin(fitter.Context(), share, config.AvailableMemory) })
+	return cache, fitter.Stop
 }
 
 // userSpool returns how much of the spool one user may fill: on a small disk, a quarter of what is free.

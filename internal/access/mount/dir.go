@@ -88,7 +88,7 @@ func (s *dirStream) list(c *call, offset uint64, add func(dirEntry) bool) error 
 	err := s.cursor.list(max(offset, dots)-dots,
 		func(after []byte) ([]*wire.Entry, bool, error) {
 			list := &wire.ReadDir{Dir: s.node.ref(), After: after, Held: s.grant}
-			reply, err := c.ask(s.node, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: list}})
+			reply, err := s.readPage(c, list)
 			s.note(reply.GetStale())
 			fs.untold.take(c.from.Pid)
 			return reply.GetEntries(), reply.GetMore(), err
@@ -103,4 +103,20 @@ func (s *dirStream) list(c *call, offset uint64, add func(dirEntry) bool) error 
 		fs.doubts.noteFlaggedListing(c, s.node, shown)
 	}
 	return inDir(err)
+}
+
+// readPage also tells the engine of a first page, so that it can fetch ahead of a program that walks a tree.
+func (s *dirStream) readPage(c *call, list *wire.ReadDir) (reply *wire.Reply, err error) {
+	err = c.asCaller(s.node, func(caller *wire.Caller) error {
+		reply, err = c.do(&wire.Request{Caller: caller, Op: &wire.Request_ReadDir{ReadDir: list}})
+		if err == nil && len(list.After) == 0 {
+			var parent *wire.Ref
+			if above := s.node.parent(); above != nil {
+				parent = above.ref()
+			}
+			c.fs.engine.Listed(caller, s.node.Ino, parent, reply.Entries)
+		}
+		return err
+	})
+	return reply, err
 }

@@ -46,11 +46,13 @@ type Source interface {
 	Go(func(context.Context))
 }
 
-// Blocks come in three sizes, and start at multiples of their size.
+// Blocks come in four sizes, and start at multiples of their size.
 const (
 	Large  int64 = 1 << 20  // for sequential readers, and small blobs whole
 	Medium int64 = 64 << 10 // for short reads, and interleaved writers' files
-	Small  int64 = 4 << 10  // for sequential readers of randomly written files
+	Short  int64 = 16 << 10 // for scattered and strided reads
+	Small  int64 = 4 << 10  // for the shortest of those, and sequential readers of randomly written files
+	Exact  int64 = 0        // no block: just what is wanted is fetched, and not kept
 
 	// Whole is the size up to which a blob is fetched whole, whichever part is wanted.
 	Whole = 256 << 10
@@ -69,7 +71,8 @@ type Cache struct {
 	disk *Disk // may be nil
 
 	mu     sync.Mutex
-	room   int64
+	limit  int64
+	room   int64 // what is left of that
 	blocks map[blockKey]*block
 	order  list.List // the next to be evicted is at the back
 }
@@ -103,13 +106,12 @@ type block struct {
 
 // New returns a cache that keeps so many bytes in memory. The disk may be nil.
 func New(memory int64, disk *Disk) *Cache {
-	return &Cache{disk: disk, room: memory, blocks: map[blockKey]*block{}}
+	return &Cache{disk: disk, limit: memory, room: memory, blocks: map[blockKey]*block{}}
 }
 
-// ReadAt fills p from a blob. Nearby says whether the bytes around it are likely to be wanted
-// too. If not, what is missing is fetched exactly, and not kept.
-func (c *Cache) ReadAt(ctx context.Context, blob Blob, from Source, p []byte, at int64, nearby bool) error {
-	blocks, hit := c.gather(blob, from, at, min(at+int64(len(p)), blob.Size), nearby)
+// ReadAt fills p from a blob. What is missing is fetched in blocks of at least the given size.
+func (c *Cache) ReadAt(ctx context.Context, blob Blob, from Source, p []byte, at, least int64) error {
+	blocks, hit := c.gather(blob, from, at, min(at+int64(len(p)), blob.Size), least)
 	for _, b := range blocks {
 		if err := b.await(ctx); err != nil {
 			return err
@@ -134,11 +136,11 @@ func (c *Cache) ReadAt(ctx context.Context, blob Blob, from Source, p []byte, at
 
 // gather returns the blocks that cover as much of the start of a range as can be had. They are
 // all fetched at once. It reports whether they were all here or on their way.
-func (c *Cache) gather(blob Blob, from Source, at, end int64, nearby bool) (blocks []*block, hit bool) {
+func (c *Cache) gather(blob Blob, from Source, at, end, least int64) (blocks []*block, hit bool) {
 	for hit = true; at < end; {
 		b := c.find(blob, at)
-		if b == nil && nearby {
-			b, hit = c.load(sizeFor(blob, at, end), from), false
+		if b == nil && least != Exact {
+			b, hit = c.load(sizeFor(blob, at, end, c.keptSize(least)), from), false
 		}
 		if b == nil {
 			return blocks, false
@@ -148,13 +150,29 @@ func (c *Cache) gather(blob Blob, from Source, at, end int64, nearby bool) (bloc
 	return blocks, hit
 }
 
+// keptSize returns a size of block that the disk will keep, if there is a disk.
+func (c *Cache) keptSize(size int64) int64 {
+	if c.disk != nil {
+		return max(size, Medium)
+	}
+	return size
+}
+
+// PrefetchRun is Prefetch for a range that a reader will ask for by itself, in the blocks that ReadAt would fetch.
+func (c *Cache) PrefetchRun(blob Blob, from Source, least, at, length int64) {
+	if blob.Size <= Whole || length >= Large {
+		least = Large
+	}
+	c.Prefetch(blob, from, c.keptSize(least), at, length)
+}
+
 // sizeFor chooses the block to fetch for the start of a range that a reader is waiting for.
-func sizeFor(blob Blob, at, end int64) blockKey {
+func sizeFor(blob Blob, at, end, least int64) blockKey {
 	large := keyOf(blob, Large, at)
 	if blob.Size <= Whole || 2*(min(end, large.end())-at) >= large.size {
 		return large
 	}
-	return keyOf(blob, Medium, at)
+	return keyOf(blob, least, at)
 }
 
 // Prefetch starts to fetch the blocks of a size that cover a range. It reports whether there
@@ -181,7 +199,7 @@ func (c *Cache) Has(blob Blob) bool { return c.find(blob, 0) != nil }
 func (c *Cache) find(blob Blob, at int64) *block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, size := range [...]int64{Large, Medium, Small} {
+	for _, size := range [...]int64{Large, Medium, Short, Small} {
 		if b := c.blocks[keyOf(blob, size, at)]; b != nil {
 			return b
 		}

@@ -40,7 +40,7 @@ func (s *stored) Go(work func(context.Context)) { s.workers.Go(func() { work(con
 func (s *stored) check(t *testing.T, c *Cache, at, length int64) {
 	t.Helper()
 	p := make([]byte, length)
-	if err := c.ReadAt(t.Context(), s.name, s, p, at, true); err != nil || !bytes.Equal(p, s.data[at:][:length]) {
+	if err := c.ReadAt(t.Context(), s.name, s, p, at, Medium); err != nil || !bytes.Equal(p, s.data[at:][:length]) {
 		t.Errorf("wrong bytes in %d at %d of blob %d: %v", length, at, s.name.Number, err)
 	}
 }
@@ -87,7 +87,7 @@ func TestSmallFilesOutlastAPassOverALargeOne(t *testing.T) {
 func TestAFailureIsNotRemembered(t *testing.T) {
 	c, s := New(Large, nil), newStored(1, 1000)
 	s.refusal = errors.New("no grant")
-	if err := c.ReadAt(t.Context(), s.name, s, make([]byte, 10), 0, true); err != s.refusal {
+	if err := c.ReadAt(t.Context(), s.name, s, make([]byte, 10), 0, Medium); err != s.refusal {
 		t.Errorf("got %v", err)
 	}
 	s.workers.Wait()

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -47,8 +48,7 @@ func (h *reader) readAt(ctx context.Context, p []byte, off int64, mayStop bool) 
 		if err != nil || end <= off {
 			return 0, err
 		}
-		h.readAhead(off, end)
-		err = h.gather(ctx, p[:end-off], off, pieces)
+		err = h.gather(ctx, p[:end-off], off, pieces, h.readAhead(off, end))
 		lost, ok := errors.AsType[*lostPiece](err)
 		switch {
 		case err == nil:
@@ -159,7 +159,7 @@ func (h *reader) locateSaved(ctx context.Context, off, length int64, mayStop boo
 }
 
 // gather fills p, which is the file from off on, from the pieces.
-func (h *reader) gather(ctx context.Context, p []byte, off int64, pieces []piece) error {
+func (h *reader) gather(ctx context.Context, p []byte, off int64, pieces []piece, block int64) error {
 	var remote []piece
 	next := off
 	for _, x := range pieces {
@@ -178,20 +178,23 @@ func (h *reader) gather(ctx context.Context, p []byte, off int64, pieces []piece
 	}
 	clear(p[next-off:])
 	if len(remote) == 1 {
-		return h.fetch(ctx, p[remote[0].off-off:remote[0].end()-off], remote[0], true)
+		return h.fetch(ctx, p[remote[0].off-off:remote[0].end()-off], remote[0], block)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFetches)
 	dense := density(remote)
 	for _, x := range remote {
-		group.Go(func() error { return h.fetch(ctx, p[x.off-off:x.end()-off], x, dense(x)) })
+		around := block
+		if !dense(x) {
+			around = blockcache.Exact
+		}
+		group.Go(func() error { return h.fetch(ctx, p[x.off-off:x.end()-off], x, around) })
 	}
 	return group.Wait()
 }
 
-// fetch fills p from a piece that is on the stores. Nearby says whether the
-// bytes around it are likely to be wanted too.
-func (h *reader) fetch(ctx context.Context, p []byte, x piece, nearby bool) error {
+// fetch fills p from a piece that is on the stores, in blocks of at least the given size.
+func (h *reader) fetch(ctx context.Context, p []byte, x piece, block int64) error {
 	blob := x.blob
 	if x.buffer != nil {
 		blob = x.buffer.stored(ctx)
@@ -199,7 +202,7 @@ func (h *reader) fetch(ctx context.Context, p []byte, x piece, nearby bool) erro
 			return &lostPiece{x, errFreed}
 		}
 	}
-	err := h.source(blob).Read(ctx, p, x.at, nearby)
+	err := h.source(blob).Read(ctx, p, x.at, block)
 	if errors.Is(err, wire.Damaged) || errors.Is(err, wire.Unreachable) || errors.Is(err, wire.Unauthorized) {
 		return &lostPiece{x, err}
 	}

@@ -6,13 +6,28 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// readAhead starts to fetch what a sequential reader will want next, as far as
-// the cache has room.
-func (h *reader) readAhead(off, end int64) {
-	from, length := h.readStreak.Advance(off, end)
-	if length == 0 {
-		return
+// readAhead starts to fetch what the reader will want next, as far as the cache has room.
+// It returns the size of block for the read itself.
+func (h *reader) readAhead(off, end int64) (block int64) {
+	h.vnode.mu.Lock()
+	size := h.vnode.size()
+	h.vnode.mu.Unlock()
+	plan := h.readStreak.Advance(off, end, size)
+	if plan.Length > 0 {
+		h.fetchInOrder(plan.From, plan.Length)
 	}
+	for _, run := range plan.Strided {
+		pieces, _, _ := h.vnode.locate(int64(run.From), int64(run.To-run.From))
+		for _, x := range pieces {
+			if x.blob != nil && len(x.blob.Inline) == 0 {
+				h.source(x.blob).PrefetchRun(x.at, x.length)
+			}
+		}
+	}
+	return plan.Block
+}
+
+func (h *reader) fetchInOrder(from, length int64) {
 	pieces, to, gap := h.vnode.locate(from, length)
 	if gap >= 0 {
 		to = gap // the reader fetches that page when it gets there
@@ -70,4 +85,9 @@ func (h *reader) ReadingIn(dir *wire.Ref, name string) {
 // Prefetch is fetch.Reader's.
 func (e *Engine) Prefetch(entries []*wire.Entry, limit int) (started int, all bool) {
 	return e.contents.Prefetch(entries, limit)
+}
+
+// Listed is fetch.Reader's.
+func (e *Engine) Listed(caller *wire.Caller, dir uint64, parent *wire.Ref, entries []*wire.Entry) {
+	e.contents.Listed(caller, dir, parent, entries)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -112,7 +113,7 @@ func (v *pinnedFile) beforeSave(ctx context.Context, h *writer) error {
 			if end <= at {
 				break // the run ends in a hole beyond the file's end
 			}
-			if err := h.gather(ctx, part[:end-at], at, pieces); err != nil {
+			if err := h.gather(ctx, part[:end-at], at, pieces, blockcache.Medium); err != nil {
 				return err
 			}
 			if err := h.edit(ctx, h.write(part[:end-at], at)); err != nil {

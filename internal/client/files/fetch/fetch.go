@@ -1,5 +1,6 @@
 // Package fetch reads saved bytes from the stores, through the client's cache, and fetches ahead of
-// a program that reads a file in order (streak.go) or works through a directory's small files (prefetch.go).
+// a program that reads a file in order (streak.go) or by strides (stride.go), works through a directory's
+// small files (prefetch.go), or walks a tree (walk.go).
 package fetch
 
 import (
@@ -24,7 +25,8 @@ type Reader struct {
 	cache   *blockcache.Cache
 	grid    string // its ID
 	workers *wait.Workers
-	scans   [61]scan // of the directories that were read in last; two that share a slot only lose the gain
+	scans   [61]scan   // of the directories that were read in last; two that share a slot only lose the gain
+	walkers [61]walker // by user, likewise
 }
 
 // NewReader returns a client's Reader.
@@ -63,14 +65,19 @@ func (s *Source) Go(work func(context.Context)) {
 }
 
 // Read goes through the cache, unless the bytes came with the layout.
-func (s *Source) Read(ctx context.Context, p []byte, at int64, nearby bool) error {
+func (s *Source) Read(ctx context.Context, p []byte, at int64, block int64) error {
 	if len(s.blob.Inline) > 0 {
 		return s.contents.blobs.ReadAt(ctx, nil, s.ino, s.blob, p, at)
 	}
-	return s.contents.cache.ReadAt(ctx, s.name(), s, p, at, nearby)
+	return s.contents.cache.ReadAt(ctx, s.name(), s, p, at, block)
 }
 
 // Prefetch starts to fetch a range, in blocks of a size.
 func (s *Source) Prefetch(blockSize, at, length int64) (hadRoom bool) {
 	return s.contents.cache.Prefetch(s.name(), s, blockSize, at, length)
+}
+
+// PrefetchRun starts to fetch one of a stride's runs.
+func (s *Source) PrefetchRun(at, length int64) {
+	s.contents.cache.PrefetchRun(s.name(), s, blockFor(length), at, length)
 }

@@ -56,6 +56,7 @@ type listed struct {
 
 // ReadingIn says that a small file is about to be read, and where it was found. Its first blob is nil if it is unsaved.
 func (p *Reader) ReadingIn(caller *wire.Caller, dir *wire.Ref, name string, first *Source) {
+	p.walkerOf(caller).noteRead(caller.GetUid())
 	missed := first.blob != nil && len(first.blob.Inline) == 0 && !p.cache.Has(first.name())
 	s := &p.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(p.scans))]
 	if credit := s.note(dir.GetIno(), caller.GetUid(), first.ino, missed); credit > 0 {

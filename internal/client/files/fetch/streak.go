@@ -1,30 +1,73 @@
 package fetch
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/blockcache"
+)
 
 const (
 	minStreak = 128 << 10 // bytes read in order before reading ahead begins
 	maxAhead  = 16 << 20
 	aheadStep = 2 << 20 // planned at once, beyond what the reader has just used up
+	// freeJumps is how many jumps bring the bytes around them, as suits a file's headers and indexes.
+	freeJumps = 32
 )
 
-// A Streak follows a handle's reads, to notice when they are sequential.
+// A Streak follows a handle's reads, to notice when they are sequential, strided or scattered. It does no I/O.
 type Streak struct {
 	mu      sync.Mutex
 	next    int64 // where the furthest read of the streak ended
 	bytes   int64
 	fetched int64 // how far reading ahead has got
+	stride  stride
+	jumps   int64
 }
 
-// Advance notes a read, and returns the range to read ahead. The kernel sends a
-// sequential reader's requests several at a time, so near enough is in order.
-func (s *Streak) Advance(off, end int64) (from, length int64) {
+// A Plan is what to fetch for a read, beside its own bytes.
+type Plan struct {
+	From, Length int64 // in order; Reached must follow, unless the length is zero
+	Strided      []ranges.Range
+	Block        int64 // the least that a miss is to fetch
+}
+
+// Advance notes a read of a file of the given size.
+//
+// A reader that keeps jumping is given little more than it asks for. But once it has made as many jumps as the
+// file has blocks it is likely to come back to each, and whole blocks then spare more trips than they waste bytes.
+func (s *Streak) Advance(off, end, size int64) Plan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slack := 16 * min(end-off, 1<<20); off-s.next > slack || s.next-off > slack {
+	plan := Plan{Strided: s.stride.advance(off, end), Block: blockcache.Medium}
+	if s.isJump(off, end) {
 		s.next, s.bytes, s.fetched = end, 0, 0
-		return 0, 0
+		if s.jumps++; s.jumps > freeJumps && s.jumps < size/blockcache.Medium {
+			plan.Block = blockFor(end - off)
+		}
+		return plan
 	}
+	if plan.From, plan.Length = s.inOrder(off, end); s.bytes >= minStreak {
+		plan.Strided = nil // they are close enough to be fetched in order
+	}
+	return plan
+}
+
+// blockFor returns a size of block that wastes little on a lone read.
+func blockFor(length int64) int64 {
+	switch {
+	case length <= blockcache.Small:
+		return blockcache.Small
+	case length < blockcache.Medium:
+		return blockcache.Short
+	}
+	return blockcache.Medium
+}
+
+// isJump allows for the kernel, which sends a sequential reader's requests several at a time.
+func (s *Streak) isJump(off, end int64) bool { return abs(off-s.next) > 16*min(end-off, 1<<20) }
+
+func (s *Streak) inOrder(off, end int64) (from, length int64) {
 	s.bytes += max(end-max(s.next, off), 0)
 	s.next = max(s.next, end)
 	s.fetched = max(s.fetched, s.next)

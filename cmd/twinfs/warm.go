@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/client/agent"
+)
+
+func init() { register(groupFiles, warmCommand) }
+
+const (
+	warmedAtOnce = 32
+	warmBuffer   = 1 << 20
+)
+
+func warmCommand(*app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "warm PATH...",
+		Short: "Fetch files or trees into the cache of the mount that they are on",
+		Long: `Fetch files or trees into the cache of the mount that they are on, so that a job's
+first reads are quick. It needs no credential. Symbolic links inside a tree are not followed.
+The mount keeps only as much as its --cache-memory or --cache-dir holds.`,
+		Example: "  twinfs warm /grid/ada/inputs\n  twinfs warm --json . /grid/software/python",
+		Args:    argCount(1, -1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print the totals as JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		tops := make([]string, len(args))
+		for i, arg := range args {
+			var err error
+			if tops[i], err = filepath.EvalSymlinks(arg); err != nil {
+				return err
+			}
+			if _, _, found := agent.Locate(arg); !found {
+				return fmt.Errorf("%s is not on a mount of the grid, so it has no cache to warm; see `twinfs mount`", human.Printable(arg))
+			}
+		}
+		w := &warming{warn: func(err error) { cmd.PrintErrf("%s: %s\n", cmd.CommandPath(), human.Printable(err.Error())) }}
+		err := w.run(cmd.Context(), tops)
+		switch files, bytes := w.files.Load(), w.bytes.Load(); {
+		case err != nil:
+		case *asJSON:
+			err = writeJSON(cmd.OutOrStdout(), map[string]any{"files": files, "bytes": bytes, "unreadable": w.failed})
+		default:
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "read %s in %s\n", human.Bytes(bytes), human.Count(files, "file"))
+		}
+		if err == nil && w.failed > 0 {
+			return fmt.Errorf("%s could not be read; the rest were", human.Count(w.failed, "path"))
+		}
+		return err
+	}
+	return cmd
+}
+
+// A warming reads files through the kernel, and so with just the rights that the job will have.
+type warming struct {
+	files, bytes atomic.Int64
+
+	mu     sync.Mutex
+	warn   func(error)
+	failed int64
+}
+
+func (w *warming) run(ctx context.Context, tops []string) (err error) {
+	names := make(chan string)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer close(names)
+	for range warmedAtOnce {
+		readers.Go(func() {
+			buffer := make([]byte, warmBuffer)
+			for name := range names {
+				w.note(w.read(ctx, name, buffer))
+			}
+		})
+	}
+	for _, top := range tops {
+		_ = filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error { // it fails only as ctx does
+			if w.note(err); err == nil && entry.Type().IsRegular() {
+				names <- name
+			}
+			return ctx.Err()
+		})
+	}
+	return ctx.Err()
+}
+
+func (w *warming) read(ctx context.Context, name string, buffer []byte) error {
+	f, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for ctx.Err() == nil {
+		n, err := f.Read(buffer)
+		if w.bytes.Add(int64(n)); errors.Is(err, io.EOF) {
+			w.files.Add(1)
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *warming) note(err error) {
+	if err != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.failed++
+		w.warn(err)
+	}
+}

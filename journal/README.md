@@ -210,3 +210,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [195. Mapped pages are dropped only when they change](195-pages-are-dropped-only-when-they-change.md). A child's `sync_file_range`, leases that yield ranges, and why retrieved pages cannot be trusted.
 - [230. Threads that fsync one file](230-threads-that-fsync-one-file.md). The kernel's lock on the inode keeps them from sharing a commit.
 - [231. Commits from a centre](231-commits-from-a-centre.md). A client names its session to a far server in advance, and saves half a trip.
+- [196. Fetching ahead by stride and down a tree, into a cache that fits](196-fetching-ahead.md). And what still waits: Python's first start, and mappings.

@@ -152,6 +152,15 @@ func (k kernelInode) impose(a *wire.Attr) (shown *wire.Attr) {
 func (f *openFile) view() pagecache.View { return pagecache.View(f.View()) }
 func (f *openFile) size() uint64         { return f.Attr().Size }
 
+// version returns the file's view, and the version whose bytes that view shows, if it surely shows just those.
+func (f *openFile) version(c *call) (pagecache.View, pagecache.Version) {
+	epoch, view, a := c.fs.router.Epoch(), f.view(), f.Attr()
+	if f.writable || a.Unsaved || f.Stale() || f.MayBeGivenUp() || f.node.pages.Load() != nil || f.view() != view {
+		return view, pagecache.Version{}
+	}
+	return view, pagecache.Version{Epoch: epoch, Generation: a.Generation, Changed: a.Ctime}
+}
+
 // catchUp returns once the kernel has no page that is older than the file's vnode, and no smaller size.
 func (f *openFile) catchUp(c *call) { f.node.cache.CatchUp(c.inKernel(f.node), f.view, f.size) }
 

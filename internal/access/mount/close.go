@@ -79,6 +79,9 @@ func (f *openFile) closing() {
 // can only log a failure to save what was written through a mapping since.
 func (f *openFile) release(c *call) {
 	err := f.saveStores(c)
+	if f.node.cache.Paged() {
+		f.node.cache.Keep(f.version(c))
+	}
 	if err = cmp.Or(f.Release(c), err); err != nil {
 		c.fs.log.Warn("a closed file was not saved", "inode", f.node.Ino, "error", err)
 	}

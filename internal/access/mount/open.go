@@ -165,6 +165,9 @@ func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *op
 		n.cache.Empty(c.inKernel(n), f.view())
 		f.emptying.Store(true)
 	} else {
+		if n.cache.Paged() {
+			n.cache.Resume(f.version(c))
+		}
 		f.catchUp(c)
 	}
 	if f.mappable { // the pages that had no twins are gone

@@ -64,6 +64,7 @@ type Cache struct {
 	view     View   // of every page, unless it is zero
 	filled   uint64 // no page has been given bytes beyond this offset
 	paddings []*padding
+	kept     kept
 	cut      uint64 // how far below the largest of all sizes a reply has cut the file, since the last drop
 	sparing  bool   // see Spare
 
@@ -138,6 +139,7 @@ func (k *Cache) Written(end uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.paged.Store(true)
+	k.kept = kept{}
 	k.filled = max(k.filled, end)
 }
 
@@ -145,6 +147,7 @@ func (k *Cache) Written(end uint64) {
 func (k *Cache) Filling(from View) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.kept = kept{}
 	if !k.paged.Swap(true) {
 		k.view = from
 	} else if from.Vnode != k.view.Vnode || from.Moves < k.view.Moves && k.drops == 0 {

@@ -82,14 +82,20 @@ func (s *script) write(end uint64, reached, failed bool) {
 // steps are what a line of a transcript can say. Each takes at most one number.
 func (s *script) steps() map[string]func(n uint64) {
 	return map[string]func(uint64){
-		"thread":           func(n uint64) { s.thread = uint32(n) },
-		"sleep":            func(ms uint64) { s.now = s.now.Add(time.Duration(ms) * time.Millisecond) },
-		"remote-save":      func(size uint64) { s.file.Moves, s.fileSize = s.file.Moves+1, size },
-		"other-vnode":      func(uint64) { s.file.Vnode++ },
-		"tell":             func(uint64) { s.Tell(s.sizeNow) },
-		"lookup":           func(uint64) { s.Show(s, s.sizeNow) },
-		"open":             func(uint64) { s.CatchUp(s, s.viewNow, s.sizeNow) },
-		"open-truncating":  func(uint64) { s.fileSize = 0; s.Empty(s, s.file) },
+		"thread":          func(n uint64) { s.thread = uint32(n) },
+		"sleep":           func(ms uint64) { s.now = s.now.Add(time.Duration(ms) * time.Millisecond) },
+		"remote-save":     func(size uint64) { s.file.Moves, s.fileSize = s.file.Moves+1, size },
+		"other-vnode":     func(uint64) { s.file.Vnode++ },
+		"tell":            func(uint64) { s.Tell(s.sizeNow) },
+		"lookup":          func(uint64) { s.Show(s, s.sizeNow) },
+		"open":            func(uint64) { s.CatchUp(s, s.viewNow, s.sizeNow) },
+		"open-truncating": func(uint64) { s.fileSize = 0; s.Empty(s, s.file) },
+		"close":           func(generation uint64) { s.Keep(s.file, Version{Generation: generation}) },
+		"reopen": func(generation uint64) {
+			s.file = View{Vnode: s.file.Vnode + 1}
+			s.Resume(s.file, Version{Generation: generation})
+			s.CatchUp(s, s.viewNow, s.sizeNow)
+		},
 		"use":              func(uint64) { s.Emptied() },
 		"chmod":            func(uint64) { s.Impose(s, s.sizeNow); s.Truncated(s.fileSize) },
 		"void":             func(uint64) { s.Void(s) },

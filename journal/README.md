@@ -207,6 +207,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [210. A change's rules as a pure function of a snapshot](210-rules-as-pure-functions.md). Claims, differences, and a guard on what a save costs.
 - [211. Rules on all cores, and each followed directory named once](211-rules-on-all-cores.md). What each gained, and what still runs in turn.
 - [190. No size grows over padding](190-no-size-grows-over-padding.md). False zeros in the page cache end, and a read gives way to a write with `EINTR`.
+- [191. Pages outlive a close](191-pages-outlive-a-close.md). Only for those who use the page cache anyway; caching every reader was measured and rejected.
 - [195. Mapped pages are dropped only when they change](195-pages-are-dropped-only-when-they-change.md). A child's `sync_file_range`, leases that yield ranges, and why retrieved pages cannot be trusted.
 - [230. Threads that fsync one file](230-threads-that-fsync-one-file.md). The kernel's lock on the inode keeps them from sharing a commit.
 - [231. Commits from a centre](231-commits-from-a-centre.md). A client names its session to a far server in advance, and saves half a trip.

@@ -110,6 +110,15 @@ func Speculate(snapshot Reader, asOf uint64, do func(Txn) bool) *Speculation {
 	return s
 }
 
+// Size returns about how many bytes of reads and writes the speculation keeps.
+func (s *Speculation) Size() int {
+	size := s.draft.Size() + 8*len(s.reads)
+	for _, w := range s.theirWrites {
+		size += len(w.key) + len(w.value)
+	}
+	return size
+}
+
 func (s *Speculation) add(d Difference) error {
 	s.differences = append(s.differences, difference{run: d})
 	err := d((*inDifference)(s))

@@ -36,6 +36,9 @@ const (
 	aheadChunk = 8
 	// maxAhead bounds the changes that wait to be run ahead.
 	maxAhead = 1 << 14
+	// maxKept bounds the result of a client's run ahead, apart from the request's own inline bytes. A stream
+	// is charged only for its requests, and may have thousands waiting while its person rests.
+	maxKept = 4 << 10
 	// writtenBits sizes the table of recent writes, at 4 MiB.
 	writtenBits = 18
 )
@@ -155,12 +158,14 @@ func (c *change) runOn(view *metadb.View) {
 			namespace.Prefetch(view, c.Request)
 			return nil
 		}
+		var proposal namespace.Proposal
 		a := p.sequencer.runAhead(view, c.From.Peer, func(tx kv.Txn, env namespace.Env) bool {
-			c.proposal = namespace.Propose(tx, env, c.Request)
-			return c.proposal.Reply.Failure == nil
+			proposal = namespace.Propose(tx, env, c.Request)
+			return proposal.Reply.Failure == nil
 		})
-		if view.Err() == nil { // otherwise a key may have seemed absent
-			c.ahead = a
+		// After an error of the disk, a key may have seemed absent.
+		if view.Err() == nil && a.speculation != nil && a.speculation.Size()+proposal.Reply.SizeVT() <= maxKept+2*inlineBytes(c.save) {
+			c.ahead, c.proposal = a, proposal
 		}
 		return nil
 	})

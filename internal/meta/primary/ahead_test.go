@@ -86,3 +86,22 @@ func TestADirectorysTimeRisesThoughAnEarlierRunHasALaterTurn(t *testing.T) {
 		t.Errorf("the directory's time went from %d to %d", between, stat.Attr.GetMtime())
 	}
 }
+
+func TestX1881ASmallChangeKeepsNoLargeResultWhileItWaits(t *testing.T) {
+	r := newRig(t)
+	s := r.connect()
+	dir := s.mkdir(&wire.Ref{Ino: wire.RootIno})
+	set := func(name string, size int) *wire.Request {
+		return &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: &wire.SetXattr{File: dir, Name: []byte(name), Value: make([]byte, size)}}}
+	}
+	s.do(set("user.large", 60_000))
+	for range busyQueue + 1 {
+		s.send(set("user.small", 1)) // which rewrites the large one too
+	}
+	c := r.ahead.changes[0]
+	if r.ahead.drain(r.runAhead); c.ahead.speculation != nil || c.proposal.Reply != nil {
+		t.Error("the result is kept")
+	}
+	r.sequence()
+	r.must(s.replies[s.last].Failure.Err())
+}

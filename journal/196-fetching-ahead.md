@@ -12,19 +12,20 @@
 - *The cache* takes an eighth of the machine or its control group, up to 8 GiB, and shrinks to keep a fifth available.
 - *`twinfs warm`* reads through the kernel, so it needs no protocol and no rights of its own.
 
-**Measured** at 9 ms, on four busy cores, once each. Trust the counts. Each row is moved by one change alone.
+**Measured** at 9 ms, on four busy cores, once each unless more are given. Trust the counts. Each row is moved by one change alone.
 
 | | change | before | after |
 |---|---|--:|--:|
-| 500 reads of 8 KiB, a megabyte apart | strides | 5.5 s; 500 misses | 0.67 s; 46 |
+| 500 reads of 8 KiB, a megabyte apart | strides | 5.5 s; 500 misses | 0.25 and 0.28 s; 5 |
 | 400 random reads of 4 KiB (1.6 MB) | scattered | 25.2 MB | 3.6 MB |
 | 2,000 small files in 40 directories | walks | 4.4 s; 80 misses | 2.5 s; 2 |
 | `tar` of Python's library | walks | 4.7 s; 178 misses | 2.8 s; 20 |
-| `ls -lR` of it: first; again | walks | 3.5; 1.9 s | 1.4; 0.95 s |
+| `ls -lR` of it: first; again | walks | 3.5 and 5.1; 1.9 s | 1.4; 0.95 s |
 | 512 MiB again | the cache | 404 MB fetched | none |
-| 512 MiB, first: the mount's processor time | the cache | 0.8 and 1.1 s | 1.3 s |
+| 512 MiB, first: the mount's processor time | the cache | 0.8 and 1.1 s | 0.8 s four times, and 1.3 |
 
-**What failed.** An uneven stride that is planned once drifts, as its first steps are rounded: those are the 46 misses. It is now planned again while it is young, which was not timed.
+**What failed.** An uneven stride that is planned once drifts, as its first steps are rounded: that gave 46 misses and 0.67 s. It is now planned again while it is young.
+A window of 16 MiB cannot carry 2 GB/s at 9 ms. But with `maxAhead` at 48 MiB, 512 MiB took 1.0 to 1.9 s, against 1.3 to 1.5, in four runs each. Four cores were the limit, so it stays until a quiet machine can tell.
 
 **Left.**
 

@@ -63,5 +63,5 @@ Keeping the dropped pages takes unbounded room, for the same reason. No promise 
 
 **Test.** `TestX30PinnedPagesThatNobodyChangesAreKept` has 20 cases, with and without `--old-kernel`, and pins exactly which pages each loses.
 
-**Attacked** by another, by reading only. Cases 1, 4 and 6 stood, and so did the refusal. Case 2's `mmap` holds only while cached descriptors have X1682 or X1683, so look again if both are ever cured.
+**Attacked** by another, by reading only. Cases 1, 4 and 6 stood, and so did the refusal. Case 2's `mmap` holds only while cached descriptors have what is left of X1682 ([X1801](X1801-a-reader-that-asks-nothing.md)) or of X1683, so look again if both are ever cured.
 The attack also asked why a save of many ranges is not recalled in parts. It is, but all the gaps must be in the lease at once when the save is made.

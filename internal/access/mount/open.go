@@ -102,6 +102,9 @@ func (l *live) open(c *call, flags uint32) (_ file, _ caching, err error) {
 		return nil, caching{}, err
 	}
 	f.direct.Store(f.bypassesCache(c, flags))
+	if f.writable && !f.direct.Load() {
+		f.node.cache.AwaitCuts(c.inKernel(f.node))
+	}
 	return f, caching{keepPages: true, direct: f.direct.Load()}, nil
 }
 

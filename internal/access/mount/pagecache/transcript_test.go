@@ -125,7 +125,7 @@ func (s *script) steps() map[string]func(n uint64) {
 		"slow-read-has-waited": func(ms uint64) {
 			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, 1))
 		},
-		"open-cached-writer": func(uint64) { s.writing = true },
+		"open-cached-writer": func(uint64) { s.writing = true; s.AwaitCuts(s) },
 		"read-is-done":       func(uint64) { s.starvation.Over() },
 	}
 }

@@ -135,6 +135,15 @@ func (k *Cache) boundPaddings(l Link) {
 	}
 }
 
+// AwaitCuts returns once no earlier reply's caller can cut a page. It is for the open of a descriptor that writes through the page cache.
+func (k *Cache) AwaitCuts(l Link) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.uncover(l, slices.DeleteFunc(slices.Clone(k.paddings), func(p *padding) bool {
+		return !p.cut || p.thread != 0 && p.thread == l.Thread()
+	}))
+}
+
 // Pad notes a short read of pages, and reports true, if the kernel's size cannot be beyond the read's end.
 func (k *Cache) Pad(l Link, end uint64) bool {
 	k.mu.Lock()

@@ -182,6 +182,9 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	if err != nil {
 		return nil, err
 	}
+	if h.TellPrimary && receipt.Size <= storeclient.MiddlingBlob && s.TellPrimary != nil {
+		s.TellPrimary(receipt)
+	}
 	return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome()}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -75,16 +76,17 @@ type writeBuffer struct {
 	user   uint32  // the writer's
 	charge charge
 
-	mu      sync.Mutex
-	memory  []byte
-	spool   *spool.Buffer
-	size    int64
-	taken   int64 // how far an upload has read
-	sealAt  int64 // if its upload waits for it to be whole: the size at which it is
-	state   bufferState
-	changed chan struct{} // closed at the next change, if someone waits for one
-	offered *wire.BlobID  // its name in a save that did not wait for the stores
-	upload  *upload       // the latest attempt
+	mu       sync.Mutex
+	memory   []byte
+	spool    *spool.Buffer
+	size     int64
+	checksum uint32 // of all of it, until it is longer than storeclient.MiddlingBlob
+	taken    int64  // how far an upload has read
+	sealAt   int64  // if its upload waits for it to be whole: the size at which it is
+	state    bufferState
+	changed  chan struct{} // closed at the next change, if someone waits for one
+	offered  *wire.BlobID  // its name in a save that did not wait for the stores
+	upload   *upload       // the latest attempt
 	// reliesOn is the last upload that succeeded, once the bytes have been freed for that.
 	reliesOn *wire.Upload
 }
@@ -120,7 +122,9 @@ func (buf *writeBuffer) append(p []byte) (piece, error) {
 		return piece{}, err
 	}
 	at := buf.size
-	buf.size += int64(len(p))
+	if buf.size += int64(len(p)); buf.size <= storeclient.MiddlingBlob {
+		buf.checksum = wire.Checksum(buf.checksum, p)
+	}
 	if buf.sealAt != 0 && buf.size >= buf.sealAt && buf.state == bufferGrowing {
 		buf.state = bufferEvicting
 	}
@@ -219,7 +223,18 @@ func (buf *writeBuffer) offer(session *metaclient.Session) (*wire.Upload, error)
 		}
 	}
 	buf.offered = session.NewBlob()
-	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: wire.Checksum(0, data), Inline: data}, nil
+	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: buf.checksum, Inline: data}, nil
+}
+
+// awaited returns a sealed buffer as an upload whose receipts follow, or nil unless its stores are at work and will tell the primary.
+// One that has ended is left to its own receipts, which may be from other stores than the primary has heard of.
+func (buf *writeBuffer) awaited() *wire.Upload {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if u := buf.upload; u != nil && u.awaited && buf.state == bufferSealed && !work.IsClosed(u.done) {
+		return &wire.Upload{Id: u.offered, Size: uint64(buf.size), Checksum: buf.checksum, ReceiptsFollow: true}
+	}
+	return nil
 }
 
 // postpone notes that none of the buffer will be sent until it is sealed, which a write that

@@ -121,6 +121,8 @@ type save struct {
 	term   metaclient.Term // of the last request
 	asked  time.Time       // likewise
 	doubt  metaclient.Doubt
+	// tried says that a round has begun. A later one could meet, at the primary, the receipt of a store that has long since died.
+	tried bool
 }
 
 // takeReply moves the vnode to what the save has made. The caller holds vnode.mu.
@@ -144,6 +146,7 @@ func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 	var history saveplan.History
 	for {
 		plan := saveplan.Make(s.facts(), history)
+		s.tried = true
 		reply, uploads, err := s.round(ctx, plan)
 		s.doubt.Note(err)
 		if creations, is := errors.AsType[*setback](err); is { // whether the bytes are kept too has yet to be judged
@@ -170,9 +173,13 @@ func (s *save) facts() saveplan.Facts {
 		InlineLimit: router.InlineLimit(), BothSites: router.Sites() == wire.BothSites,
 	}
 	if len(s.buffers) == 1 {
-		f.Unsent = s.buffers[0].unsent()
+		if f.Unsent = s.buffers[0].unsent(); f.Unsent == 0 && !s.tried {
+			f.Awaited = int64(s.buffers[0].awaited().GetSize())
+		}
 	}
-	f.PrimaryFar = f.Unsent > f.InlineLimit && router.PrimaryIsFar() // asking takes the router's lock
+	if f.Unsent > f.InlineLimit { // asking takes the router's lock
+		f.PrimaryFar, _ = router.WherePrimaryIs()
+	}
 	return f
 }
 
@@ -243,7 +250,11 @@ func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session, 
 	v.mu.Unlock()
 
 	var small *wire.Upload
-	if plan.Route != saveplan.Uploaded {
+	if plan.Route == saveplan.AheadOfRequest {
+		if small = s.buffers[0].awaited(); small.GetId().GetSession() != session.ID() { // the upload or its session has ended since
+			return nil, wire.NeedsCopy
+		}
+	} else if plan.Route != saveplan.Uploaded {
 		var err error
 		if small, err = s.buffers[0].offer(session); err != nil {
 			return nil, err

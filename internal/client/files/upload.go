@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
@@ -24,6 +25,7 @@ type uploader struct {
 	workers *wait.Workers
 	space   *space
 	limits  *limits
+	retired func() bool   // see package gate
 	moves   chan struct{} // has an item for each upload that is being moved
 }
 
@@ -42,7 +44,7 @@ type upload struct {
 	// offered is the name to use, if a save has named the bytes already. A straggling copy
 	// of that request and the next one then cannot both be committed.
 	offered *wire.BlobID
-	awaited bool // that save waits at the primary for the receipts
+	awaited bool // a save may wait at the primary for the receipts
 	cancel  context.CancelFunc
 	clock   stages.Clock
 	done    chan struct{}
@@ -71,12 +73,22 @@ func (up *uploader) uploading(buf *writeBuffer, t target) *upload {
 
 // uploadEarly begins to upload a buffer that is too long to be sent in one piece.
 // If that fails nobody is told: whoever next needs the upload tries it again.
-func (up *uploader) uploadEarly(buf *writeBuffer, t target) {
+func (up *uploader) uploadEarly(buf *writeBuffer, t target, pinned bool) {
+	if buf.unsent() <= storeclient.SmallBlob {
+		return
+	}
+	u, session := &upload{}, up.router.LiveSession()
+	facts := saveplan.Facts{Pinned: pinned, BothSites: up.router.Sites() == wire.BothSites}
+	facts.PrimaryFar, _ = up.router.WherePrimaryIs()
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if buf.upload == nil && buf.state != bufferFreed && buf.size > storeclient.SmallBlob {
-		up.startUpload(buf, t, &upload{}, nil)
+	if buf.upload != nil || buf.state == bufferFreed {
+		return
 	}
+	if session != nil && facts.ReceiptsMayFollow() && up.retired() { // a store of protocol 5 tells the primary of no stream
+		u.awaited, buf.offered = true, session.NewBlob()
+	}
+	up.startUpload(buf, t, u, nil)
 }
 
 // topUp replaces a finished upload with one that has the copies now required. One that has been moved
@@ -151,6 +163,9 @@ func (up *uploader) job(ctx context.Context, u *upload, source *writeBuffer, t t
 		}
 		return t.access.forSession(ctx, u.session)
 	}}
+	if u.awaited { // the last copy should be made beside the primary, whose commit waits for its receipt
+		_, job.OtherSiteFirst = up.router.WherePrimaryIs()
+	}
 	if source != nil {
 		job.Source, job.Postponed = bufferSource{source}, func() { source.postpone(up.limits.lead) }
 	}

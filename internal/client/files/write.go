@@ -172,7 +172,7 @@ func (h *writer) tryEdit(e edit) error {
 		buf, t := v.writeBuffer(h, d, n), v.target(h)
 		v.mu.Unlock()
 		p, err := buf.append(data[:n])
-		v.engine.uploads.uploadEarly(buf, t)
+		v.engine.uploads.uploadEarly(buf, t, v.private)
 		v.mu.Lock()
 		if v.open != d {
 			return d.err

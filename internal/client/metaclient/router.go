@@ -363,14 +363,18 @@ func (r *Router) CurrentAt(near bool) (current bool) {
 	return current
 }
 
-// PrimaryIsFar reports whether changes go to the site that this client does not prefer.
-func (r *Router) PrimaryIsFar() (far bool) {
+// WherePrimaryIs reports whether changes go to another place than this client's, and whether to the site that it prefers.
+func (r *Router) WherePrimaryIs() (far, preferred bool) {
 	r.dispatcher.withServers(func(s *serverSet) {
-		l := s.writablePrimary()
-		far = l != nil && !l.near
+		if l := s.writablePrimary(); l != nil {
+			far, preferred = !l.near || l.isRemote(), l.near
+		}
 	})
-	return far
+	return far, preferred
 }
+
+// LiveSession returns the open session, or nil. It never waits.
+func (r *Router) LiveSession() *Session { return r.dispatcher.sessions.live() }
 
 // maxUnsentReceipts keeps a batch of them within batchBytes.
 const maxUnsentReceipts = 1024

@@ -37,6 +37,8 @@ import (
 const (
 	// SmallBlob is the most that is put or read in one batched request.
 	SmallBlob = 256 << 10
+	// MiddlingBlob is the most whose save takes its time in round trips, and not in bytes. Its receipts may go straight to the primary.
+	MiddlingBlob = 8 << 20
 	// PartSize is how many bytes of a stream travel in one message.
 	PartSize = 256 << 10
 	// FirstWindow is how much of a stream may be under way at its start.

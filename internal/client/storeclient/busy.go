@@ -13,7 +13,6 @@ import (
 // Placed by chance alone, large uploads pile up at some stores while others have none.
 // So a client asks a few how many they have, which costs a round trip within the site.
 const (
-	worthAsking = 4 << 20
 	storesAsked = 3
 	// askFor is how long answers are awaited. A store that takes longer is busy enough.
 	askFor = 30 * time.Millisecond
@@ -21,7 +20,7 @@ const (
 
 // seemsLarge takes a file that is still being written to be like the one before.
 func (u *uploader) seemsLarge() bool {
-	return u.size >= worthAsking || !u.final && u.client.lastUpload.Load() >= worthAsking
+	return u.size > MiddlingBlob || !u.final && u.client.lastUpload.Load() > MiddlingBlob
 }
 
 // rivals returns first, and other stores that might as well have been picked.

@@ -53,11 +53,12 @@ type peer struct {
 	// decrypted by one processor.
 	wide [wideConns]*grpc.ClientConn
 
-	reads   atomic.Uint32   // large ones, ever
-	uploads atomic.Uint32   // likewise, beside other work
-	load    atomic.Int32    // operations in progress
-	heard   atomic.Bool     // since the last tick
-	pulse   transport.Pulse // of all its connections
+	reads        atomic.Uint32   // large ones, ever
+	uploads      atomic.Uint32   // likewise, beside other work
+	load         atomic.Int32    // operations in progress
+	firstAllowed atomic.Uint64   // by the store, at the start of the last large upload
+	heard        atomic.Bool     // since the last tick
+	pulse        transport.Pulse // of all its connections
 
 	mu      sync.Mutex
 	alive   lifetime        // ends, and is replaced, when the store is given up
@@ -118,6 +119,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 	node := config.Node{Name: store.Name, Role: config.RoleStore, Site: sites[store.Site], Address: store.Address}
 	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site, unheard: silentTicks}
 	p.alive = newLifetime(c.ctx)
+	p.firstAllowed.Store(FirstWindow)
 	for _, client := range []*wire.StoreClient{&p.quick, &p.bulk, &p.spare} {
 		class := transport.SmallContents
 		if client == &p.bulk {

@@ -48,6 +48,7 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		return nil, err
 	}
 	defer s.Close()
+	s.allowed = s.op.peer.headStart()
 	var sent int64
 	var sum uint32
 	for last := false; !last; {
@@ -70,6 +71,16 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		}
 	}
 	return s.finish()
+}
+
+// headStart returns how much an upload may send before the store has spoken, which would cost a centre a round trip.
+// Those bytes lie in the store's memory if the upload must wait its turn. So only a client's sole
+// operation at a store gets any, and no more than that store last allowed.
+func (p *peer) headStart() uint64 {
+	if p.load.Load() > 1 {
+		return 0
+	}
+	return min(p.firstAllowed.Load(), FirstWindow)
 }
 
 // takeTurn counts a large upload against its user. One that is growing does not wait.
@@ -116,6 +127,7 @@ type Stream struct {
 	parts wire.Store_UploadClient
 
 	sent, allowed uint64
+	answered      bool
 }
 
 func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*Stream, error) {
@@ -165,6 +177,10 @@ func (s *Stream) receive() (*wire.UploadReply, error) {
 	reply, err := s.parts.Recv()
 	if errors.Is(err, io.EOF) {
 		err = wire.Errorf(wire.Internal, "%s ended an upload with no outcome", s.op.peer.name)
+	}
+	if err == nil && !s.answered {
+		s.answered = true
+		s.op.peer.firstAllowed.Store(reply.Allow)
 	}
 	s.allowed = max(s.allowed, reply.GetAllow())
 	return reply, s.op.outcome(err)

@@ -31,8 +31,11 @@ type Upload struct {
 	Source Source
 	// User is whose file it is, for when the grant is a shared session's.
 	User uint32
-	// TellPrimary has the stores send a small blob's receipts to the primary as well, at the first attempt.
+	// TellPrimary has the stores send the primary the receipts too, at the first attempt, for up to MiddlingBlob bytes.
 	TellPrimary bool
+	// OtherSiteFirst starts the blob at the site that the client does not prefer, unless the blob seems large.
+	// Large ones keep to the preference, so that centres load both directions of the link.
+	OtherSiteFirst bool
 	// Postponed, if set, is called when there is no room to send the source as it grows. Nothing
 	// is then sent until it is final, so its writer must not wait for that to begin.
 	Postponed func()
@@ -207,6 +210,9 @@ func (u *uploader) missing(l *listing, sites wire.Sites) (missing []int) {
 		}
 	}
 	first := u.client.site
+	if u.OtherSiteFirst && !u.seemsLarge() {
+		first = 1 - first
+	}
 	if u.cutOff.Has(first) {
 		first = 1 - first
 	}

@@ -23,19 +23,29 @@ const (
 	Inline
 	// BesideRequest bytes travel while the request does, and the stores send their receipts to the primary.
 	BesideRequest
+	// AheadOfRequest is BesideRequest for bytes that set out as they were written.
+	AheadOfRequest
 )
 
 // Facts are what a plan depends on.
 type Facts struct {
 	Buffers int   // that the edits use
 	Unsent  int64 // the size of the only buffer, or zero if its upload has begun
+	Awaited int64 // its size if that upload is under way, and its receipts are to go to the primary
 	Attrs   bool  // a change of attributes has been answered, and waits for this save
 	Pinned  bool  // the file is a Go client's, and not a mount's
 
 	InlineLimit int64 // the most that the primary takes inline
 	BothSites   bool  // both are in sync
-	PrimaryFar  bool  // the primary is at the site that this client does not prefer
+	PrimaryFar  bool  // the primary is at another place than this client
 }
+
+// ReceiptsMayFollow reports whether a request may set out before its receipts exist.
+//
+// Later changes may pass a request that waits for receipts. A mount holds those back by itself,
+// but a Go client's caller may give up, and save something newer.
+// Beside the primary there is no time to gain: the receipts pass the client on their way.
+func (f Facts) ReceiptsMayFollow() bool { return !f.Pinned && f.BothSites && f.PrimaryFar }
 
 // A History is what the earlier rounds of an attempt have shown. The first round's is the zero History.
 type History struct {
@@ -56,13 +66,14 @@ type Plan struct {
 func Make(f Facts, h History) Plan {
 	route := Uploaded
 	switch {
-	case f.Buffers != 1 || f.Unsent == 0 || h.Refused:
+	case f.Buffers != 1 || h.Refused:
+	case f.Unsent == 0:
+		if f.Awaited > 0 && f.Awaited <= storeclient.MiddlingBlob && f.BothSites {
+			route = AheadOfRequest
+		}
 	case f.Unsent <= f.InlineLimit:
 		route = Inline
-	// Later changes may pass a request that waits for receipts. A mount holds those back by itself,
-	// but a Go client's caller may give up, and save something newer.
-	// Beside the primary there is no time to gain: the receipts pass the client on their way.
-	case f.Unsent <= storeclient.SmallBlob && !f.Pinned && f.BothSites && f.PrimaryFar:
+	case f.Unsent <= storeclient.SmallBlob && f.ReceiptsMayFollow():
 		route = BesideRequest
 	}
 	return Plan{Route: route, AttrsFirst: f.Attrs && f.Buffers > 0 && (route != Inline || h.Backlog)}

@@ -31,5 +31,6 @@ A window of 16 MiB cannot carry 2 GB/s at 9 ms. But with `maxAhead` at 48 MiB, 5
 
 - Python's first start hardly gains: 2.2 s, then 2.0. About 95 of its calls wait for a trip, half for names and half for the first files of each `__pycache__`, which it never lists.
 - Strides within 16 times the read count as in order, as before. That is quick, but one variable of eight in an HDF5 file fetches all eight.
-- A mapping that is touched at random still fetches about a megabyte a fault.
+- A mapping that is touched at random still fetches a megabyte a fault, as the mount widens the kernel's read-ahead to that. At 128 KiB, 300 faults fetched 55 MB in place of 300, in the same time.
+  A cached pass over a mapping then took 0.64 and 0.70 s, against 0.56 and 0.58. It was left, as older kernels send all reads that way, and those were not timed.
 - A first pass over a large file now takes fresh memory for each block, where it reused the last.

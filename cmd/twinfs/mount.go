@@ -158,6 +158,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	})
 	defer o.Router.Close()
 	o.Router.Leases().HeedChoices()
+	o.Router.Leases().KeepWatches()
 	if err := o.Router.CheckBuild(ctx); err != nil {
 		return err
 	}

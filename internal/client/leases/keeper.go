@@ -63,8 +63,9 @@ type Keeper struct {
 // A machine is the leases of both scopes.
 type machine struct {
 	*table
-	names *names
-	trees *trees
+	names   *names
+	trees   *trees
+	watches *watches
 }
 
 func newMachine(c Config, now, leaseNow func() time.Time) machine {
@@ -72,16 +73,18 @@ func newMachine(c Config, now, leaseNow func() time.Time) machine {
 	files := newFiles{byIno: map[uint64]*newFile{}, byName: map[uint64]map[string][]*newFile{}}
 	holds := map[uint64]*hold{}
 	return machine{
-		table: t,
-		names: &names{table: t, newFiles: files, holds: holds, filling: map[uint64]*filling{}},
-		trees: &trees{table: t, sites: c.Sites, holds: holds, everywhere: c.Scope == Everything, users: map[uint32]*user{}},
+		table:   t,
+		watches: &watches{table: t, byDir: map[uint64]*watch{}, files: map[uint64]*watchedInode{}, flights: flights{busy: map[watchKey]int{}}},
+		names:   &names{table: t, newFiles: files, holds: holds, filling: map[uint64]*filling{}},
+		trees:   &trees{table: t, sites: c.Sites, holds: holds, everywhere: c.Scope == Everything, users: map[uint32]*user{}},
 	}
 }
 
 // changing is told of each change as it is queued.
-func (m machine) changing(req *wire.Request) {
+func (m machine) changing(req *wire.Request) *Flight {
 	m.names.changing(req)
 	m.trees.changing(req)
+	return m.watches.begin(req, !m.trees.isChosen(req.Caller, req.Refs()[0].GetIno()))
 }
 
 // leasesOf returns those of a scope that are not over.
@@ -331,13 +334,14 @@ func (k *Keeper) MakeWay(ctx context.Context, req *wire.Request, refusal *wire.R
 	return s.send, s.err
 }
 
-// Changing is told of each change as it is queued.
-func (k *Keeper) Changing(req *wire.Request) {
-	if k.Scope == NewNames {
-		k.mu.Lock()
-		defer k.unlock()
-		k.changing(req)
+// Changing is told of each change as it is queued. If it returns a Flight, Changed must follow.
+func (k *Keeper) Changing(req *wire.Request) *Flight {
+	if k.Scope != NewNames {
+		return nil
 	}
+	k.mu.Lock()
+	defer k.unlock()
+	return k.changing(req)
 }
 
 // Search reports whether a look-up is of a name that a hold shows to be free. If not, it

@@ -319,3 +319,14 @@ func (c *callbacks) MayHold(dir uint64) bool {
 func (c *callbacks) MayDelegate(dir uint64) bool {
 	return c.w.recalls.MayDelegate(c.w.now, c.w.holder, dir, c.m.from.id)
 }
+
+func (c *callbacks) WatchesEndedBy(touched []wire.Subject, req *wire.Request) []wire.Subject {
+	if c.m.from != c.w.mount {
+		return c.w.recalls.WatchesEndedBy(nil, touched, req)
+	}
+	return c.w.recalls.WatchesEndedBy(c.w.holder, touched, req)
+}
+
+func (c *callbacks) Watch(dir uint64) bool {
+	return c.w.recalls.Watch(c.w.now, c.w.holder, dir, c.m.from.id)
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -21,7 +22,8 @@ type Call struct {
 	size       int        // of a change
 	followed   linkReport // of a change
 	started    time.Time
-	outlast    Outlast // of a change; nil for most
+	outlast    Outlast        // of a change; nil for most
+	flight     *leases.Flight // of a change that a watch must follow
 	done       chan struct{}
 
 	// Guarded by dispatcher.mu, and constant once done is closed.
@@ -97,7 +99,7 @@ func (c *Call) attempt() *wire.Request {
 	req := &wire.Request{
 		Id: c.id, Session: c.session, Secret: c.dispatcher.sessions.secrets[c.session], LockEpoch: c.lockEpoch, Retry: c.inDoubt,
 		Caller: c.req.Caller, Expect: c.req.Expect, ToCache: c.req.ToCache, IgnoreHolds: c.req.IgnoreHolds,
-		Delegated: c.req.Delegated, Followed: c.followed.links, Op: c.req.Op,
+		Delegated: c.req.Delegated, Followed: c.followed.links, Watching: c.flight.Watching(), Op: c.req.Op,
 	}
 	if c.withdrawn {
 		return wire.InPlaceOf(req)
@@ -131,6 +133,10 @@ func (d *dispatcher) finish(c *Call, reply *wire.Reply, err error) {
 	}
 	if c.withdrawn {
 		reply, err = nil, wire.ErrWithdrawn // the answer may be to what took its place
+	}
+	if f := c.flight; f != nil {
+		c.flight = nil
+		d.onOutcome(f, reply, err)
 	}
 	c.complete(reply, err)
 }

@@ -55,7 +55,7 @@ func (d *dispatcher) startChange(ctx context.Context, c *Call) {
 		c.complete(nil, gaveUp(ctx))
 		return
 	}
-	d.onChange(c.req)
+	c.flight = d.onChange(c.req)
 	d.enqueue(c)
 }
 

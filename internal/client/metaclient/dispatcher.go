@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -75,7 +76,8 @@ type dispatcher struct {
 	log         *slog.Logger
 	// These three are called with mu held.
 	leases         *leaseChannel
-	onChange       func(*wire.Request) // as it takes its place in the queue
+	onChange       func(*wire.Request) *leases.Flight // as it takes its place in the queue
+	onOutcome      func(*leases.Flight, *wire.Reply, error)
 	onLockQuestion func(lockQuestion)
 	// onBacklog may hold back or refuse a change for which the backlog has no room.
 	onBacklog func(context.Context, *wire.Request) error

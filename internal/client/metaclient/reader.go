@@ -69,6 +69,13 @@ func (r *reader) readThroughCache(ctx context.Context, req *wire.Request, curren
 		if cached.Reply != nil {
 			return cached.Reply, cached.Reply.Failure.Err()
 		}
+		if reply, worthCaching := r.leases.Watched(req); reply != nil {
+			if worthCaching {
+				wider, _ := r.cache.Widen(asked, req)
+				r.fetchListing(asked, wider)
+			}
+			return reply, reply.Failure.Err()
+		}
 		if !cached.Await || waits == maxWaits || r.awaitGrantor(ctx) != nil {
 			break
 		}

@@ -140,13 +140,14 @@ func start(o Options, conns []*conn) *Router {
 		refuseStale: o.RefuseStale, ask: d.query, awaitGrantor: d.awaitGrantor, spawn: w.Spawn, listings: make(chan struct{}, maxListings)}
 	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.leases.LostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
-	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) {}
+	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) *leases.Flight { return nil }
 	d.onBacklog = r.yieldToAnswered
 	if caches {
 		r.reader.cache = r.cache
-		d.onChange = func(req *wire.Request) {
+		d.onOutcome = r.leases.Changed
+		d.onChange = func(req *wire.Request) *leases.Flight {
 			r.cache.Changing(leaseclock.Now(), req)
-			r.leases.Changing(req)
+			return r.leases.Changing(req)
 		}
 	}
 

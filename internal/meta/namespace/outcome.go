@@ -206,6 +206,9 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		if err := cmp.Or(c.present(res, req), c.noteDate()); err != nil {
 			return err
 		}
+		if err := c.showWatched(req); err != nil {
+			return err
+		}
 		return c.claim(tx, req)
 	})
 	return o, err

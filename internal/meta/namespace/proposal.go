@@ -99,7 +99,7 @@ func (p *Proposal) Make(tx kv.Txn, writes *kv.Draft, env Env, req *wire.Request)
 		if offered := p.claims.offers(table, req); len(offered) > 0 {
 			again(leaseFacts{offered: offered})
 		}
-		err = p.claims.admit(table)
+		err = p.admitWatched(table, req)
 	}
 	if err == wire.Recalling {
 		return &wire.Reply{Id: req.GetId(), Failure: wire.FailureOf(err), LockEpoch: p.Reply.LockEpoch}

@@ -187,3 +187,14 @@ func (c *jobCallbacks) EndRanges(ino, lease uint64) { c.leases.EndRanges(ino, le
 func (c *jobCallbacks) YieldRanges(ino, lease, recall uint64) {
 	c.leases.YieldRanges(ino, lease, recall)
 }
+
+var _ namespace.Watches = (*jobCallbacks)(nil)
+
+func (c *jobCallbacks) WatchesEndedBy(touched []wire.Subject, req *wire.Request) []wire.Subject {
+	return c.leases.WatchesEndedBy(c.job.from.holder(), touched, req)
+}
+
+func (c *jobCallbacks) Watch(dir uint64) bool {
+	h := c.job.from.leaseholder.Load()
+	return h != nil && h.table == c.leases && h.table.Watch(c.now(), h.Holder, dir, c.job.from.Number)
+}

@@ -124,7 +124,7 @@ func (x Create_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Create_Replace.Descriptor instead.
 func (Create_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25, 0}
+	return file_meta_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Edit_Kind int32
@@ -179,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41, 0}
+	return file_meta_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type Lock_Kind int32
@@ -228,7 +228,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42, 0}
+	return file_meta_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with an Availability.
@@ -631,7 +631,8 @@ type Request struct {
 	Delegated   *Delegated `protobuf:"bytes,160,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	// For a change: the symbolic links and directories that its caller has lately passed, and no change has reported. Its path may have
 	// led through them. Zero stands for more than MaxFollowed.
-	Followed []uint64 `protobuf:"varint,279,rep,packed,name=followed,proto3" json:"followed,omitempty"`
+	Followed []uint64  `protobuf:"varint,279,rep,packed,name=followed,proto3" json:"followed,omitempty"`
+	Watching *Watching `protobuf:"bytes,223,opt,name=watching,proto3" json:"watching,omitempty"` // for a change that IsTracked
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Lookup
@@ -813,6 +814,13 @@ func (x *Request) GetDelegated() *Delegated {
 func (x *Request) GetFollowed() []uint64 {
 	if x != nil {
 		return x.Followed
+	}
+	return nil
+}
+
+func (x *Request) GetWatching() *Watching {
+	if x != nil {
+		return x.Watching
 	}
 	return nil
 }
@@ -1783,6 +1791,7 @@ type Reply struct {
 	Recall          *EndDelegation         `protobuf:"bytes,161,opt,name=recall,proto3" json:"recall,omitempty"`  // with Held, if a delegation is in the way: what to send
 	Vacate          bool                   `protobuf:"varint,162,opt,name=vacate,proto3" json:"vacate,omitempty"` // for a change under a delegation: a limit is near, so the holder is to end it
 	StoredEntries   []*StoredEntry         `protobuf:"bytes,163,rep,name=stored_entries,json=storedEntries,proto3" json:"stored_entries,omitempty"`
+	Watched         *Watched               `protobuf:"bytes,223,opt,name=watched,proto3" json:"watched,omitempty"`
 	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"` // for a change that names a range lease, if that is live
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2091,9 +2100,130 @@ func (x *Reply) GetStoredEntries() []*StoredEntry {
 	return nil
 }
 
+func (x *Reply) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
 func (x *Reply) GetLeased() *LeasedRanges {
 	if x != nil {
 		return x.Leased
+	}
+	return nil
+}
+
+// Watching asks that the reply to a change say how it has left what it names.
+type Watching struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Wanted        []uint64               `protobuf:"varint,1,rep,packed,name=wanted,proto3" json:"wanted,omitempty"` // directories to be watched: those whose entries it changes, or the one that it makes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watching) Reset() {
+	*x = Watching{}
+	mi := &file_meta_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watching) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watching) ProtoMessage() {}
+
+func (x *Watching) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watching.ProtoReflect.Descriptor instead.
+func (*Watching) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Watching) GetWanted() []uint64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+// Watched is the answer to Watching. The answer to a change that was sent again may lack it.
+type Watched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Named         []*Entry               `protobuf:"bytes,1,rep,name=named,proto3" json:"named,omitempty"`             // one for each of the request's two Parts; it has no attr if the name is free
+	Inodes        []*Entry               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`           // those of the Parts, and a directory that was made. Some have a grant to read
+	Granted       []uint64               `protobuf:"varint,3,rep,packed,name=granted,proto3" json:"granted,omitempty"` // the directories on whose WatchSubjects the client's stream now has callbacks
+	Accounts      *Dependencies          `protobuf:"bytes,4,opt,name=accounts,proto3" json:"accounts,omitempty"`       // what else those watches rest on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watched) Reset() {
+	*x = Watched{}
+	mi := &file_meta_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watched) ProtoMessage() {}
+
+func (x *Watched) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watched.ProtoReflect.Descriptor instead.
+func (*Watched) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Watched) GetNamed() []*Entry {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *Watched) GetInodes() []*Entry {
+	if x != nil {
+		return x.Inodes
+	}
+	return nil
+}
+
+func (x *Watched) GetGranted() []uint64 {
+	if x != nil {
+		return x.Granted
+	}
+	return nil
+}
+
+func (x *Watched) GetAccounts() *Dependencies {
+	if x != nil {
+		return x.Accounts
 	}
 	return nil
 }
@@ -2111,7 +2241,7 @@ type Made struct {
 
 func (x *Made) Reset() {
 	*x = Made{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2253,7 @@ func (x *Made) String() string {
 func (*Made) ProtoMessage() {}
 
 func (x *Made) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2266,7 @@ func (x *Made) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Made.ProtoReflect.Descriptor instead.
 func (*Made) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Made) GetGeneration() uint64 {
@@ -2169,7 +2299,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2311,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2324,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lookup) GetDir() *Ref {
@@ -2229,7 +2359,7 @@ type GetAttr struct {
 
 func (x *GetAttr) Reset() {
 	*x = GetAttr{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2371,7 @@ func (x *GetAttr) String() string {
 func (*GetAttr) ProtoMessage() {}
 
 func (x *GetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2384,7 @@ func (x *GetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttr.ProtoReflect.Descriptor instead.
 func (*GetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAttr) GetFile() *Ref {
@@ -2285,7 +2415,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2427,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2440,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Access) GetFile() *Ref {
@@ -2355,7 +2485,7 @@ type ReadDir struct {
 
 func (x *ReadDir) Reset() {
 	*x = ReadDir{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2497,7 @@ func (x *ReadDir) String() string {
 func (*ReadDir) ProtoMessage() {}
 
 func (x *ReadDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2510,7 @@ func (x *ReadDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDir.ProtoReflect.Descriptor instead.
 func (*ReadDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadDir) GetDir() *Ref {
@@ -2452,7 +2582,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2594,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2607,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetName() []byte {
@@ -2525,7 +2655,7 @@ type ReadLink struct {
 
 func (x *ReadLink) Reset() {
 	*x = ReadLink{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2667,7 @@ func (x *ReadLink) String() string {
 func (*ReadLink) ProtoMessage() {}
 
 func (x *ReadLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2680,7 @@ func (x *ReadLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLink.ProtoReflect.Descriptor instead.
 func (*ReadLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadLink) GetFile() *Ref {
@@ -2580,7 +2710,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2722,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2735,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Open) GetFile() *Ref {
@@ -2669,7 +2799,7 @@ type GetXattr struct {
 
 func (x *GetXattr) Reset() {
 	*x = GetXattr{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2811,7 @@ func (x *GetXattr) String() string {
 func (*GetXattr) ProtoMessage() {}
 
 func (x *GetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2824,7 @@ func (x *GetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattr.ProtoReflect.Descriptor instead.
 func (*GetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetXattr) GetFile() *Ref {
@@ -2721,7 +2851,7 @@ type ListXattr struct {
 
 func (x *ListXattr) Reset() {
 	*x = ListXattr{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2863,7 @@ func (x *ListXattr) String() string {
 func (*ListXattr) ProtoMessage() {}
 
 func (x *ListXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2876,7 @@ func (x *ListXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattr.ProtoReflect.Descriptor instead.
 func (*ListXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListXattr) GetFile() *Ref {
@@ -2766,7 +2896,7 @@ type ListStores struct {
 
 func (x *ListStores) Reset() {
 	*x = ListStores{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2908,7 @@ func (x *ListStores) String() string {
 func (*ListStores) ProtoMessage() {}
 
 func (x *ListStores) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2921,7 @@ func (x *ListStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStores.ProtoReflect.Descriptor instead.
 func (*ListStores) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListStores) GetHave() uint64 {
@@ -2812,7 +2942,7 @@ type OpenSession struct {
 
 func (x *OpenSession) Reset() {
 	*x = OpenSession{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2954,7 @@ func (x *OpenSession) String() string {
 func (*OpenSession) ProtoMessage() {}
 
 func (x *OpenSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2967,7 @@ func (x *OpenSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSession.ProtoReflect.Descriptor instead.
 func (*OpenSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 // TakeInodes gives the session a further range of inode numbers. Reply: inode_range.
@@ -2849,7 +2979,7 @@ type TakeInodes struct {
 
 func (x *TakeInodes) Reset() {
 	*x = TakeInodes{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2991,7 @@ func (x *TakeInodes) String() string {
 func (*TakeInodes) ProtoMessage() {}
 
 func (x *TakeInodes) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3004,7 @@ func (x *TakeInodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInodes.ProtoReflect.Descriptor instead.
 func (*TakeInodes) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 // CloseSession releases the session's locks. No change of it happens afterwards.
@@ -2886,7 +3016,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3028,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3041,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 // KeepAlive keeps a session from expiring. Reply: a fresh session grant.
@@ -2928,7 +3058,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3070,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3083,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeepAlive) GetHolds() []*Hold {
@@ -2989,7 +3119,7 @@ type PassedReport struct {
 
 func (x *PassedReport) Reset() {
 	*x = PassedReport{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3131,7 @@ func (x *PassedReport) String() string {
 func (*PassedReport) ProtoMessage() {}
 
 func (x *PassedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3144,7 @@ func (x *PassedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedReport.ProtoReflect.Descriptor instead.
 func (*PassedReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PassedReport) GetSession() uint64 {
@@ -3046,7 +3176,7 @@ type ReportTaken struct {
 
 func (x *ReportTaken) Reset() {
 	*x = ReportTaken{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3188,7 @@ func (x *ReportTaken) String() string {
 func (*ReportTaken) ProtoMessage() {}
 
 func (x *ReportTaken) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3201,7 @@ func (x *ReportTaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportTaken.ProtoReflect.Descriptor instead.
 func (*ReportTaken) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 // Hold keeps an inode, and the blobs of its layouts from version up to until, in being.
@@ -3093,7 +3223,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3235,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3248,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -3232,7 +3362,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3374,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3387,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -3414,7 +3544,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3556,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3569,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndHold) GetDir() *Ref {
@@ -3469,7 +3599,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3611,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3624,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reserve) GetDir() *Ref {
@@ -3531,7 +3661,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3673,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3686,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -3600,7 +3730,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3742,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3755,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Join) GetGeneration() uint64 {
@@ -3663,7 +3793,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3805,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3818,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -3735,7 +3865,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3877,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3890,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -3828,7 +3958,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3970,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3983,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -3916,7 +4046,7 @@ type LastName struct {
 
 func (x *LastName) Reset() {
 	*x = LastName{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4058,7 @@ func (x *LastName) String() string {
 func (*LastName) ProtoMessage() {}
 
 func (x *LastName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4071,7 @@ func (x *LastName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastName.ProtoReflect.Descriptor instead.
 func (*LastName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LastName) GetDir() uint64 {
@@ -3976,7 +4106,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4118,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4131,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -4059,7 +4189,7 @@ type KeepDigests struct {
 
 func (x *KeepDigests) Reset() {
 	*x = KeepDigests{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4201,7 @@ func (x *KeepDigests) String() string {
 func (*KeepDigests) ProtoMessage() {}
 
 func (x *KeepDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4214,7 @@ func (x *KeepDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepDigests.ProtoReflect.Descriptor instead.
 func (*KeepDigests) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeepDigests) GetGeneration() uint64 {
@@ -4124,7 +4254,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4266,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4279,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -4242,7 +4372,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4384,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4397,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -4378,7 +4508,7 @@ type TakeRanges struct {
 
 func (x *TakeRanges) Reset() {
 	*x = TakeRanges{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4520,7 @@ func (x *TakeRanges) String() string {
 func (*TakeRanges) ProtoMessage() {}
 
 func (x *TakeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4533,7 @@ func (x *TakeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRanges.ProtoReflect.Descriptor instead.
 func (*TakeRanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TakeRanges) GetFile() *Ref {
@@ -4459,7 +4589,7 @@ type EndRangeLeases struct {
 
 func (x *EndRangeLeases) Reset() {
 	*x = EndRangeLeases{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4471,7 +4601,7 @@ func (x *EndRangeLeases) String() string {
 func (*EndRangeLeases) ProtoMessage() {}
 
 func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4484,7 +4614,7 @@ func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRangeLeases.ProtoReflect.Descriptor instead.
 func (*EndRangeLeases) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
@@ -4512,7 +4642,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +4654,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +4667,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -4598,7 +4728,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4740,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4753,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -4685,7 +4815,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4697,7 +4827,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4710,7 +4840,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -4773,7 +4903,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4915,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +4928,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -4828,7 +4958,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4840,7 +4970,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4853,7 +4983,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -4888,7 +5018,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +5030,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +5043,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -4934,7 +5064,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4946,7 +5076,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4959,7 +5089,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -4979,7 +5109,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5121,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5134,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{47}
+	return file_meta_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -5024,7 +5154,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5036,7 +5166,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5049,7 +5179,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{48}
+	return file_meta_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FinishUpgrade) GetForce() bool {
@@ -5070,7 +5200,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5212,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5225,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{49}
+	return file_meta_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -5115,7 +5245,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5127,7 +5257,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5140,7 +5270,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{50}
+	return file_meta_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetStatus) GetActivity() bool {
@@ -5162,7 +5292,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5304,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5317,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{51}
+	return file_meta_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -5214,7 +5344,7 @@ type Join_Range struct {
 
 func (x *Join_Range) Reset() {
 	*x = Join_Range{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5356,7 @@ func (x *Join_Range) String() string {
 func (*Join_Range) ProtoMessage() {}
 
 func (x *Join_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5369,7 @@ func (x *Join_Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join_Range.ProtoReflect.Descriptor instead.
 func (*Join_Range) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29, 0}
+	return file_meta_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Join_Range) GetOffset() uint64 {
@@ -5266,7 +5396,7 @@ type Rename_Aside struct {
 
 func (x *Rename_Aside) Reset() {
 	*x = Rename_Aside{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5278,7 +5408,7 @@ func (x *Rename_Aside) String() string {
 func (*Rename_Aside) ProtoMessage() {}
 
 func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5291,7 +5421,7 @@ func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename_Aside.ProtoReflect.Descriptor instead.
 func (*Rename_Aside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *Rename_Aside) GetIno() uint64 {
@@ -5357,7 +5487,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xaf\x19\n" +
+	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xe1\x19\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -5374,7 +5504,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vprovisional\x18g \x01(\bR\vprovisional\x12!\n" +
 	"\fignore_holds\x18e \x01(\bR\vignoreHolds\x123\n" +
 	"\tdelegated\x18\xa0\x01 \x01(\v2\x14.twinfs.v1.DelegatedR\tdelegated\x12\x1b\n" +
-	"\bfollowed\x18\x97\x02 \x03(\x04R\bfollowed\x12+\n" +
+	"\bfollowed\x18\x97\x02 \x03(\x04R\bfollowed\x120\n" +
+	"\bwatching\x18\xdf\x01 \x01(\v2\x13.twinfs.v1.WatchingR\bwatching\x12+\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x11.twinfs.v1.LookupH\x00R\x06lookup\x12/\n" +
 	"\bget_attr\x18\v \x01(\v2\x12.twinfs.v1.GetAttrH\x00R\agetAttr\x12+\n" +
@@ -5454,7 +5585,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
 	"\n" +
 	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
-	"\x03era\x18I \x01(\x04R\x03era\"\xa1\f\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\xd0\f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -5503,8 +5634,16 @@ const file_meta_proto_rawDesc = "" +
 	"delegation\x121\n" +
 	"\x06recall\x18\xa1\x01 \x01(\v2\x18.twinfs.v1.EndDelegationR\x06recall\x12\x17\n" +
 	"\x06vacate\x18\xa2\x01 \x01(\bR\x06vacate\x12>\n" +
-	"\x0estored_entries\x18\xa3\x01 \x03(\v2\x16.twinfs.v1.StoredEntryR\rstoredEntries\x12/\n" +
-	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\":\n" +
+	"\x0estored_entries\x18\xa3\x01 \x03(\v2\x16.twinfs.v1.StoredEntryR\rstoredEntries\x12-\n" +
+	"\awatched\x18\xdf\x01 \x01(\v2\x12.twinfs.v1.WatchedR\awatched\x12/\n" +
+	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"\"\n" +
+	"\bWatching\x12\x16\n" +
+	"\x06wanted\x18\x01 \x03(\x04R\x06wanted\"\xaa\x01\n" +
+	"\aWatched\x12&\n" +
+	"\x05named\x18\x01 \x03(\v2\x10.twinfs.v1.EntryR\x05named\x12(\n" +
+	"\x06inodes\x18\x02 \x03(\v2\x10.twinfs.v1.EntryR\x06inodes\x12\x18\n" +
+	"\agranted\x18\x03 \x03(\x04R\agranted\x123\n" +
+	"\baccounts\x18\x04 \x01(\v2\x17.twinfs.v1.DependenciesR\baccounts\":\n" +
 	"\x04Made\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -5798,7 +5937,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),  // 0: twinfs.v1.Availability.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
@@ -5811,257 +5950,264 @@ var file_meta_proto_goTypes = []any{
 	(*WatchCommits)(nil),    // 8: twinfs.v1.WatchCommits
 	(*Expect)(nil),          // 9: twinfs.v1.Expect
 	(*Reply)(nil),           // 10: twinfs.v1.Reply
-	(*Made)(nil),            // 11: twinfs.v1.Made
-	(*Lookup)(nil),          // 12: twinfs.v1.Lookup
-	(*GetAttr)(nil),         // 13: twinfs.v1.GetAttr
-	(*Access)(nil),          // 14: twinfs.v1.Access
-	(*ReadDir)(nil),         // 15: twinfs.v1.ReadDir
-	(*Entry)(nil),           // 16: twinfs.v1.Entry
-	(*ReadLink)(nil),        // 17: twinfs.v1.ReadLink
-	(*Open)(nil),            // 18: twinfs.v1.Open
-	(*GetXattr)(nil),        // 19: twinfs.v1.GetXattr
-	(*ListXattr)(nil),       // 20: twinfs.v1.ListXattr
-	(*ListStores)(nil),      // 21: twinfs.v1.ListStores
-	(*OpenSession)(nil),     // 22: twinfs.v1.OpenSession
-	(*TakeInodes)(nil),      // 23: twinfs.v1.TakeInodes
-	(*CloseSession)(nil),    // 24: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),       // 25: twinfs.v1.KeepAlive
-	(*PassedReport)(nil),    // 26: twinfs.v1.PassedReport
-	(*ReportTaken)(nil),     // 27: twinfs.v1.ReportTaken
-	(*Hold)(nil),            // 28: twinfs.v1.Hold
-	(*Create)(nil),          // 29: twinfs.v1.Create
-	(*EndHold)(nil),         // 30: twinfs.v1.EndHold
-	(*Reserve)(nil),         // 31: twinfs.v1.Reserve
-	(*Link)(nil),            // 32: twinfs.v1.Link
-	(*Join)(nil),            // 33: twinfs.v1.Join
-	(*Remove)(nil),          // 34: twinfs.v1.Remove
-	(*Rename)(nil),          // 35: twinfs.v1.Rename
-	(*AttrChange)(nil),      // 36: twinfs.v1.AttrChange
-	(*LastName)(nil),        // 37: twinfs.v1.LastName
-	(*SetAttr)(nil),         // 38: twinfs.v1.SetAttr
-	(*KeepDigests)(nil),     // 39: twinfs.v1.KeepDigests
-	(*SetXattr)(nil),        // 40: twinfs.v1.SetXattr
-	(*Save)(nil),            // 41: twinfs.v1.Save
-	(*TakeRanges)(nil),      // 42: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),  // 43: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),          // 44: twinfs.v1.Upload
-	(*Edit)(nil),            // 45: twinfs.v1.Edit
-	(*Lock)(nil),            // 46: twinfs.v1.Lock
-	(*TestLock)(nil),        // 47: twinfs.v1.TestLock
-	(*SetLock)(nil),         // 48: twinfs.v1.SetLock
-	(*AskHolder)(nil),       // 49: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),    // 50: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),      // 51: twinfs.v1.Switchover
-	(*FinishUpgrade)(nil),   // 52: twinfs.v1.FinishUpgrade
-	(*ForceSingleSite)(nil), // 53: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),       // 54: twinfs.v1.GetStatus
-	(*Promote)(nil),         // 55: twinfs.v1.Promote
-	(*Join_Range)(nil),      // 56: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),    // 57: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),    // 58: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 59: twinfs.v1.Position
-	(*Receipt)(nil),         // 60: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 61: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 62: twinfs.v1.Caller
-	(*Delegated)(nil),       // 63: twinfs.v1.Delegated
-	(*AccountQuery)(nil),    // 64: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 65: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 66: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),        // 67: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),  // 68: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),    // 69: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),     // 70: twinfs.v1.OpenVersion
-	(*AccountChange)(nil),   // 71: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 72: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 73: twinfs.v1.TrashChange
-	(*VersionChange)(nil),   // 74: twinfs.v1.VersionChange
-	(*Delegate)(nil),        // 75: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 76: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),       // 77: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),  // 78: twinfs.v1.AbortMultipart
-	(*Upkeep)(nil),          // 79: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 80: twinfs.v1.Ref
-	(*Failure)(nil),         // 81: twinfs.v1.Failure
-	(*Attr)(nil),            // 82: twinfs.v1.Attr
-	(*Layout)(nil),          // 83: twinfs.v1.Layout
-	(*Grant)(nil),           // 84: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 85: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 86: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 87: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 88: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 89: twinfs.v1.TrashPage
-	(*AccessKey)(nil),       // 90: twinfs.v1.AccessKey
-	(*Multipart)(nil),       // 91: twinfs.v1.Multipart
-	(*HistoryPage)(nil),     // 92: twinfs.v1.HistoryPage
-	(*Status)(nil),          // 93: twinfs.v1.Status
-	(*Dependencies)(nil),    // 94: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 95: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 96: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 97: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 98: twinfs.v1.LostChange
-	(*Digest)(nil),          // 99: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 100: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 101: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 102: twinfs.v1.BlobID
+	(*Watching)(nil),        // 11: twinfs.v1.Watching
+	(*Watched)(nil),         // 12: twinfs.v1.Watched
+	(*Made)(nil),            // 13: twinfs.v1.Made
+	(*Lookup)(nil),          // 14: twinfs.v1.Lookup
+	(*GetAttr)(nil),         // 15: twinfs.v1.GetAttr
+	(*Access)(nil),          // 16: twinfs.v1.Access
+	(*ReadDir)(nil),         // 17: twinfs.v1.ReadDir
+	(*Entry)(nil),           // 18: twinfs.v1.Entry
+	(*ReadLink)(nil),        // 19: twinfs.v1.ReadLink
+	(*Open)(nil),            // 20: twinfs.v1.Open
+	(*GetXattr)(nil),        // 21: twinfs.v1.GetXattr
+	(*ListXattr)(nil),       // 22: twinfs.v1.ListXattr
+	(*ListStores)(nil),      // 23: twinfs.v1.ListStores
+	(*OpenSession)(nil),     // 24: twinfs.v1.OpenSession
+	(*TakeInodes)(nil),      // 25: twinfs.v1.TakeInodes
+	(*CloseSession)(nil),    // 26: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),       // 27: twinfs.v1.KeepAlive
+	(*PassedReport)(nil),    // 28: twinfs.v1.PassedReport
+	(*ReportTaken)(nil),     // 29: twinfs.v1.ReportTaken
+	(*Hold)(nil),            // 30: twinfs.v1.Hold
+	(*Create)(nil),          // 31: twinfs.v1.Create
+	(*EndHold)(nil),         // 32: twinfs.v1.EndHold
+	(*Reserve)(nil),         // 33: twinfs.v1.Reserve
+	(*Link)(nil),            // 34: twinfs.v1.Link
+	(*Join)(nil),            // 35: twinfs.v1.Join
+	(*Remove)(nil),          // 36: twinfs.v1.Remove
+	(*Rename)(nil),          // 37: twinfs.v1.Rename
+	(*AttrChange)(nil),      // 38: twinfs.v1.AttrChange
+	(*LastName)(nil),        // 39: twinfs.v1.LastName
+	(*SetAttr)(nil),         // 40: twinfs.v1.SetAttr
+	(*KeepDigests)(nil),     // 41: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),        // 42: twinfs.v1.SetXattr
+	(*Save)(nil),            // 43: twinfs.v1.Save
+	(*TakeRanges)(nil),      // 44: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),  // 45: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),          // 46: twinfs.v1.Upload
+	(*Edit)(nil),            // 47: twinfs.v1.Edit
+	(*Lock)(nil),            // 48: twinfs.v1.Lock
+	(*TestLock)(nil),        // 49: twinfs.v1.TestLock
+	(*SetLock)(nil),         // 50: twinfs.v1.SetLock
+	(*AskHolder)(nil),       // 51: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),    // 52: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),      // 53: twinfs.v1.Switchover
+	(*FinishUpgrade)(nil),   // 54: twinfs.v1.FinishUpgrade
+	(*ForceSingleSite)(nil), // 55: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),       // 56: twinfs.v1.GetStatus
+	(*Promote)(nil),         // 57: twinfs.v1.Promote
+	(*Join_Range)(nil),      // 58: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),    // 59: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),    // 60: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 61: twinfs.v1.Position
+	(*Receipt)(nil),         // 62: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 63: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 64: twinfs.v1.Caller
+	(*Delegated)(nil),       // 65: twinfs.v1.Delegated
+	(*AccountQuery)(nil),    // 66: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 67: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 68: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),        // 69: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),  // 70: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),    // 71: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),     // 72: twinfs.v1.OpenVersion
+	(*AccountChange)(nil),   // 73: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 74: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 75: twinfs.v1.TrashChange
+	(*VersionChange)(nil),   // 76: twinfs.v1.VersionChange
+	(*Delegate)(nil),        // 77: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 78: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),       // 79: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),  // 80: twinfs.v1.AbortMultipart
+	(*Upkeep)(nil),          // 81: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 82: twinfs.v1.Ref
+	(*Failure)(nil),         // 83: twinfs.v1.Failure
+	(*Attr)(nil),            // 84: twinfs.v1.Attr
+	(*Layout)(nil),          // 85: twinfs.v1.Layout
+	(*Grant)(nil),           // 86: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 87: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 88: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 89: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 90: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 91: twinfs.v1.TrashPage
+	(*AccessKey)(nil),       // 92: twinfs.v1.AccessKey
+	(*Multipart)(nil),       // 93: twinfs.v1.Multipart
+	(*HistoryPage)(nil),     // 94: twinfs.v1.HistoryPage
+	(*Status)(nil),          // 95: twinfs.v1.Status
+	(*Dependencies)(nil),    // 96: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 97: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 98: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 99: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 100: twinfs.v1.LostChange
+	(*Digest)(nil),          // 101: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 102: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 103: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 104: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	58,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	59,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	60,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	60,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	61,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	62,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	10,  // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
 	10,  // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	59,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	61,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	61,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	63,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	59,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
-	62,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	61,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	64,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	9,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	63,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
-	12,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	13,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	14,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	15,  // 17: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	17,  // 18: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	18,  // 19: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	19,  // 20: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	20,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	47,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	21,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	64,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	65,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	66,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	67,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	68,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	69,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	70,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
-	22,  // 31: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	24,  // 32: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	23,  // 33: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	29,  // 34: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	32,  // 35: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	34,  // 36: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	35,  // 37: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	38,  // 38: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	40,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	41,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	48,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	71,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	72,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	73,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	74,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
-	31,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	30,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	75,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	76,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	42,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	43,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	77,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	78,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	25,  // 54: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	79,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	51,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	53,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	52,  // 58: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
-	49,  // 59: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	54,  // 60: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	55,  // 61: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	50,  // 62: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	8,   // 63: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
-	80,  // 64: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	81,  // 65: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	82,  // 66: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	83,  // 67: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	84,  // 68: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	16,  // 69: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	46,  // 70: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	85,  // 71: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	86,  // 72: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	87,  // 73: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	88,  // 74: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	89,  // 75: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	90,  // 76: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	91,  // 77: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	92,  // 78: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	93,  // 79: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	94,  // 80: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	59,  // 81: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	11,  // 82: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	95,  // 83: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	76,  // 84: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	96,  // 85: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	97,  // 86: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	80,  // 87: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	80,  // 88: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	80,  // 89: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	36,  // 90: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	80,  // 91: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	84,  // 92: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	82,  // 93: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	83,  // 94: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	84,  // 95: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	80,  // 96: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	80,  // 97: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	84,  // 98: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	80,  // 99: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	80,  // 100: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	28,  // 101: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	98,  // 102: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	28,  // 103: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	84,  // 104: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
-	80,  // 105: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	41,  // 106: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 107: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	36,  // 108: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	40,  // 109: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	99,  // 110: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	80,  // 111: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	80,  // 112: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	80,  // 113: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	80,  // 114: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	33,  // 115: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	56,  // 116: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	29,  // 117: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	80,  // 118: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	80,  // 119: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	80,  // 120: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	57,  // 121: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	80,  // 122: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	36,  // 123: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	39,  // 124: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	37,  // 125: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	99,  // 126: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	80,  // 127: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	37,  // 128: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	80,  // 129: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	84,  // 130: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	44,  // 131: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	45,  // 132: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	36,  // 133: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	100, // 134: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	80,  // 135: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	84,  // 136: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	100, // 137: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	101, // 138: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	102, // 139: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	60,  // 140: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 141: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 142: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	80,  // 143: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	46,  // 144: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	80,  // 145: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	46,  // 146: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	84,  // 147: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 148: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	26,  // 149: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	5,   // 150: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	27,  // 151: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	150, // [150:152] is the sub-list for method output_type
-	148, // [148:150] is the sub-list for method input_type
-	148, // [148:148] is the sub-list for extension type_name
-	148, // [148:148] is the sub-list for extension extendee
-	0,   // [0:148] is the sub-list for field type_name
+	65,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	11,  // 14: twinfs.v1.Request.watching:type_name -> twinfs.v1.Watching
+	14,  // 15: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	15,  // 16: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	16,  // 17: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	17,  // 18: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	19,  // 19: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	20,  // 20: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	21,  // 21: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	22,  // 22: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	49,  // 23: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	23,  // 24: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	66,  // 25: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	67,  // 26: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	68,  // 27: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	69,  // 28: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	70,  // 29: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	71,  // 30: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	72,  // 31: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	24,  // 32: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	26,  // 33: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	25,  // 34: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	31,  // 35: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	34,  // 36: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	36,  // 37: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	37,  // 38: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	40,  // 39: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	42,  // 40: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	43,  // 41: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	50,  // 42: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	73,  // 43: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	74,  // 44: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	75,  // 45: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	76,  // 46: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	33,  // 47: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	32,  // 48: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	77,  // 49: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	78,  // 50: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	44,  // 51: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	45,  // 52: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	79,  // 53: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	80,  // 54: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	27,  // 55: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	81,  // 56: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	53,  // 57: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	55,  // 58: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	54,  // 59: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	51,  // 60: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	56,  // 61: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	57,  // 62: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	52,  // 63: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	8,   // 64: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
+	82,  // 65: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	83,  // 66: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	84,  // 67: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	85,  // 68: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	86,  // 69: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	18,  // 70: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	48,  // 71: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	87,  // 72: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	88,  // 73: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	89,  // 74: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	90,  // 75: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	91,  // 76: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	92,  // 77: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	93,  // 78: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	94,  // 79: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	95,  // 80: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	96,  // 81: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	61,  // 82: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	13,  // 83: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	97,  // 84: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	78,  // 85: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	98,  // 86: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	12,  // 87: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
+	99,  // 88: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	18,  // 89: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
+	18,  // 90: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
+	96,  // 91: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	82,  // 92: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	82,  // 93: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	82,  // 94: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	38,  // 95: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	82,  // 96: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	86,  // 97: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	84,  // 98: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	85,  // 99: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	86,  // 100: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	82,  // 101: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	82,  // 102: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	86,  // 103: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	82,  // 104: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	82,  // 105: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	30,  // 106: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	100, // 107: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	30,  // 108: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	86,  // 109: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
+	82,  // 110: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	43,  // 111: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 112: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	38,  // 113: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	42,  // 114: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	101, // 115: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	82,  // 116: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	82,  // 117: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	82,  // 118: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	82,  // 119: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	35,  // 120: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	58,  // 121: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	31,  // 122: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	82,  // 123: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	82,  // 124: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	82,  // 125: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	59,  // 126: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	82,  // 127: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	38,  // 128: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	41,  // 129: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	39,  // 130: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	101, // 131: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	82,  // 132: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	39,  // 133: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	82,  // 134: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	86,  // 135: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	46,  // 136: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	47,  // 137: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	38,  // 138: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	102, // 139: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	82,  // 140: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	86,  // 141: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	102, // 142: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	103, // 143: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	104, // 144: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	62,  // 145: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 146: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 147: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	82,  // 148: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	48,  // 149: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	82,  // 150: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	48,  // 151: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	86,  // 152: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 153: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	28,  // 154: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	5,   // 155: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	29,  // 156: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	155, // [155:157] is the sub-list for method output_type
+	153, // [153:155] is the sub-list for method input_type
+	153, // [153:153] is the sub-list for extension type_name
+	153, // [153:153] is the sub-list for extension extendee
+	0,   // [0:153] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6130,16 +6276,16 @@ func file_meta_proto_init() {
 		(*Request_AnswerHolder)(nil),
 		(*Request_WatchCommits)(nil),
 	}
-	file_meta_proto_msgTypes[32].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[37].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[41].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[34].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[39].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   54,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

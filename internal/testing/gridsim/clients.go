@@ -42,6 +42,7 @@ func (c *cluster) addMount(name, site string, writeBehind bool) *machine {
 		o := mount.Options{Sites: grid.Sites, Root: "/", AllowOther: true, Log: m.log, OldKernel: c.world.PageCache}
 		o.Router = metaclient.New(metaclient.Options{Dialer: dialer, CacheBytes: c.world.MetadataCache, WriteBehind: writeBehind, Log: m.log})
 		defer o.Router.Close()
+		o.Router.Leases().KeepWatches()
 		l.router = o.Router
 		if err := o.Router.CheckBuild(ctx); err != nil {
 			return err

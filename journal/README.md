@@ -204,6 +204,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [200. Stores, new files and refused retries are kept too](200-kept-stores-and-creations.md). Whoever waits goes on at a setback, as after a lapse.
 - [229. A way round a cut path](229-a-way-round-a-cut-path.md). A follower forwards the connection of a client that has lost the primary's site.
 - [223. Write-behind for one tree, and quick commands with no credential](223-write-behind-for-one-tree.md). Where the choice is kept, and how bytes cross the mount's socket.
+- [224. Watches](224-watches.md). A mount's own changes keep its answers; and what shared directories would need.
 - [210. A change's rules as a pure function of a snapshot](210-rules-as-pure-functions.md). Claims, differences, and a guard on what a save costs.
 - [211. Rules on all cores, and each followed directory named once](211-rules-on-all-cores.md). What each gained, and what still runs in turn.
 - [190. No size grows over padding](190-no-size-grows-over-padding.md). False zeros in the page cache end, and a read gives way to a write with `EINTR`.

@@ -2,6 +2,8 @@ package posix
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"os"
 	"testing"
 	"time"
@@ -28,12 +30,13 @@ func TestAPathThatIsInHeavyUseFollowsEveryChangeAtOnce(t *testing.T) {
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
 	mounts := twins{g.Mount(gridtest.North), g.Mount(gridtest.South)}
 	for name, test := range map[string]func(*testing.T, twins){
-		"a file takes the name":    fileTakesHotName,
-		"a link takes the name":    linkTakesHotName,
-		"it is closed here":        func(t *testing.T, top twins) { hotPathIsClosed(t, top, top.here) },
-		"it is closed there":       func(t *testing.T, top twins) { hotPathIsClosed(t, top, top.there) },
-		"two machines rename it":   hotNameIsRenamedTwice,
-		"it is moved with us open": hotDirectoryIsMoved,
+		"a file takes the name":     fileTakesHotName,
+		"a link takes the name":     linkTakesHotName,
+		"it is closed here":         func(t *testing.T, top twins) { hotPathIsClosed(t, top, top.here) },
+		"it is closed there":        func(t *testing.T, top twins) { hotPathIsClosed(t, top, top.there) },
+		"two machines rename it":    hotNameIsRenamedTwice,
+		"its public steps are free": func(t *testing.T, top twins) { depthIsFree(t, g, top) },
+		"it is moved with us open":  hotDirectoryIsMoved,
 	} {
 		t.Run(name, func(t *testing.T) {
 			top := mounts.fresh(t)
@@ -88,4 +91,24 @@ func hotDirectoryIsMoved(t *testing.T, top twins) {
 	must(t, unix.Fstat(int(inside.Fd()), new(unix.Stat_t)))
 	save(t, within(inside, "c/f"), "text")
 	wantContents(t, top.here+"/moved/b/c/f", "text")
+}
+
+// Each step in a closed tree is checked, as a stranger may have a descriptor anywhere inside.
+func depthIsFree(t *testing.T, g *gridtest.Grid, top twins) {
+	for mode, want := range map[uint32]float64{0o755: 1, 0o2770: 21} {
+		path := ""
+		for range 20 {
+			path += fmt.Sprintf("/%o", mode)
+			must(t, errors.Join(unix.Mkdir(top.there+path, 0), unix.Chmod(top.there+path, mode)))
+		}
+		gridtest.Eventually(t, "the directories to be lent", func() error {
+			const paths = 500
+			requests := func() float64 { return g.Metric(gridtest.North+"-mount", "twinfs_mount_calls_total") }
+			before := requests()
+			for range paths {
+				wantError(t, unix.Stat(top.here+path+"/absent", new(unix.Stat_t)), unix.ENOENT)
+			}
+			return expect(min(math.Round((requests()-before)/paths), 21), want)
+		})
+	}
 }

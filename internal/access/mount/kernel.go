@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -21,6 +22,7 @@ type Kernel interface {
 	DropPages(node uint64, r ranges.Range)
 	Grow(node, size uint64)
 	Prune(nodes []uint64)
+	Ticks() (now, step time.Duration)
 	Drain(ctx context.Context, node uint64) bool
 	AwaitPages(ctx context.Context, node uint64, reads bool)
 	Cached(ctx context.Context, node uint64, r ranges.Range) uint64
@@ -44,10 +46,11 @@ func ServeKernel(o Options, machine Machine, attach func(fuse.RawFileSystem) Ker
 func (fs *fileSystem) serve() {
 	fs.router.OnLockQuestion(fs.releaseClosed)
 	defer fs.router.OnLockQuestion(nil)
-	var pruner sync.WaitGroup
-	pruner.Go(fs.prune)
+	var upkeep sync.WaitGroup
+	upkeep.Go(fs.prune)
+	upkeep.Go(fs.tendLoans)
 	fs.kernel.Serve()
-	pruner.Wait()
+	upkeep.Wait()
 	fs.dropping.Wait()
 }
 

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/files"
@@ -73,7 +75,8 @@ type stat struct {
 	node    uint64
 	stIno   uint64
 	links   uint32
-	standIn uint32 // the kind of file as which the node is shown, unless that is its own
+	term    time.Duration // for which the kernel may keep the name
+	standIn uint32        // the kind of file as which the node is shown, unless that is its own
 }
 
 type dirEntry struct {

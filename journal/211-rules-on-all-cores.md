@@ -35,6 +35,19 @@ Rejected, by reasoning:
 - **Checked:** the simulation of whole grids runs changes ahead at any load, and again in their turns. Writes, replies and claims must be equal.
 - *Not chosen: running on each stream's goroutine.* Four mounts would use four cores, and saves that await receipts would use the stores' streams.
 
+## Two smaller changes
+
+A second session, likewise, on a host whose processors were contended. So all its rates are lower, and only the costs are clear.
+
+| | empty files a second | primary, µs each | three followers, µs | own directories, a second |
+|---|--:|--:|--:|--:|
+| as above, with 64 jobs to a record | 56,958 (56,584–59,020) | 97 | 40 | 12,160 (11,557–13,237) |
+| 256 jobs to a record: kept | 60,210 (58,452–66,476) | 88 | 30 | 11,827 (10,096–13,984) |
+| and [a view that remembers its reads](patches/211-a-view-remembers-its-reads.patch): dropped | 61,982 (61,558–64,716) | 87 | 30 | 11,192 (10,877–14,121) |
+
+I had guessed that the goroutines queue for the locks of a few hot rows. Sparing them that gained nothing clear.
+A lone writer of 4 KiB files took a median of 12.2 ms at 45044028, and 12.2 with runs ahead.
+
 ## What is left
 
 The goals were 5 µs of serial time and 100,000 changes a second, and are missed. The sequencer takes 15 µs for an empty file. I had guessed 9: a model's 4 µs had no table of leases or of targets, and its counters stayed decoded.

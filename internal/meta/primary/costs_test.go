@@ -75,10 +75,10 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 		shared, inline bool
 		most           saveCosts
 	}{
-		"own directories, stored": {false, false, saveCosts{30, 8.1, 292, 0.016, 1, 146}},
-		"own directories, inline": {false, true, saveCosts{27, 7.1, 1235, 0.016, 1, 130}},
-		"one directory, stored":   {true, false, saveCosts{30, 7.1, 268, 0.016, 1, 148}},
-		"one directory, inline":   {true, true, saveCosts{27, 6.1, 1211, 0.016, 1, 132}},
+		"own directories, stored": {false, false, saveCosts{30, 8.1, 292, 0.008, 1, 146}},
+		"own directories, inline": {false, true, saveCosts{27, 7.1, 1235, 0.008, 1, 130}},
+		"one directory, stored":   {true, false, saveCosts{30, 7.1, 268, 0.008, 1, 148}},
+		"one directory, inline":   {true, true, saveCosts{27, 6.1, 1211, 0.008, 1, 132}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -24,7 +24,7 @@ import (
 const (
 	batchQueue = 16384
 	// Transactions that are waiting together share a record, up to these limits.
-	batchJobs  = 64
+	batchJobs  = 256
 	batchBytes = 256 << 10
 	batchTime  = 4 * time.Millisecond // the first in a batch waits for all the others
 	// recordGap is the least time between records while several are in flight. Each

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -45,8 +43,8 @@ type calls struct {
 }
 
 type answer struct {
-	reply *wire.StoreReply
-	cost  int64
+	replies []*wire.StoreReply // to one read, or to a bundle
+	cost    int64
 }
 
 // Calls implements wire.StoreServer.
@@ -108,31 +106,59 @@ func (c *calls) receive(workers *sync.WaitGroup) error {
 		} else if err != nil {
 			return err
 		}
-		for _, req := range batch.Requests {
-			size := max(uint64(len(req.Put.GetChunk().GetData())), req.Read.GetLength())
-			if size > storeclient.SmallBlob {
-				return wire.Errorf(wire.TooLarge, "%d bytes need a stream of their own", size)
-			}
-			cost := requestCost + int64(size)
+		if err := c.dispatch(ctx, batch.Requests, workers); err != nil {
+			return err
+		}
+	}
+}
+
+// dispatch starts the work for one message's requests, as memory allows.
+func (c *calls) dispatch(ctx context.Context, requests []*wire.StoreRequest, workers *sync.WaitGroup) error {
+	bundles := map[bundleKey]bundle{}
+	startBundles := func() {
+		for _, b := range bundles {
+			workers.Go(func() { c.answers <- answer{c.putBundle(ctx, b.requests), b.cost} })
+		}
+		clear(bundles)
+	}
+	defer startBundles()
+	for _, req := range requests {
+		size := max(uint64(len(req.Put.GetChunk().GetData())), req.Read.GetLength())
+		if size > storeclient.SmallBlob {
+			return wire.Errorf(wire.TooLarge, "%d bytes need a stream of their own", size)
+		}
+		// Memory that is held by a bundle which has not started would never come back.
+		cost := requestCost + int64(size)
+		if !c.own.TryAcquire(cost) {
+			startBundles()
 			if err := c.own.Acquire(ctx, cost); err != nil {
 				return err
 			}
+		}
+		if !c.shared.TryAcquire(c.who, cost) {
+			startBundles()
 			if err := c.shared.Acquire(ctx, c.who, cost); err != nil {
 				return err
 			}
-			workers.Go(func() { c.answers <- answer{c.answer(ctx, req), cost} })
+		}
+		if header := req.Put.GetHeader(); header != nil && req.Read == nil {
+			key := c.bundleKeyOf(header)
+			bundles[key] = bundle{append(bundles[key].requests, req), bundles[key].cost + cost}
+		} else {
+			workers.Go(func() { c.answers <- answer{[]*wire.StoreReply{c.answer(ctx, req)}, cost} })
 		}
 	}
+	return nil
 }
 
 // send goes on after an error, which also ends receive, so that every cost is given back.
 func (c *calls) send(timer peerTimer) {
 	for first := range c.answers {
-		batch, cost := &wire.StoreReplies{Replies: []*wire.StoreReply{first.reply}}, first.cost
-		for size := len(first.reply.Chunk.GetData()); size < replyBatchBytes && len(c.answers) > 0; {
+		batch, cost := &wire.StoreReplies{Replies: first.replies}, first.cost
+		for size := len(first.replies[0].Chunk.GetData()); size < replyBatchBytes && len(c.answers) > 0; {
 			next := <-c.answers
-			batch.Replies = append(batch.Replies, next.reply)
-			cost, size = cost+next.cost, size+len(next.reply.Chunk.GetData())
+			batch.Replies = append(batch.Replies, next.replies...)
+			cost, size = cost+next.cost, size+len(next.replies[0].Chunk.GetData())
 		}
 		_ = timer.during(func() error { return c.stream.Send(batch) })
 		c.shared.Release(c.who, cost)
@@ -140,24 +166,17 @@ func (c *calls) send(timer peerTimer) {
 	}
 }
 
+// answer is for any request but a put.
 func (c *calls) answer(ctx context.Context, req *wire.StoreRequest) *wire.StoreReply {
 	reply := &wire.StoreReply{Id: req.Id}
 	var err error
-	switch header := req.Put.GetHeader(); {
-	case req.Read != nil:
+	if req.Read != nil {
 		err = c.read(ctx, c.peer, req.Read, make([]byte, req.Read.Length), func(chunk *wire.Chunk) error {
 			reply.Chunk = chunk
 			return nil
 		})
-	case header == nil:
+	} else {
 		err = wire.Errorf(wire.Invalid, "a request with nothing to do")
-	case header.Forward != nil && isServer(c.peer):
-		err = errForwardedTwice
-	default:
-		if err = c.mayWrite(ctx, c.peer, header.Grant, header.Ino, header.Blob); err == nil {
-			header.User = userOf(c.peer, header)
-			reply.Receipt, reply.Forwarded, err = c.put(ctx, req.Put)
-		}
 	}
 	reply.Failure = wire.FailureOf(err)
 	return reply
@@ -167,34 +186,3 @@ var (
 	errForwardedTwice = wire.Errorf(wire.Invalid, "an upload is forwarded only once")
 	errChecksum       = wire.Errorf(wire.Damaged, "the bytes that arrived fail their checksum")
 )
-
-// put keeps a small blob, and forwards it meanwhile if it is asked to.
-func (s *server) put(ctx context.Context, put *wire.PutBlob) (r *wire.Receipt, forwarded *wire.Placed, err error) {
-	data, sum := put.Chunk.GetData(), put.Chunk.GetChecksum()
-	if wire.Checksum(0, data) != sum {
-		return nil, nil, errChecksum
-	}
-	keep := func() {
-		blob, digest := blobOf(put.Header.Ino, put.Header.Blob), sha256.Sum256(data)
-		s.attempts.begin(blob)
-		defer s.attempts.end(blob)
-		c, failure := s.disk.Put(blob, data, sum)
-		if r, err = s.receiptWith(digest[:], c, failure); err != nil {
-			r, err = s.reconsider(ctx, blob, err, known(digest[:]))
-		}
-		if err == nil && put.Header.TellPrimary && s.TellPrimary != nil {
-			s.TellPrimary(r)
-		}
-	}
-	if put.Header.Forward == nil {
-		keep()
-		return r, nil, err
-	}
-	var local sync.WaitGroup
-	local.Go(keep)
-	var clock stages.Clock
-	forwarded = placed(s.others.ForwardPut(stages.With(ctx, &clock), put))
-	forwarded.PermitWait = int64(clock.Get(stages.Permit))
-	local.Wait()
-	return r, forwarded, err
-}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -19,7 +20,8 @@ const (
 // send goes out together in the next, so batching adds no wait to an idle stream.
 type batchStream struct {
 	lifetime
-	wake wait.Notifier
+	wake   wait.Notifier
+	urgent wait.Notifier // a request has been queued that may not gather
 
 	mu      sync.Mutex
 	lastID  uint64
@@ -30,32 +32,51 @@ type batchStream struct {
 // call makes one small request. Repair's go on the bulk connection, out of the way
 // of saves. The reply's own failure is left for the caller.
 func (c *Client) call(ctx context.Context, store *wire.StoreInfo, req *wire.StoreRequest) (*wire.StoreReply, error) {
+	replies, err := c.callAll(ctx, store, req)
+	if err != nil {
+		return nil, err
+	}
+	return replies[0], nil
+}
+
+// callAll is call for requests of one kind, which are queued together. If it fails, it returns the first replies.
+func (c *Client) callAll(ctx context.Context, store *wire.StoreInfo, requests ...*wire.StoreRequest) (replies []*wire.StoreReply, err error) {
 	p, err := c.acquire(store)
 	if err != nil {
 		return nil, err
 	}
 	defer p.release()
-	l, err := p.batchStream(req.GetRead().GetRepair())
+	l, err := p.batchStream(requests[0].GetRead().GetRepair())
 	if err != nil {
 		return nil, err
 	}
-	answer := make(chan *wire.StoreReply, 1)
+	answers := make([]chan *wire.StoreReply, len(requests))
 	l.mu.Lock()
-	l.lastID++
-	req.Id = l.lastID
-	l.queue, l.waiting[req.Id] = append(l.queue, req), answer
+	for i, req := range requests {
+		l.lastID++
+		req.Id, answers[i] = l.lastID, make(chan *wire.StoreReply, 1)
+		l.queue, l.waiting[req.Id] = append(l.queue, req), answers[i]
+	}
 	l.mu.Unlock()
 	l.wake.Notify()
-
-	select {
-	case reply := <-answer:
-		return reply, nil
-	case <-l.Done():
-		return nil, ended(l)
-	case <-ctx.Done():
-		l.take(req.Id)
-		return nil, ended(ctx)
+	if !mayGather(requests[0]) {
+		l.urgent.Notify()
 	}
+
+	for i, answer := range answers {
+		select {
+		case reply := <-answer:
+			replies = append(replies, reply)
+		case <-l.Done():
+			return replies, ended(l)
+		case <-ctx.Done():
+			for _, req := range requests[i:] {
+				l.take(req.Id)
+			}
+			return replies, ended(ctx)
+		}
+	}
+	return replies, nil
 }
 
 func (p *peer) batchStream(bulk bool) (*batchStream, error) {
@@ -69,7 +90,7 @@ func (p *peer) batchStream(bulk bool) (*batchStream, error) {
 		slot, store = &p.streams[1], p.bulk
 	}
 	if *slot == nil || (*slot).Err() != nil {
-		l := &batchStream{lifetime: newLifetime(p.alive), wake: wait.NewNotifier(), waiting: map[uint64]chan *wire.StoreReply{}}
+		l := &batchStream{lifetime: newLifetime(p.alive), wake: wait.NewNotifier(), urgent: wait.NewNotifier(), waiting: map[uint64]chan *wire.StoreReply{}}
 		p.client.tasks.Go(func() { l.run(p, store) })
 		*slot = l
 	}
@@ -116,6 +137,9 @@ func (l *batchStream) send(stream wire.Store_CallsClient) {
 			if stream.Send(&wire.StoreRequests{Requests: batch}) != nil {
 				return
 			}
+			if mayGather(batch[0]) {
+				l.gather()
+			}
 			continue
 		}
 		select {
@@ -124,6 +148,34 @@ func (l *batchStream) send(stream wire.Store_CallsClient) {
 			return
 		}
 	}
+}
+
+// gather waits for more puts to share the next message, for as long as the stream is crowded and nothing else is queued.
+func (l *batchStream) gather() {
+	if !l.worthGathering() {
+		return
+	}
+	over := time.NewTimer(gatherFor)
+	defer over.Stop()
+	for more := true; more; more = l.worthGathering() {
+		select {
+		case <-l.urgent:
+		case <-over.C:
+			return
+		}
+	}
+}
+
+func (l *batchStream) worthGathering() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	size := 0
+	for _, req := range l.queue {
+		if size += len(req.GetPut().GetChunk().GetData()); size >= batchBytes || !mayGather(req) {
+			return false
+		}
+	}
+	return len(l.waiting) >= gatherAfter && len(l.queue) < batchRequests
 }
 
 func (l *batchStream) nextBatch() (batch []*wire.StoreRequest) {

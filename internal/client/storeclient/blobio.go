@@ -91,6 +91,7 @@ type Client struct {
 	siteLeft   atomic.Pointer[time.Time] // nil while saves need both sites
 	lastTurn   atomic.Int64
 	window     atomic.Int64 // where this client's share of a large site's stores starts
+	runs       [2]run       // at each site
 	lastUpload atomic.Int64 // its bytes
 
 	growing, whole *limits.Pool

@@ -36,6 +36,8 @@ type placement struct {
 	relayed bool     // another store will pass the copy on, as this client has no path to the site
 }
 
+func (p placement) avoids(s *wire.StoreInfo) bool { return slices.Contains(p.not, s.Id) }
+
 // Pick chooses a store at a site for a new copy. It fails with NoSpace if all that
 // could be used are full, and otherwise with Unreachable. If the first store to be
 // avoided is at the other site, the choice is among those that it forwards to.
@@ -75,7 +77,7 @@ func (c *Client) pick(l *listing, want placement) (*wire.StoreInfo, error) {
 	var full, failing int
 	for i := 0; i < len(stores) && len(good) < windowStores; i++ {
 		s := stores[(want.window+i)%len(stores)]
-		if slices.Contains(want.not, s.Id) {
+		if want.avoids(s) {
 			continue
 		}
 		h := c.health(s)
@@ -96,6 +98,8 @@ func (c *Client) pick(l *listing, want placement) (*wire.StoreInfo, error) {
 	}
 	name := c.opts.Dialer.Grid.Sites[want.site]
 	switch {
+	case len(good) > 0 && want.size > 0 && want.size <= maxBundled && !slices.ContainsFunc(stores, want.avoids):
+		return c.runs[want.site].choose(good), nil
 	case len(good) > 0:
 		return chooseOfTwo(good), nil
 	case len(doubtful) > 0:

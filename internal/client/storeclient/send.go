@@ -223,22 +223,6 @@ func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (
 	return s, err
 }
 
-// ForwardPut is for a store: it makes the second hop of a small upload.
-func (c *Client) ForwardPut(ctx context.Context, put *wire.PutBlob) (*wire.Receipt, error) {
-	to, err := c.forwardee(ctx, put.Header.GetForward())
-	if err != nil {
-		return nil, err
-	}
-	if err := c.pacePut(ctx, to, put); err != nil {
-		return nil, err
-	}
-	reply, err := c.call(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: forwardedHeader(put.Header), Chunk: put.Chunk}})
-	if err != nil {
-		return nil, err
-	}
-	return reply.Receipt, reply.Failure.Err()
-}
-
 // ForwardTopUp is for a store: it passes on the request of a client that has no path to the other site.
 func (c *Client) ForwardTopUp(ctx context.Context, req *wire.TopUpRequest) (_ *wire.Placed, err error) {
 	defer func() {

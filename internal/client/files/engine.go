@@ -52,6 +52,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files/fetch"
 	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -107,6 +108,8 @@ type Engine struct {
 	rootIsOpen        bool
 	savesInBackground func() bool // once protocol 5 is retired
 	primaryClock      primaryClock
+	retired           func() bool // protocol 5 is
+	crowd             saveplan.Crowd
 
 	workers  *wait.Workers
 	vnodes   *vnodeTable
@@ -126,6 +129,7 @@ func New(o Options) *Engine {
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
 	})
+	e.retired = o.Dialer.Retired
 	e.losses = o.Router.Leases().Losses()
 	e.vnodes = newVnodeTable(e.newVnode)
 	e.space = &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)}

@@ -143,6 +143,8 @@ func (s *save) takeReply(reply *wire.Reply) {
 // attempt brings the buffers to the stores and the edits to the primary, in as many rounds as saveplan asks for.
 func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 	s.demand = s.dirty.demanded()
+	s.vnode.engine.crowd.Enter()
+	defer s.vnode.engine.crowd.Leave()
 	var history saveplan.History
 	for {
 		plan := saveplan.Make(s.facts(), history)
@@ -166,10 +168,13 @@ func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 	}
 }
 
+// isCrowded gives saveplan.Facts.Crowded. Stores of protocol 5 make no bundles.
+func (e *Engine) isCrowded() bool { return e.crowd.Crowded() && e.retired() && e.router.IsAtFarSite() }
+
 func (s *save) facts() saveplan.Facts {
 	router := s.vnode.engine.router
 	f := saveplan.Facts{
-		Buffers: len(s.buffers), Attrs: s.dirty.attrs != nil, Pinned: s.vnode.private,
+		Buffers: len(s.buffers), Attrs: s.dirty.attrs != nil, Pinned: s.vnode.private, Crowded: s.vnode.engine.isCrowded(),
 		InlineLimit: router.InlineLimit(), BothSites: router.Sites() == wire.BothSites,
 	}
 	if len(s.buffers) == 1 {

@@ -105,7 +105,8 @@ func (v *Controller) fit(linkRate float64) {
 func (v *Controller) Take(req *wire.Request) bool {
 	for _, u := range wire.SaveIn(req).GetUploads() {
 		v.inlined.Add(int64(len(u.GetInline())))
-		if u.GetSize() <= uint64(v.tuning.InlineBytes) {
+		bundled := u.GetReceiptsFollow() && u.GetSize() <= uint64(v.limit.Load()) // by its client's own choice
+		if u.GetSize() <= uint64(v.tuning.InlineBytes) && !bundled {
 			v.offered.Add(int64(u.GetSize()))
 		}
 	}

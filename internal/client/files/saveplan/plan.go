@@ -34,6 +34,7 @@ type Facts struct {
 	Awaited int64 // its size if that upload is under way, and its receipts are to go to the primary
 	Attrs   bool  // a change of attributes has been answered, and waits for this save
 	Pinned  bool  // the file is a Go client's, and not a mount's
+	Crowded bool  // the client is at the site without the primary, and has many saves under way
 
 	InlineLimit int64 // the most that the primary takes inline
 	BothSites   bool  // both are in sync
@@ -71,6 +72,9 @@ func Make(f Facts, h History) Plan {
 		if f.Awaited > 0 && f.Awaited <= storeclient.MiddlingBlob && f.BothSites {
 			route = AheadOfRequest
 		}
+	// At the far site the stores are about as quick as the journal, and in bundles they cost the grid far less.
+	case f.Unsent <= f.InlineLimit && f.Crowded && f.BothSites && !f.Pinned && !f.Attrs:
+		route = BesideRequest
 	case f.Unsent <= f.InlineLimit:
 		route = Inline
 	case f.Unsent <= storeclient.SmallBlob && f.ReceiptsMayFollow():

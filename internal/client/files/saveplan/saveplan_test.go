@@ -118,3 +118,30 @@ func TestDelays(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdsSmallSavesGoToTheStores(t *testing.T) {
+	var crowd Crowd
+	saves := 0
+	for _, step := range []struct {
+		saves int
+		want  Route
+	}{{1, Inline}, {crowdBegins - 1, Inline}, {crowdBegins, BesideRequest}, {crowdEnds + 1, BesideRequest}, {crowdEnds, Inline}, {crowdBegins - 1, Inline}} {
+		for ; saves < step.saves; saves++ {
+			crowd.Enter()
+		}
+		for ; saves > step.saves; saves-- {
+			crowd.Leave()
+		}
+		f := Facts{Buffers: 1, Unsent: 1, InlineLimit: 1, BothSites: true, Crowded: crowd.Crowded()}
+		if got := Make(f, History{}).Route; got != step.want {
+			t.Errorf("with %d saves the route is %v", saves, got)
+		}
+		attrs, pinned, alone := f, f, f
+		attrs.Attrs, pinned.Pinned, alone.BothSites = true, true, false
+		for _, other := range []Facts{attrs, pinned, alone} {
+			if Make(other, History{}).Route != Inline {
+				t.Errorf("%+v does not go inline", other)
+			}
+		}
+	}
+}

@@ -202,6 +202,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [186. What left the operators' manual](186-what-left-the-operators-manual.md). Rehearsals of each fault, past measurements of repair, and fine points for implementers.
 - [185. Fine points that left the manual](185-fine-points.md). The exact rules behind the users' pages, and a run of Ceph's S3 tests.
 - [200. Stores, new files and refused retries are kept too](200-kept-stores-and-creations.md). Whoever waits goes on at a setback, as after a lapse.
+- [201. Bundles](201-bundles.md). Small puts share their work, and a crowd at the far site keeps its bytes out of the journal.
 - [229. A way round a cut path](229-a-way-round-a-cut-path.md). A follower forwards the connection of a client that has lost the primary's site.
 - [223. Write-behind for one tree, and quick commands with no credential](223-write-behind-for-one-tree.md). Where the choice is kept, and how bytes cross the mount's socket.
 - [224. Watches](224-watches.md). A mount's own changes keep its answers; and what shared directories would need.

@@ -28,3 +28,5 @@ In two samples of the kernel's stacks, twelve threads were waiting in `fuse_file
 
 **The last was not kept, nor ruled out.** In that run an `fsync` with nothing to save still took a round trip, to learn of others' saves. Without that trip it would gain more; by the size of the bunches, perhaps 250 a second.
 It does nothing for a log. And `pagecache/undo.go` rests on a write having the inode's lock, so its races would have to be thought through again.
+
+**With [quicker commits](231-commits-from-a-centre.md) and watches,** two runs gave 47 and 56 a second, and 73 and 76 with [that flag](patches/230-parallel-direct-writes.patch).

@@ -22,7 +22,10 @@ They were timed only together, and with [entry 231](231-commits-from-a-centre.md
 | 2 MiB | 3.94 (6.31) | 3.95 (4.19) | 3.94 (6.88) | **2.67** (2.72) | 6.94 (9.42) | **3.67** (3.71) | 2.9, 2.6, 3.8 |
 | 8 MB | 6.33 (9.79) | 6.32 (6.45) | 6.23 (10.14) | **5.07** (5.24) | 10.58 (13.09) | **6.33** (6.37) | |
 
-Only the bold cells changed beyond the noise, and only 2 MiB at a centre meets its goal. Many writers at once were not timed.
+Only the bold cells changed beyond the noise, and only 2 MiB at a centre meets its goal.
+
+Many writers at a centre gain nothing while four busy cores are the limit. In files a second, before and after: 32 writers of 700 kB made 101 and 150, then 128 and 133.
+Twelve writers of 5 MB made 33 (32 to 43), then 32 (27 to 36), in five runs each. That cannot rule out a small loss.
 
 **Costs.**
 - Centres' middling files all enter at one site, and cross the link one way. A client whose last upload was over 8 MiB keeps to its preference, so checkpoints still use both directions.

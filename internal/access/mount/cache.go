@@ -25,12 +25,15 @@ type kernelInode struct {
 	n      *node
 	held   ranges.Range // has the pages that the kernel may keep from a drop until this call is answered
 	locked bool         // the caller is known to hold the inode's lock
+
+	reach func() caller.Inode // replaces find's search, for a caller that has directories locked
 }
 
 func (c *call) inKernel(n *node) kernelInode { return kernelInode{c: c, n: n} }
 
 func (k kernelInode) holding(pages ranges.Range) kernelInode {
-	return kernelInode{k.c, k.n, pages, k.locked}
+	k.held = pages
+	return k
 }
 
 // Send implements pagecache.Link.

@@ -44,20 +44,25 @@ func (l liveChanges) countLinks(c *call, dir *node, name string, locked ...*node
 	}
 	rootLocked := slices.ContainsFunc(append(locked, dir), func(d *node) bool { return d.ID == wire.RootIno })
 	c.stepAside()
-	inTime(findWithin, func() bool { // the removal is right in any case
+	wanted := c.inKernel(n).wanted()
+	reach := func() caller.Inode {
 		f := n.anyOpen()
 		if f == nil {
-			return false
+			return nil
 		}
-		k := c.inKernel(n)
-		inode := c.fs.inodes.Among(f.opener, k.wanted())
-		switch {
+		switch inode := c.fs.inodes.Among(f.opener, wanted); {
 		case inode != nil:
+			return inode
 		case rootLocked:
-			inode = c.fs.findLeaving(k.wanted(), dir, name)
-		default:
-			inode = c.fs.inodes.Find(findersName(n.ID), k.wanted(), findWithin)
+			return c.fs.findLeaving(wanted, dir, name)
 		}
+		return c.fs.inodes.Find(findersName(n.ID), wanted, findWithin)
+	}
+	if c.fs.names.sightings.JustFound(c.from.Pid, &dir.Node, name, &n.Node) { // so it is the inode that the kernel has locked
+		c.inKernel(n).settleSize(reach)
+	}
+	inTime(findWithin, func() bool { // the removal is right in any case
+		inode := reach()
 		if inode == nil {
 			return false
 		}
@@ -71,4 +76,18 @@ func (l liveChanges) countLinks(c *call, dir *node, name string, locked ...*node
 	})
 	n.losingNames.Add(1)
 	return func() { time.AfterFunc(takenIn, func() { n.losingNames.Add(-1) }) }
+}
+
+// settleSize lets stats take effect beside a descriptor that writes through the page cache. Their replies are voided while the kernel's
+// size is in doubt, and only a holder of the inode's lock can end the doubt. The caller must hold that lock, as a removal does.
+func (k kernelInode) settleSize(reach func() caller.Inode) {
+	f := k.n.anyOpen()
+	if f == nil || !k.MayBeWriting() {
+		return
+	}
+	k.locked, k.reach = true, reach
+	k.n.cache.Closed(func() bool { return true }) // no write is under way
+	if size := k.c.fs.engine.Overlay(k.n.Attr.Load()).Size; k.n.cache.Bounds().Ceiling > size && f.Refresh(k.c) == nil {
+		_ = k.shrink(f, size, findWithin) // the removal is right in any case
+	}
 }

@@ -213,10 +213,13 @@ func (k kernelInode) wanted() caller.Wanted {
 func (k kernelInode) find(patience time.Duration) (caller.Inode, error) {
 	inodes, thread, wanted := k.c.fs.inodes, k.c.from.Pid, k.wanted()
 	var callers, finders caller.Inode // one that is found too late is closed as garbage
+	if k.reach == nil {
+		k.reach = func() caller.Inode { return inodes.Find(findersName(wanted.Node), wanted, 2*patience) }
+	}
 	switch {
 	case inTime(findWithin, func() bool { callers = inodes.Among(thread, wanted); return callers != nil }):
 		return callers, nil
-	case !inTime(patience, func() bool { finders = inodes.Find(findersName(wanted.Node), wanted, 2*patience); return true }):
+	case !inTime(patience, func() bool { finders = k.reach(); return true }):
 		return nil, errRootIsBusy
 	case finders == nil:
 		return nil, errOutOfSight

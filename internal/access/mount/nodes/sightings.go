@@ -102,6 +102,12 @@ func (all *Sightings) Earlier(thread uint32, now Sighting, ino uint64) (first Si
 	return first, first.Ino == ino && !first.isAt(now.Dir, now.Name) && first.removals == first.Dir.Removals.Load()
 }
 
+// JustFound reports whether a thread's last look-up surely found a node at a name.
+func (all *Sightings) JustFound(thread uint32, dir *Node, name string, n *Node) bool {
+	last := all.of(thread).last
+	return thread != 0 && last.isAt(dir, name) && last.Node == n.ID
+}
+
 // Doomed returns the directory that the kernel has just found at a name which the thread takes away, or nil.
 func (all *Sightings) Doomed(t *Table, thread uint32, dir *Node, name string) *Node {
 	n := t.DirAt(dir.ID, name)

@@ -215,4 +215,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [231. Commits from a centre](231-commits-from-a-centre.md). A client names its session to a far server in advance, and saves half a trip.
 - [196. Fetching ahead by stride and down a tree, into a cache that fits](196-fetching-ahead.md). And what still waits: Python's first start, and mappings.
 - [232. Middling saves](232-middling-saves.md). Up to 8 MiB, a save travels while its bytes do; a centre's 2 MiB falls from 6.9 trips to 3.7.
-- [205. Lending directories' names to the kernel](205-lending-directories-names.md). Short terms that a recall waits out, and a gate for callers that wake late.
+- [205. Lending directories' names to the kernel](205-lending-directories-names.md). Short terms that a recall waits out, and why a pause still defeats them.

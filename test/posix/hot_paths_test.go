@@ -2,9 +2,8 @@ package posix
 
 import (
 	"errors"
-	"fmt"
-	"math"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -30,13 +29,14 @@ func TestAPathThatIsInHeavyUseFollowsEveryChangeAtOnce(t *testing.T) {
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
 	mounts := twins{g.Mount(gridtest.North), g.Mount(gridtest.South)}
 	for name, test := range map[string]func(*testing.T, twins){
-		"a file takes the name":     fileTakesHotName,
-		"a link takes the name":     linkTakesHotName,
-		"it is closed here":         func(t *testing.T, top twins) { hotPathIsClosed(t, top, top.here) },
-		"it is closed there":        func(t *testing.T, top twins) { hotPathIsClosed(t, top, top.there) },
-		"two machines rename it":    hotNameIsRenamedTwice,
-		"its public steps are free": func(t *testing.T, top twins) { depthIsFree(t, g, top) },
-		"it is moved with us open":  hotDirectoryIsMoved,
+		"a file takes the name":    fileTakesHotName,
+		"a link takes the name":    linkTakesHotName,
+		"it is closed here":        func(t *testing.T, top twins) { hotPathIsClosed(t, top, top.here) },
+		"it is closed there":       func(t *testing.T, top twins) { hotPathIsClosed(t, top, top.there) },
+		"a stranger is inside":     strangerInsideHotClosedTree,
+		"a caller falls silent":    callerFallsSilent,
+		"two machines rename it":   hotNameIsRenamedTwice,
+		"it is moved with us open": hotDirectoryIsMoved,
 	} {
 		t.Run(name, func(t *testing.T) {
 			top := mounts.fresh(t)
@@ -93,22 +93,27 @@ func hotDirectoryIsMoved(t *testing.T, top twins) {
 	wantContents(t, top.here+"/moved/b/c/f", "text")
 }
 
-// Each step in a closed tree is checked, as a stranger may have a descriptor anywhere inside.
-func depthIsFree(t *testing.T, g *gridtest.Grid, top twins) {
-	for mode, want := range map[uint32]float64{0o755: 1, 0o2770: 21} {
-		path := ""
-		for range 20 {
-			path += fmt.Sprintf("/%o", mode)
-			must(t, errors.Join(unix.Mkdir(top.there+path, 0), unix.Chmod(top.there+path, mode)))
-		}
-		gridtest.Eventually(t, "the directories to be lent", func() error {
-			const paths = 500
-			requests := func() float64 { return g.Metric(gridtest.North+"-mount", "twinfs_mount_calls_total") }
-			before := requests()
-			for range paths {
-				wantError(t, unix.Stat(top.here+path+"/absent", new(unix.Stat_t)), unix.ENOENT)
-			}
-			return expect(min(math.Round((requests()-before)/paths), 21), want)
-		})
+func strangerInsideHotClosedTree(t *testing.T, top twins) {
+	inside := open(t, top.here+"/a/b", os.O_RDONLY)
+	for _, dir := range []string{"/a", "/a/b", "/a/b/c"} {
+		must(t, os.Chmod(top.there+dir, 0o744))
 	}
+	heat(t, top.here+"/a/b/c")
+	as(t, 5003, unix.EACCES, "a stat", func() error { return unix.Stat(within(inside, "c"), new(unix.Stat_t)) })
+}
+
+// O_PATH sends no request after its look-up, so none shows that its thread has woken.
+func callerFallsSilent(t *testing.T, top twins) {
+	inside := open(t, top.here+"/a/b", os.O_RDONLY)
+	heat(t, top.here+"/a")
+	time.Sleep(300 * time.Millisecond)
+	opened := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		opened <- closeOpened(unix.Open(top.here+"/a", unix.O_PATH|unix.O_CLOEXEC, 0))
+		<-t.Context().Done()
+	}()
+	must(t, <-opened)
+	must(t, os.Rename(top.there+"/a", top.there+"/moved"))
+	save(t, within(inside, "f"), "text")
 }

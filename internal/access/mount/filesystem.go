@@ -13,9 +13,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/nodes"
-	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/base/stages"
-	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -48,8 +46,6 @@ type fileSystem struct {
 
 	nodes    *nodes.Table
 	names    namer
-	loans    nodes.Loans
-	lent     wait.Notifier // rings when there are loans to tend
 	paths    pathChecker
 	untold   untoldFlags
 	doubts   doubtTable
@@ -82,8 +78,6 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		direct:      !o.OldKernel,
 		nodes:       nodes.NewTable(cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: unix.S_IFDIR}), newNode),
 		names:       namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}},
-		loans:       nodes.Loans{Now: leaseclock.Now, Ended: machine.Exited},
-		lent:        wait.NewNotifier(),
 		doubts:      doubtTable{byReader: map[reader]*doubts{}},
 		rights:      rightsChecker{o.Protected},
 		drops:       make(chan struct{}, maxDrops),
@@ -100,7 +94,7 @@ func (fs *fileSystem) statOf(n *node, a *wire.Attr) stat {
 // adapt learns what the kernel can do.
 func (fs *fileSystem) adapt(kernel Kernel) {
 	settings := kernel.Settings()
-	fs.kernel, fs.loans.Ticks = kernel, kernel.Ticks
+	fs.kernel = kernel
 	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
 	fs.seeSyscall = settings.SupportsVersion(7, 33)

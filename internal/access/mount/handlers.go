@@ -22,7 +22,7 @@ type handlers struct {
 func newHandlers(fs *fileSystem) *handlers {
 	past := &past{fs: fs}
 	live := &live{fs, past}
-	return &handlers{RawFileSystem: fuse.NewDefaultRawFileSystem(), fs: fs, live: lendingTree{live}, past: past, finder: finderTree{live}}
+	return &handlers{RawFileSystem: fuse.NewDefaultRawFileSystem(), fs: fs, live: live, past: past, finder: finderTree{live}}
 }
 
 func (h *handlers) String() string { return subtype }

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -22,7 +21,6 @@ type Kernel interface {
 	DropPages(node uint64, r ranges.Range)
 	Grow(node, size uint64)
 	Prune(nodes []uint64)
-	Ticks() (now, step time.Duration)
 	Drain(ctx context.Context, node uint64) bool
 	AwaitPages(ctx context.Context, node uint64, reads bool)
 	Cached(ctx context.Context, node uint64, r ranges.Range) uint64
@@ -46,11 +44,10 @@ func ServeKernel(o Options, machine Machine, attach func(fuse.RawFileSystem) Ker
 func (fs *fileSystem) serve() {
 	fs.router.OnLockQuestion(fs.releaseClosed)
 	defer fs.router.OnLockQuestion(nil)
-	var upkeep sync.WaitGroup
-	upkeep.Go(fs.prune)
-	upkeep.Go(fs.tendLoans)
+	var pruner sync.WaitGroup
+	pruner.Go(fs.prune)
 	fs.kernel.Serve()
-	upkeep.Wait()
+	pruner.Wait()
 	fs.dropping.Wait()
 }
 

@@ -198,7 +198,3 @@ func (n fakeInode) Touch() (pid uint32, wait func() error, err error) {
 		return nil
 	}, nil
 }
-
-func (m *fakeMachine) Ticks() (now, step time.Duration) {
-	return time.Duration(time.Now().UnixNano()), time.Millisecond
-}

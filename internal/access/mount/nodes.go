@@ -18,7 +18,6 @@ type node struct {
 	stalePaths stalePaths
 	made       atomic.Pointer[newFile] // between the two halves of the open that created it
 	plantedFor userSet                 // those whose last look-up found it as a third party's, in a sticky directory
-	survey     atomic.Pointer[survey]  // of a directory
 	linked     linkedNames             // of a directory
 	nameless   atomic.Bool             // a change of its attributes has been refused, as it has no name left
 

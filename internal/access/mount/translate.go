@@ -17,10 +17,9 @@ const (
 	nanosPerSecond    = 1_000_000_000
 )
 
-// fillEntry is fillAttr for a reply that hands the kernel a reference. The attributes' time-out stays zero.
+// fillEntry is fillAttr for a reply that hands the kernel a reference. Every time-out stays zero.
 func fillEntry(out *fuse.EntryOut, c *call, s stat, err error) error {
 	out.NodeId = s.node
-	out.SetEntryTimeout(s.term)
 	return fillAttr(&out.Attr, c, s, err)
 }
 

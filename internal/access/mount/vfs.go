@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"time"
-
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/files"
@@ -75,8 +73,7 @@ type stat struct {
 	node    uint64
 	stIno   uint64
 	links   uint32
-	term    time.Duration // for which the kernel may keep the name
-	standIn uint32        // the kind of file as which the node is shown, unless that is its own
+	standIn uint32 // the kind of file as which the node is shown, unless that is its own
 }
 
 type dirEntry struct {

@@ -45,9 +45,6 @@ type Cache struct {
 	callbacks
 	outbox *wire.LeaseRequest
 
-	pins          int
-	owesSurrender bool // once there are none
-
 	items  map[key]*item
 	inodes map[uint64][]mention  // where each inode is described
 	pages  map[directory][]*item // of listings
@@ -88,12 +85,11 @@ func (c *Cache) clear() {
 func (c *Cache) Reset(epoch uint64) (surrender *wire.LeaseRequest) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// With a pin, that primary must wait out the lease.
-	if c.pins == 0 && (c.lease.everAsked || len(c.bySubject) > 0 || c.outbox.GetSurrender()) {
+	if c.lease.everAsked || len(c.bySubject) > 0 || c.outbox.GetSurrender() {
 		surrender = &wire.LeaseRequest{Epoch: c.epoch, Surrender: true}
 	}
 	c.clear()
-	c.epoch, c.owesSurrender = epoch, false
+	c.epoch = epoch
 	for _, s := range slices.Sorted(maps.Keys(c.claimed)) {
 		if s.Drains() && epoch != 0 { // the next primary is to wait for what has been answered
 			c.owed[s], c.say().Unfinished = true, append(c.say().Unfinished, uint64(s))
@@ -137,7 +133,11 @@ func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
 	}
 	c.lease.answered(now, reply)
 	if reply.Revoked {
-		c.surrender()
+		// A surrender does not answer the recall of an account.
+		owed, unsent := c.owed, c.say()
+		c.clear()
+		c.owed = owed
+		c.outbox = &wire.LeaseRequest{Epoch: c.epoch, Surrender: true, Released: unsent.Released, Unfinished: unsent.Unfinished, Finished: unsent.Finished}
 	}
 }
 

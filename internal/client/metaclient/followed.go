@@ -18,10 +18,6 @@ type followedLinks struct {
 	mu     sync.Mutex
 	byUser map[uint32]map[uint64]time.Time // when each was last read; link zero stands for those that did not fit
 	swept  time.Time
-
-	// Any user may pass a directory with no look-up while the kernel has its name.
-	lent   map[uint64]time.Time // until when; zero is as above
-	merged map[uint32]time.Time // when those were last added to each user's
 }
 
 // A linkReport is the links that one change names.
@@ -35,21 +31,6 @@ func (f *followedLinks) note(caller *wire.Caller, link uint64, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sweep(now)
-	addLink(f.of(caller), link, now)
-}
-
-// noteLent is note for all users, until a time.
-func (f *followedLinks) noteLent(dir uint64, now, until time.Time) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.sweep(now)
-	if f.lent == nil {
-		f.lent, f.merged = map[uint64]time.Time{}, map[uint32]time.Time{}
-	}
-	addLink(f.lent, dir, until)
-}
-
-func (f *followedLinks) of(caller *wire.Caller) map[uint64]time.Time {
 	if f.byUser == nil {
 		f.byUser = map[uint32]map[uint64]time.Time{}
 	}
@@ -58,14 +39,10 @@ func (f *followedLinks) of(caller *wire.Caller) map[uint64]time.Time {
 		links = map[uint64]time.Time{}
 		f.byUser[caller.GetUid()] = links
 	}
-	return links
-}
-
-func addLink(links map[uint64]time.Time, link uint64, at time.Time) {
 	if _, known := links[link]; !known && len(links) >= wire.MaxFollowed {
 		link = 0
 	}
-	links[link] = at
+	links[link] = now
 }
 
 // sweep drops what was read so long ago that no change of a client that had died by then can still begin.
@@ -74,8 +51,6 @@ func (f *followedLinks) sweep(now time.Time) {
 		return
 	}
 	f.swept = now
-	maps.DeleteFunc(f.lent, func(_ uint64, until time.Time) bool { return now.Sub(until) > wire.EchoLasts })
-	maps.DeleteFunc(f.merged, func(_ uint32, at time.Time) bool { return now.Sub(at) > wire.EchoLasts })
 	maps.DeleteFunc(f.byUser, func(_ uint32, links map[uint64]time.Time) bool {
 		maps.DeleteFunc(links, func(_ uint64, read time.Time) bool { return now.Sub(read) > wire.EchoLasts })
 		return len(links) == 0
@@ -90,14 +65,6 @@ func (f *followedLinks) reportFor(req *wire.Request, now time.Time) linkReport {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sweep(now)
-	if uid := req.Caller.GetUid(); len(f.lent) > 0 {
-		for dir, until := range f.lent {
-			if until.After(f.merged[uid]) {
-				addLink(f.of(req.Caller), dir, now)
-			}
-		}
-		f.merged[uid] = now
-	}
 	links := f.byUser[req.Caller.GetUid()]
 	if len(links) == 0 {
 		return linkReport{}

@@ -16,7 +16,6 @@ import (
 //
 // So step 2 answers with a new node. So does a look-up of a directory that the trash has given back, since
 // the kernel shows a removed directory's node as empty for good. See journal/bugs/X522-a-live-directory-shown-empty.md.
-// And so does any new name of a directory that has been lent, since the mount may not have seen step 1 of the race in sightings.go.
 type place struct {
 	dir  uint64 // its node id
 	name string
@@ -45,9 +44,9 @@ func (t *Table) Found(dir *Node, name string, a *wire.Attr, stale bool, avoided 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	id := a.Ino
-	if n := t.dirs[at]; n != nil && n.Ino == a.Ino && t.Get(n.ID) == n && !n.Dead.Load() && n.mayMoveTo(at) {
+	if n := t.dirs[at]; n != nil && n.Ino == a.Ino && t.Get(n.ID) == n && !n.Dead.Load() {
 		id = n.ID
-	} else if n := t.Get(id); n != nil && (n.place.dir != dir.ID || n.Dead.Load() || n.wasLent.Load() && n.place != at || !n.mayMoveTo(at)) {
+	} else if n := t.Get(id); n != nil && (n.place.dir != dir.ID || n.Dead.Load()) {
 		id = t.spareID()
 	}
 	var usual *Node

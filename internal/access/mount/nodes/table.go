@@ -41,10 +41,6 @@ type Node struct {
 	standIn   atomic.Bool          // it was made for a rename, and is shown as another kind of file
 	family    atomic.Uint64        // of a directory that has had several nodes for renames: the id of the first
 
-	heat    heat                 // of a directory; guarded by the lock of the Loans
-	loan    atomic.Pointer[loan] // nil once it has run out within its cover
-	wasLent atomic.Bool
-
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 	foundAt uint64 // the table's count of nodes made, when this one was last found; guarded likewise
 }

@@ -116,9 +116,6 @@ func (s *script) step(t *testing.T, verb, first string, rest []string) (said any
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			if d.Cmd == "lending" {
-				return lending(t, d)
-			}
 			s := &script{Table: newTable(), thread: 1, now: time.Unix(100, 0)}
 			s.retries.Now = func() time.Time { return s.now }
 			var out strings.Builder

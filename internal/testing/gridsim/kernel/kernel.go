@@ -118,11 +118,6 @@ func (k *Kernel) Prune(nodes []uint64) {
 	k.shrink(k.root, func(n *inode) bool { return unwanted[n.id] })
 }
 
-// Ticks is the simulation's clock.
-func (k *Kernel) Ticks() (now, step time.Duration) {
-	return time.Duration(time.Now().UnixNano()), time.Millisecond
-}
-
 // Shrink forgets some of the names that nothing uses, as for want of memory.
 func (k *Kernel) Shrink() { k.shrink(k.root, func(*inode) bool { return rand.IntN(2) == 0 }) }
 

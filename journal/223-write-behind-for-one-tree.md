@@ -32,5 +32,7 @@ Holds and delegations now meet in one mount. No held directory is delegated, so 
 | the command passes descriptors | the mount would still block on a caller's pipe or hung disk |
 | **the command runs the copy, and bytes cross [the socket](078-commands-through-the-mount.md)** | chosen. HTTP/2 keeps 512 files in flight on a few connections. An upload that ends before its last frame saves nothing |
 
+From a centre at 9 ms, on a quiet machine of 32 cores, `twinfs cp -r` copied 15,000 files of 4 KiB in what it printed as 1 s in five runs, and 2 s in one.
+
 For these commands a path without `twinfs:` is never taken for the grid's, as it is for `trash`: `twinfs rm -r /scratch` must not remove the grid's `/scratch`. A copy leaves to the kernel
 any path that it cannot name exactly on the grid, such as one in `.twinfs-versions`.

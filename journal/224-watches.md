@@ -15,7 +15,7 @@ Any change to the directory recalls the watch, except those of its holder's that
 A watch answers look-ups, `stat`, and the open that follows a change of attributes. A new directory is known to be empty, and an older one is listed after the first miss.
 [flights.go](../internal/client/leases/flights.go) and [the cache's watch.go](../internal/client/cache/watch.go) have the races.
 
-**Measured** by itself: requests from a centre for 150 files in 19 directories, in one run each. The machine was too busy for times.
+**Measured** by itself: requests from a centre for 150 files in 19 directories, in one run each.
 
 | | commits, the same before and after | reads before | reads after |
 |---|--:|--:|--:|
@@ -24,7 +24,18 @@ A watch answers look-ups, `stat`, and the open that follows a change of attribut
 | `rsync -a` | 826 | 1,611 | 24 |
 | `rm -rf` | 169 | 205 | 80 |
 
-Those runs were before look-ups of older directories moved to the background.
+Since then a watched directory's own look-up is fetched for the cache in the background, which adds about one read a directory that nobody waits for.
+
+These are round trips a file on a quiet machine of 32 cores, at 9 ms. The commits before and after this change ran in turn, three times each.
+
+| | before | after | goal |
+|---|--:|--:|--:|
+| `cp -a` | 5.93 (5.83–6.07) | 4.93 (4.87–5.02) | 4.3 |
+| `tar x` | 5.44 (5.38–5.77) | 4.69 (4.68–4.75) | 4.3 |
+| `rsync -a` | 21.4 (21.0–21.6) | 9.97 (9.97–10.01) | 10 |
+| `rm -rf` | 3.39 (3.35–3.44) | 2.25 (2.21–2.25) | 2.1 |
+
+Written behind, the traces show one commit a file for `cp` and `tar`, two for `rsync` and none for `rm`, and almost no reads. Nothing was left to remove there.
 
 **The floor.** As root, `cp -a` makes five commits for each directory, `tar` four and `rsync` four. At 1.8 trips a commit this tree therefore takes 4.7, 4.5 and 9.9 trips a file, and `rm -rf` 2.0.
 So the goal of 4.3 for the first two needs commits of 1.6 to 1.7 trips. Of a directory's commits only `cp`'s removal of an absent default ACL could be left out, since the others set the `ctime`.

@@ -9,6 +9,9 @@ import (
 func TestEachPutOfOneMessageHasItsOwnOutcome(t *testing.T) {
 	r := newRig(t, 0, 1, 1)
 	r.nodes[2].withRoomFor(100 << 10)
+	// That restarted the store, and the forwarder may have found it dead meanwhile.
+	r.nodes[0].stop()
+	r.nodes[0].start()
 	const made = "a receipt"
 	rows := []struct {
 		size      int

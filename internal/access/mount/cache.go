@@ -143,6 +143,7 @@ func (k kernelInode) showAsOf(stat, a *wire.Attr) (shown *wire.Attr) {
 		}
 		return shown.Size
 	})
+	k.noteRights(shown)
 	return shown
 }
 
@@ -201,6 +202,9 @@ func (k kernelInode) catchUpToShow(shown *wire.Attr, kernelAsks bool) error {
 		case !c.systemCall().Reads(): // this reply will be voided, and an untraced lseek would give the old size
 			return errGivesWay
 		}
+	}
+	if !kernelAsks { // or the caller may hold the inode's lock
+		k.settleForRights(f, shown, size)
 	}
 	n.cache.Follow(k, f.view, sizeNow)
 	if (c.corrected || k.MayBeWriting()) && !kernelAsks {

@@ -33,6 +33,8 @@ type fileSystem struct {
 	agent   string
 	log     *slog.Logger
 
+	kernelJudges bool // it checks permissions too
+
 	allowUnseen   bool
 	refusedUnseen sync.Once // logs it
 
@@ -65,22 +67,23 @@ type fileSystem struct {
 
 func newFileSystem(o Options, machine Machine) *fileSystem {
 	return &fileSystem{
-		numbering:   numbering{o.Ino32},
-		router:      o.Router,
-		engine:      o.Engine,
-		ids:         o.IDs,
-		threads:     machine,
-		inodes:      machine,
-		sites:       o.Sites,
-		agent:       o.Agent,
-		log:         o.Log,
-		allowUnseen: o.AllowUnseen,
-		direct:      !o.OldKernel,
-		nodes:       nodes.NewTable(cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: unix.S_IFDIR}), newNode),
-		names:       namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}},
-		doubts:      doubtTable{byReader: map[reader]*doubts{}},
-		rights:      rightsChecker{o.Protected},
-		drops:       make(chan struct{}, maxDrops),
+		numbering:    numbering{o.Ino32},
+		router:       o.Router,
+		engine:       o.Engine,
+		ids:          o.IDs,
+		threads:      machine,
+		inodes:       machine,
+		sites:        o.Sites,
+		agent:        o.Agent,
+		log:          o.Log,
+		allowUnseen:  o.AllowUnseen,
+		kernelJudges: o.DefaultPermissions,
+		direct:       !o.OldKernel,
+		nodes:        nodes.NewTable(cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: unix.S_IFDIR}), newNode),
+		names:        namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}},
+		doubts:       doubtTable{byReader: map[reader]*doubts{}},
+		rights:       rightsChecker{o.Protected},
+		drops:        make(chan struct{}, maxDrops),
 	}
 }
 

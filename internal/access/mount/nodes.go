@@ -25,14 +25,17 @@ type node struct {
 	lockers    atomic.Int32 // of those, how many have asked for a lock
 	staleOpens atomic.Int32 // of a directory: opens that have had a possibly stale answer
 
-	cache            pagecache.Cache
-	readers          pageReaders
-	starvation       pagecache.Starvation
-	resizing         atomic.Pointer[resize] // the last
-	shrinking        sync.Mutex             // held through shrink
-	shrinksTo        atomic.Pointer[smallerSize]
-	losingNames      atomic.Int32 // removals for which the kernel may have yet to lower its count; see countLinks
-	lostCapabilities atomic.Bool  // they were removed, and no change of attributes has followed
+	cache       pagecache.Cache
+	readers     pageReaders
+	starvation  pagecache.Starvation
+	resizing    atomic.Pointer[resize] // the last
+	shrinking   sync.Mutex             // held through shrink
+	shrinksTo   atomic.Pointer[smallerSize]
+	losingNames atomic.Int32 // removals for which the kernel may have yet to lower its count; see countLinks
+
+	rightsShown atomic.Pointer[wire.Attr] // in the last reply that was not voided; see settleForRights
+
+	lostCapabilities atomic.Bool // they were removed, and no change of attributes has followed
 
 	mapping sync.Mutex                  // held to change the next two
 	mappers int                         // opens through which it could be mapped for writing

@@ -238,3 +238,42 @@ def an_acl_is_copied_at_a_centre_that_lacks_its_user(grid, t):
         os.setxattr(door.path("copy"), attribute, shown)
     seen = os.getxattr(t.south.path("copy"), attribute) == acl(BOB), grid.cli("cat", "--credential", "bob", f"twinfs:/{TOP}/copy").returncode
     t.expect(seen == (True, 0), "written back after a failover, the entry names that user, who can read the copy", seen)
+
+
+@story("PR18")
+def busy_directories_are_removed_while_their_mount_is_frozen(grid, t):
+    """A path that leaves a directory by `..` asks that directory nothing, so only the step into it can show that it has gone."""
+    stop = grid.scratch + "/stop"
+
+    def pass_through(folders):
+        while True:
+            latest = 0
+            while not os.path.exists(stop):
+                for folder in sorted(folders * 2):
+                    with contextlib.suppress(OSError):
+                        began = now()
+                        os.stat(t.south.path(folder + "/../file"))
+                        latest = began
+            yield latest
+
+    shares = {f"p{i}": [f"p{i}/d{j}" for j in range(20)] for i in range(24)}
+    for parent in shares:
+        os.mkdir(t.north.path(parent))
+        t.north.save(parent + "/file", b"x")
+    programs = {parent: Program(pass_through, folders) for parent, folders in shares.items()}
+    for _ in range(12):
+        at_once(lambda parent: [os.mkdir(t.north.path(folder)) for folder in shares[parent]], shares)
+        for program in programs.values():
+            program.begin()
+        sleep(3)
+        grid.lab("pause", SOUTH + "-mount")
+        at_once(lambda parent: [os.rmdir(t.north.path(folder)) for folder in shares[parent]], shares)
+        removed = now()
+        grid.lab("resume", SOUTH + "-mount")
+        sleep(0.7)
+        open(stop, "w").close()
+        latest = [float(program.answer()) for program in programs.values()]
+        os.unlink(stop)
+        t.need(all(latest), "calls that succeeded")
+        late = [round(began - removed, 3) for began in latest if began > removed]
+        t.expect(not late, "no call that begins after a directory has gone passes through it", late)

@@ -34,8 +34,7 @@ type Client struct {
 	followed   unnotedLinks
 
 	// Only the goroutine that reads the stream changes these.
-	leaseholder  atomic.Pointer[leaseholder] // nil unless it caches
-	prefetchFrom time.Duration               // when keys may next be prefetched for its changes
+	leaseholder atomic.Pointer[leaseholder] // nil unless it caches
 }
 
 // A Replier sends replies down a stream. Its methods do not block.

@@ -40,7 +40,8 @@ Written behind, the traces show one commit a file for `cp` and `tar`, two for `r
 **The floor.** As root, `cp -a` makes five commits for each directory, `tar` four and `rsync` four. At 1.8 trips a commit this tree therefore takes 4.7, 4.5 and 9.9 trips a file, and `rm -rf` 2.0.
 So the goal of 4.3 for the first two needs commits of 1.6 to 1.7 trips. Of a directory's commits only `cp`'s removal of an absent default ACL could be left out, since the others set the `ctime`.
 
-**What it costs.** The first change by another client in a watched directory waits for a recall: one trip to the holder, or up to a second if that has just died. A mount keeps 65,536 names at most.
+**What it costs.** A lone small save from a centre took 1.91 trips before and 1.93 after, within the spread of three runs. Saving flat out was not measured.
+The first change by another client in a watched directory waits for a recall: one trip to the holder, or up to a second if that has just died. A mount keeps 65,536 names at most.
 A watch that went on answering look-ups would keep the cache from fetching layouts in bulk, so a reader's open ends it.
 
 **How it is checked.** A random test compares each answer with a server's after every step, while requests, replies and recalls pass one another. It passed 2,000 seeds.

@@ -20,6 +20,9 @@ Two or three grids shared four processors, with disks in memory, on a machine wh
 | 17010 | b28c09db | the new story, of a frozen mount | | 12 | passed |
 | 17011 | 2e629ad0 | 4 of a crowd, too small for bundles | 30,894 | 15 | passed |
 | 17013 | b53b0e63 | 4 of a crowd, three of them large enough | 38,311 | 13 | passed |
+| 17014 | b53b0e63 | 8, mixed | 62,882 | 29 | passed |
+| 17015 | 0.2.0 to b53b0e63 | the upgrade, and a failover | 26,892 | 43 | passed |
+| 17016 | b2ca7862 | 5 of sites and paths | 45,660 | 12 | passed |
 
 ## What was reached
 

@@ -76,6 +76,13 @@ func (k kernelInode) wrote(t transfer, length uint64) {
 	k.n.cache.Extend(k.writing(t, length), ranges.Of(t.offset, length))
 }
 
+// wroteBack is for a write-back, which cannot wait for its own page to be dropped.
+func (k kernelInode) wroteBack(end uint64) {
+	if fs, id := k.c.fs, k.n.ID; k.n.cache.WrittenBack(end) {
+		fs.dropping.Go(func() { fs.kernel.DropPages(id, pageAt(end)) })
+	}
+}
+
 // allocated is wrote for an allocation. That must not wait for a read, which may be waiting for it: see pagecache.Starvation.
 func (k kernelInode) allocated(r ranges.Range) {
 	k.n.cache.MayLeaveGap(r.To)

@@ -155,6 +155,18 @@ func (k *Cache) Pad(l Link, end uint64) bool {
 	return true
 }
 
+// WrittenBack notes a write-back by its end. One that ends inside a page ends at the kernel's size, and newer kernels zero
+// the rest of that page, although the file may have grown. It reports whether the size has reached into those zeros already.
+func (k *Cache) WrittenBack(end uint64) (exposed bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if end%pageSize == 0 || end >= k.filled {
+		return false
+	}
+	k.pad(padding{from: end})
+	return k.size.Floor > end
+}
+
 // Filled notes the bytes in the reply to a read of pages. It reports whether earlier replies must first be voided:
 // one of them would lower the size and cut those bytes, while a read that has seen the old size may be copying them.
 func (k *Cache) Filled(bytes ranges.Range) (mustVoid bool) {

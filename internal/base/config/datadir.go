@@ -54,7 +54,7 @@ func ClaimDataDir(disk vfs.FS, dir, gridID, nodeName string) (io.Closer, error) 
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
-	if _, err := checkStamp(disk, dir, stamp{grid: gridID, node: nodeName}, func() error { return checkEmpty(disk, dir, nodeName) }); err != nil {
+	if _, err := checkStamp(disk, dir, stamp{grid: gridID, node: nodeName}, true, func() error { return checkEmpty(disk, dir, nodeName) }); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
@@ -122,14 +122,14 @@ var errUnstamped = fmt.Errorf("its data folder is empty or gone; put the disk ba
 // either stamp from the other. It keeps a node whose disk has been unmounted from starting
 // afresh on the file system below.
 func CheckDataDir(disk vfs.FS, dir, gridID, nodeName string) error {
-	_, err := checkStamp(disk, dir, stamp{grid: gridID, node: nodeName}, func() error { return errUnstamped })
+	_, err := checkStamp(disk, dir, stamp{grid: gridID, node: nodeName}, false, func() error { return errUnstamped })
 	return err
 }
 
 // attachGate makes a folder that has been claimed remember that the old protocol is retired, once it is.
 func attachGate(latch *gate.Latch, disk vfs.FS, dir, gridID, nodeName string) error {
 	check := func(retired bool) (bool, error) {
-		return checkStamp(disk, dir, stamp{gridID, nodeName, retired}, func() error { return errUnstamped })
+		return checkStamp(disk, dir, stamp{gridID, nodeName, retired}, true, func() error { return errUnstamped })
 	}
 	marked, err := check(false)
 	if err != nil {
@@ -143,8 +143,9 @@ func attachGate(latch *gate.Latch, disk vfs.FS, dir, gridID, nodeName string) er
 
 // checkStamp makes sure that the folder is the node's, and then that both its stamps say so.
 // If it has neither, mayStamp decides. If want or either stamp says that the old protocol is retired,
-// both do afterwards, and checkStamp reports true.
-func checkStamp(disk vfs.FS, dir string, want stamp, mayStamp func() error) (retired bool, _ error) {
+// checkStamp reports true, and if align is set both do afterwards. A running node's regular check must
+// not align them: the retirement may be between its two writes, and the second would collide with the check's.
+func checkStamp(disk vfs.FS, dir string, want stamp, align bool, mayStamp func() error) (retired bool, _ error) {
 	names, found := []string{StampFile, stampCopy}, map[string]stamp{}
 	var damage, unreadable error
 	for _, name := range names {
@@ -178,6 +179,9 @@ func checkStamp(disk vfs.FS, dir string, want stamp, mayStamp func() error) (ret
 		}
 	}
 	for _, name := range names {
+		if _, sound := found[name]; sound && !align {
+			continue
+		}
 		if found[name] == want {
 			continue
 		}

@@ -6,3 +6,4 @@
 - **Fix:** that copy takes the place of the one that is leaving its site, and later tries make only the other.
 - **Test:** `TestX1127...` in `files`.
 - **Cost:** none.
+- **Later,** the test ran out of time on a busy machine. By reading, each try waited most of a minute for a site of draining stores to be dropped, and kept its new copy to itself meanwhile. A move now does neither.

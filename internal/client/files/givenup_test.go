@@ -16,6 +16,8 @@ func (g *grid) givenUpAndKept(t *testing.T, f Flags) (reader, writer *Handle) {
 	check(t, writer.WriteAt(ctx, []byte("kept"), 0))
 	check(t, writer.Flush(ctx))
 	v := reader.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	v.base.attr.Generation = writer.Attr().Generation
 	v.base.held = writer.vnode.base.held + 1 // the lost history's numbers may be higher
 	v.epoch -= wire.ForcedEpochs

@@ -99,6 +99,7 @@ func BlobOf(u *wire.Upload) *wire.Blob {
 type uploader struct {
 	Upload
 	client *Client
+	moving bool // its caller keeps what it has made, and tries again with a newer list of stores
 
 	size  int64 // of the source, so far
 	final bool
@@ -118,7 +119,7 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 	if err := u.awaitSource(ctx, SmallBlob); err != nil {
 		return nil, err
 	}
-	left := patience{limit: u.client.opts.Patience}
+	left, atFirst := patience{limit: u.client.opts.Patience}, len(u.receipts)
 	for {
 		began, had := time.Now(), len(u.receipts)
 		done, err := u.attempt(ctx)
@@ -144,7 +145,9 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 			continue
 		case overLimit:
 			pause = turnPause/2 + rand.N(turnPause)
-		case u.awaitsDrop() && left.awaitDrop(time.Since(began)+pause):
+		case u.moving && len(u.receipts) > atFirst:
+			return nil, u.exhausted(err)
+		case !u.moving && u.awaitsDrop() && left.awaitDrop(time.Since(began)+pause):
 		case !left.spend(time.Since(began), pause, u.waitsForSlowStore()):
 			return nil, u.exhausted(err)
 		}

@@ -186,10 +186,9 @@ func metaLimps(n *Injector) {
 	const leftOutWithin, watched = 15, 3 // seconds
 	meta := n.anyMeta()
 	for second := range leftOutWithin + watched {
-		n.Do(lab.Pause, meta)
-		n.sleep(900 * time.Millisecond)
-		n.Do(lab.Resume, meta)
-		n.sleep(100 * time.Millisecond)
+		began := time.Now()
+		n.Do(lab.Stall, meta)
+		n.sleep(time.Second - time.Since(began))
 		if second+1 >= leftOutWithin {
 			n.Step("see that "+meta+" is left out", func() error {
 				r := status.Collect(n.ctx, n.grid, n.router)

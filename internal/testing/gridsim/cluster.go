@@ -128,6 +128,12 @@ func (c *cluster) Do(ctx context.Context, action lab.Action, targets ...string) 
 		return c.stop(targets)
 	case lab.Pause:
 		return c.each(targets, func(m *machine) { m.setPaused(true) })
+	case lab.Stall:
+		if err := c.Do(ctx, lab.Pause, targets...); err != nil {
+			return err
+		}
+		time.Sleep(lab.StallTime)
+		return c.Do(ctx, lab.Resume, targets...)
 	case lab.Resume:
 		return c.each(targets, func(m *machine) { m.setPaused(false) })
 	case lab.Wipe:

@@ -34,6 +34,7 @@ const (
 	Stop   Action = "stop"
 	Start  Action = "start"
 	Pause  Action = "pause"
+	Stall  Action = "stall" // a pause of StallTime
 	Resume Action = "resume"
 	Wipe   Action = "wipe"
 )

@@ -78,6 +78,8 @@ func (l *lab) inflict(o order) (started map[*process]*incarnation, err error) {
 		err = kill(targets)
 	case Stop:
 		err = terminate(targets)
+	case Stall:
+		stall(targets)
 	case Pause:
 		pause(targets)
 	case Resume:

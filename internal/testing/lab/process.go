@@ -281,6 +281,16 @@ func pause(processes []*process) {
 	}
 }
 
+// StallTime is well short of a lease.
+const StallTime = 900 * time.Millisecond
+
+// stall times a short pause from signal to signal. On a busy machine a Pause and a Resume add most of a second.
+func stall(processes []*process) {
+	signalAll(processes, syscall.SIGSTOP)
+	time.Sleep(StallTime)
+	signalAll(processes, syscall.SIGCONT)
+}
+
 func frozen(pid int) bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
 	for _, thread := range threads {

@@ -52,3 +52,8 @@ A lone writer of 4 KiB files took a median of 12.2 ms at 45044028, and 12.2 with
 
 The goals were 5 µs of serial time and 100,000 changes a second, and are missed. The sequencer takes 15 µs for an empty file. I had guessed 9: a model's 4 µs had no table of leases or of targets, and its counters stayed decoded.
 A save to a file that has contents stands only if it guessed its record, and changes that are written behind always run in turn. The appliers were not the limit, at about 3 µs a change, and are still one goroutine each.
+
+## Wasted runs
+
+`TestOneUsersChangesHoldUpNothingElse...` once lost the lease, under the race detector on an overloaded machine. Its 8,000 changes are each run ahead on all cores, and each result is too large to keep.
+That may have helped to starve the primary; it was not shown. A stream now has no runs ahead for 50 ms after such a one.

@@ -39,6 +39,9 @@ const (
 	// maxKept bounds the result of a client's run ahead, apart from the request's own inline bytes. A stream
 	// is charged only for its requests, and may have thousands waiting while its person rests.
 	maxKept = 4 << 10
+	// restAfterWaste is how long a stream has no runs ahead after one that was too large to keep.
+	// Otherwise one user's flood of large changes would keep every core busy for nothing.
+	restAfterWaste = 50 * time.Millisecond
 	// writtenBits sizes the table of recent writes, at 4 MiB.
 	writtenBits = 18
 )
@@ -153,6 +156,9 @@ func (c *change) isWorthRunningAhead() bool {
 
 func (c *change) runOn(view *metadb.View) {
 	p := c.primary
+	if p.clocks.Now() < time.Duration(c.From.aheadFrom.Load()) {
+		return
+	}
 	p.rules.Contain(c.From.Peer, func() *wire.Reply {
 		if c.Delegated != nil { // it follows its holder's last change, which no snapshot is likely to have
 			namespace.Prefetch(view, c.Request)
@@ -163,8 +169,11 @@ func (c *change) runOn(view *metadb.View) {
 			proposal = namespace.Propose(tx, env, c.Request)
 			return proposal.Reply.Failure == nil
 		})
-		// After an error of the disk, a key may have seemed absent.
-		if view.Err() == nil && a.speculation != nil && a.speculation.Size()+proposal.Reply.SizeVT() <= maxKept+2*inlineBytes(c.save) {
+		switch {
+		case view.Err() != nil || a.speculation == nil: // after an error of the disk, a key may have seemed absent
+		case a.speculation.Size()+proposal.Reply.SizeVT() > maxKept+2*inlineBytes(c.save):
+			c.From.aheadFrom.Store(int64(p.clocks.Now() + restAfterWaste))
+		default:
 			c.ahead, c.proposal = a, proposal
 		}
 		return nil

@@ -33,6 +33,8 @@ type Client struct {
 	onEcho     atomic.Pointer[wait.Notifier] // set once one has been wanted
 	followed   unnotedLinks
 
+	aheadFrom atomic.Int64 // until then, none of its changes is run ahead
+
 	// Only the goroutine that reads the stream changes these.
 	leaseholder atomic.Pointer[leaseholder] // nil unless it caches
 }

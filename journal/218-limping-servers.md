@@ -22,7 +22,7 @@ In the simulation, such a follower was dropped after 6.6 to 7.0 s. On a real gri
 - When the limper's neighbour died, the site was dropped before the limper could return. That drop now waits for it, 3.2 s at most.
 
 - The fault was first made of a pause and a resume. At a load of 265 its stops lasted up to 1.8 s, past the lease, and the row failed: three reads were flagged, and the primary, which had been dropped as silent, was back in sync.
-  The lab now times each stop itself. The grid is unchanged: a server that is dropped for silence before its limp is known rejoins, and must be found slow again.
+  The lab now times each stop itself. That run also showed a flaw: the primary had found its own limp, but gossiped that only when handing over, so the finding was lost with the lease. It now gossips it at once.
 
 ## Costs and limits
 - While a limper is out, a second fault pauses saves for longer, as the limper must first rejoin.

@@ -152,6 +152,7 @@ func (p *primary) measureGait(now time.Duration, member membership.ID, overloade
 
 func (p *primary) judgeGait(now time.Duration, member membership.ID, limps uint32) {
 	g, lost := p.gaitOf(member), p.lostBy(member)
+	before := g.limp
 	switch {
 	case g.limp == 0:
 		if lost.limps() && p.othersAreSteady(member) {
@@ -161,6 +162,9 @@ func (p *primary) judgeGait(now time.Duration, member membership.ID, limps uint3
 	case now-g.behindAt < steadyFor || lost > 0:
 	case p.waitFor.Has(member) || now-g.limpedAt >= steadyFor<<(2*min(g.limp-1, maxRelapses)):
 		g.limp = 0
+	}
+	if member == p.ID && g.limp != before { // the next primary must hear of it, even if this one cannot hand over
+		p.ownGait.hear(g.limp)
 	}
 }
 

@@ -134,7 +134,7 @@ func (t *twins) close() {
 func (p *Pages) withoutZeroing(at int64, page *dirtyPage, stored []byte) []byte {
 	from, zeroed := p.zeroed[at]
 	if !zeroed || from >= len(stored) {
-		if len(stored) < int(pageSize) {
+		if len(bytes.TrimLeft(page.stored[len(stored):], "\x00")) > 0 {
 			p.zeroed[at] = len(stored)
 		}
 		return stored

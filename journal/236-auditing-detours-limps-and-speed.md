@@ -23,6 +23,7 @@ Two or three grids shared four processors, with disks in memory, on a machine wh
 | 17014 | b53b0e63 | 8, mixed | 62,882 | 29 | passed |
 | 17015 | 0.2.0 to b53b0e63 | the upgrade, and a failover | 26,892 | 43 | passed |
 | 17016 | b2ca7862 | 5 of sites and paths | 45,660 | 12 | passed |
+| 17100 to 17102 | c71bc8da | by a second checker: 12 of servers and clients, 9 of sites, 8 of disks | 280,965 | 108 | passed |
 
 ## What was reached
 
@@ -47,6 +48,7 @@ All were read, but for some transcripts' added lines. Two are looser:
 - X1682's test, which used to fail, lets a quarter of an old kernel's reads give `EINTR`. It fails on any zero or hang, as before.
 
 `TestX61OnlyDeadStoresMakeASiteStoreless` now wants hung disks to drop their site. It still forbids an early drop, and X1900's test keeps a site whose disks are only slow. So it is as strict.
+The second checker read the new timing of `meta-limps`. It is as strict for stops of 0.9 s, but no row now repeats longer stops more than twice.
 
 ## Not checked
 

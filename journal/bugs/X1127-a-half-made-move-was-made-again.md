@@ -7,3 +7,4 @@
 - **Test:** `TestX1127...` in `files`.
 - **Cost:** none.
 - **Later,** the test ran out of time on a busy machine. By reading, each try waited most of a minute for a site of draining stores to be dropped, and kept its new copy to itself meanwhile. A move now does neither.
+  That was not the cause, as it failed again. A move tried only the first site that lacked a copy, and a client that seems to be at a centre starts with the other one. It now tries either.

@@ -248,6 +248,10 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 		return err == nil, err
 	}
 	first, err := u.pick(l, missing[0], c.ownWindow(), u.holders())
+	if err != nil && u.moving && len(missing) > 1 { // half a move is worth making, at either site
+		missing = missing[1:]
+		first, err = u.pick(l, missing[0], c.ownWindow(), u.holders())
+	}
 	if err != nil {
 		return false, err
 	}

@@ -652,6 +652,8 @@ type Request struct {
 	//	*Request_MultipartQuery
 	//	*Request_HistoryQuery
 	//	*Request_OpenVersion
+	//	*Request_SnapshotQuery
+	//	*Request_SnapshotDiff
 	//	*Request_OpenSession
 	//	*Request_CloseSession
 	//	*Request_TakeInodes
@@ -675,6 +677,8 @@ type Request struct {
 	//	*Request_EndRangeLeases
 	//	*Request_KeyChange
 	//	*Request_AbortMultipart
+	//	*Request_SnapshotChange
+	//	*Request_SnapshotRestore
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
@@ -985,6 +989,24 @@ func (x *Request) GetOpenVersion() *OpenVersion {
 	return nil
 }
 
+func (x *Request) GetSnapshotQuery() *SnapshotQuery {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SnapshotQuery); ok {
+			return x.SnapshotQuery
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSnapshotDiff() *SnapshotDiff {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SnapshotDiff); ok {
+			return x.SnapshotDiff
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetOpenSession() *OpenSession {
 	if x != nil {
 		if x, ok := x.Op.(*Request_OpenSession); ok {
@@ -1192,6 +1214,24 @@ func (x *Request) GetAbortMultipart() *AbortMultipart {
 	return nil
 }
 
+func (x *Request) GetSnapshotChange() *SnapshotChange {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SnapshotChange); ok {
+			return x.SnapshotChange
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSnapshotRestore() *SnapshotRestore {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SnapshotRestore); ok {
+			return x.SnapshotRestore
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetKeepAlive() *KeepAlive {
 	if x != nil {
 		if x, ok := x.Op.(*Request_KeepAlive); ok {
@@ -1355,6 +1395,14 @@ type Request_OpenVersion struct {
 	OpenVersion *OpenVersion `protobuf:"bytes,171,opt,name=open_version,json=openVersion,proto3,oneof"`
 }
 
+type Request_SnapshotQuery struct {
+	SnapshotQuery *SnapshotQuery `protobuf:"bytes,240,opt,name=snapshot_query,json=snapshotQuery,proto3,oneof"`
+}
+
+type Request_SnapshotDiff struct {
+	SnapshotDiff *SnapshotDiff `protobuf:"bytes,241,opt,name=snapshot_diff,json=snapshotDiff,proto3,oneof"`
+}
+
 type Request_OpenSession struct {
 	// Changes, which the primary answers once they are committed.
 	OpenSession *OpenSession `protobuf:"bytes,40,opt,name=open_session,json=openSession,proto3,oneof"`
@@ -1448,6 +1496,14 @@ type Request_AbortMultipart struct {
 	AbortMultipart *AbortMultipart `protobuf:"bytes,263,opt,name=abort_multipart,json=abortMultipart,proto3,oneof"`
 }
 
+type Request_SnapshotChange struct {
+	SnapshotChange *SnapshotChange `protobuf:"bytes,242,opt,name=snapshot_change,json=snapshotChange,proto3,oneof"`
+}
+
+type Request_SnapshotRestore struct {
+	SnapshotRestore *SnapshotRestore `protobuf:"bytes,243,opt,name=snapshot_restore,json=snapshotRestore,proto3,oneof"`
+}
+
 type Request_KeepAlive struct {
 	// For the primary, outside any transaction.
 	KeepAlive *KeepAlive `protobuf:"bytes,70,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
@@ -1524,6 +1580,10 @@ func (*Request_HistoryQuery) isRequest_Op() {}
 
 func (*Request_OpenVersion) isRequest_Op() {}
 
+func (*Request_SnapshotQuery) isRequest_Op() {}
+
+func (*Request_SnapshotDiff) isRequest_Op() {}
+
 func (*Request_OpenSession) isRequest_Op() {}
 
 func (*Request_CloseSession) isRequest_Op() {}
@@ -1569,6 +1629,10 @@ func (*Request_EndRangeLeases) isRequest_Op() {}
 func (*Request_KeyChange) isRequest_Op() {}
 
 func (*Request_AbortMultipart) isRequest_Op() {}
+
+func (*Request_SnapshotChange) isRequest_Op() {}
+
+func (*Request_SnapshotRestore) isRequest_Op() {}
 
 func (*Request_KeepAlive) isRequest_Op() {}
 
@@ -1779,6 +1843,9 @@ type Reply struct {
 	Keys            []*AccessKey           `protobuf:"bytes,260,rep,name=keys,proto3" json:"keys,omitempty"`
 	Multiparts      []*Multipart           `protobuf:"bytes,261,rep,name=multiparts,proto3" json:"multiparts,omitempty"`
 	History         *HistoryPage           `protobuf:"bytes,170,opt,name=history,proto3" json:"history,omitempty"`
+	Snapshots       *ProjectSnapshots      `protobuf:"bytes,240,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Differences     *DifferencePage        `protobuf:"bytes,241,opt,name=differences,proto3" json:"differences,omitempty"`
+	Restored        *Restored              `protobuf:"bytes,242,opt,name=restored,proto3" json:"restored,omitempty"`
 	Status          *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	Dependencies    *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	OnceCommitted   *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
@@ -2012,6 +2079,27 @@ func (x *Reply) GetMultiparts() []*Multipart {
 func (x *Reply) GetHistory() *HistoryPage {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *Reply) GetSnapshots() *ProjectSnapshots {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *Reply) GetDifferences() *DifferencePage {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
+func (x *Reply) GetRestored() *Restored {
+	if x != nil {
+		return x.Restored
 	}
 	return nil
 }
@@ -5443,7 +5531,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\"\xc3\x02\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\x1a\x0fsnapshots.proto\"\xc3\x02\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -5487,7 +5575,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xe1\x19\n" +
+	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xf7\x1b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -5527,7 +5615,9 @@ const file_meta_proto_rawDesc = "" +
 	"\tkey_query\x18\x84\x02 \x01(\v2\x13.twinfs.v1.KeyQueryH\x00R\bkeyQuery\x12E\n" +
 	"\x0fmultipart_query\x18\x85\x02 \x01(\v2\x19.twinfs.v1.MultipartQueryH\x00R\x0emultipartQuery\x12?\n" +
 	"\rhistory_query\x18\xaa\x01 \x01(\v2\x17.twinfs.v1.HistoryQueryH\x00R\fhistoryQuery\x12<\n" +
-	"\fopen_version\x18\xab\x01 \x01(\v2\x16.twinfs.v1.OpenVersionH\x00R\vopenVersion\x12;\n" +
+	"\fopen_version\x18\xab\x01 \x01(\v2\x16.twinfs.v1.OpenVersionH\x00R\vopenVersion\x12B\n" +
+	"\x0esnapshot_query\x18\xf0\x01 \x01(\v2\x18.twinfs.v1.SnapshotQueryH\x00R\rsnapshotQuery\x12?\n" +
+	"\rsnapshot_diff\x18\xf1\x01 \x01(\v2\x17.twinfs.v1.SnapshotDiffH\x00R\fsnapshotDiff\x12;\n" +
 	"\fopen_session\x18( \x01(\v2\x16.twinfs.v1.OpenSessionH\x00R\vopenSession\x12>\n" +
 	"\rclose_session\x18) \x01(\v2\x17.twinfs.v1.CloseSessionH\x00R\fcloseSession\x128\n" +
 	"\vtake_inodes\x18? \x01(\v2\x15.twinfs.v1.TakeInodesH\x00R\n" +
@@ -5553,7 +5643,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x10end_range_leases\x18y \x01(\v2\x19.twinfs.v1.EndRangeLeasesH\x00R\x0eendRangeLeases\x126\n" +
 	"\n" +
 	"key_change\x18\x86\x02 \x01(\v2\x14.twinfs.v1.KeyChangeH\x00R\tkeyChange\x12E\n" +
-	"\x0fabort_multipart\x18\x87\x02 \x01(\v2\x19.twinfs.v1.AbortMultipartH\x00R\x0eabortMultipart\x125\n" +
+	"\x0fabort_multipart\x18\x87\x02 \x01(\v2\x19.twinfs.v1.AbortMultipartH\x00R\x0eabortMultipart\x12E\n" +
+	"\x0fsnapshot_change\x18\xf2\x01 \x01(\v2\x19.twinfs.v1.SnapshotChangeH\x00R\x0esnapshotChange\x12H\n" +
+	"\x10snapshot_restore\x18\xf3\x01 \x01(\v2\x1a.twinfs.v1.SnapshotRestoreH\x00R\x0fsnapshotRestore\x125\n" +
 	"\n" +
 	"keep_alive\x18F \x01(\v2\x14.twinfs.v1.KeepAliveH\x00R\tkeepAlive\x12+\n" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
@@ -5585,7 +5677,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
 	"\n" +
 	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
-	"\x03era\x18I \x01(\x04R\x03era\"\xd0\f\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\xfc\r\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -5618,7 +5710,10 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"multiparts\x18\x85\x02 \x03(\v2\x14.twinfs.v1.MultipartR\n" +
 	"multiparts\x121\n" +
-	"\ahistory\x18\xaa\x01 \x01(\v2\x16.twinfs.v1.HistoryPageR\ahistory\x12)\n" +
+	"\ahistory\x18\xaa\x01 \x01(\v2\x16.twinfs.v1.HistoryPageR\ahistory\x12:\n" +
+	"\tsnapshots\x18\xf0\x01 \x01(\v2\x1b.twinfs.v1.ProjectSnapshotsR\tsnapshots\x12<\n" +
+	"\vdifferences\x18\xf1\x01 \x01(\v2\x19.twinfs.v1.DifferencePageR\vdifferences\x120\n" +
+	"\brestored\x18\xf2\x01 \x01(\v2\x13.twinfs.v1.RestoredR\brestored\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
 	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12:\n" +
 	"\x0eonce_committed\x18f \x01(\v2\x13.twinfs.v1.PositionR\ronceCommitted\x12\x1f\n" +
@@ -5939,111 +6034,118 @@ func file_meta_proto_rawDescGZIP() []byte {
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_meta_proto_goTypes = []any{
-	(Availability_Role)(0),  // 0: twinfs.v1.Availability.Role
-	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
-	(Edit_Kind)(0),          // 2: twinfs.v1.Edit.Kind
-	(Lock_Kind)(0),          // 3: twinfs.v1.Lock.Kind
-	(*Requests)(nil),        // 4: twinfs.v1.Requests
-	(*Replies)(nil),         // 5: twinfs.v1.Replies
-	(*Availability)(nil),    // 6: twinfs.v1.Availability
-	(*Request)(nil),         // 7: twinfs.v1.Request
-	(*WatchCommits)(nil),    // 8: twinfs.v1.WatchCommits
-	(*Expect)(nil),          // 9: twinfs.v1.Expect
-	(*Reply)(nil),           // 10: twinfs.v1.Reply
-	(*Watching)(nil),        // 11: twinfs.v1.Watching
-	(*Watched)(nil),         // 12: twinfs.v1.Watched
-	(*Made)(nil),            // 13: twinfs.v1.Made
-	(*Lookup)(nil),          // 14: twinfs.v1.Lookup
-	(*GetAttr)(nil),         // 15: twinfs.v1.GetAttr
-	(*Access)(nil),          // 16: twinfs.v1.Access
-	(*ReadDir)(nil),         // 17: twinfs.v1.ReadDir
-	(*Entry)(nil),           // 18: twinfs.v1.Entry
-	(*ReadLink)(nil),        // 19: twinfs.v1.ReadLink
-	(*Open)(nil),            // 20: twinfs.v1.Open
-	(*GetXattr)(nil),        // 21: twinfs.v1.GetXattr
-	(*ListXattr)(nil),       // 22: twinfs.v1.ListXattr
-	(*ListStores)(nil),      // 23: twinfs.v1.ListStores
-	(*OpenSession)(nil),     // 24: twinfs.v1.OpenSession
-	(*TakeInodes)(nil),      // 25: twinfs.v1.TakeInodes
-	(*CloseSession)(nil),    // 26: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),       // 27: twinfs.v1.KeepAlive
-	(*PassedReport)(nil),    // 28: twinfs.v1.PassedReport
-	(*ReportTaken)(nil),     // 29: twinfs.v1.ReportTaken
-	(*Hold)(nil),            // 30: twinfs.v1.Hold
-	(*Create)(nil),          // 31: twinfs.v1.Create
-	(*EndHold)(nil),         // 32: twinfs.v1.EndHold
-	(*Reserve)(nil),         // 33: twinfs.v1.Reserve
-	(*Link)(nil),            // 34: twinfs.v1.Link
-	(*Join)(nil),            // 35: twinfs.v1.Join
-	(*Remove)(nil),          // 36: twinfs.v1.Remove
-	(*Rename)(nil),          // 37: twinfs.v1.Rename
-	(*AttrChange)(nil),      // 38: twinfs.v1.AttrChange
-	(*LastName)(nil),        // 39: twinfs.v1.LastName
-	(*SetAttr)(nil),         // 40: twinfs.v1.SetAttr
-	(*KeepDigests)(nil),     // 41: twinfs.v1.KeepDigests
-	(*SetXattr)(nil),        // 42: twinfs.v1.SetXattr
-	(*Save)(nil),            // 43: twinfs.v1.Save
-	(*TakeRanges)(nil),      // 44: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),  // 45: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),          // 46: twinfs.v1.Upload
-	(*Edit)(nil),            // 47: twinfs.v1.Edit
-	(*Lock)(nil),            // 48: twinfs.v1.Lock
-	(*TestLock)(nil),        // 49: twinfs.v1.TestLock
-	(*SetLock)(nil),         // 50: twinfs.v1.SetLock
-	(*AskHolder)(nil),       // 51: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),    // 52: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),      // 53: twinfs.v1.Switchover
-	(*FinishUpgrade)(nil),   // 54: twinfs.v1.FinishUpgrade
-	(*ForceSingleSite)(nil), // 55: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),       // 56: twinfs.v1.GetStatus
-	(*Promote)(nil),         // 57: twinfs.v1.Promote
-	(*Join_Range)(nil),      // 58: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),    // 59: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),    // 60: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 61: twinfs.v1.Position
-	(*Receipt)(nil),         // 62: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 63: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 64: twinfs.v1.Caller
-	(*Delegated)(nil),       // 65: twinfs.v1.Delegated
-	(*AccountQuery)(nil),    // 66: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 67: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 68: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),        // 69: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),  // 70: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),    // 71: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),     // 72: twinfs.v1.OpenVersion
-	(*AccountChange)(nil),   // 73: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 74: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 75: twinfs.v1.TrashChange
-	(*VersionChange)(nil),   // 76: twinfs.v1.VersionChange
-	(*Delegate)(nil),        // 77: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 78: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),       // 79: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),  // 80: twinfs.v1.AbortMultipart
-	(*Upkeep)(nil),          // 81: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 82: twinfs.v1.Ref
-	(*Failure)(nil),         // 83: twinfs.v1.Failure
-	(*Attr)(nil),            // 84: twinfs.v1.Attr
-	(*Layout)(nil),          // 85: twinfs.v1.Layout
-	(*Grant)(nil),           // 86: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 87: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 88: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 89: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 90: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 91: twinfs.v1.TrashPage
-	(*AccessKey)(nil),       // 92: twinfs.v1.AccessKey
-	(*Multipart)(nil),       // 93: twinfs.v1.Multipart
-	(*HistoryPage)(nil),     // 94: twinfs.v1.HistoryPage
-	(*Status)(nil),          // 95: twinfs.v1.Status
-	(*Dependencies)(nil),    // 96: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 97: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 98: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 99: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 100: twinfs.v1.LostChange
-	(*Digest)(nil),          // 101: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 102: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 103: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 104: twinfs.v1.BlobID
+	(Availability_Role)(0),   // 0: twinfs.v1.Availability.Role
+	(Create_Replace)(0),      // 1: twinfs.v1.Create.Replace
+	(Edit_Kind)(0),           // 2: twinfs.v1.Edit.Kind
+	(Lock_Kind)(0),           // 3: twinfs.v1.Lock.Kind
+	(*Requests)(nil),         // 4: twinfs.v1.Requests
+	(*Replies)(nil),          // 5: twinfs.v1.Replies
+	(*Availability)(nil),     // 6: twinfs.v1.Availability
+	(*Request)(nil),          // 7: twinfs.v1.Request
+	(*WatchCommits)(nil),     // 8: twinfs.v1.WatchCommits
+	(*Expect)(nil),           // 9: twinfs.v1.Expect
+	(*Reply)(nil),            // 10: twinfs.v1.Reply
+	(*Watching)(nil),         // 11: twinfs.v1.Watching
+	(*Watched)(nil),          // 12: twinfs.v1.Watched
+	(*Made)(nil),             // 13: twinfs.v1.Made
+	(*Lookup)(nil),           // 14: twinfs.v1.Lookup
+	(*GetAttr)(nil),          // 15: twinfs.v1.GetAttr
+	(*Access)(nil),           // 16: twinfs.v1.Access
+	(*ReadDir)(nil),          // 17: twinfs.v1.ReadDir
+	(*Entry)(nil),            // 18: twinfs.v1.Entry
+	(*ReadLink)(nil),         // 19: twinfs.v1.ReadLink
+	(*Open)(nil),             // 20: twinfs.v1.Open
+	(*GetXattr)(nil),         // 21: twinfs.v1.GetXattr
+	(*ListXattr)(nil),        // 22: twinfs.v1.ListXattr
+	(*ListStores)(nil),       // 23: twinfs.v1.ListStores
+	(*OpenSession)(nil),      // 24: twinfs.v1.OpenSession
+	(*TakeInodes)(nil),       // 25: twinfs.v1.TakeInodes
+	(*CloseSession)(nil),     // 26: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),        // 27: twinfs.v1.KeepAlive
+	(*PassedReport)(nil),     // 28: twinfs.v1.PassedReport
+	(*ReportTaken)(nil),      // 29: twinfs.v1.ReportTaken
+	(*Hold)(nil),             // 30: twinfs.v1.Hold
+	(*Create)(nil),           // 31: twinfs.v1.Create
+	(*EndHold)(nil),          // 32: twinfs.v1.EndHold
+	(*Reserve)(nil),          // 33: twinfs.v1.Reserve
+	(*Link)(nil),             // 34: twinfs.v1.Link
+	(*Join)(nil),             // 35: twinfs.v1.Join
+	(*Remove)(nil),           // 36: twinfs.v1.Remove
+	(*Rename)(nil),           // 37: twinfs.v1.Rename
+	(*AttrChange)(nil),       // 38: twinfs.v1.AttrChange
+	(*LastName)(nil),         // 39: twinfs.v1.LastName
+	(*SetAttr)(nil),          // 40: twinfs.v1.SetAttr
+	(*KeepDigests)(nil),      // 41: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),         // 42: twinfs.v1.SetXattr
+	(*Save)(nil),             // 43: twinfs.v1.Save
+	(*TakeRanges)(nil),       // 44: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),   // 45: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),           // 46: twinfs.v1.Upload
+	(*Edit)(nil),             // 47: twinfs.v1.Edit
+	(*Lock)(nil),             // 48: twinfs.v1.Lock
+	(*TestLock)(nil),         // 49: twinfs.v1.TestLock
+	(*SetLock)(nil),          // 50: twinfs.v1.SetLock
+	(*AskHolder)(nil),        // 51: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),     // 52: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),       // 53: twinfs.v1.Switchover
+	(*FinishUpgrade)(nil),    // 54: twinfs.v1.FinishUpgrade
+	(*ForceSingleSite)(nil),  // 55: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),        // 56: twinfs.v1.GetStatus
+	(*Promote)(nil),          // 57: twinfs.v1.Promote
+	(*Join_Range)(nil),       // 58: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),     // 59: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),     // 60: twinfs.v1.LeaseRequest
+	(*Position)(nil),         // 61: twinfs.v1.Position
+	(*Receipt)(nil),          // 62: twinfs.v1.Receipt
+	(*LeaseReply)(nil),       // 63: twinfs.v1.LeaseReply
+	(*Caller)(nil),           // 64: twinfs.v1.Caller
+	(*Delegated)(nil),        // 65: twinfs.v1.Delegated
+	(*AccountQuery)(nil),     // 66: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),       // 67: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),       // 68: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),         // 69: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),   // 70: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),     // 71: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),      // 72: twinfs.v1.OpenVersion
+	(*SnapshotQuery)(nil),    // 73: twinfs.v1.SnapshotQuery
+	(*SnapshotDiff)(nil),     // 74: twinfs.v1.SnapshotDiff
+	(*AccountChange)(nil),    // 75: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),      // 76: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),      // 77: twinfs.v1.TrashChange
+	(*VersionChange)(nil),    // 78: twinfs.v1.VersionChange
+	(*Delegate)(nil),         // 79: twinfs.v1.Delegate
+	(*EndDelegation)(nil),    // 80: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),        // 81: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),   // 82: twinfs.v1.AbortMultipart
+	(*SnapshotChange)(nil),   // 83: twinfs.v1.SnapshotChange
+	(*SnapshotRestore)(nil),  // 84: twinfs.v1.SnapshotRestore
+	(*Upkeep)(nil),           // 85: twinfs.v1.Upkeep
+	(*Ref)(nil),              // 86: twinfs.v1.Ref
+	(*Failure)(nil),          // 87: twinfs.v1.Failure
+	(*Attr)(nil),             // 88: twinfs.v1.Attr
+	(*Layout)(nil),           // 89: twinfs.v1.Layout
+	(*Grant)(nil),            // 90: twinfs.v1.Grant
+	(*StoreInfo)(nil),        // 91: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),     // 92: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),      // 93: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),        // 94: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),        // 95: twinfs.v1.TrashPage
+	(*AccessKey)(nil),        // 96: twinfs.v1.AccessKey
+	(*Multipart)(nil),        // 97: twinfs.v1.Multipart
+	(*HistoryPage)(nil),      // 98: twinfs.v1.HistoryPage
+	(*ProjectSnapshots)(nil), // 99: twinfs.v1.ProjectSnapshots
+	(*DifferencePage)(nil),   // 100: twinfs.v1.DifferencePage
+	(*Restored)(nil),         // 101: twinfs.v1.Restored
+	(*Status)(nil),           // 102: twinfs.v1.Status
+	(*Dependencies)(nil),     // 103: twinfs.v1.Dependencies
+	(*Delegation)(nil),       // 104: twinfs.v1.Delegation
+	(*StoredEntry)(nil),      // 105: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),     // 106: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),       // 107: twinfs.v1.LostChange
+	(*Digest)(nil),           // 108: twinfs.v1.Digest
+	(*RangeLease)(nil),       // 109: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),   // 110: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),           // 111: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
@@ -6078,136 +6180,143 @@ var file_meta_proto_depIdxs = []int32{
 	70,  // 29: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
 	71,  // 30: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
 	72,  // 31: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
-	24,  // 32: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	26,  // 33: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	25,  // 34: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	31,  // 35: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	34,  // 36: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	36,  // 37: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	37,  // 38: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	40,  // 39: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	42,  // 40: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	43,  // 41: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	50,  // 42: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	73,  // 43: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	74,  // 44: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	75,  // 45: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	76,  // 46: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
-	33,  // 47: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	32,  // 48: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	77,  // 49: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	78,  // 50: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	44,  // 51: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	45,  // 52: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	79,  // 53: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	80,  // 54: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	27,  // 55: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	81,  // 56: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	53,  // 57: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	55,  // 58: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	54,  // 59: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
-	51,  // 60: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	56,  // 61: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	57,  // 62: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	52,  // 63: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	8,   // 64: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
-	82,  // 65: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	83,  // 66: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	84,  // 67: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	85,  // 68: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	86,  // 69: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	18,  // 70: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	48,  // 71: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	87,  // 72: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	88,  // 73: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	89,  // 74: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	90,  // 75: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	91,  // 76: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	92,  // 77: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	93,  // 78: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	94,  // 79: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	95,  // 80: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	96,  // 81: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	61,  // 82: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	13,  // 83: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	97,  // 84: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	78,  // 85: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	98,  // 86: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	12,  // 87: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
-	99,  // 88: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	18,  // 89: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
-	18,  // 90: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
-	96,  // 91: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
-	82,  // 92: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	82,  // 93: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	82,  // 94: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	38,  // 95: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	82,  // 96: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	86,  // 97: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	84,  // 98: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	85,  // 99: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	86,  // 100: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	82,  // 101: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	82,  // 102: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	86,  // 103: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	82,  // 104: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	82,  // 105: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	30,  // 106: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	100, // 107: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	30,  // 108: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	86,  // 109: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
-	82,  // 110: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	43,  // 111: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 112: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	38,  // 113: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	42,  // 114: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	101, // 115: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	82,  // 116: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	82,  // 117: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	82,  // 118: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	82,  // 119: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	35,  // 120: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	58,  // 121: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	31,  // 122: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	82,  // 123: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	82,  // 124: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	82,  // 125: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	59,  // 126: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	82,  // 127: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	38,  // 128: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	41,  // 129: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	39,  // 130: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	101, // 131: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	82,  // 132: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	39,  // 133: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	82,  // 134: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	86,  // 135: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	46,  // 136: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	47,  // 137: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	38,  // 138: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	102, // 139: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	82,  // 140: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	86,  // 141: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	102, // 142: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	103, // 143: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	104, // 144: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	62,  // 145: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 146: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 147: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	82,  // 148: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	48,  // 149: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	82,  // 150: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	48,  // 151: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	86,  // 152: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 153: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	28,  // 154: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	5,   // 155: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	29,  // 156: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	155, // [155:157] is the sub-list for method output_type
-	153, // [153:155] is the sub-list for method input_type
-	153, // [153:153] is the sub-list for extension type_name
-	153, // [153:153] is the sub-list for extension extendee
-	0,   // [0:153] is the sub-list for field type_name
+	73,  // 32: twinfs.v1.Request.snapshot_query:type_name -> twinfs.v1.SnapshotQuery
+	74,  // 33: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
+	24,  // 34: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	26,  // 35: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	25,  // 36: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	31,  // 37: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	34,  // 38: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	36,  // 39: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	37,  // 40: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	40,  // 41: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	42,  // 42: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	43,  // 43: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	50,  // 44: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	75,  // 45: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	76,  // 46: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	77,  // 47: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	78,  // 48: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	33,  // 49: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	32,  // 50: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	79,  // 51: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	80,  // 52: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	44,  // 53: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	45,  // 54: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	81,  // 55: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	82,  // 56: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	83,  // 57: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
+	84,  // 58: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
+	27,  // 59: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	85,  // 60: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	53,  // 61: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	55,  // 62: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	54,  // 63: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	51,  // 64: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	56,  // 65: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	57,  // 66: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	52,  // 67: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	8,   // 68: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
+	86,  // 69: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	87,  // 70: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	88,  // 71: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	89,  // 72: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	90,  // 73: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	18,  // 74: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	48,  // 75: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	91,  // 76: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	92,  // 77: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	93,  // 78: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	94,  // 79: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	95,  // 80: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	96,  // 81: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	97,  // 82: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	98,  // 83: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	99,  // 84: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
+	100, // 85: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
+	101, // 86: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
+	102, // 87: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	103, // 88: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	61,  // 89: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	13,  // 90: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	104, // 91: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	80,  // 92: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	105, // 93: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	12,  // 94: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
+	106, // 95: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	18,  // 96: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
+	18,  // 97: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
+	103, // 98: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	86,  // 99: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	86,  // 100: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	86,  // 101: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	38,  // 102: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	86,  // 103: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	90,  // 104: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	88,  // 105: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	89,  // 106: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	90,  // 107: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	86,  // 108: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	86,  // 109: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	90,  // 110: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	86,  // 111: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	86,  // 112: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	30,  // 113: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	107, // 114: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	30,  // 115: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	90,  // 116: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
+	86,  // 117: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	43,  // 118: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 119: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	38,  // 120: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	42,  // 121: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	108, // 122: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	86,  // 123: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	86,  // 124: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	86,  // 125: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	86,  // 126: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	35,  // 127: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	58,  // 128: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	31,  // 129: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	86,  // 130: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	86,  // 131: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	86,  // 132: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	59,  // 133: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	86,  // 134: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	38,  // 135: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	41,  // 136: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	39,  // 137: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	108, // 138: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	86,  // 139: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	39,  // 140: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	86,  // 141: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	90,  // 142: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	46,  // 143: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	47,  // 144: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	38,  // 145: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	109, // 146: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	86,  // 147: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	90,  // 148: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	109, // 149: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	110, // 150: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	111, // 151: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	62,  // 152: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 153: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 154: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	86,  // 155: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	48,  // 156: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	86,  // 157: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	48,  // 158: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	90,  // 159: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 160: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	28,  // 161: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	5,   // 162: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	29,  // 163: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	162, // [162:164] is the sub-list for method output_type
+	160, // [160:162] is the sub-list for method input_type
+	160, // [160:160] is the sub-list for extension type_name
+	160, // [160:160] is the sub-list for extension extendee
+	0,   // [0:160] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6224,6 +6333,7 @@ func file_meta_proto_init() {
 	file_upkeep_proto_init()
 	file_status_proto_init()
 	file_s3_proto_init()
+	file_snapshots_proto_init()
 	file_meta_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Lookup)(nil),
 		(*Request_GetAttr)(nil),
@@ -6242,6 +6352,8 @@ func file_meta_proto_init() {
 		(*Request_MultipartQuery)(nil),
 		(*Request_HistoryQuery)(nil),
 		(*Request_OpenVersion)(nil),
+		(*Request_SnapshotQuery)(nil),
+		(*Request_SnapshotDiff)(nil),
 		(*Request_OpenSession)(nil),
 		(*Request_CloseSession)(nil),
 		(*Request_TakeInodes)(nil),
@@ -6265,6 +6377,8 @@ func file_meta_proto_init() {
 		(*Request_EndRangeLeases)(nil),
 		(*Request_KeyChange)(nil),
 		(*Request_AbortMultipart)(nil),
+		(*Request_SnapshotChange)(nil),
+		(*Request_SnapshotRestore)(nil),
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),

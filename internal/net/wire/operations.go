@@ -57,7 +57,7 @@ type Trait uint16
 
 // The traits.
 const (
-	// ReadsPath is a look-up of several names, which could lead anywhere.
+	// ReadsPath is a look-up of several names, which could lead anywhere, or a request about a whole tree.
 	ReadsPath Trait = 1 << iota
 	// OnlyLooks is a read that leaves its caller no way to change a file, as an open would.
 	OnlyLooks
@@ -148,6 +148,8 @@ var operations = tableOf(
 	row(Read, func(o *Request_QuotaQuery) Effects { return on(o.QuotaQuery.GetFile(), 0, 0) }),
 	row(Read, func(o *Request_TrashQuery) Effects { return on(o.TrashQuery.GetDir(), 0, 0) }),
 	row(Read, func(o *Request_OpenVersion) Effects { return on(o.OpenVersion.GetFile(), 0, 0) }),
+	row(Read, func(o *Request_SnapshotQuery) Effects { return on(o.SnapshotQuery.GetDir(), 0, 0) }),
+	row(Read, func(o *Request_SnapshotDiff) Effects { return on(o.SnapshotDiff.GetDir(), 0, ReadsPath) }),
 	noFile[*Request_ListStores](Read, 0),
 	noFile[*Request_AccountQuery](Read, 0),
 	noFile[*Request_KeyQuery](Read, 0),
@@ -193,6 +195,13 @@ var operations = tableOf(
 	row(Change, func(o *Request_VersionChange) Effects {
 		return on(o.VersionChange.GetFile(), ReadsInode|WritesInode, ByPath)
 	}),
+	row(Change, func(o *Request_SnapshotChange) Effects {
+		creates := o.SnapshotChange.GetAction() == SnapshotChange_CREATE
+		return on(o.SnapshotChange.GetDir(), ReadsInode, ByPath|WritesQuotas|when(creates, ReadsPath|TakesSpace))
+	}),
+	row(Change, func(o *Request_SnapshotRestore) Effects {
+		return on(o.SnapshotRestore.GetDir(), ReadsInode|ReadsEntries|WritesInode|WritesEntries, ByPath|ReadsPath)
+	}),
 	row(Change, func(o *Request_Delegate) Effects {
 		return Effects{Traits: Housekeeping | AsksForLease | TakesSpace, Takes: o.Delegate.GetDirs()}
 	}),
@@ -226,6 +235,8 @@ func lookupEffects(o *Request_Lookup) Effects {
 	hasZero := func(name []byte) bool { return bytes.IndexByte(name, 0) >= 0 }
 	question := when(len(names) > 0 && len(names) <= maxCachedPath && !slices.ContainsFunc(names, hasZero), AsksLookup)
 	switch {
+	case slices.ContainsFunc(names, IsSnapshotsDir): // which no listing has
+		return on(o.Lookup.GetDir(), 0, OnlyLooks|ReadsPath)
 	case len(names) == 1:
 		return at(o.Lookup.GetDir(), names[0], ReadsName, traits).cachedAs(question, names[0])
 	case question == NotCached:
@@ -309,10 +320,15 @@ func (r *Request) Class() Class { return operations[reflect.TypeOf(r.GetOp())].c
 
 // Effects returns what the request does. One that is Malformed does nothing.
 func (r *Request) Effects() Effects {
-	if op, known := operations[reflect.TypeOf(r.GetOp())]; known {
-		return op.effects(r.Op)
+	op, known := operations[reflect.TypeOf(r.GetOp())]
+	if !known {
+		return Effects{}
 	}
-	return Effects{}
+	e := op.effects(r.Op)
+	if e.Parts[0].Ref.GetSnapshot() != 0 || e.Parts[1].Ref.GetSnapshot() != 0 {
+		return e.inSnapshot()
+	}
+	return e
 }
 
 // Refs returns the inodes that a request names. The second is nil but for a link or a rename.

@@ -475,6 +475,7 @@ type QuotaChange struct {
 	TrashNanos    *int64                 `protobuf:"varint,6,opt,name=trash_nanos,json=trashNanos,proto3,oneof" json:"trash_nanos,omitempty"`
 	KeepTime      bool                   `protobuf:"varint,21,opt,name=keep_time,json=keepTime,proto3" json:"keep_time,omitempty"` // trash_nanos is only for a project that has no keeping time yet
 	Versions      *bool                  `protobuf:"varint,20,opt,name=versions,proto3,oneof" json:"versions,omitempty"`           // whether the trash keeps earlier versions too; it must be on
+	Scratch       bool                   `protobuf:"varint,36,opt,name=scratch,proto3" json:"scratch,omitempty"`                   // the project is to have no scheduled snapshots. Any other new one gets a schedule
 	Dissolve      bool                   `protobuf:"varint,7,opt,name=dissolve,proto3" json:"dissolve,omitempty"`                  // dir is to be a project no longer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -604,6 +605,13 @@ func (x *QuotaChange) GetKeepTime() bool {
 func (x *QuotaChange) GetVersions() bool {
 	if x != nil && x.Versions != nil {
 		return *x.Versions
+	}
+	return false
+}
+
+func (x *QuotaChange) GetScratch() bool {
+	if x != nil {
+		return x.Scratch
 	}
 	return false
 }
@@ -1023,7 +1031,7 @@ const file_quota_proto_rawDesc = "" +
 	"\x04ROOM\x10\x04\"I\n" +
 	"\tQuotaPage\x12(\n" +
 	"\x06quotas\x18\x01 \x03(\v2\x10.twinfs.v1.QuotaR\x06quotas\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xe9\x04\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x83\x05\n" +
 	"\vQuotaChange\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.twinfs.v1.Quota.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12 \n" +
@@ -1042,7 +1050,8 @@ const file_quota_proto_rawDesc = "" +
 	"\vtrash_nanos\x18\x06 \x01(\x03H\x05R\n" +
 	"trashNanos\x88\x01\x01\x12\x1b\n" +
 	"\tkeep_time\x18\x15 \x01(\bR\bkeepTime\x12\x1f\n" +
-	"\bversions\x18\x14 \x01(\bH\x06R\bversions\x88\x01\x01\x12\x1a\n" +
+	"\bversions\x18\x14 \x01(\bH\x06R\bversions\x88\x01\x01\x12\x18\n" +
+	"\ascratch\x18$ \x01(\bR\ascratch\x12\x1a\n" +
 	"\bdissolve\x18\a \x01(\bR\bdissolveB\f\n" +
 	"\n" +
 	"_max_bytesB\f\n" +

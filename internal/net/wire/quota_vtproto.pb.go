@@ -116,6 +116,7 @@ func (m *QuotaChange) CloneVT() *QuotaChange {
 	r.DefaultBytes = m.DefaultBytes
 	r.DefaultFiles = m.DefaultFiles
 	r.KeepTime = m.KeepTime
+	r.Scratch = m.Scratch
 	r.Dissolve = m.Dissolve
 	if rhs := m.MaxBytes; rhs != nil {
 		tmpVal := *rhs
@@ -477,6 +478,9 @@ func (this *QuotaChange) EqualVT(that *QuotaChange) bool {
 		return false
 	}
 	if this.DefaultFiles != that.DefaultFiles {
+		return false
+	}
+	if this.Scratch != that.Scratch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -977,6 +981,18 @@ func (m *QuotaChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Scratch {
+		i--
+		if m.Scratch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.DefaultFiles {
 		i--
@@ -1600,6 +1616,9 @@ func (m *QuotaChange) SizeVT() (n int) {
 		n += 3
 	}
 	if m.DefaultFiles {
+		n += 3
+	}
+	if m.Scratch {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2794,6 +2813,26 @@ func (m *QuotaChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DefaultFiles = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scratch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scratch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

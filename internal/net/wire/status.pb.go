@@ -82,6 +82,7 @@ type Status struct {
 	Voters           []*VoterStatus         `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
 	Stores           []*StoreInfo           `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
 	Backlog          *Backlog               `protobuf:"bytes,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Snapshots        *SnapshotTotals        `protobuf:"bytes,240,opt,name=snapshots,proto3" json:"snapshots,omitempty"`                                   // from the primary; it may lag by some seconds
 	Events           []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                                          // the last membership changes, oldest first
 	Committed        *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                                    // the newest commit that any voter has heard of
 	WaitingFor       string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                // why this server cannot take changes, in plain words
@@ -200,6 +201,13 @@ func (x *Status) GetStores() []*StoreInfo {
 func (x *Status) GetBacklog() *Backlog {
 	if x != nil {
 		return x.Backlog
+	}
+	return nil
+}
+
+func (x *Status) GetSnapshots() *SnapshotTotals {
+	if x != nil {
+		return x.Snapshots
 	}
 	return nil
 }
@@ -844,7 +852,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vrelay.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xf0\v\n" +
+	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xaa\f\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -854,7 +862,8 @@ const file_status_proto_rawDesc = "" +
 	"\x05sites\x18\x06 \x01(\rR\x05sites\x12.\n" +
 	"\x06voters\x18\a \x03(\v2\x16.twinfs.v1.VoterStatusR\x06voters\x12,\n" +
 	"\x06stores\x18\b \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12,\n" +
-	"\abacklog\x18\t \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x12(\n" +
+	"\abacklog\x18\t \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x128\n" +
+	"\tsnapshots\x18\xf0\x01 \x01(\v2\x19.twinfs.v1.SnapshotTotalsR\tsnapshots\x12(\n" +
 	"\x06events\x18\n" +
 	" \x03(\v2\x10.twinfs.v1.EventR\x06events\x121\n" +
 	"\tcommitted\x18\v \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\x12\x1f\n" +
@@ -952,51 +961,53 @@ func file_status_proto_rawDescGZIP() []byte {
 var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_status_proto_goTypes = []any{
-	(PeerBuild_Fit)(0),  // 0: twinfs.v1.PeerBuild.Fit
-	(*Status)(nil),      // 1: twinfs.v1.Status
-	(*Activity)(nil),    // 2: twinfs.v1.Activity
-	(*PeerBuild)(nil),   // 3: twinfs.v1.PeerBuild
-	(*Traffic)(nil),     // 4: twinfs.v1.Traffic
-	(*Bucket)(nil),      // 5: twinfs.v1.Bucket
-	(*VoterStatus)(nil), // 6: twinfs.v1.VoterStatus
-	(*Event)(nil),       // 7: twinfs.v1.Event
-	nil,                 // 8: twinfs.v1.Status.DiskFaultsEntry
-	nil,                 // 9: twinfs.v1.Status.DiskCareEntry
-	(*StoreInfo)(nil),   // 10: twinfs.v1.StoreInfo
-	(*Backlog)(nil),     // 11: twinfs.v1.Backlog
-	(*Position)(nil),    // 12: twinfs.v1.Position
-	(*LinkPolicy)(nil),  // 13: twinfs.v1.LinkPolicy
-	(*LinkUse)(nil),     // 14: twinfs.v1.LinkUse
-	(*Forwarded)(nil),   // 15: twinfs.v1.Forwarded
-	(*LostChange)(nil),  // 16: twinfs.v1.LostChange
-	(*DiskFault)(nil),   // 17: twinfs.v1.DiskFault
-	(*DiskCare)(nil),    // 18: twinfs.v1.DiskCare
+	(PeerBuild_Fit)(0),     // 0: twinfs.v1.PeerBuild.Fit
+	(*Status)(nil),         // 1: twinfs.v1.Status
+	(*Activity)(nil),       // 2: twinfs.v1.Activity
+	(*PeerBuild)(nil),      // 3: twinfs.v1.PeerBuild
+	(*Traffic)(nil),        // 4: twinfs.v1.Traffic
+	(*Bucket)(nil),         // 5: twinfs.v1.Bucket
+	(*VoterStatus)(nil),    // 6: twinfs.v1.VoterStatus
+	(*Event)(nil),          // 7: twinfs.v1.Event
+	nil,                    // 8: twinfs.v1.Status.DiskFaultsEntry
+	nil,                    // 9: twinfs.v1.Status.DiskCareEntry
+	(*StoreInfo)(nil),      // 10: twinfs.v1.StoreInfo
+	(*Backlog)(nil),        // 11: twinfs.v1.Backlog
+	(*SnapshotTotals)(nil), // 12: twinfs.v1.SnapshotTotals
+	(*Position)(nil),       // 13: twinfs.v1.Position
+	(*LinkPolicy)(nil),     // 14: twinfs.v1.LinkPolicy
+	(*LinkUse)(nil),        // 15: twinfs.v1.LinkUse
+	(*Forwarded)(nil),      // 16: twinfs.v1.Forwarded
+	(*LostChange)(nil),     // 17: twinfs.v1.LostChange
+	(*DiskFault)(nil),      // 18: twinfs.v1.DiskFault
+	(*DiskCare)(nil),       // 19: twinfs.v1.DiskCare
 }
 var file_status_proto_depIdxs = []int32{
 	6,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
 	10, // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
 	11, // 2: twinfs.v1.Status.backlog:type_name -> twinfs.v1.Backlog
-	7,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
-	12, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
-	4,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
-	8,  // 6: twinfs.v1.Status.disk_faults:type_name -> twinfs.v1.Status.DiskFaultsEntry
-	9,  // 7: twinfs.v1.Status.disk_care:type_name -> twinfs.v1.Status.DiskCareEntry
-	13, // 8: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
-	14, // 9: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
-	3,  // 10: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
-	15, // 11: twinfs.v1.Status.forwarded:type_name -> twinfs.v1.Forwarded
-	16, // 12: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
-	2,  // 13: twinfs.v1.Status.activity:type_name -> twinfs.v1.Activity
-	0,  // 14: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
-	5,  // 15: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	12, // 16: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	17, // 17: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
-	18, // 18: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 3: twinfs.v1.Status.snapshots:type_name -> twinfs.v1.SnapshotTotals
+	7,  // 4: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
+	13, // 5: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
+	4,  // 6: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
+	8,  // 7: twinfs.v1.Status.disk_faults:type_name -> twinfs.v1.Status.DiskFaultsEntry
+	9,  // 8: twinfs.v1.Status.disk_care:type_name -> twinfs.v1.Status.DiskCareEntry
+	14, // 9: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
+	15, // 10: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
+	3,  // 11: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
+	16, // 12: twinfs.v1.Status.forwarded:type_name -> twinfs.v1.Forwarded
+	17, // 13: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
+	2,  // 14: twinfs.v1.Status.activity:type_name -> twinfs.v1.Activity
+	0,  // 15: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
+	5,  // 16: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	13, // 17: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	18, // 18: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
+	19, // 19: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1007,6 +1018,7 @@ func file_status_proto_init() {
 	file_delegation_proto_init()
 	file_link_proto_init()
 	file_relay_proto_init()
+	file_snapshots_proto_init()
 	file_types_proto_init()
 	file_upkeep_proto_init()
 	type x struct{}

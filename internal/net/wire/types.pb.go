@@ -258,6 +258,7 @@ type Ref struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Signature     uint64                 `protobuf:"fixed64,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // as in its Attr
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +303,13 @@ func (x *Ref) GetIno() uint64 {
 func (x *Ref) GetSignature() uint64 {
 	if x != nil {
 		return x.Signature
+	}
+	return 0
+}
+
+func (x *Ref) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
 	}
 	return 0
 }
@@ -399,7 +407,9 @@ type Attr struct {
 	Digests    []*Digest              `protobuf:"bytes,160,rep,name=digests,proto3" json:"digests,omitempty"`                      // those known of this generation, if the caller may read it
 	// Zero, unless the generation is from before the last forced promotion or restore, which this
 	// then names. A history that was given up may have had the same generation, with other contents.
-	Era           uint64 `protobuf:"varint,17,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,17,opt,name=era,proto3" json:"era,omitempty"`
+	// The number of the snapshot that shows the inode so, or SnapshotList, or zero for the present.
+	Snapshot      uint64 `protobuf:"varint,18,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +559,13 @@ func (x *Attr) GetDigests() []*Digest {
 func (x *Attr) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Attr) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
 	}
 	return 0
 }
@@ -1153,7 +1170,8 @@ type Grant struct {
 	// Each is a BlobRange, as four differences: see Grant.Hide. They have a seal of their own.
 	Hidden        []byte `protobuf:"bytes,210,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	HiddenSeal    []byte `protobuf:"bytes,211,opt,name=hidden_seal,json=hiddenSeal,proto3" json:"hidden_seal,omitempty"`
-	Dated         int64  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"` // when it was made, in seconds since 1970 by its server's time of day
+	Dated         int64  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"`       // when it was made, in seconds since 1970 by its server's time of day
+	Snapshot      uint64 `protobuf:"varint,11,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // as in the file's Attr. A grant stands in for a permission only in its own snapshot
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1307,13 @@ func (x *Grant) GetHiddenSeal() []byte {
 func (x *Grant) GetDated() int64 {
 	if x != nil {
 		return x.Dated
+	}
+	return 0
+}
+
+func (x *Grant) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
 	}
 	return 0
 }
@@ -1707,15 +1732,16 @@ const file_types_proto_rawDesc = "" +
 	"\vtypes.proto\x12\ttwinfs.v1\"5\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"5\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"Q\n" +
 	"\x03Ref\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\x06R\tsignature\"l\n" +
+	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"l\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
-	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xa5\x03\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xc1\x03\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +
@@ -1737,7 +1763,8 @@ const file_types_proto_rawDesc = "" +
 	"has_xattrs\x18\x0e \x01(\bR\thasXattrs\x12\x18\n" +
 	"\aunsaved\x18\x0f \x01(\bR\aunsaved\x12,\n" +
 	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x10\n" +
-	"\x03era\x18\x11 \x01(\x04R\x03eraJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
+	"\x03era\x18\x11 \x01(\x04R\x03era\x12\x1a\n" +
+	"\bsnapshot\x18\x12 \x01(\x04R\bsnapshotJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
 	"\x06Digest\x129\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1b.twinfs.v1.Digest.AlgorithmR\talgorithm\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\fR\x03sum\"l\n" +
@@ -1794,7 +1821,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x16\n" +
 	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
 	"\vdigest_seal\x18= \x01(\fR\n" +
-	"digestSeal\"\xfa\x02\n" +
+	"digestSeal\"\x96\x03\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1814,7 +1841,8 @@ const file_types_proto_rawDesc = "" +
 	"\vhidden_seal\x18\xd3\x01 \x01(\fR\n" +
 	"hiddenSeal\x12\x14\n" +
 	"\x05dated\x18\n" +
-	" \x01(\x03R\x05dated\"\x86\x02\n" +
+	" \x01(\x03R\x05dated\x12\x1a\n" +
+	"\bsnapshot\x18\v \x01(\x04R\bsnapshot\"\x86\x02\n" +
 	"\tStoreInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

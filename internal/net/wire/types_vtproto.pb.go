@@ -45,6 +45,7 @@ func (m *Ref) CloneVT() *Ref {
 	r := new(Ref)
 	r.Ino = m.Ino
 	r.Signature = m.Signature
+	r.Snapshot = m.Snapshot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -101,6 +102,7 @@ func (m *Attr) CloneVT() *Attr {
 	r.HasXattrs = m.HasXattrs
 	r.Unsaved = m.Unsaved
 	r.Era = m.Era
+	r.Snapshot = m.Snapshot
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*Digest, len(rhs))
 		for k, v := range rhs {
@@ -350,6 +352,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.OpenProof = m.OpenProof
 	r.Versioned = m.Versioned
 	r.Dated = m.Dated
+	r.Snapshot = m.Snapshot
 	if rhs := m.Seal; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -539,6 +542,9 @@ func (this *Ref) EqualVT(that *Ref) bool {
 	if this.Signature != that.Signature {
 		return false
 	}
+	if this.Snapshot != that.Snapshot {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -635,6 +641,9 @@ func (this *Attr) EqualVT(that *Attr) bool {
 		return false
 	}
 	if this.Era != that.Era {
+		return false
+	}
+	if this.Snapshot != that.Snapshot {
 		return false
 	}
 	if len(this.Digests) != len(that.Digests) {
@@ -992,6 +1001,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	if this.Dated != that.Dated {
 		return false
 	}
+	if this.Snapshot != that.Snapshot {
+		return false
+	}
 	if this.Versioned != that.Versioned {
 		return false
 	}
@@ -1271,6 +1283,11 @@ func (m *Ref) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Snapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Snapshot))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Signature != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Signature))
@@ -1401,6 +1418,13 @@ func (m *Attr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.Snapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Snapshot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -2107,6 +2131,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Snapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Snapshot))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Dated != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Dated))
 		i--
@@ -2548,6 +2577,9 @@ func (m *Ref) SizeVT() (n int) {
 	if m.Signature != 0 {
 		n += 9
 	}
+	if m.Snapshot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Snapshot))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2631,6 +2663,9 @@ func (m *Attr) SizeVT() (n int) {
 	}
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.Snapshot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Snapshot))
 	}
 	if len(m.Digests) > 0 {
 		for _, e := range m.Digests {
@@ -2887,6 +2922,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.Dated != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Dated))
+	}
+	if m.Snapshot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Snapshot))
 	}
 	if m.Versioned {
 		n += 3
@@ -3206,6 +3244,25 @@ func (m *Ref) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Signature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshot", wireType)
+			}
+			m.Snapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Snapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3735,6 +3792,25 @@ func (m *Attr) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshot", wireType)
+			}
+			m.Snapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Snapshot |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5344,6 +5420,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Dated |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshot", wireType)
+			}
+			m.Snapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Snapshot |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -102,7 +102,9 @@ func PlainName(name []byte) bool {
 }
 
 // Ref returns the name by which requests refer to the inode.
-func (a *Attr) Ref() *Ref { return &Ref{Ino: a.GetIno(), Signature: a.GetSignature()} }
+func (a *Attr) Ref() *Ref {
+	return &Ref{Ino: a.GetIno(), Signature: a.GetSignature(), Snapshot: a.GetSnapshot()}
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

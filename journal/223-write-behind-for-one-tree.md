@@ -21,7 +21,7 @@ Moving an undelegated ancestor out of the tree recalls nothing, so a delegation 
 Holds and delegations now meet in one mount. No held directory is delegated, so a chosen directory asks for no hold, and ends one that it has.
 
 **Unmounting.** [A strict mount is not asked anything](121-unmounting.md), as it may be frozen. Once some user has chosen write-behind, the mount binds a socket that is named after its device, and
-`twinfs unmount` drains it if that name exists. The name dies with the process, so a dead mount is unmounted in silence.
+`twinfs unmount` drains it if that name exists. The name dies with the process, so a dead mount was unmounted in silence: see [X2140](bugs/X2140-a-dead-strict-mount-unmounted-in-silence.md).
 
 ## Commands through the mount
 

@@ -157,7 +157,6 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		Dialer: dialer, RefuseStale: f.stale == "refuse", CacheBytes: mount.MetadataCache, WriteBehind: f.behind, Log: a.log,
 	})
 	defer o.Router.Close()
-	o.Router.Leases().HeedChoices()
 	o.Router.Leases().KeepWatches()
 	if err := o.Router.CheckBuild(ctx); err != nil {
 		return err

@@ -69,6 +69,25 @@ func TestUnmounting(t *testing.T) {
 	t.Run("by umount", func(t *testing.T) { umountWaits(t, g) })
 }
 
+func TestX2140ADeadStrictMountTellsOfWhatItsUsersWroteBehind(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	strict, chosen := startMountWith(t, g, "--write-behind=false"), startMountWith(t, g, "--write-behind=false")
+	g.Run("write-behind", "on", chosen.work)
+	gridtest.Eventually(t, "the mount to heed the choice", func() error {
+		_, err := os.MkdirTemp(chosen.work, "")
+		if m, _ := agent.MountedOn(chosen.dir); err == nil && !m.WritesBehind() {
+			return errors.New("it is strict")
+		}
+		return err
+	})
+	strict.kill()
+	chosen.kill()
+	g.Run("unmount", strict.dir)
+	chosen.wantRefusal(t, g, "changes may be lost", false)
+}
+
 func umountWaits(t *testing.T, g *gridtest.Grid) {
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
 		gridtest.Skip(t, "it needs a mount namespace, and so root: %v", err)
@@ -114,15 +133,19 @@ func umountFindsTheHelper(t *testing.T, g *gridtest.Grid) {
 	}
 }
 
-// An ownMount writes behind, and is the test's to stop.
+// An ownMount is the test's to stop.
 type ownMount struct {
 	*exec.Cmd
 	dir, work, strict string // work is a directory of its own, which strict shows through another mount
 }
 
 func startMount(t *testing.T, g *gridtest.Grid) *ownMount {
+	return startMountWith(t, g, "--write-behind")
+}
+
+func startMountWith(t *testing.T, g *gridtest.Grid, flag string) *ownMount {
 	name, dir := fmt.Sprint("d", time.Now().UnixNano()), t.TempDir()
-	m := &ownMount{g.Command("mount", dir, "--site", gridtest.South, "--write-behind"), dir, filepath.Join(dir, name), filepath.Join(g.Mount(gridtest.North), name)}
+	m := &ownMount{g.Command("mount", dir, "--site", gridtest.South, flag), dir, filepath.Join(dir, name), filepath.Join(g.Mount(gridtest.North), name)}
 	var log bytes.Buffer
 	m.Stderr = &log
 	succeed(t, m.Start())

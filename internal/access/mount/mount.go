@@ -139,7 +139,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		fs.serve()
 		machine.Close()
 	}()
-	defer enterOnceWritingBehind(ctx, dir, o)()
+	defer prepareForUnmount(ctx, dir, o)()
 	o.Log.Info("mounted", "dir", dir)
 	if o.Mounted != nil {
 		o.Mounted()

@@ -6,10 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
 const (
@@ -20,27 +20,27 @@ const (
 	utabPatience = 5 * time.Second
 )
 
-// enterOnceWritingBehind calls enterInUtab. A strict mount puts that off until one of its users has turned write-behind on.
-func enterOnceWritingBehind(ctx context.Context, dir string, o Options) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var waiter sync.WaitGroup
-	switch keeper := o.Router.Leases(); {
-	case o.ReadOnly:
-	case keeper.WritesBehind():
+// prepareForUnmount sees to it that an unmount will ask the mount to drain, before anything is written behind.
+// A strict mount puts that off until one of its users has turned write-behind on.
+func prepareForUnmount(ctx context.Context, dir string, o Options) (ended func()) {
+	keeper := o.Router.Leases()
+	if keeper.WritesBehind() && !o.ReadOnly {
 		enterInUtab(ctx, o.Name, dir, o.Log)
-	default:
-		waiter.Go(func() {
-			select {
-			case <-keeper.BeganWritingBehind():
-				enterInUtab(ctx, o.Name, dir, o.Log)
-			case <-ctx.Done():
-			}
-		})
+		return func() {}
 	}
-	return func() {
-		cancel()
-		waiter.Wait()
+	retract, err := agent.NoteStrict(dir)
+	if err != nil {
+		o.Log.Info("an unmount will take this mount for one that writes behind", "error", err)
 	}
+	keeper.HeedChoices(func() error {
+		if err := retract(); err != nil {
+			o.Log.Warn("nothing is written behind, since an unmount would not wait for it", "error", err)
+			return err
+		}
+		enterInUtab(ctx, o.Name, dir, o.Log)
+		return nil
+	})
+	return func() { _ = retract() } // the next mount with this device replaces the note anyway
 }
 
 // enterInUtab makes sure that umount(8) will find unmountHelper. Given an absolute path that has no entry there, it

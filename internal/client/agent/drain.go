@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"syscall"
@@ -24,33 +23,6 @@ const (
 
 // ErrLost means that asking again will not show a mount's changes to be safe.
 var ErrLost = errors.New("changes may be lost")
-
-// A strict mount that is dead or frozen must be no harder to unmount, so it cannot be asked whether any user has turned
-// write-behind on. It binds a socket, named after its device, once one has. The kernel shows that without the mount's help.
-func (m Mount) behindSocket() string { return socketPrefix + "behind/" + m.device }
-
-// WritesBehind reports whether the mount may have answered changes that are not yet safe.
-func (m Mount) WritesBehind() bool {
-	if !m.Strict {
-		return true
-	}
-	socket, err := net.Dial("unixgram", m.behindSocket())
-	return err == nil && socket.Close() == nil
-}
-
-func (s *Server) showWritingBehind(closed <-chan struct{}) {
-	select {
-	case <-closed:
-		return
-	case <-s.o.Router.Leases().BeganWritingBehind():
-	}
-	if m, found := MountedOn(s.o.Dir); found && m.Strict {
-		if socket, err := net.ListenPacket("unixgram", m.behindSocket()); err == nil { // if the name is taken, it says the same
-			defer socket.Close()
-			<-closed
-		}
-	}
-}
 
 // drained is the answer at drainPath.
 type drained struct {

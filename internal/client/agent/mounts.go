@@ -18,6 +18,7 @@ type Mount struct {
 	ReadOnly bool
 	Strict   bool // it is marked as dirsync, and writes behind only where a user has chosen that
 	device   string
+	owner    uint32 // who made it
 }
 
 // Mounts lists the twinfs mounts that this process can see.
@@ -28,8 +29,12 @@ func Mounts() (mounts []Mount) {
 		where, what, _ := strings.Cut(line, " - ")
 		if fields := strings.Split(where, " "); len(fields) > 4 && strings.HasPrefix(what, "fuse.twinfs ") {
 			options := strings.Split(what[strings.LastIndexByte(what, ' '):], ",")
+			var owner uint32
+			for _, option := range options {
+				_, _ = fmt.Sscanf(option, "user_id=%d", &owner) // only one matches
+			}
 			mounts = append(mounts, Mount{
-				Dir: unescape(fields[4]), Bound: unescape(fields[3]),
+				Dir: unescape(fields[4]), Bound: unescape(fields[3]), owner: owner,
 				device: fields[2], Strict: slices.Contains(options, "dirsync"), ReadOnly: strings.TrimSpace(options[0]) == "ro",
 			})
 		}

@@ -86,12 +86,9 @@ func Start(o Options) (*Server, error) {
 		},
 	}
 	places := limits.NewPool(0, func(auth.Role) limits.Limit { return limits.Limit{Person: userConnections} })
-	closed := make(chan struct{})
 	s.serving.Go(func() {
-		defer close(closed)
 		_ = s.web.Serve(listener{socket, o.AllowOther, places}) // it ends with Close
 	})
-	s.serving.Go(func() { s.showWritingBehind(closed) })
 	return s, nil
 }
 

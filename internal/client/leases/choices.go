@@ -80,9 +80,15 @@ func (t *trees) changing(req *wire.Request) {
 
 func (t *trees) readChoice(caller *wire.Caller, dir *wire.Ref, c *choice) {
 	get := &wire.Request_GetXattr{GetXattr: &wire.GetXattr{File: dir, Name: []byte(wire.WriteBehindXattr)}}
-	t.errands = append(t.errands, errand{req: &wire.Request{Caller: caller, Op: get}, done: func(reply *wire.Reply, _ error) {
-		if c.behind = string(reply.GetData()) == "on"; c.behind {
-			t.onChosen()
-		}
-	}})
+	isOn, onChosen := func(reply *wire.Reply) bool { return string(reply.GetData()) == "on" }, t.onChosen
+	t.errands = append(t.errands, errand{
+		req: &wire.Request{Caller: caller, Op: get},
+		unlocked: func(reply *wire.Reply) error {
+			if isOn(reply) {
+				return onChosen()
+			}
+			return nil
+		},
+		done: func(reply *wire.Reply, err error) { c.behind = err == nil && isOn(reply) },
+	})
 }

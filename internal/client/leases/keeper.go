@@ -53,8 +53,7 @@ type Config struct {
 // A Keeper runs a client's leases in real time. It is safe for concurrent use.
 type Keeper struct {
 	Config
-	behind atomic.Bool   // see WritesBehind
-	began  chan struct{} // closed when that is set
+	behind atomic.Bool // see WritesBehind
 
 	mu sync.Mutex
 	machine
@@ -111,24 +110,23 @@ func (m machine) makeWay(req *wire.Request, refusal *wire.Reply) step {
 
 // New returns a Keeper that has no leases yet.
 func New(c Config) *Keeper {
-	k := &Keeper{Config: c, began: make(chan struct{}), machine: newMachine(c, time.Now, leaseclock.Now)}
-	if c.Scope == Everything {
-		k.beginWritingBehind()
-	}
+	k := &Keeper{Config: c, machine: newMachine(c, time.Now, leaseclock.Now)}
+	k.behind.Store(c.Scope == Everything)
 	return k
 }
 
 // HeedChoices has a Keeper of the scope NewNames write behind for the users who have chosen that, in the trees that they have chosen.
-func (k *Keeper) HeedChoices() {
+// It first calls prepare, once and under no lock, and stays strict if that fails.
+func (k *Keeper) HeedChoices(prepare func() error) {
 	k.mu.Lock()
 	defer k.unlock()
-	k.trees.onChosen = k.beginWritingBehind
-}
-
-func (k *Keeper) beginWritingBehind() {
-	if !k.behind.Swap(true) {
-		close(k.began)
-	}
+	k.trees.onChosen = sync.OnceValue(func() error {
+		err := prepare()
+		if err == nil {
+			k.behind.Store(true)
+		}
+		return err
+	})
 }
 
 // unlock starts the errands that the machine has asked for.
@@ -187,7 +185,9 @@ func (k *Keeper) runErrand(ctx context.Context, e errand) {
 		err = commit(limited, e.flush, false)
 		cancel()
 	case e.req.Class() == wire.Read:
-		reply, err = k.Query(ctx, e.req, e.current)
+		if reply, err = k.Query(ctx, e.req, e.current); err == nil && e.unlocked != nil {
+			err = e.unlocked(reply)
+		}
 	default:
 		reply, err = k.Do(ctx, e.req)
 	}
@@ -573,6 +573,3 @@ func (k *Keeper) Stats() Stats {
 
 // WritesBehind reports whether changes other than new files may be answered before they are committed. Once that is so, it stays so.
 func (k *Keeper) WritesBehind() bool { return k.behind.Load() }
-
-// BeganWritingBehind is closed once WritesBehind is true.
-func (k *Keeper) BeganWritingBehind() <-chan struct{} { return k.began }

@@ -206,8 +206,9 @@ func goOn() step { return step{} }
 type errand struct {
 	tend *lease // to be tended until it is over
 
-	req     *wire.Request // to be sent
-	current bool          // for a read: no stale answer will do
+	req      *wire.Request           // to be sent
+	current  bool                    // for a read: no stale answer will do
+	unlocked func(*wire.Reply) error // for a read: sees its answer before done does, and may wait
 
 	flush []deferral    // to be sent and awaited
 	limit time.Duration // for at most so long

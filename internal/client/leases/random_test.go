@@ -28,7 +28,7 @@ func TestRandomCallsAreWrittenBehindOnlyWhereChosen(t *testing.T) {
 	var behind uint64
 	for seed := range uint64(150) {
 		w := newWorld(t, NewNames)
-		w.trees.onChosen = func() {}
+		w.trees.onChosen = func() error { return nil }
 		runRandomCalls(w, seed)
 		behind += w.stats.Answered
 	}

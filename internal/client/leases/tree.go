@@ -40,7 +40,7 @@ type trees struct {
 	sites       func() wire.Sites
 	holds       map[uint64]*hold // see names
 	everywhere  bool             // changes are written behind, whatever their users have chosen
-	onChosen    func()           // hears that some user has chosen that; nil if choices are not heeded
+	onChosen    func() error     // hears that some user has chosen that; nil if choices are not heeded
 	users       map[uint32]*user
 	delegations []*delegation
 	suspensions int // while there are any, servers answer all changes

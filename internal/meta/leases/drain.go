@@ -26,8 +26,6 @@ import (
 const (
 	// longestWait is how long after a recall was first sent changes still wait for a live holder.
 	longestWait = time.Minute
-	// evictedFor leaves time to revoke a credential; see Evict.
-	evictedFor = 10 * time.Minute
 	// slowDrain is how old a recall must be for its holder to be shown to an administrator.
 	slowDrain = 2 * (wire.CacheLease + holdGrace)
 )
@@ -81,8 +79,7 @@ func (r *recall) drains() bool {
 // an earlier stream or by an earlier primary. A recall checks that word against the credential in the journal.
 func (t *Table[C]) reclaim(now time.Duration, h *Holder, s wire.Subject) {
 	recalls := t.recalls[s]
-	if !s.Drains() || !t.hasRoom(h) || now < h.account.evictedUntil ||
-		slices.ContainsFunc(recalls, func(r *recall) bool { return r.holder == h }) {
+	if !s.Drains() || !t.hasRoom(h) || slices.ContainsFunc(recalls, func(r *recall) bool { return r.holder == h }) {
 		return
 	}
 	h.Progress(now)
@@ -175,9 +172,9 @@ func (t *Table[C]) SlowHolders(now time.Duration) []SlowHolder {
 // Evict treats a client as if it had fallen silent: its recalls run out with the lease that it had when each
 // was sent, and what it has not committed by then is lost. Its stream gets no more directories.
 //
-// The client could escape by reclaiming the directory on other streams, before or after. So its account's other
-// recalls of that directory run out too, and for evictedFor the account can reclaim nothing.
-func (t *Table[C]) Evict(now time.Duration, id uint32) {
+// Only one client has a directory, so its account's other recalls of that directory are of the same client's other
+// streams, and run out too. No other client is touched: the account's other mounts have answered work of their own.
+func (t *Table[C]) Evict(id uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := t.holders[holderID(id)]
@@ -185,12 +182,11 @@ func (t *Table[C]) Evict(now time.Duration, id uint32) {
 		return
 	}
 	for r := range t.drainingRecalls {
-		// The projects are recalled from all of a centre's mounts at once, and the others have done nothing wrong.
-		if r.holder == h && (r.subject.IsHold() || h.account.personal) {
+		if r.holder == h && r.subject.IsHold() {
 			for _, other := range t.recalls[r.subject] {
 				other.lapsed = other.lapsed || other.holder != nil && other.holder.account == h.account
 			}
 		}
 	}
-	h.evicted, h.account.evictedUntil = true, now+evictedFor
+	h.evicted = true
 }

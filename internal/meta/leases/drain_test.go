@@ -94,7 +94,7 @@ func TestX164APretendedBacklogEndsWithAnEviction(t *testing.T) {
 	s.want("listed at once", len(s.table.SlowHolders(s.now)), 0)
 	s.sendsFor(mallory, 5*time.Second)
 	s.want("listed", s.table.SlowHolders(s.now), []SlowHolder{{uint32(mallory.id), "mallory", 5 * time.Second, 10}})
-	s.table.Evict(s.now, uint32(mallory.id))
+	s.table.Evict(uint32(mallory.id))
 	s.sendsFor(mallory, time.Second)
 	s.resumes("rival")
 	s.want("its refusal", rival.Refusal(), nil)
@@ -111,9 +111,24 @@ func TestX164AnEvictedHolderCannotReclaimOnAnotherStream(t *testing.T) {
 	after.BeginDelay()
 	s.say(before, unfinished)
 	s.sendsFor(first, 5*time.Second)
-	s.table.Evict(s.now, uint32(first.id))
+	s.table.Evict(uint32(first.id))
 	s.say(after, unfinished)
 	s.wait(10 * time.Millisecond)
+	s.resumes("rival")
+}
+
+func TestX2141AnEvictionLeavesTheAccountsOtherMountsTheirWork(t *testing.T) {
+	s, elsewhere := newStory(t), wire.HoldSubject(77)
+	evicted, other := s.mount("centre"), s.mount("centre")
+	s.want("granted", s.caches(evicted, elsewhere) && s.caches(other, holdA), true)
+	s.table.Evict(uint32(evicted.id))
+	s.wants("rival", "centre")
+	s.table.Leave(s.now, other)
+	again := s.mount("centre")
+	s.say(again, &wire.LeaseRequest{Unfinished: []uint64{uint64(holdA)}})
+	s.sendsFor(again, 10*time.Second)
+	s.resumes()
+	s.say(again, &wire.LeaseRequest{Finished: []uint64{uint64(holdA)}})
 	s.resumes("rival")
 }
 

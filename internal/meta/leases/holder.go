@@ -72,7 +72,6 @@ type account struct {
 	personal           bool
 	holders, callbacks int
 	barredUntil        time.Duration
-	evictedUntil       time.Duration // see Evict
 }
 
 func (h *Holder) barred(now time.Duration) bool {
@@ -175,7 +174,7 @@ func (t *Table[C]) makeRoom(now time.Duration) {
 		return
 	}
 	t.sweepAt = now + time.Second
-	maps.DeleteFunc(t.accounts, func(_ string, a *account) bool { return a.holders == 0 && now >= max(a.barredUntil, a.evictedUntil) })
+	maps.DeleteFunc(t.accounts, func(_ string, a *account) bool { return a.holders == 0 && now >= a.barredUntil })
 	scarce := func(used, limit int) bool { return used > limit-limit/8 }
 	for _, h := range t.holders {
 		needed := scarce(t.stats.Callbacks, t.Limits.Total) || scarce(h.account.callbacks, t.Limits.Account)

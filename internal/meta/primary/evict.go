@@ -37,6 +37,6 @@ func (p *Primary) evict(ctx context.Context, peer auth.Identity, op *wire.Evict)
 	case op.Holder != "" && evicted == 0:
 		return nil, wire.Errorf(wire.Invalid, "no client named %q is keeping anybody waiting; `twinfs evict` lists those that are", op.Holder)
 	}
-	p.leases.Evict(p.clocks.Now(), evicted)
+	p.leases.Evict(evicted)
 	return &wire.Reply{Upkeep: answer}, nil
 }

@@ -31,7 +31,8 @@ func consoleCommand(a *app) *cobra.Command {
 		Long: `Serve a read-only view of the grid to web browsers, and its metrics at /metrics.
 
 It needs neither site to be up, so run it beside the witness, or run one at each
-site. Any credential of the grid will do. Unless it listens on loopback, it needs
+site. Any credential of the grid will do; with an administrator's it also names
+the busiest users, centres and mounts. Unless it listens on loopback, it needs
 a password and a TLS certificate.`,
 		Example: `  twinfs console
   twinfs console --listen :7480 --password-file password --tls-cert host.crt --tls-key host.key`,
@@ -54,7 +55,8 @@ a password and a TLS certificate.`,
 		}
 		return console.Serve(ctx, listener, console.Options{
 			Grid: grid, Login: login, Log: a.log,
-			Report: func(ctx context.Context) *status.Report { return status.Collect(ctx, grid, router) },
+			Report:   func(ctx context.Context) *status.Report { return status.Collect(ctx, grid, router) },
+			Activity: func(ctx context.Context) (status.Activity, error) { return status.CollectActivity(ctx, grid, router) },
 		})
 	})
 }

@@ -154,7 +154,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	o.Name, o.Sites, o.Log = cmp.Or(o.Name, "twinfs:"+dialer.Site), dialer.Grid.Sites, a.log
 	o.Router = metaclient.New(metaclient.Options{
-		Dialer: dialer, RefuseStale: f.stale == "refuse", CacheBytes: mount.MetadataCache, WriteBehind: f.behind, Log: a.log,
+		Dialer: dialer, RefuseStale: f.stale == "refuse", CacheBytes: mount.MetadataCache, WriteBehind: f.behind, Mount: mountName(dir), Log: a.log,
 	})
 	defer o.Router.Close()
 	o.Router.Leases().KeepWatches()

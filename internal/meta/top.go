@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/activity"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -19,8 +20,9 @@ func (f *frontend) counterOf(c *caller) func(*wire.Request, *wire.Failure) {
 	}
 	machine, _, _ := net.SplitHostPort(from.Addr.String())
 	machine = cmp.Or(machine, from.Addr.String()) // a forwarded connection has no port
+	mount := activity.MountName(transport.MountOf(c.Ctx))
 	return func(req *wire.Request, failure *wire.Failure) {
-		source := activity.Source{Account: c.Who.Account, Machine: machine}
+		source := activity.Source{Account: c.Who.Account, Machine: machine, Mount: mount}
 		if c.Peer.Role != auth.RoleUser {
 			source.UID = req.GetCaller().GetUid()
 		}

@@ -49,6 +49,7 @@ type grpcServer struct {
 	dialer *transport.Dialer
 	node   config.Node
 	relay  *grpcServer // nil for the direct path
+	mount  string      // see Options.Mount
 
 	mu   sync.Mutex
 	conn *grpc.ClientConn
@@ -58,7 +59,7 @@ func (g *grpcServer) through(name string) path {
 	node, _ := g.dialer.Grid.Node(name)
 	// The forwarded connection's own probes test this one, and what this one feels is not the server's pulse.
 	outer := g.dialer.Resting(func() bool { return true }).Feeling(nil)
-	return &grpcServer{dialer: g.dialer, node: g.node, relay: &grpcServer{dialer: outer, node: node}}
+	return &grpcServer{dialer: g.dialer, node: g.node, mount: g.mount, relay: &grpcServer{dialer: outer, node: node}}
 }
 
 func (g *grpcServer) channel() (_ *grpc.ClientConn, err error) {
@@ -92,7 +93,7 @@ func (g *grpcServer) open(ctx context.Context) (stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := wire.NewMetaClient(channel).Calls(ctx)
+	s, err := wire.NewMetaClient(channel).Calls(transport.NamingMount(ctx, g.mount))
 	if err != nil {
 		return nil, transport.FromError(err)
 	}

@@ -73,6 +73,7 @@ type Options struct {
 	WriteBehind bool
 	ChangeLimit time.Duration // how long a change may go without news; the default is ten minutes
 	OnSites     func()        // if set, is called when Sites changes. It must not block
+	Mount       string        // a mount's host and directory, for `twinfs top`
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing
@@ -97,7 +98,7 @@ func New(o Options) *Router {
 	for _, node := range o.Dialer.Grid.Metas() {
 		l := newConn(node.Name, node.Site == o.Dialer.Site, nil)
 		pulse := new(transport.Pulse)
-		direct := &grpcServer{dialer: o.Dialer.Resting(l.answered.Load).Feeling(pulse), node: node}
+		direct := &grpcServer{dialer: o.Dialer.Resting(l.answered.Load).Feeling(pulse), node: node, mount: o.Mount}
 		l.pulse, l.server = pulse, direct
 		if !o.Dialer.Cred.Identity().Role.Server() {
 			l.paths = direct

@@ -6,6 +6,7 @@
 package activity
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	// Counts are kept in slices of time. A report covers all of those, of which the newest is still filling.
 	slice  = 10 * time.Second
 	slices = 7
-	// maxDetail is how many users and machines of one account a slice tells apart.
+	// maxDetail is how many users, machines and mounts of one account a slice tells apart.
 	maxDetail = 4096
 )
 
@@ -25,6 +26,18 @@ type Source struct {
 	Account string // as in "user/ada" or "centre/harwell"
 	UID     uint32 // that a centre or an administrator named
 	Machine string // its address; empty for an account's requests beyond maxDetail
+	Mount   string // what a mount calls itself; see MountName
+}
+
+// maxMountName, with maxReported, keeps a report within one message.
+const maxMountName = 80
+
+// MountName makes what a client has sent fit to keep and to report. A long name loses its middle.
+func MountName(sent string) string {
+	if len(sent) > maxMountName {
+		sent = sent[:maxMountName/2] + "..." + sent[len(sent)-maxMountName/2+3:]
+	}
+	return strings.ToValidUTF8(sent, "?")
 }
 
 // Counts are of answered requests. Bytes and Deletions are only of those that succeeded.
@@ -118,7 +131,8 @@ func (t *Table) Report(now time.Duration) (report []*wire.Activity) {
 	}
 	for from, c := range sums {
 		report = append(report, &wire.Activity{
-			Account: from.Account, Uid: from.UID, Machine: from.Machine, Requests: c.Requests, Bytes: c.Bytes, Deletions: c.Deletions,
+			Account: from.Account, Uid: from.UID, Machine: from.Machine, Mount: from.Mount,
+			Requests: c.Requests, Bytes: c.Bytes, Deletions: c.Deletions,
 		})
 	}
 	return report

@@ -396,6 +396,7 @@ type Activity struct {
 	Requests      uint64                 `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Deletions     uint64                 `protobuf:"varint,6,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	Mount         string                 `protobuf:"bytes,7,opt,name=mount,proto3" json:"mount,omitempty"` // its host and directory, by its own word; empty for any other client
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +471,13 @@ func (x *Activity) GetDeletions() uint64 {
 		return x.Deletions
 	}
 	return 0
+}
+
+func (x *Activity) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
 }
 
 // PeerBuild is a node that has called this server, or a client that it has lately refused.
@@ -899,14 +907,15 @@ const file_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinfs.v1.DiskFaultR\x05value:\x028\x01\x1aP\n" +
 	"\rDiskCareEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01J\x04\ba\x10b\"\xa0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01J\x04\ba\x10b\"\xb6\x01\n" +
 	"\bActivity\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x04R\brequests\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1c\n" +
-	"\tdeletions\x18\x06 \x01(\x04R\tdeletions\"\xc7\x01\n" +
+	"\tdeletions\x18\x06 \x01(\x04R\tdeletions\x12\x14\n" +
+	"\x05mount\x18\a \x01(\tR\x05mount\"\xc7\x01\n" +
 	"\tPeerBuild\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -163,6 +163,7 @@ func (m *Activity) CloneVT() *Activity {
 	r.Requests = m.Requests
 	r.Bytes = m.Bytes
 	r.Deletions = m.Deletions
+	r.Mount = m.Mount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -607,6 +608,9 @@ func (this *Activity) EqualVT(that *Activity) bool {
 		return false
 	}
 	if this.Deletions != that.Deletions {
+		return false
+	}
+	if this.Mount != that.Mount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1246,6 +1250,13 @@ func (m *Activity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Mount) > 0 {
+		i -= len(m.Mount)
+		copy(dAtA[i:], m.Mount)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Mount)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Deletions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deletions))
 		i--
@@ -1856,6 +1867,10 @@ func (m *Activity) SizeVT() (n int) {
 	}
 	if m.Deletions != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deletions))
+	}
+	l = len(m.Mount)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3429,6 +3444,38 @@ func (m *Activity) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mount", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Mount = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,9 @@ func (l *lab) serveConsole(ctx context.Context, listener net.Listener) {
 	err := console.Serve(ctx, listener, console.Options{
 		Grid: l.grid, Figures: l.figures, Log: slog.New(slog.DiscardHandler),
 		Report: func(ctx context.Context) *status.Report { return status.Collect(ctx, l.grid, l.router) },
+		Activity: func(ctx context.Context) (status.Activity, error) {
+			return status.CollectActivity(ctx, l.grid, l.router)
+		},
 	})
 	if err != nil {
 		l.printf("running without the console: %v", err)

@@ -47,7 +47,8 @@ var scenarios = []struct {
 	change func(*status.Report)
 	want   []string
 }{
-	{"two-site", 3, func(*status.Report) {}, []string{"safe at both sites", "holds the lease", "3 of 3 stores up", "first primary"}},
+	{"two-site", 3, func(*status.Report) {}, []string{"safe at both sites", "holds the lease", "3 of 3 stores up", "first primary",
+		"<td>harwell</td><td>1,234</td><td>2 KiB</td><td>7</td>", "<td>node7:/&lt;b&gt;data at 10.0.0.7 of centre/harwell</td><td>1,200</td>"}},
 	{"single-site", 3, func(r *status.Report) {
 		r.Mode, r.ToDo = status.SingleSite, []string{"Run `twinfs status`, <img src=x>"}
 		setState(r, status.Down, "southmere")

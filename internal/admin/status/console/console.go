@@ -40,7 +40,9 @@ type Options struct {
 	Grid *config.Grid
 	// Report asks the grid for its state.
 	Report func(context.Context) *status.Report
-	Login  Login
+	// Activity, if set, asks who is busiest.
+	Activity func(context.Context) (status.Activity, error)
+	Login    Login
 	// Figures, if set, adds to the console's metrics.
 	Figures func(monitor.Sheet)
 	Log     *slog.Logger
@@ -53,6 +55,8 @@ type console struct {
 	mu      sync.Mutex
 	latest  *status.Report
 	history history
+
+	top topCache
 }
 
 // Serve answers on the listener until ctx ends, and closes it.
@@ -104,6 +108,7 @@ func (c *console) handler(ctx context.Context) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.Handle("GET /metrics", monitor.Metrics(registry))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("ok\n")) })
+	mux.HandleFunc("GET /top.json", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, c.top.get(ctx, c.Activity)) })
 	mux.HandleFunc("GET /view.json", c.serveView)
 	mux.HandleFunc("GET /status.json", func(w http.ResponseWriter, r *http.Request) { writeJSON(w, c.Report(r.Context())) })
 	return mux

@@ -32,6 +32,12 @@ func start(t *testing.T, login Login, report *status.Report) string {
 		served <- Serve(t.Context(), listener, Options{
 			Grid: &config.Grid{Sites: sites}, Login: login, Log: slog.New(slog.DiscardHandler),
 			Report: func(context.Context) *status.Report { return report },
+			Activity: func(context.Context) (status.Activity, error) {
+				return status.Activity{Counts: []*wire.Activity{
+					{Account: "centre/harwell", Uid: 1000, Machine: "10.0.0.7", Mount: "node7:/<b>data", Requests: 1200, Deletions: 7},
+					{Account: "centre/harwell", Uid: 1000, Machine: "10.0.0.7", Mount: "node7:/home", Requests: 34, Bytes: 2048},
+				}}, nil
+			},
 		})
 	}()
 	t.Cleanup(func() {

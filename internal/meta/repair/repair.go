@@ -1,6 +1,6 @@
 // Package repair is the primary's upkeep of stores and copies. It keeps track of
 // which stores are running, makes the copies that the catalog lists as missing,
-// destages inline blobs, compacts fragmented files, and deletes what is dead.
+// destages inline blobs, compacts fragmented files, fills new stores, and deletes what is dead.
 //
 // A Repairer lasts for one epoch. All that matters is in the catalog;
 // what it keeps in memory is timers and cursors, which start again with the next
@@ -134,7 +134,7 @@ func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slo
 
 // Run works until ctx ends, and returns when all its work has stopped.
 func (r *Repairer) Run(ctx context.Context) {
-	for _, task := range []func(context.Context){r.watch, r.workOffBacklog, r.destage, r.compact, r.release, r.verify} {
+	for _, task := range []func(context.Context){r.watch, r.workOffBacklog, r.destage, r.compact, r.release, r.verify, r.fill} {
 		r.tasks.Go(func() { r.keepRunning(ctx, task) })
 	}
 	r.tasks.Wait()

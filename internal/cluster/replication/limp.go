@@ -26,6 +26,9 @@ const (
 	lateEcho = 3 * membership.Beat / 2
 	// lateSync is how long after all the others a server may sync a record.
 	lateSync = 100 * time.Millisecond
+	// farSlower is how many times what the others take to sync a record a server may lag, if that is more. On a full
+	// link both far servers take seconds, and one can stay a record behind the other for as long as the backlog lasts.
+	farSlower = 3
 
 	// limpAfter is by how much a server's time behind must exceed its time level.
 	limpAfter = 5 * time.Second
@@ -79,14 +82,29 @@ type gait struct {
 	owed      uint64
 	owedSince time.Duration
 	lateUntil time.Duration
+	others    syncTimer
+}
+
+// A syncTimer times one record after another, from when the primary has the record until some servers have synced it.
+type syncTimer struct {
+	seq         uint64
+	since, took time.Duration
+}
+
+// update returns what the last record took, or what the present one has taken so far, whichever is more.
+func (t *syncTimer) update(now time.Duration, last, synced uint64) time.Duration {
+	if synced >= t.seq {
+		t.seq, t.since, t.took = last, now, now-t.since
+	}
+	return max(t.took, now-t.since)
 }
 
 // syncLag notes how far a server and the slowest of the others have synced, and returns how long it has lacked a record of theirs.
-func (g *gait) syncLag(now time.Duration, own, others uint64) time.Duration {
+func (g *gait) syncLag(now time.Duration, own, others uint64, allowed time.Duration) time.Duration {
 	if own >= g.owed {
 		g.owed, g.owedSince = others, now
 	}
-	if now-g.owedSince >= lateSync {
+	if now-g.owedSince >= max(lateSync, allowed) {
 		g.lateUntil = now + lateSync // for the part of the wait that had passed before it counted as late
 	}
 	return now - g.owedSince
@@ -130,13 +148,14 @@ func (p *primary) measureGait(now time.Duration, member membership.ID, overloade
 			heard = min(heard, p.voter.LastHeard(other))
 		}
 	}
-	lag, echoLag := g.syncLag(now, p.syncedAt(member), synced), time.Duration(0)
+	allowed := farSlower * g.others.update(now, p.lastSeq(), synced)
+	lag, echoLag := g.syncLag(now, p.syncedAt(member), synced, allowed), time.Duration(0)
 	if member != p.ID {
 		echoLag = heard - p.voter.LastHeard(member)
 	}
 	// With no neighbour to compare it with, a far server may only be far.
 	comparable := member.Site() == p.ID.Site() || p.waitFor.Has(member.Neighbour())
-	behind := comparable && (now < g.lateUntil || echoLag > lateEcho)
+	behind := comparable && (now < g.lateUntil || echoLag > max(lateEcho, allowed))
 	if behind {
 		g.behindAt = now
 	}

@@ -112,3 +112,12 @@ func TestAnOverloadedServerIsNotTakenToLimp(t *testing.T) {
 		})
 	}
 }
+
+// So it is on a full link, where both far servers are slow and one has each record a little before the other.
+func TestX2160AServerThatTrailsASlowNeighbourIsNotTakenToLimp(t *testing.T) {
+	tell(t, func(s story) {
+		s.SlowJournals(400*time.Millisecond, S1)
+		s.SlowJournals(700*time.Millisecond, S2)
+		s.keepsMembership(30 * time.Second)
+	})
+}

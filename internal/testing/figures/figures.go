@@ -67,6 +67,8 @@ var Experiments = []Experiment{
 		About: "A node or a site is killed while 10,000 small files a second are offered."},
 	{Name: "site-dies-under-load", run: siteDiesUnderLoad,
 		About: "Either site's servers are killed while both sites save 10,000 small files a second, each mount in its own directories. Every file is read back, and a call that fails ends the run."},
+	{Name: "site-dies-flat-out", run: siteDiesFlatOut,
+		About: "Either site's servers lose their disks while 1,024 writers save flat out. The run fails if a call does, if a file is not read back whole, or if a close takes over 2.5 s."},
 	{Name: "site-outage", AnyMounts: true, run: siteOutage,
 		About: "The primary's site dies and returns, while one program at the other saves and syncs small files, and another reads."},
 	{Name: "hung-disks", run: hungDisks,

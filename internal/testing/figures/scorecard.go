@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // roundTrip is the link's, and a centre's to either site.
@@ -29,8 +31,12 @@ var sharings = []sharing{{"own directories", []string{"--own"}, 3}, {"shared dir
 
 // manyWriters saves small files from 1,024 callers at both sites.
 func (m mounts) manyWriters(s sharing, flags ...string) loadResult {
+	return m.startManyWriters(s, flags...)()
+}
+
+func (m mounts) startManyWriters(s sharing, flags ...string) (finish func() loadResult) {
 	on, from := m.bothSites()
-	return m.load("save", on, from, slices.Concat(small, s.flags, flags, []string{"--workers=1024", "--dirs=64"})...)
+	return m.startLoad("save", on, from, slices.Concat(small, s.flags, flags, []string{"--workers=1024", "--dirs=64"})...)
 }
 
 // theNumber finds the highest rate whose p99 is within its round trips. One bad rate does not end the
@@ -162,4 +168,27 @@ func copyTree(from, to string) error {
 		return nil
 	})
 	return errors.Join(err, group.Wait())
+}
+
+// siteDiesFlatOut wipes a site's servers, so every file that is read back was at the other site when its close returned.
+func siteDiesFlatOut(t *trial) {
+	const longestPause = 2500 * time.Millisecond
+	var tooLong error
+	for _, site := range sites {
+		for _, s := range sharings {
+			t.onGrid(func(g grid) {
+				finish := g.startManyWriters(s, flag("files", t.scale(600_000)), "--limit=8s")
+				t.sleep(4 * time.Second)
+				g.do(lab.Wipe, site.name)
+				result, which := finish(), site.label+", "+s.label
+				pause := result.Latencies["close"].Max
+				t.record(which, "files saved and read back", float64(result.phase("saved").Count))
+				t.record(which, "longest close, ms", pause)
+				if pause > ms(longestPause) && !t.Quick {
+					tooLong = errors.Join(tooLong, fmt.Errorf("%s: a close took %.0f ms, and may take %v", which, pause, longestPause))
+				}
+			})
+		}
+	}
+	t.check(tooLong)
 }

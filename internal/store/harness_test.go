@@ -74,6 +74,7 @@ type node struct {
 	frozen       atomic.Bool
 	readsHang    atomic.Bool // on its disk
 	received     atomic.Int64
+	packSyncs    atomic.Int64
 
 	freezesAtCommit atomic.Bool // once, between a large copy's last byte and its receipt
 
@@ -216,6 +217,9 @@ func (n *node) serve(l net.Listener) {
 func (n *node) meddle(op errorfs.Op) error {
 	if op.Kind == errorfs.OpRename && strings.HasPrefix(op.Path, "/data/blobs/") && n.freezesAtCommit.Swap(false) {
 		n.frozen.Store(true)
+	}
+	if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".pack") {
+		n.packSyncs.Add(1)
 	}
 	creates, overwrites := op.Kind == errorfs.OpCreate, op.Kind == errorfs.OpFileWriteAt
 	if strings.Contains(op.Path, milestoneFile) && ((creates || overwrites) && n.noRoomForMilestones.Load() || creates && n.noRoomForNewMilestones.Load()) {

@@ -8,7 +8,11 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -109,6 +113,43 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A follower takes each record into memory, writes it to its journal, and later applies it.
+func TestWhatASaveCostsAFollower(t *testing.T) {
+	const rounds, mostAllocations, mostBytes = 16, 10, 6500
+	synctest.Test(t, func(t *testing.T) {
+		crowd := newCrowd(t, false)
+		for range rounds {
+			crowd.send(crowd.nextSaves(false))
+			crowd.sequence()
+		}
+		records := crowd.database.Recent(1, math.MaxInt)
+		follower, err := metadb.Open(vfs.Default, t.TempDir(), metadb.Options{CacheBytes: 16 << 20, JournalBytes: 64 << 20})
+		crowd.must(err)
+		defer func() { crowd.must(follower.Close()) }()
+
+		var before, after runtime.MemStats
+		synctest.Wait()
+		runtime.ReadMemStats(&before)
+		follower.Append(records)
+		synctest.Wait()
+		follower.Commit(math.MaxUint64)
+		for follower.Stats().Applied < uint64(len(records)) {
+			time.Sleep(time.Second)
+		}
+		runtime.ReadMemStats(&after)
+
+		saves := float64(rounds * len(crowd.dirs))
+		allocations, bytes := float64(after.Mallocs-before.Mallocs)/saves, float64(after.TotalAlloc-before.TotalAlloc)/saves
+		t.Logf("%.1f allocations, of %.0f bytes", allocations, bytes)
+		if !detectsRaces() && (allocations > mostAllocations || bytes > mostBytes) {
+			t.Errorf("a save takes %.1f allocations of %.0f bytes, and may take %v of %v", allocations, bytes, mostAllocations, mostBytes)
+		}
+		if read := follower.Stats().KeysRead; read != 0 {
+			t.Errorf("the follower read %d keys", read)
+		}
+	})
 }
 
 // detectsRaces reports whether the race detector is built in. It has each sync.Pool drop things at random.

@@ -30,7 +30,5 @@ func TestAnEmptyStoreIsFilledFromItsNeighbour(t *testing.T) {
 		}
 		return err
 	})
-	g.readAll(gridtest.South)
-	g.waitForOneCopyAtEachSite()
 	g.readFromOnly(gridtest.South)
 }

@@ -41,7 +41,7 @@ func (k kernelInode) Send(todo pagecache.Correction) {
 	fs := k.c.fs
 	k.c.corrected = true
 	k.c.stepAside()
-	if k.n.cache.Paged() { // or there is nothing to wait for
+	if todo.Drop && k.n.cache.Paged() { // or there is nothing to wait for
 		fs.drops <- struct{}{}
 		defer func() { <-fs.drops }()
 	}

@@ -74,7 +74,6 @@ func (f *openFile) write(c *call, t transfer, data []byte) (err error) {
 	sizes := n.cache.Bounds()
 	if pages := n.pages.Load(); pages != nil && t.writeBack {
 		pages.WorkUnder(c.fs.locks.locksOverStores(n))
-		c.inKernel(n).wroteBack(t.offset + length)
 		err = pages.WriteBack(c, f.Handle, data, int64(t.offset))
 	} else if err = f.writeBytes(c, t, data); err != nil && t.cached {
 		c.inKernel(n).dropRefused(t.offset, length)

@@ -76,10 +76,12 @@ func (k kernelInode) wrote(t transfer, length uint64) {
 	k.n.cache.Extend(k.writing(t, length), ranges.Of(t.offset, length))
 }
 
-// wroteBack is for a write-back, which cannot wait for its own page to be dropped.
-func (k kernelInode) wroteBack(end uint64) {
-	if fs, id := k.c.fs, k.n.ID; k.n.cache.WrittenBack(end) {
-		fs.dropping.Go(func() { fs.kernel.DropPages(id, pageAt(end)) })
+// cover comes before the reply to a read of pages that has found n bytes. The kernel gets none of them beyond its size.
+func (k kernelInode) cover(f *openFile, buf []byte, offset uint64, n int) {
+	covered := k.n.cache.Cover(k, ranges.Of(offset, uint64(len(buf))), offset+uint64(n), f.size)
+	if pages, beyond := k.n.pages.Load(), buf[covered-offset:n]; pages != nil && len(beyond) > 0 {
+		clear(beyond)
+		pages.Wrote(beyond, int64(covered))() // for the twins
 	}
 }
 

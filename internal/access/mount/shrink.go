@@ -65,6 +65,9 @@ func (f *openFile) readPages(c *call, t transfer, buf []byte) (n int, err error)
 	k, cache := c.inKernel(f.node), &f.node.cache
 	cache.Filling(f.view())
 	k.noteReader()
+	if size := f.size(); cache.MayEndBefore(min(size, t.offset+uint64(len(buf)))) {
+		cache.AwaitImposed(k, size) // for cover; once this read is padded, the imposer may be waiting for it
+	}
 	for began := time.Now(); time.Since(began) < shrinkWithin; {
 		if pages := f.node.pages.Load(); pages != nil {
 			c.fs.mapped.add(c.fs.stIno(f.node.Ino), f.node)
@@ -89,7 +92,11 @@ func (f *openFile) readPages(c *call, t transfer, buf []byte) (n int, err error)
 			ready = cache.Pad(k, read.To)
 		}
 		if ready {
-			if n > 0 && cache.Filled(read) {
+			if n == 0 {
+				return 0, nil
+			}
+			k.cover(f, buf, t.offset, n)
+			if cache.Filled(read) {
 				k.voidReplies()
 			}
 			return n, nil

@@ -10,6 +10,7 @@
 // Invariants:
 //   - When a call that brings a reader up to date returns, the kernel has no older page, and no smaller size.
 //   - The kernel never has a page that it has filled out with zeros, and a size that reaches into those zeros.
+//   - The kernel's size does not grow over bytes that its pages already have: see Cover.
 //
 // Without the second, a reader gets bytes that the file never had:
 //
@@ -54,9 +55,11 @@ type Cache struct {
 	likely   uint64 // the kernel's size, unless it has ignored a reply
 	unvoided uint64 // the largest size in a reply that the kernel may yet take
 	lately   uint64 // the largest size that the kernel has been given since it was last measured
-	growing  uint64 // the size that a correction under way is giving
 	imposed  *Imposed
 	undo     undoSizes
+
+	reached uint64    // no write-back finds a smaller size; the floor also counts sizes that the kernel is yet to take
+	growths []*Bounds // the sizes that messages under way are giving, each with the least that a reply has given since
 
 	extension *extension // the last, unless the kernel has surely taken its end
 	wroteTo   uint64     // that end, in either case
@@ -75,7 +78,7 @@ type Cache struct {
 // told notes a size that the kernel may take from a reply.
 func (k *Cache) told(size uint64) {
 	if !k.sized {
-		k.size.Floor, k.sized = math.MaxUint64, true
+		k.size.Floor, k.reached, k.sized = math.MaxUint64, size, true
 		k.undo.Bounds = Bounds{size, size}
 	}
 	if size < k.likely && k.Paged() { // the kernel may make up pages of zeros for the reads that it has begun
@@ -88,6 +91,10 @@ func (k *Cache) told(size uint64) {
 
 func (k *Cache) fallsTo(size uint64) {
 	k.size.Floor, k.undo.Floor = min(k.size.Floor, size), min(k.undo.Floor, size)
+	k.reached = min(k.reached, size)
+	for _, growth := range k.growths {
+		growth.Floor = min(growth.Floor, size)
+	}
 }
 
 func (k *Cache) raise(size uint64) {

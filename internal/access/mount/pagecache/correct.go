@@ -65,15 +65,12 @@ func (k *Cache) correct(l Link, plan func() (todo Correction, needed bool)) {
 			k.drops++
 		}
 	}
-	k.busy, k.unvoided, k.growing = make(chan struct{}), 0, todo.Grow
-	k.raise(todo.Grow)
-	k.mu.Unlock()
+	k.busy, k.unvoided = make(chan struct{}), 0
 	defer func() {
-		k.mu.Lock()
 		close(k.busy)
-		k.busy, k.growing = nil, 0
+		k.busy = nil
 	}()
-	l.Send(todo)
+	k.send(l, todo)
 }
 
 // Void has the kernel ignore the replies that are on their way.

@@ -62,7 +62,7 @@ func (k *Cache) Truncated(size uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.size.Floor, k.likely = min(k.size.Floor, size), size
-	k.undo.Bounds = Bounds{size, max(size, k.growing)}
+	k.undo.Bounds = Bounds{size, max(size, k.growingTo())}
 	k.undo.atLeast(size)
 }
 
@@ -99,9 +99,11 @@ func (k *Cache) GoneOn(l Link) {
 
 func (s *Imposed) isFor(l Link) bool { return s.thread != 0 && s.thread == l.Thread() }
 
-func (s *Imposed) isSent() bool {
+func (s *Imposed) isSent() bool { return isClosed(s.sent) }
+
+func isClosed(done <-chan struct{}) bool {
 	select {
-	case <-s.sent:
+	case <-done:
 		return true
 	default:
 		return false

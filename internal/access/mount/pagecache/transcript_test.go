@@ -126,7 +126,17 @@ func (s *script) steps() map[string]func(n uint64) {
 			s.say("waits on: %v", s.starvation.Waiting(s.now.Add(-time.Duration(ms)*time.Millisecond), s.now, 1))
 		},
 		"open-cached-writer": func(uint64) { s.writing = true; s.AwaitCuts(s) },
+		"answer-page":        s.answerPage,
 		"read-is-done":       func(uint64) { s.starvation.Over() },
+	}
+}
+
+// answerPage is a read of the page at an offset, which must have some of the file's bytes.
+func (s *script) answerPage(offset uint64) {
+	page := ranges.Of(offset, pageSize)
+	end := min(page.To, s.fileSize)
+	if s.Filling(s.file); end == page.To || s.Pad(s, end) {
+		s.say("has bytes up to %d", s.Cover(s, page, end, s.sizeNow))
 	}
 }
 

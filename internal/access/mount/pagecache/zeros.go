@@ -28,6 +28,7 @@ type padding struct {
 	cut    bool
 	thread uint32          // that cuts
 	sent   <-chan struct{} // closed once the reply has been sent
+	passed bool            // the size has grown beyond it while there were no pages
 }
 
 // maxPaddings bounds a file's. There is a cut for each thread that is shown a new size.
@@ -42,14 +43,14 @@ func (k *Cache) pad(p padding) {
 
 // wouldCut reports whether a reply's size may have the kernel cut a page: it is inside one, and may not be the kernel's own.
 func (k *Cache) wouldCut(size uint64) bool {
-	return k.sized && size%pageSize != 0 && (k.size != Bounds{size, size} || k.extension != nil || k.growing != 0)
+	return k.sized && size%pageSize != 0 && (k.size != Bounds{size, size} || k.extension != nil || k.growingTo() != 0)
 }
 
 // mayCut comes before told, and notes any cut.
 func (k *Cache) mayCut(l Link, size uint64) {
 	if k.wouldCut(size) {
 		if sent := l.Replied(); sent != nil {
-			k.pad(padding{size, true, l.Thread(), sent})
+			k.pad(padding{from: size, cut: true, thread: l.Thread(), sent: sent})
 		}
 	}
 }
@@ -120,10 +121,14 @@ func newlyBlocked(l Link, threads []sleeper) (blocked []sleeper) {
 
 // inTheWay is exposed for the size in a reply. A file with no pages can leave its cuts until a reader catches up.
 func (k *Cache) inTheWay(size uint64) []*padding {
-	if !k.Paged() {
-		return nil
+	exposed := k.exposed(size)
+	if k.Paged() {
+		return exposed
 	}
-	return k.exposed(size)
+	for _, p := range exposed {
+		p.passed = true
+	}
+	return nil
 }
 
 // boundPaddings comes before a request adds a cut, as two that had done so could wait for each other's replies.
@@ -153,18 +158,6 @@ func (k *Cache) Pad(l Link, end uint64) bool {
 	}
 	k.pad(padding{from: end, sent: l.Replied()})
 	return true
-}
-
-// WrittenBack notes a write-back by its end. One that ends inside a page ends at the kernel's size, and newer kernels zero
-// the rest of that page, although the file may have grown. It reports whether the size has reached into those zeros already.
-func (k *Cache) WrittenBack(end uint64) (exposed bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if end%pageSize == 0 || end >= k.filled {
-		return false
-	}
-	k.pad(padding{from: end})
-	return k.size.Floor > end
 }
 
 // Filled notes the bytes in the reply to a read of pages. It reports whether earlier replies must first be voided:
@@ -268,7 +261,7 @@ func (k *Cache) Closed(noneLeft func() bool) {
 
 // unvoidable returns the largest size that the kernel may yet take, whatever the mount sends.
 func (k *Cache) unvoidable() uint64 {
-	size := k.growing
+	size := k.growingTo()
 	if k.imposed != nil {
 		size = max(size, k.imposed.size)
 	}

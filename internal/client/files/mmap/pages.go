@@ -129,9 +129,8 @@ type Pages struct {
 	retiring  *twins // those that are being swept
 	twinLimit int64  // the size at which they next are
 	marks     marks
-	padded    ranges.Set    // what the kernel has filled out with zeros
-	zeroed    map[int64]int // for a page whose write-back was short, where the kernel may have begun to zero it
-	broken    error         // why some page has no twin
+	padded    ranges.Set // what the kernel has filled out with zeros
+	broken    error      // why some page has no twin
 	dirty     map[int64]*dirtyPage
 	writer    File           // the last to write a page back
 	under     locks.Guards   // the locks that the stores may rely on
@@ -153,7 +152,7 @@ type dirtyPage struct {
 func (m *Mappings) NewPages(h Opening, kernel Kernel) *Pages {
 	p := &Pages{
 		Mappings: m, kernel: kernel, twins: newTwins(m.scratch), twinLimit: maxTwins, marks: marks{},
-		zeroed: map[int64]int{}, dirty: map[int64]*dirtyPage{},
+		dirty:  map[int64]*dirtyPage{},
 		leases: mapLeases{drops: map[*drop]struct{}{}, waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
 	}
 	p.Join(h)
@@ -203,7 +202,6 @@ func (p *Pages) Read(ctx context.Context, h Opening, pages []byte, off int64) (i
 		for i, mark := range marked {
 			at := off + int64(i)*pageSize
 			p.marks.set(at, p.markUnlessDirty(at, mark))
-			delete(p.zeroed, at)
 		}
 		p.padded = including(p.padded.Without(ranges.Set{read}), ranges.Range{From: read.From + uint64(n), To: read.To})
 	})
@@ -298,7 +296,7 @@ func (p *Pages) takePages(h File, pages []byte, off int64) error {
 			p.dirty[at] = page
 			p.dirtyPages.Add(pageSize)
 		}
-		page.update(p.withoutZeroing(at, page, stored))
+		page.update(stored)
 		p.marks.set(at, Unmarked)
 		at += pageSize
 	}

@@ -1,7 +1,6 @@
 package mmap
 
 import (
-	"bytes"
 	"io"
 	"os"
 
@@ -127,23 +126,4 @@ func (t *twins) close() {
 		t.file.Close()
 	}
 	t.file, t.known, t.slots, t.closed = nil, nil, nil, true
-}
-
-// withoutZeroing returns a page that has been written back, less the zeros that the kernel put beyond its size at an
-// earlier write-back. Those are no stores. The page is dropped before the size grows, unless that write-back crossed the growth.
-func (p *Pages) withoutZeroing(at int64, page *dirtyPage, stored []byte) []byte {
-	from, zeroed := p.zeroed[at]
-	if !zeroed || from >= len(stored) {
-		if len(bytes.TrimLeft(page.stored[len(stored):], "\x00")) > 0 {
-			p.zeroed[at] = len(stored)
-		}
-		return stored
-	}
-	stored = bytes.Clone(stored)
-	for i := from; i < len(stored); i++ {
-		if stored[i] == 0 {
-			stored[i] = page.stored[i]
-		}
-	}
-	return stored
 }

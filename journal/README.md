@@ -219,3 +219,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [236. Auditing detours, limps and the quicker saves](236-auditing-detours-limps-and-speed.md). The promise check on new seeds, with a stricter judge.
 - [238. Speed beside 0.2.0](238-speed-beside-0.2.0.md). Every run, and the goals that are still missed.
 - [259. Filling a new store](259-filling-a-new-store.md). From its own site, through the deletion queue, and never past three quarters.
+- [264. No bytes beyond the kernel's size](264-no-bytes-beyond-the-kernels-size.md). A read raises the size while it has the page locked, so no write-back wipes them.

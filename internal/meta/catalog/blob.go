@@ -67,6 +67,7 @@ type Blob struct {
 	place uint64 // in the queue for its need
 
 	retiredUnder uint64 // the version whose deadlist has it, or zero
+	payer        uint64 // of a retired blob, or zero; see pinned.go
 }
 
 // Retired reports whether only earlier versions can use the blob.

@@ -11,7 +11,7 @@ import (
 // Check recomputes every index, queue and counter, and reports what is wrong. It
 // reads the whole catalog, in memory that follows the size of one file.
 func Check(r kv.Reader) error {
-	c := &checker{txnContext: reading(r), pending: make(map[BlobName]uint64), expect: make(map[byte]uint64)}
+	c := &checker{txnContext: reading(r), pending: make(map[BlobName]uint64), expect: make(map[byte]uint64), kept: make(map[uint64]uint64)}
 	c.scanQueue(releases, everything, func(key, value []byte) bool {
 		c.expect['Q']++
 		return c.decode(key, value, func(d *decoder) {
@@ -30,6 +30,7 @@ func Check(r kv.Reader) error {
 		return len(c.faults) < maxFaults
 	})
 	c.checkStores()
+	c.checkKeptBytes()
 	c.want.place, c.want.behind = c.totals().place, c.totals().behind
 	c.require(c.want == *c.totals(), "the totals are %+v, and should be %+v", *c.totals(), c.want)
 
@@ -51,6 +52,7 @@ type checker struct {
 	*txnContext
 	pending map[BlobName]uint64 // bytes in deferred releases
 	expect  map[byte]uint64     // keys, by kind
+	kept    map[uint64]uint64   // bytes, by payer
 	want    totals
 	faults  []error
 }
@@ -115,6 +117,7 @@ func (c *checker) checkRetired(f *file) {
 	var short tally
 	f.eachRetired(func(b *Blob) bool {
 		c.expect['R']++
+		c.kept[b.payer] += b.Size
 		c.requireKey(deadlistKey(f.ino, b.retiredUnder, b.ID.Session, b.ID.Number), nil)
 		c.require(b.live == 0 && f.blob(b.ID) == nil, "blob %v is retired, and is in use", b.BlobName)
 		retired++
@@ -163,6 +166,18 @@ func (c *checker) checkBlob(f *file, b *Blob) {
 	if surveyed := f.survey.sites; surveyed != 0 && !b.Retired() && f.survey == (survey{sites: surveyed, setbacks: c.trouble().setbacks}) {
 		c.require(c.whole(b, surveyed) || b.live == c.pending[b.BlobName], "inode %d is taken to be whole, and blob %v is not", f.ino, b.ID)
 	}
+}
+
+func (c *checker) checkKeptBytes() {
+	delete(c.kept, 0)
+	c.scan(kv.KeptBytesTable.Key(0), kv.PrefixLen, func(key, _ []byte) bool {
+		payer := lastNumber(key)
+		kept, err := KeptBytes(c.r, payer)
+		c.require(err == nil && kept == c.kept[payer], "the snapshots of project %d count %d bytes, and keep %d", payer, kept, c.kept[payer])
+		delete(c.kept, payer)
+		return true
+	})
+	c.require(len(c.kept) == 0, "the snapshots of %d projects keep bytes, and count none", len(c.kept))
 }
 
 func (c *checker) checkStores() {

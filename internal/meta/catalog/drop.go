@@ -60,6 +60,8 @@ type release struct {
 	ino   uint64
 	uses  []use    // falls in the use of blobs
 	pages []uint64 // subtrees that are no longer in the file
+
+	sifting sifting // for a sweep that is not of the oldest deadlists
 }
 
 func (r release) isSweep() bool { return len(r.uses) == 0 && len(r.pages) == 0 }
@@ -85,7 +87,11 @@ func (r release) encode() []byte {
 	for _, u := range r.uses {
 		v = appendUints(u.id.append(v, r.ino), uint64(-u.bytes))
 	}
-	return appendUints(appendUints(v, uint64(len(r.pages))), r.pages...)
+	v = appendUints(appendUints(v, uint64(len(r.pages))), r.pages...)
+	if r.sifting.end != 0 {
+		v = appendString(appendUints(v, r.sifting.end), string(r.sifting.from))
+	}
+	return v
 }
 
 func (d *decoder) release() release {
@@ -97,6 +103,9 @@ func (d *decoder) release() release {
 	r.pages = make([]uint64, d.count())
 	for i := range r.pages {
 		r.pages[i] = d.Uint()
+	}
+	if d.More() {
+		r.sifting = sifting{end: d.Uint(), from: d.Bytes()}
 	}
 	return r
 }
@@ -134,7 +143,9 @@ func Release(tx kv.Txn, place uint64) error {
 	f.deferRelease(nil, below)
 	if exists {
 		f.releaseOrDefer(f.uses)
-		if r.isSweep() && !f.sweep() {
+		if r.sifting.end != 0 {
+			f.sift(r.sifting)
+		} else if r.isSweep() && !f.sweep() {
 			f.deferSweep()
 		}
 		f.flush()

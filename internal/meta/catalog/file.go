@@ -23,13 +23,16 @@ type head struct {
 func (h *head) encode(ino uint64) []byte {
 	plain := h.churn == 0 && h.review == 0 && h.short == tally{} && len(h.holders) == 0 && h.survey == survey{}
 	v := appendUints(newValue(64+10*h.root.len()), h.version, h.blobs,
-		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil, h.kept != versionsHead{}))
+		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil, h.kept != versionsHead{}, h.kept.payer != 0))
 	if !plain {
 		v = h.short.append(appendUints(v, h.churn, h.review))
 		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.token), string(h.holders))
 	}
 	if h.kept != (versionsHead{}) {
 		v = h.kept.append(v)
+	}
+	if h.kept.payer != 0 {
+		v = appendUints(v, h.kept.payer, h.kept.paidVersion)
 	}
 	if h.first != nil {
 		v = h.first.append(v)
@@ -38,9 +41,9 @@ func (h *head) encode(ino uint64) []byte {
 }
 
 func (d *decoder) head(ino uint64) (h head) {
-	var site0, site1, plain, hasBlob, hasKept bool
+	var site0, site1, plain, hasBlob, hasKept, hasPayer bool
 	d.uints(&h.version, &h.blobs)
-	d.bits(&site0, &site1, &plain, &hasBlob, &hasKept)
+	d.bits(&site0, &site1, &plain, &hasBlob, &hasKept, &hasPayer)
 	h.savedAt = wire.Sites(packBits(site0, site1))
 	if !plain {
 		d.uints(&h.churn, &h.review)
@@ -50,6 +53,9 @@ func (d *decoder) head(ino uint64) (h head) {
 	}
 	if hasKept {
 		h.kept = d.kept()
+	}
+	if hasPayer {
+		d.uints(&h.kept.payer, &h.kept.paidVersion)
 	}
 	if hasBlob {
 		h.first = d.blob(ino)
@@ -73,6 +79,7 @@ type file struct {
 	counted tally // what the totals have for it
 	// numberedLater leaves the file's version, and its blob's place in a queue, to saving.number.
 	numberedLater bool
+	hadPages      bool // below its root, when asVersion was called
 
 	// What splice has done and flush has yet to write.
 	freed    []uint64 // pages that are empty
@@ -234,7 +241,7 @@ func (f *file) put(b *Blob) {
 		f.holders = f.holders.with(c.Store, true)
 	}
 	if b.Retired() {
-		f.tx.Put(retiredKey(f.ino, b.ID), b.append(appendUints(newValue(56), b.retiredUnder)))
+		f.tx.Put(retiredKey(f.ino, b.ID), b.encodeRetired())
 	} else {
 		f.tx.Put(blobKey(f.ino, b.ID), b.append(newValue(48)))
 	}
@@ -261,6 +268,7 @@ func (f *file) unlist(b *Blob) {
 		f.tx.Delete(retiredKey(f.ino, b.ID))
 		f.tx.Delete(deadlistKey(f.ino, b.retiredUnder, b.ID.Session, b.ID.Number))
 		f.kept.retired--
+		f.chargeTo(b, 0)
 		return
 	}
 	if f.blobs == 0 {

@@ -42,7 +42,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		s.askForReview()
 	}
 	if env.KeepAs != 0 {
-		s.keep(env.KeepAs, replaced)
+		s.keep(env.KeepAs, 0, replaced)
 	}
 	s.commit(uploads)
 	if err := s.finish(); err != nil {

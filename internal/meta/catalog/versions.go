@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -11,8 +12,8 @@ import (
 // An earlier version of a file is a copy of the root of its tree of extents, so keeping one costs
 // one key whatever the file's size. From then on the tree is copied on write, as in ZFS: a page or
 // a blob that is older than the newest version may be shared with it, so when the file stops using
-// one it is retired, not freed. It goes on that version's deadlist, and is freed once that version
-// and all before it have been dropped.
+// one it is retired, not freed. It goes on that version's deadlist, and is freed once no version is left
+// from between its birth and its retirement.
 //
 // Repair treats a retired blob like any other. But it has a table and a tally of its own, so that
 // the state of an old version never holds up a save, nor changes where the file is said to be.
@@ -26,9 +27,7 @@ const (
 
 // versionsHead is what a file's head says of its earlier versions. Most files have the zero value.
 type versionsHead struct {
-	newest  uint64 // the number of the last version to be kept; zero if none is left
-	version uint64 // of its layout: no blob that was born later is in any version
-	place   uint64 // the last given out by then: no page with a higher number is in any version
+	sharing
 	retired uint64 // pages and blobs on the deadlists
 	short   tally  // of the retired blobs
 }
@@ -63,19 +62,27 @@ func deadlisted(key []byte) (page uint64, blob BlobID) {
 
 // asVersion encodes the file as it is. It must come before any splice.
 func (f *file) asVersion() []byte {
+	f.hadPages = f.root.level > 0
 	return f.root.append(appendUints(newValue(16+10*f.root.len()), f.version), f.ino)
 }
 
 // keep stores what asVersion returned. It must come before the layout's version rises.
-func (f *file) keep(number uint64, value []byte) {
+func (f *file) keep(number, payer uint64, value []byte) {
+	m := versionMark{number: number, version: f.version, payer: payer}
+	if f.hadPages { // otherwise the totals, which most changes write, need not be read
+		m.place = f.totals().place
+	}
+	if payer != 0 || f.hadPages && gate.Retired(f.r) {
+		value = appendUints(value, m.place, m.payer)
+	}
 	f.tx.Put(versionKey(f.ino, number), value)
-	f.kept.newest, f.kept.version, f.kept.place = number, f.version, f.totals().place
+	f.kept.add(m)
 	f.alterWaste(func(w *waste) { w.unshared = 0 })
 }
 
-func (f *file) sharesPage(id uint64) bool { return f.kept.newest != 0 && id <= f.kept.place }
+func (f *file) sharesPage(id uint64) bool { return f.kept.hasPage(id) }
 
-func (f *file) sharesBlob(b *Blob) bool { return f.kept.newest != 0 && b.born <= f.kept.version }
+func (f *file) sharesBlob(b *Blob) bool { return f.kept.hasBlob(b) }
 
 // freePage is for a stored page that the newest generation no longer has.
 func (f *file) freePage(id uint64) {
@@ -91,6 +98,7 @@ func (f *file) freePage(id uint64) {
 func (f *file) retire(b *Blob) {
 	f.unlist(b)
 	b.retiredUnder = f.kept.newest
+	f.chargeTo(b, f.kept.payerOf(b))
 	f.short.replace(b.condition().short, tally{})
 	f.kept.short.replace(tally{}, b.condition().short)
 	f.kept.retired++
@@ -108,11 +116,22 @@ func (f *file) revive(b *Blob) {
 	f.churn++
 }
 
+func (b *Blob) encodeRetired() []byte {
+	v := b.append(appendUints(newValue(56), b.retiredUnder))
+	if b.payer != 0 {
+		v = appendUints(v, b.payer)
+	}
+	return v
+}
+
 func (d *decoder) retiredBlob(ino uint64) *Blob {
 	under := d.Uint()
 	b := d.blob(ino)
 	if b.retiredUnder = under; under == 0 {
 		d.Fail()
+	}
+	if d.More() {
+		b.payer = d.Uint()
 	}
 	return b
 }
@@ -141,9 +160,11 @@ func (f *file) eachRetired(visit func(*Blob) bool) {
 // earlier returns one of the file's versions, only to be read, or fails with Gone.
 func (f *file) earlier(number uint64) (*file, error) {
 	old := &file{txnContext: f.txnContext, head: f.head, ino: f.ino}
-	if !f.load(versionKey(f.ino, number), func(d *decoder) { old.version, old.root = d.Uint(), d.page(f.ino) }) && f.err == nil {
+	var m versionMark
+	if !f.load(versionKey(f.ino, number), func(d *decoder) { m, old.root = d.version(f.ino) }) && f.err == nil {
 		return nil, wire.Errorf(wire.Gone, "that version is no longer kept")
 	}
+	old.version = m.version
 	return old, f.err
 }
 
@@ -154,15 +175,30 @@ func VersionLayout(r kv.Reader, env Env, ino, number, from uint64) (*wire.Layout
 	if err != nil {
 		return nil, err
 	}
-	// Which blobs it has is not known without reading all its extents, so it is
-	// said to be only where every version is.
+	layout, err := old.layout(f.sitesOfAllVersions(env), from, roomFrom(from))
+	if err != nil || wire.Sites(layout.Sites) == wire.BothSites || from != 0 || layout.MoreFrom != 0 {
+		return layout, err
+	}
+	// All its blobs are known, so it need not share the marks of the file's other versions.
+	old.short.undestaged += f.kept.short.undestaged
+	sites := old.recordedAt(env)
+	for _, listed := range layout.Blobs {
+		if b := f.anyBlob(IDOf(listed.Id)); b.Inline == 0 {
+			sites &= f.asKnown(b).sites()
+		}
+	}
+	layout.Sites |= uint32(sites)
+	return layout, f.close()
+}
+
+func (f *file) sitesOfAllVersions(env Env) wire.Sites {
 	sites := f.sites(env)
 	for site, doubted := range f.trouble().doubted {
 		if f.kept.short.lacking[site] > 0 || f.mayUse(doubted) || f.kept.short.undestaged > 0 && !env.Sites.Has(site) {
 			sites &^= wire.SiteSet(site)
 		}
 	}
-	return old.layout(sites, from, roomFrom(from))
+	return sites
 }
 
 // Revert makes an earlier version, whose summary is old, the file's next generation. No
@@ -177,7 +213,7 @@ func Revert(tx kv.Txn, env Env, ino, number uint64, old Contents, c *Contents) e
 		return wire.Errorf(wire.NeedsRepair, "that version is short of a copy")
 	}
 	if env.KeepAs != 0 {
-		f.keep(env.KeepAs, f.asVersion())
+		f.keep(env.KeepAs, 0, f.asVersion())
 	}
 	f.splice(0, infinity)
 	for _, e := range extents {
@@ -256,12 +292,20 @@ func DropVersion(tx kv.Txn, ino, number uint64) error {
 		f.broken(headKey(ino))
 		return f.close()
 	}
+	var dropped versionMark
+	f.load(versionKey(ino, number), func(d *decoder) { dropped, _ = d.version(ino) })
+	dropped.number = number
 	tx.Delete(versionKey(ino, number))
-	if f.oldestVersion() == infinity {
-		f.kept.newest, f.kept.version, f.kept.place = 0, 0, 0
+	switch oldest := f.oldestVersion(); {
+	case dropped.payer != 0, oldest < number && gate.Retired(tx):
+		f.dropFromAnywhere(dropped)
+	case oldest == infinity:
+		f.kept.sharing = sharing{}
 		f.alterWaste(func(w *waste) { w.unshared = w.all })
+		fallthrough
+	default:
+		f.deferSweep()
 	}
-	f.deferSweep()
 	f.flush()
 	return f.close()
 }
@@ -295,15 +339,7 @@ func (f *file) sweep() (done bool) {
 	})
 	f.version++ // so that the hold of a version's reader protects the copies that it knows of
 	for _, key := range keys {
-		if page, id := deadlisted(key); page != 0 {
-			f.tx.Delete(pageKey(f.ino, page))
-			f.tx.Delete(key)
-			f.kept.retired--
-		} else if b := f.anyBlob(id); b != nil && b.Retired() {
-			f.remove(b)
-		} else {
-			f.broken(key)
-		}
+		f.judgeRetired(key, new(sharing))
 	}
 	return len(keys) < batch
 }

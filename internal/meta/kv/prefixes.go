@@ -22,6 +22,19 @@ const (
 	AbsenceTable   Prefix = 'a' // when metadata servers have lately been out of sync; see namespace/absence.go
 	CaughtTable    Prefix = 'k' // inode, and a version or zero: a safety net is to keep that; see namespace/safetynet.go
 	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go
+
+	// Package namespace/snapshots describes these.
+	LastSnapshotTable   Prefix = 't'
+	SnapshotPolicyTable Prefix = 'j'
+	SnapshotTable       Prefix = 's'
+	SnapshotNameTable   Prefix = 'n'
+	SnapshotOwnerTable  Prefix = 'u'
+	ImageTable          Prefix = 'i'
+	ImageIndexTable     Prefix = 'x'
+	BirthTable          Prefix = 'b'
+	SweepTable          Prefix = 'w'
+	RestoreTable        Prefix = 'r'
+	KeptBytesTable      Prefix = 'y' // project: the bytes that its snapshots keep; see catalog/pinned.go
 )
 
 // Key returns the prefix, and then each number in eight bytes, big-endian. The caller may append to the result.

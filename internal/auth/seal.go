@@ -2,6 +2,8 @@ package auth
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -38,6 +40,8 @@ const (
 	forPass
 	forDisguise
 	forOpen
+	forSnapshot
+	forCursor
 )
 
 // sealer keeps its buffers between uses, so that sealing does not allocate.
@@ -116,16 +120,24 @@ func bit(b bool) uint64 {
 func grantNumbers(g *wire.Grant) [8]uint64 {
 	return [...]uint64{
 		g.GetIno(), g.GetSession(), uint64(g.GetUid()), bit(g.GetRead()),
-		bit(g.GetWrite()) | bit(g.GetVersioned())<<1 | bit(g.GetNeedsPass())<<2,
+		bit(g.GetWrite()) | bit(g.GetVersioned())<<1 | bit(g.GetNeedsPass())<<2 | bit(g.GetSnapshot() != 0)<<3,
 		uint64(g.GetExpires()), g.GetClock(), uint64(g.GetDated()),
 	}
+}
+
+// grantText begins with the grant's snapshot, if its numbers say that it has one.
+func grantText(g *wire.Grant) string {
+	if g.GetSnapshot() == 0 {
+		return g.GetHolder()
+	}
+	return string(binary.LittleEndian.AppendUint64(nil, g.Snapshot)) + g.Holder
 }
 
 // SealGrant sets the grant's seal. What the grant hides has a second, which covers the first.
 func (s *Seal) SealGrant(g *wire.Grant) {
 	g.MarkHiding()
 	numbers := grantNumbers(g)
-	g.Seal = s.sum(forGrant, g.Holder, numbers[:]...)
+	g.Seal = s.sum(forGrant, grantText(g), numbers[:]...)
 	if len(g.Hidden) > 0 {
 		g.HiddenSeal = s.sum(forHidden, string(g.Seal)+string(g.Hidden))
 	}
@@ -139,7 +151,7 @@ func (s *Seal) CheckGrant(g *wire.Grant) bool {
 		return false
 	}
 	numbers := grantNumbers(g)
-	return s.check(g.GetSeal(), forGrant, g.GetHolder(), numbers[:]...)
+	return s.check(g.GetSeal(), forGrant, grantText(g), numbers[:]...)
 }
 
 func receiptNumbers(r *wire.Receipt) [7]uint64 {
@@ -210,6 +222,46 @@ func (s *Seal) Signature(holder string, ino uint64) uint64 { return s.short(forS
 // CheckSignature reports whether Signature gave that proof.
 func (s *Seal) CheckSignature(proof uint64, holder string, ino uint64) bool {
 	return s.checkShort(proof, forSignature, holder, ino)
+}
+
+// SnapshotSignature is Signature for an inode in a snapshot. Neither is good for the other.
+func (s *Seal) SnapshotSignature(holder string, ino, snapshot uint64) uint64 {
+	return s.short(forSnapshot, holder, ino, snapshot)
+}
+
+// CheckSnapshotSignature reports whether SnapshotSignature gave that proof.
+func (s *Seal) CheckSnapshotSignature(proof uint64, holder string, ino, snapshot uint64) bool {
+	return s.checkShort(proof, forSnapshot, holder, ino, snapshot)
+}
+
+// cursorNonce is the length of the nonce with which a sealed cursor begins.
+const cursorNonce = 12
+
+func cursorCipher(key *sync.Pool) cipher.AEAD {
+	secret := sumUnder(key, forCursor, "", []uint64{0})
+	block, _ := aes.NewCipher(secret[:]) // neither fails, given these sizes
+	gcm, _ := cipher.NewGCM(block)
+	return gcm
+}
+
+// SealCursor encrypts the place at which a listing stopped, which may have names that the client must not learn.
+// The nonce is a keyed sum of the cursor, since the rules draw no random numbers.
+func (s *Seal) SealCursor(cursor []byte) []byte {
+	nonce := s.sum(forCursor, string(cursor), 1)[:cursorNonce]
+	return cursorCipher((*s.keys.Load())[0]).Seal(bytes.Clone(nonce), nonce, cursor, nil)
+}
+
+// OpenCursor is the inverse of SealCursor.
+func (s *Seal) OpenCursor(sealed []byte) (cursor []byte, ok bool) {
+	if len(sealed) < cursorNonce {
+		return nil, false
+	}
+	for _, key := range *s.keys.Load() {
+		if cursor, err := cursorCipher(key).Open(nil, sealed[:cursorNonce], sealed[cursorNonce:], nil); err == nil {
+			return cursor, true
+		}
+	}
+	return nil, false
 }
 
 // OpenProof returns the proof that holder has been allowed to open an inode.

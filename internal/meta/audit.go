@@ -44,7 +44,7 @@ var countersByOp = func() map[reflect.Type]*requestCounters {
 var confirmations = &requestCounters{"confirm", monitor.ByOutcome(requests, "confirm")}
 
 // discards describes the requests that delete part of the past for good, by their kinds.
-var discards = map[string]string{"trash_change": "discard from the trash", "version_change": "discard earlier versions"}
+var discards = map[string]string{"trash_change": "discard from the trash", "version_change": "discard earlier versions", "snapshot_change": "delete a snapshot"}
 
 // countAndAudit counts an answer, and audits it if it should be.
 func (c call) countAndAudit(failure *wire.Failure) {
@@ -63,7 +63,7 @@ func (c call) countAndAudit(failure *wire.Failure) {
 			describe := func() (string, func() audit.Names) { return c.describe(t.kind, act), c.from.names.of(c.Request) }
 			audit.RefusalOf(c.from.Peer.Holder(), describe, failure.Err())
 		}
-	case c.GetTrashChange().GetDiscard() || c.GetVersionChange().GetDiscard():
+	case c.GetTrashChange().GetDiscard() || c.GetVersionChange().GetDiscard() || act == nil && c.GetSnapshotChange().GetAction() == wire.SnapshotChange_DELETE:
 		if failure == nil || errors.Is(failure.Err(), wire.Deposed) { // the next primary may commit it
 			audit.Discard(c.from.Peer.Holder(), c.describe(discards[t.kind], nil), c.from.names.of(c.Request), failure.Err())
 		}
@@ -88,6 +88,12 @@ func (c call) act() fmt.Stringer {
 			shown.Dir.Signature = 0
 		}
 		return shown
+	case *wire.Request_SnapshotChange:
+		if c.from.Peer.Role == auth.RoleAdmin && c.Caller.GetUid() == 0 && op.SnapshotChange != nil { // who alone may shorten a lock or a schedule
+			shown := op.SnapshotChange.CloneVT()
+			shown.Dir = nil
+			return shown
+		}
 	case *wire.Request_KeyChange:
 		if c.from.Peer.Role == auth.RoleAdmin { // users' own keys are not acts of administration
 			return &wire.KeyChange{User: op.KeyChange.GetUser(), Revoke: op.KeyChange.GetRevoke(), Add: &wire.AccessKey{Id: op.KeyChange.GetAdd().GetId()}}
@@ -111,6 +117,9 @@ func (c call) act() fmt.Stringer {
 
 // describe leaves out all of an ordinary request but its kind: it may hold grants.
 func (c call) describe(kind string, act fmt.Stringer) string {
+	if name := c.GetSnapshotChange().GetName(); act == nil && len(name) > 0 {
+		kind = fmt.Sprintf("%s %.255q", kind, name)
+	}
 	switch {
 	case c.GetAccountChange() != nil:
 		return kind + ": " + accounts.Describe(c.GetAccountChange())

@@ -17,7 +17,13 @@ func (c *call) getAttr(op *wire.GetAttr) error {
 			return err
 		}
 	}
-	if op.Sites {
+	if op.Sites && c.readsPinned(n) {
+		layout, err := c.pinnedLayout(n, 0)
+		if err != nil {
+			return err
+		}
+		c.reply.Layout = &wire.Layout{Sites: layout.Sites}
+	} else if op.Sites {
 		sites, err := catalog.Sites(c.r, c.env.Env, n.ino, n.contents)
 		if err != nil {
 			return err

@@ -167,7 +167,7 @@ func (c *call) touchedBy(touched []wire.Subject, before kv.Reader, key, value []
 			if old.heldBy != 0 && !c.vacating {
 				touched = append(touched, wire.HoldSubject(old.ino))
 			}
-			now.heldBy = old.heldBy
+			now.heldBy, now.imaging = old.heldBy, old.imaging
 			if bytes.Equal(now.encode(), was) {
 				return touched
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
 	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -26,6 +27,7 @@ func Check(r kv.Reader, report func(ino uint64, fault string)) {
 		}
 	})
 	c.checkHistory(recount)
+	snapshots.Check(r, c.checkImage, func(fault string) { report(0, fault) })
 	recount.Compare(r, func(fault string) { report(0, fault) })
 	r.Scan([]byte{trashTable}, []byte{trashTable + 1}, func(key, _ []byte) bool {
 		n, err := loadInode(r, trashedIno(key))
@@ -95,9 +97,13 @@ func (c checker) within(table byte, ino uint64, visit func(tail, value []byte)) 
 
 func (c checker) checkInode(n *inode) {
 	inUse, listed := c.r.Get(key(orphanTable, n.ino, nil))
-	c.require(n.ino, n.isOrphan() == listed && n.inUse == (len(inUse) > 0), "it has %d links, and the list of orphans disagrees", n.links)
+	c.require(n.ino, (n.isOrphan() && !n.parked) == listed && n.inUse == (len(inUse) > 0), "it has %d links, and the list of orphans disagrees", n.links)
 	c.require(n.ino, !n.trashed() || n.links == 0 && c.has(n.trashKey()), "it is in the trash, and the list of the trash disagrees")
 	c.require(n.ino, !n.hasXattrs || c.has(key(xattrTable, n.ino, nil)), "its extended attributes are missing")
+	if n.parked {
+		shown, err := n.hasImages(c.r)
+		c.require(n.ino, shown && err == nil && n.reclaiming, "it is kept for snapshots, and none shows it")
+	}
 	if n.links > 0 && n.ino != wire.RootIno {
 		c.checkNames(n)
 	}
@@ -207,7 +213,45 @@ func (c checker) checkHistory(recount quota.Recount) {
 	c.eachKey(expiryTable, func(_ uint64, tail, _ []byte) {
 		c.require(0, len(tail) > 8 && c.has(tail[8:]), "something is due to expire, and does not exist")
 	})
+	var file uint64
+	var pinned map[uint64]bool // by that file's images
 	catalog.EachVersion(c.r, func(ino, number uint64) {
-		c.require(ino, c.has(versionKey(ino, int64(number))), "the catalog has a version that the namespace lacks")
+		if c.has(versionKey(ino, int64(number))) {
+			return
+		}
+		if ino != file {
+			file, pinned = ino, c.pinnedVersions(ino)
+		}
+		c.require(ino, pinned[number], "the catalog has a version that the namespace lacks")
 	})
+}
+
+// pinnedVersions leaves it to checkImage to report damage.
+func (c checker) pinnedVersions(ino uint64) map[uint64]bool {
+	pinned := map[uint64]bool{}
+	for beyond := uint64(0); ; {
+		image, _ := snapshots.FirstImage(c.r, inodeKey(ino), beyond)
+		if image == nil || image.Until <= beyond {
+			return pinned
+		}
+		was, _ := decodeInode(ino, image.Value)
+		pinned[was.imaging.pinned], beyond = true, image.Until
+	}
+}
+
+func (c checker) checkImage(image *snapshots.Image) {
+	if !c.require(0, len(image.Key) >= keyHead && isStamped(image.Key), "there is an image of the key %q", image.Key) || len(image.Value) == 0 {
+		return
+	}
+	ino := idOf(image.Key)
+	stamp, err := stampOf(image.Key, image.Value)
+	if !c.require(ino, err == nil && stamp == image.Stamp, "a snapshot's record of it is damaged") || image.Key[0] != inodeTable {
+		return
+	}
+	n, err := loadAnyInode(c.r, ino)
+	c.require(ino, err == nil && n.imaging.stamp >= image.Until, "a snapshot shows it, and its inode does not know that")
+	if was, _ := decodeInode(ino, image.Value); was.contents.Generation > 0 {
+		err := catalog.CheckVersion(c.r, ino, was.imaging.pinned, was.contents)
+		c.require(ino, err == nil, "its contents in a snapshot are damaged: %v", err)
+	}
 }

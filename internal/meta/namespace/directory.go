@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -36,9 +38,16 @@ func checkName(name []byte) error {
 func isDots(name []byte) bool { return string(name) == "." || string(name) == ".." }
 
 func decodeEntry(value []byte) (ino uint64, kind uint32, err error) {
+	ino, kind, _, err = decodeStampedEntry(value)
+	return ino, kind, err
+}
+
+func decodeStampedEntry(value []byte) (ino uint64, kind uint32, stamp uint64, err error) {
 	r := codec.NewReader(value)
-	ino, kind = r.Ino(), r.Uint32()<<12
-	return ino, kind, r.Close("directory entry")
+	if ino, kind = r.Ino(), r.Uint32()<<12; r.More() {
+		stamp = r.Uint()
+	}
+	return ino, kind, stamp, r.Close("directory entry")
 }
 
 // search returns what a name means in dir, or nil if it means nothing.
@@ -60,6 +69,8 @@ func (c *call) search(dir *inode, name []byte) (*inode, error) {
 	case string(name) == "..":
 		c.rests.on(wire.InodeSubject(dir.parent))
 		return c.loadCurrent(dir.parent)
+	case c.snapshot.lacksEntriesOf(dir):
+		return nil, errNested
 	}
 	value, ok := c.r.Get(entryKey(dir.ino, name))
 	if !ok {
@@ -105,18 +116,34 @@ func (c *call) lookup(op *wire.Lookup) error {
 	if err != nil {
 		return err
 	}
-	for i, name := range op.Names {
+	_, err = c.follow(n, op.Names, op.Open)
+	return err
+}
+
+// follow answers a look-up of some names from n. If they lead out of a snapshot, it returns those that are left instead.
+func (c *call) follow(n *inode, names [][]byte, open bool) (left [][]byte, err error) {
+	for i, name := range names {
 		dir := n
+		if c.leavesSnapshot(dir, name) {
+			return names[i:], c.require(dir, mayExec)
+		}
 		if i > 0 {
 			if err := c.checkNotDelegated(dir); err != nil {
-				return err
+				return nil, err
 			}
 		}
+		if c.leadsToSnapshots(dir, name) {
+			if err := c.mayEnterSnapshots(dir); err != nil {
+				return nil, err
+			}
+			c.reply.Resolved++
+			return nil, c.lookupInSnapshots(dir, &wire.Ref{Ino: dir.ino, Snapshot: wire.SnapshotList}, names[i+1:], open)
+		}
 		if n, err = c.search(dir, name); err != nil {
-			return err
+			return nil, err
 		}
 		if n == nil {
-			return wire.NotFound
+			return nil, wire.NotFound
 		}
 		c.reply.Resolved++
 		if n.kind() == typeSymlink {
@@ -124,13 +151,13 @@ func (c *call) lookup(op *wire.Lookup) error {
 		}
 	}
 	c.reply.Attr, err = c.attr(n, c.r.Peek)
-	if err == nil && op.Open && n.kind() == typeFile && c.scopeRights(n.ino)&mayRead != 0 {
+	if err == nil && open && n.kind() == typeFile && c.scopeRights(n.ino)&mayRead != 0 {
 		if opened := c.tryOpen(n); opened != nil {
 			opened.Resolved = c.reply.Resolved
 			c.reply = opened
 		}
 	}
-	return err
+	return nil, err
 }
 
 // tryOpen returns what an Open for reading would reply, if that would surely succeed.
@@ -148,7 +175,12 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	if err := c.noteReroute(n); err != nil {
 		return err
 	}
-	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
+	if wire.IsSnapshotsDir(name) && dir.isTop() && gate.Retired(c.r) {
+		return wire.Errorf(wire.Exists, "in a project's top, %s leads to its snapshots; choose another name", name)
+	}
+	n.preserve(c.tx)
+	keepers := dir.ownKeepers(c.tx, nil)
+	c.tx.Put(entryKey(dir.ino, name), withStamp(codec.NewWriter(16).Ino(n.ino).Uint32(n.kind()>>12), keepers.Stamp()))
 	n.links++
 	if n.misplacedIn(dir) {
 		if err := n.adoptInto(c.tx, dir.project, c.env.Now); err != nil {
@@ -158,9 +190,9 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	if n.links == 1 {
 		n.parent, n.name, n.stamps.named = dir.ino, name, c.now
 	} else {
-		c.tx.Put(aliasKey(n.ino, dir.ino, name), encodeNamed(c.now))
+		c.tx.Put(aliasKey(n.ino, dir.ino, name), withStamp(codec.NewWriter(16).Int(c.now), keepers.Stamp()))
 	}
-	return c.count(place{dir, name, n}, +1)
+	return c.count(place{dir, name, n}, +1, keepers)
 }
 
 // detach takes a name from the file that has it, for a move or for good. The caller stores the file.
@@ -172,32 +204,35 @@ func (c *call) detach(p place, why ending) error {
 	if err := c.keepEntry(p, why); err != nil {
 		return err
 	}
-	c.tx.Delete(entryKey(p.dir.ino, p.name))
+	n.preserve(c.tx)
+	keepers := p.dir.ownKeepers(c.tx, nil)
+	deleteStamped(c.tx, entryKey(p.dir.ino, p.name), keepers)
 	n.links--
 	switch {
 	case n.links == 0:
 	case n.parent != p.dir.ino || !bytes.Equal(n.name, p.name):
-		c.tx.Delete(aliasKey(n.ino, p.dir.ino, p.name))
+		deleteStamped(c.tx, aliasKey(n.ino, p.dir.ino, p.name), keepers)
 	default: // another name takes its place in the inode
 		c.r.Scan(key(aliasTable, n.ino, nil), key(aliasTable, n.ino+1, nil), func(key, value []byte) bool {
 			n.parent, n.name = binary.BigEndian.Uint64(key[keyHead:]), bytes.Clone(key[keyHead+8:])
 			n.stamps.named = decodeNamed(value)
 			return false
 		})
-		c.tx.Delete(aliasKey(n.ino, n.parent, n.name))
+		deleteAlias(c.tx, n.ino, n.parent, n.name)
 	}
 	if err := c.touch(n); err != nil {
 		return err
 	}
-	return c.count(p, -1)
+	return c.count(p, -1, keepers)
 }
 
 // count records that a directory has gained or lost a name.
-func (c *call) count(p place, delta int) error {
-	dir, revision, name, isDir := p.dir.ino, p.dir.revision, p.name, p.file.isDir()
+func (c *call) count(p place, delta int, keepers snapshots.Keepers) error {
+	dir, revision, stamp, name, isDir := p.dir.ino, p.dir.revision, p.dir.imaging.stamp, p.name, p.file.isDir()
 	return kv.Add(c.tx, func(tx kv.Txn) error {
-		a, err := loadActivity(tx.Get, dir)
+		a, err := loadActivityToChange(tx, dir, stamp, keepers)
 		if err == nil && delta > 0 {
+			a.noteBirth(tx, dir, name)
 			err = c.takeReserved(&a, name)
 		}
 		if err != nil {

@@ -61,6 +61,9 @@ func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, erro
 	if c.brief {
 		return catalog.Summary(c.r, c.env.Env, n.ino, n.contents)
 	}
+	if c.readsPinned(n) {
+		return c.pinnedLayout(n, from)
+	}
 	page := catalog.Layout
 	if c.wholeLayout {
 		page = catalog.WholeLayout

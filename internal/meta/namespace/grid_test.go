@@ -108,7 +108,7 @@ func (g *grid) check() {
 		_, xattrs := g.keys.Get(key(xattrTable, n.ino, nil))
 		orphans += int(flag(1, orphan))
 		switch want := counts[n.ino]; {
-		case n.links != links[n.ino], orphan != n.isOrphan(), xattrs != n.hasXattrs,
+		case n.links != links[n.ino], orphan != (n.isOrphan() && !n.parked), xattrs != n.hasXattrs,
 			a.entries != want.entries, a.subdirs != want.subdirs, orphan && a.entries > 0,
 			n.access != nil && n.access.Mode() != n.mode&0o777,
 			n.links > 0 && !strings.HasPrefix(Path(g.keys, n.ino), "/"):
@@ -177,6 +177,8 @@ var wrappers = []any{
 	&wire.Request_QuotaQuery{}, &wire.Request_QuotaChange{}, &wire.Request_TrashQuery{}, &wire.Request_TrashChange{},
 	&wire.Request_KeyQuery{}, &wire.Request_KeyChange{}, &wire.Request_MultipartQuery{}, &wire.Request_AbortMultipart{},
 	&wire.Request_HistoryQuery{}, &wire.Request_OpenVersion{}, &wire.Request_VersionChange{},
+	&wire.Request_Delegate{}, &wire.Request_EndDelegation{},
+	&wire.Request_SnapshotQuery{}, &wire.Request_SnapshotDiff{}, &wire.Request_SnapshotChange{}, &wire.Request_SnapshotRestore{},
 	&wire.Request_Reserve{}, &wire.Request_EndHold{}, &wire.Request_TakeRanges{}, &wire.Request_EndRangeLeases{},
 }
 

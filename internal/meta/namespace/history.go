@@ -40,13 +40,6 @@ func readStamps(r *codec.Reader, ctime int64) (s stamps) {
 // newStamps are for every new inode, since any may be moved into a project that is then rolled back.
 func (c *call) newStamps() stamps { return stamps{c.now, c.now, c.now, c.now} }
 
-func encodeNamed(named int64) []byte {
-	if named == 0 {
-		return nil
-	}
-	return codec.NewWriter(10).Int(named)
-}
-
 func decodeNamed(value []byte) int64 {
 	if len(value) == 0 {
 		return 0

@@ -52,6 +52,10 @@ type inode struct {
 	stamps stamps       // see history.go
 	kept   keptVersions // see versions.go
 
+	imaging imaging  // see preserve.go
+	stored  standing // likewise
+	parked  bool     // it is gone, but for the snapshots that show it
+
 	access     acl.List // nil unless it says more than the mode
 	hasXattrs  bool
 	reclaiming bool // its contents are partly dropped, so it counts as gone
@@ -85,6 +89,8 @@ const (
 	hasKept
 	choseBehind
 	choseStrict
+	hasImaging
+	isParked
 	endOfFlags
 )
 
@@ -105,7 +111,7 @@ func (n *inode) encode() []byte {
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) | flag(isHeld, n.heldBy != 0)
 	flags |= flag(hasDigests, n.currentDigests() != nil) | flag(wasDelegated, n.delegation != 0)
 	flags |= flag(hasStamps, n.stamps != stamps{}) | flag(hasKept, n.kept != keptVersions{})
-	flags |= uint64(n.choice)
+	flags |= uint64(n.choice) | flag(hasImaging, !n.imaging.isZero()) | flag(isParked, n.parked)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -140,6 +146,9 @@ func (n *inode) encode() []byte {
 	if flags&hasKept != 0 {
 		w = n.kept.append(w, n.ctime)
 	}
+	if flags&hasImaging != 0 {
+		w = n.imaging.append(w)
+	}
 	switch n.kind() {
 	case typeFile:
 		return n.contents.Append(w)
@@ -160,7 +169,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	n := &inode{
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
 		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
-		choice: choice(flags & (choseBehind | choseStrict)),
+		choice: choice(flags & (choseBehind | choseStrict)), parked: flags&isParked != 0,
 	}
 	n.mtime = n.ctime + r.Int()
 	n.atime = n.ctime + r.Int()
@@ -197,6 +206,9 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	if flags&hasKept != 0 {
 		n.kept = readKept(&r, n.ctime)
 	}
+	if flags&hasImaging != 0 {
+		n.imaging = readImaging(&r)
+	}
 	switch n.kind() {
 	case typeFile:
 		contents, rest, err := catalog.DecodeContents(r.Rest())
@@ -211,7 +223,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	default:
 		n.rdev = r.Uint32()
 	}
-	n.charged = n.charge()
+	n.charged, n.stored = n.charge(), n.standing()
 	return n, r.Close("inode")
 }
 
@@ -236,6 +248,8 @@ func (n *inode) store(tx *quota.Txn) {
 	if n.links > 0 && (n.trashed() || n.reclaiming) || n.links > 1 && n.isDir() {
 		invariant.Panicf("inode %d of mode %o has %d names (in the trash: %v; being freed: %v)", n.ino, n.mode, n.links, n.trashed(), n.reclaiming)
 	}
+	n.preserve(tx)
+	n.restamp(tx)
 	tx.Put(inodeKey(n.ino), n.encode())
 	charge := n.charge()
 	tx.Move(n.charged, charge)
@@ -269,15 +283,28 @@ type activity struct {
 	revision         uint64 // the inode's, at that time; if it has moved on, its own times are newer
 	present          bool
 	reserved         []reservation // nearly always none
+
+	stamp  uint64 // see preserve.go
+	births uint64 // names given since the stamp was set
 }
+
+// stampedActivity is the version of the format that has a stamp.
+const stampedActivity = 2
 
 func loadActivity(get func([]byte) ([]byte, bool), dir uint64) (activity, error) {
 	value, ok := get(key(activityTable, dir, nil))
 	if !ok {
 		return activity{}, nil
 	}
-	r := codec.NewReader(value)
-	a := activity{r.Uint(), r.Uint(), r.Int(), r.Uint(), true, nil}
+	return decodeActivity(value)
+}
+
+func decodeActivity(value []byte) (activity, error) {
+	r, version := codec.NewReaderUpTo(stampedActivity, value)
+	a := activity{entries: r.Uint(), subdirs: r.Uint(), time: r.Int(), revision: r.Uint(), present: true}
+	if version == stampedActivity {
+		a.stamp, a.births = r.Uint(), r.Uint()
+	}
 	for r.More() {
 		a.reserved = append(a.reserved, reservation{r.Bytes(), r.Uint(), r.Int()})
 	}
@@ -287,7 +314,11 @@ func loadActivity(get func([]byte) ([]byte, bool), dir uint64) (activity, error)
 func (a activity) store(tx kv.Txn, dir uint64) { tx.Put(key(activityTable, dir, nil), a.encode()) }
 
 func (a activity) encode() []byte {
-	w := codec.NewWriter(24).Uint(a.entries).Uint(a.subdirs).Int(a.time).Uint(a.revision)
+	w := codec.NewWriter(32).Uint(a.entries).Uint(a.subdirs).Int(a.time).Uint(a.revision)
+	if a.stamp != 0 {
+		w[0] = stampedActivity
+		w = w.Uint(a.stamp).Uint(a.births)
+	}
 	for _, r := range a.reserved {
 		w = w.Bytes(r.name).Uint(r.session).Int(r.made)
 	}
@@ -305,7 +336,7 @@ func (a activity) times(dir *inode) (mtime, ctime int64) {
 // with get, which is Get, or Peek where the times may lag.
 func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, error) {
 	attr := &wire.Attr{
-		Ino: n.ino, Signature: c.signature(n.ino), Mode: n.mode, Uid: n.uid, Gid: n.gid,
+		Ino: n.ino, Signature: c.signature(n.ino), Snapshot: c.snapshot.number(), Mode: n.mode, Uid: n.uid, Gid: n.gid,
 		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation,
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil, Digests: c.visibleDigests(n),
@@ -323,10 +354,16 @@ func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, erro
 		if err != nil {
 			return nil, err
 		}
+		if c.snapshot.lacksEntriesOf(n) { // and so its activity too
+			a = activity{}
+		}
 		attr.Mtime, attr.Ctime = a.times(n)
 		attr.Size, attr.Stored = directorySize, directorySize
 		if n.links > 0 {
 			attr.Nlink = uint32(min(2+a.subdirs, 1<<31-1))
+		}
+		if attr.Snapshot == wire.SnapshotList {
+			return attr, c.describeList(attr)
 		}
 	}
 	return attr, nil

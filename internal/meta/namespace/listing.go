@@ -26,6 +26,8 @@ func (c *call) readDir(op *wire.ReadDir) error {
 		return wire.NotDirectory
 	case len(op.After) > MaxName && !op.Stored:
 		return wire.NameTooLong
+	case c.snapshot.lacksEntriesOf(dir):
+		return errNested
 	case c.permits(dir, mayRead):
 	case c.held(dir, op.Held)&mayRead != 0:
 		c.rests.forbid() // the answer is for that descriptor alone
@@ -74,10 +76,10 @@ func (l *listing) describe(entry *wire.Entry, value []byte) error {
 	case err != nil:
 		return err
 	case !l.searchable:
-		entry.Attr = &wire.Attr{Ino: ino, Mode: kind}
+		entry.Attr = &wire.Attr{Ino: ino, Mode: kind, Snapshot: l.snapshot.number()}
 		return nil
 	case !l.op.Attrs:
-		entry.Attr = &wire.Attr{Ino: ino, Mode: kind, Signature: l.signature(ino)}
+		entry.Attr = &wire.Attr{Ino: ino, Mode: kind, Signature: l.signature(ino), Snapshot: l.snapshot.number()}
 		return nil
 	}
 	n, err := loadInode(l.r, ino)

@@ -132,6 +132,8 @@ type call struct {
 	behind      bool           // its caller has been answered already
 	alsoTouched []wire.Subject // beyond what the keys that it writes show
 
+	snapshot *snapshotReader // the same as r while a snapshot is being read, and otherwise nil
+
 	ignoreHolds bool
 	vacating    bool          // a directory's holder is giving it back
 	rests       *dependencies // nil unless the answer is to be cached
@@ -176,10 +178,18 @@ func (c *call) finish(req *wire.Request, err error) *wire.Reply {
 	return reply
 }
 
-func (c *call) read(req *wire.Request) (err error) {
+func (c *call) read(req *wire.Request) error {
+	if ref := req.Refs()[0]; ref.GetSnapshot() != 0 {
+		return c.readInSnapshot(req, ref)
+	}
 	if err := c.checkScope(req); err != nil {
 		return err
 	}
+	return c.readAny(req)
+}
+
+// readAny answers from the present, or from the snapshot that is being read.
+func (c *call) readAny(req *wire.Request) (err error) {
 	switch op := req.GetOp().(type) {
 	case *wire.Request_Lookup:
 		return c.lookup(op.Lookup)
@@ -212,6 +222,10 @@ func (c *call) read(req *wire.Request) (err error) {
 		return c.historyQuery(op.HistoryQuery)
 	case *wire.Request_OpenVersion:
 		return c.openVersion(op.OpenVersion)
+	case *wire.Request_SnapshotQuery:
+		return c.snapshotQuery(op.SnapshotQuery)
+	case *wire.Request_SnapshotDiff:
+		return c.snapshotDiff(op.SnapshotDiff)
 	case *wire.Request_ListStores:
 		if c.env.Lister != nil {
 			return c.env.Lister.ListStores(c.r, op.ListStores, c.reply)
@@ -275,6 +289,10 @@ func (c *call) change(req *wire.Request) (result, error) {
 		return result{}, accounts.ChangeKeys(c.tx, c.env.Peer, c.who, c.env.Now, op.KeyChange)
 	case *wire.Request_VersionChange:
 		return c.versionChange(op.VersionChange)
+	case *wire.Request_SnapshotChange:
+		return result{}, c.snapshotChange(op.SnapshotChange)
+	case *wire.Request_SnapshotRestore:
+		return result{show: showRestored}, c.snapshotRestore(op.SnapshotRestore)
 	case *wire.Request_AccountChange:
 		return result{show: showAccount}, accounts.Change(c.tx, c.env.Peer, c.env.Now, op.AccountChange)
 	}

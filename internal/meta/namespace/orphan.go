@@ -84,6 +84,11 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 		n.reclaiming = true
 		return false, quota.Transact(tx, func(tx *quota.Txn) error { return n.discardVersions(tx) })
 	}
+	if shown, err := n.hasImages(tx); err != nil {
+		return false, err
+	} else if shown {
+		return true, quota.Transact(tx, n.park)
+	}
 	if n.kind() == typeFile {
 		if done, err := catalog.Drop(tx, env, ino, &n.contents); err != nil {
 			return false, err
@@ -98,6 +103,9 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	if n.isDir() {
 		tx.Delete(key(activityTable, ino, nil))
 		n.leaveTrail(tx)
+		if _, wasTop := tx.Get(kv.SnapshotPolicyTable.Key(ino)); wasTop {
+			tx.Delete(kv.SnapshotPolicyTable.Key(ino))
+		}
 	}
 	if n.hasXattrs {
 		tx.Delete(key(xattrTable, ino, nil))

@@ -39,6 +39,7 @@ const (
 	showGrant
 	showCreated
 	showAccount
+	showRestored
 )
 
 // A result is what a change that succeeded lets its caller see.
@@ -242,6 +243,9 @@ func CheckSize(draft *kv.Draft) error {
 func (c *call) repeat(o outcome, req *wire.Request) error {
 	if o.failure != 0 {
 		return wire.Kind(o.failure - 1)
+	}
+	if o.show&showRestored != 0 {
+		return c.repeatRestore(req.GetSnapshotRestore())
 	}
 	res := result{show: o.show, rights: o.rights}
 	if o.show&showAttr != 0 {

@@ -100,6 +100,9 @@ func (c *call) signature(ino uint64) uint64 {
 	if c.shadow != nil {
 		return c.shadow.signature(ino)
 	}
+	if c.snapshot != nil {
+		return c.env.Seal.SnapshotSignature(c.holder, ino, c.snapshot.Number)
+	}
 	return c.env.Seal.Signature(c.holder, ino)
 }
 
@@ -113,6 +116,10 @@ func (c *call) checkSignature(ref *wire.Ref) error {
 	switch {
 	case ino == 0:
 		return wire.Errorf(wire.Invalid, "the request names no inode")
+	case ref.Snapshot != c.snapshot.number():
+		return errInSnapshot
+	case ref.Snapshot != 0: // topOfSnapshot has checked it
+		return nil
 	case ino == wire.RootIno, c.shadow != nil, c.env.Seal.CheckSignature(ref.Signature, c.holder, ino):
 		return nil
 	case numbers(c.r, c.session, ino) && (c.tx != nil || c.checkSession() == nil):
@@ -204,7 +211,7 @@ func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
 	g := &wire.Grant{
 		Ino: ino, Holder: c.holder, Uid: c.who.UID, Read: allowed&mayRead != 0, Write: allowed&mayWrite != 0,
 		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLifetime),
-		Clock: c.env.GrantClock, Dated: c.env.Now / int64(time.Second),
+		Clock: c.env.GrantClock, Dated: c.env.Now / int64(time.Second), Snapshot: c.snapshot.number(),
 	}
 	g.NeedsPass = g.Read && gate.Retired(c.r)
 	if g.Read || g.Write {
@@ -219,7 +226,7 @@ func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
 // anything in doing so, so a session's grant covers the files that it numbered.
 func (c *call) held(n *inode, g *wire.Grant) rights {
 	switch {
-	case g == nil || g.Holder != c.holder || !c.env.Seal.CheckGrant(g):
+	case g == nil || g.Holder != c.holder || g.Snapshot != c.snapshot.number() || !c.env.Seal.CheckGrant(g):
 		return 0
 	case g.Ino == n.ino:
 		return rightsOf(g.Read, g.Write)

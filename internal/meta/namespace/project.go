@@ -163,8 +163,9 @@ func isDissolved(r kv.Reader, project uint64) bool {
 }
 
 // setProject makes a directory the top of a project, or makes it ordinary again.
-func (c *call) setProject(ref *wire.Ref, top bool) error {
-	dir, err := c.load(ref)
+func (c *call) setProject(op *wire.QuotaChange) error {
+	top := !op.Dissolve
+	dir, err := c.load(op.Dir)
 	switch {
 	case err != nil:
 		return err
@@ -172,10 +173,11 @@ func (c *call) setProject(ref *wire.Ref, top bool) error {
 		return wire.NotDirectory
 	case dir.links == 0:
 		return wire.NotFound
-	case top && dir.isTop():
-		return nil
 	case !top && !dir.isTop():
 		return wire.Errorf(wire.Invalid, "the directory is not a project")
+	}
+	if err := c.settlePolicy(dir, op); err != nil || top && dir.isTop() {
+		return err
 	}
 	project := dir.ino
 	if !top {
@@ -255,12 +257,19 @@ func (c *call) followLastName(n *inode) error {
 	return err
 }
 
-func (c *call) isBeingCounted(project uint64) (adopting bool) {
-	c.r.Scan(key(adoptionTable, project, nil), key(adoptionTable, project+1, nil), func(_, _ []byte) bool {
-		adopting = true
-		return false
+func (c *call) isBeingCounted(project uint64) bool {
+	_, waiting := firstAdoption(c.r, project)
+	return waiting
+}
+
+func firstAdoption(r kv.Reader, project uint64) (first Adoption, found bool) {
+	r.Scan(key(adoptionTable, project, nil), key(adoptionTable, project+1, nil), func(key, _ []byte) bool {
+		if found = len(key) == keyHead+8; found {
+			first = Adoption{project, binary.BigEndian.Uint64(key[keyHead:])}
+		}
+		return !found
 	})
-	return adopting
+	return first, found
 }
 
 func (c *call) listProjects(below *inode, from uint64) error {

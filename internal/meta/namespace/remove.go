@@ -53,6 +53,11 @@ func (c *call) unlink(p place, recoverable bool) error {
 		if a.entries > 0 {
 			return wire.NotEmpty
 		}
+		if p.file.isTop() {
+			if err := c.refuseIfSnapshots(p.file); err != nil {
+				return err
+			}
+		}
 		if p.file.heldBy != 0 { // even its holder cannot tell that this name is that directory's
 			return c.refuseAsHeld(p.file)
 		}

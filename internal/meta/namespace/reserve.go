@@ -41,7 +41,7 @@ func (c *call) reserve(op *wire.Reserve) (result, error) {
 	if err := c.require(p.dir, mayWrite|mayExec); err != nil {
 		return result{}, err
 	}
-	a, err := loadActivity(c.r.Get, p.dir.ino)
+	a, err := loadActivityToChange(c.tx, p.dir.ino, p.dir.imaging.stamp, p.dir.ownKeepers(c.tx, nil))
 	if err != nil {
 		return result{}, err
 	}

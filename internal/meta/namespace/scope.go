@@ -163,6 +163,12 @@ func (c *call) inScope(req *wire.Request) bool {
 		return c.pastInScope(op.OpenVersion.GetFile().GetIno())
 	case *wire.Request_VersionChange:
 		return !op.VersionChange.GetDiscard() && c.pastInScope(op.VersionChange.GetFile().GetIno()) // as with the trash
+	case *wire.Request_SnapshotQuery, *wire.Request_SnapshotDiff:
+		return sees(req.Refs()[0]) // and see mayEnterSnapshots
+	case *wire.Request_SnapshotRestore:
+		return c.reachOfInode(op.SnapshotRestore.GetDir().GetIno()).at&auth.Create != 0 // likewise
+	case *wire.Request_SnapshotChange:
+		return sees(op.SnapshotChange.GetDir()) && op.SnapshotChange.GetAction() != wire.SnapshotChange_DELETE // as with the trash
 	case *wire.Request_TestLock:
 		return may(op.TestLock.GetFile(), mayRead|mayWrite)
 	case *wire.Request_SetLock:

@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/meta/namespace/locks"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -210,6 +211,7 @@ func SkipNumbers(tx kv.Txn, age time.Duration) {
 		storeNumber(tx, []byte{skipTable}, last)
 	}
 	accounts.SkipNumbers(tx, seconds)
+	snapshots.SkipNumbers(tx, time.Duration(seconds)*time.Second)
 }
 
 // leastGeneration returns the lowest number that a file's next generation may have. One

@@ -373,6 +373,8 @@ func (t *Trial) checkWrites() {
 			t.decide(ForServer)
 		case was.isDir() && !s.Has(was.parent): // others can see it through that
 			t.decide(ForServer)
+		case was.isTop() && now.links == 0: // it may have snapshots
+			t.decide(ForServer)
 		case now.project != was.project: // a quota may refuse
 			t.decide(ForServer)
 		case (now.uid != was.uid || now.gid != was.gid) && (now.contents.Stored > 0 || !s.owners[owner{now.uid, now.gid}]): // likewise

@@ -30,6 +30,7 @@ func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.R
 	f := fallback{latest: states[0], older: states[1:], site: site, env: env, req: req}
 	switch {
 	case len(f.older) == 0:
+	case req.Refs()[0].GetSnapshot() != 0, reply.Attr.GetSnapshot() != 0: // no other generation can stand in for a snapshot's
 	case wire.KindOf(reply.Failure.Err()) == wire.Gone && f.wasFile(req.Refs()[0].GetIno()):
 		// An earlier answer may have given this inode in place of the one that replaced it.
 		if !beforeGap(f.older[0]) || !hasFile(f.older[0], req.Refs()[0].GetIno()) {

@@ -143,7 +143,7 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 	c.tx.Lenient = true
 	s := quota.Subject{Kind: op.Kind, ID: uint64(op.Id)}
 	if op.Kind == wire.Quota_PROJECT {
-		if err := c.setProject(op.Dir, !op.Dissolve); err != nil {
+		if err := c.setProject(op); err != nil {
 			return err
 		}
 		s.ID = op.Dir.Ino

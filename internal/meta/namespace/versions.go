@@ -263,6 +263,7 @@ func (c *call) wantsVersion(n *inode, kept *keptVersions, k keeper, edits []*wir
 // nextGeneration runs a change that puts so many bytes into a file's contents. Unless project is zero,
 // what they were is kept there as a version. The caller stores the file.
 func (c *call) nextGeneration(n *inode, kept keptVersions, project, written uint64, change func(catalog.Env) error) (err error) {
+	n.preserve(c.tx)
 	var waste uint64
 	env, before := c.env.Env, n.contents
 	now := max(c.now, n.stamps.saved)
@@ -299,7 +300,7 @@ func (c *call) nextGeneration(n *inode, kept keptVersions, project, written uint
 // endOfContents returns a time at which the file's present contents can be said to end. Versions are known
 // by those times, and shown to the millisecond, so they rise by that much even if the clock has been set back.
 func (n *inode) endOfContents(now int64) int64 {
-	return max(now, n.stamps.saved, n.kept.newest+int64(time.Millisecond))
+	return max(now, n.stamps.saved, n.kept.newest+int64(time.Millisecond), int64(n.imaging.pinned)+1)
 }
 
 // chargeNewest counts bytes that the file no longer has against its newest version, up to that one's
@@ -341,7 +342,7 @@ func (n *inode) dropOldest(tx *quota.Txn, most int) error {
 	return err
 }
 
-// discardVersions ends some versions. The oldest go first, as nothing can be freed before them.
+// discardVersions ends some of the oldest versions.
 func (n *inode) discardVersions(tx *quota.Txn) error {
 	err := n.dropOldest(tx, discardedPerStep)
 	n.store(tx)

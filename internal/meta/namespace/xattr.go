@@ -53,6 +53,7 @@ func (c *call) loadXattrs(n *inode) (xattrs, error) {
 
 // storeXattrs leaves it to the caller to store n.
 func (c *call) storeXattrs(n *inode, x xattrs) error {
+	n.preserve(c.tx)
 	n.hasXattrs = len(x) > 0
 	if !n.hasXattrs {
 		c.tx.Delete(key(xattrTable, n.ino, nil))
@@ -65,12 +66,16 @@ func (c *call) storeXattrs(n *inode, x xattrs) error {
 	if names > maxXattrList || names+values > MaxXattrBytes {
 		return wire.Errorf(wire.NoSpace, "a file may have %d KiB of extended attributes", MaxXattrBytes>>10)
 	}
-	w := codec.NewWriter(1 + names + values + 4*len(x))
+	c.tx.Put(key(xattrTable, n.ino, nil), x.encode())
+	return nil
+}
+
+func (x xattrs) encode() []byte {
+	w := codec.NewWriter(64 * len(x))
 	for _, a := range x {
 		w = w.Bytes(a.name).Bytes(a.value)
 	}
-	c.tx.Put(key(xattrTable, n.ino, nil), w)
-	return nil
+	return w
 }
 
 // dropCapability takes away a program's capabilities, as a chown must.

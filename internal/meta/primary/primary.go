@@ -107,6 +107,8 @@ type Primary struct {
 	repairer  *repair.Repairer
 	link      linkSurvey
 	changes   changeTotals
+
+	snapshotTotals snapshotTotals
 	// storeStreams has, by name, the context of the stream on which each store last
 	// showed that its disk is the one that the catalog describes.
 	storeStreams sync.Map

@@ -2,12 +2,15 @@ package primary
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -47,6 +50,35 @@ func (p *Primary) AddStatus(ctx context.Context, peer auth.Identity, status *wir
 	if backlog, err := p.repairer.Backlog(ctx); err == nil { // with the rates, which the catalog lacks
 		status.Backlog = backlog
 	}
+	status.Snapshots = p.snapshotTotals.get(ctx, p.own)
+}
+
+// snapshotTotals remembers a sum that reads every project, for a time that grows with their number.
+type snapshotTotals struct {
+	mu     sync.Mutex
+	totals *wire.SnapshotTotals
+	until  time.Time
+}
+
+func (s *snapshotTotals) get(ctx context.Context, t transactions) *wire.SnapshotTotals {
+	s.mu.Lock()
+	totals, began := s.totals, time.Now()
+	fresh := began.Before(s.until)
+	s.mu.Unlock()
+	if fresh {
+		return totals
+	}
+	err := t.View(ctx, func(r kv.Reader) (err error) {
+		totals, err = namespace.SnapshotTotals(r)
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.totals, s.until = totals, began.Add(time.Duration(totals.Projects/1000)*time.Second)
+	return totals
 }
 
 // Figures writes the primary's metrics, given the sites' names.

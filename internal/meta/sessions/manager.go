@@ -374,6 +374,8 @@ func (m *Manager) Run(ctx context.Context) {
 	chores.Go(func() { m.every(ctx, m.tuning.Grace/4, "trimming the safety nets", m.trimSafetyNets) })
 	chores.Go(func() { m.every(ctx, multipartPoll, "deleting abandoned uploads", m.expireMultiparts) })
 	chores.Go(func() { m.every(ctx, adoptionPoll, "counting new projects", m.adopt) })
+	chores.Go(func() { m.every(ctx, snapshotPoll, "following the schedules of snapshots", m.followSchedules) })
+	chores.Go(func() { m.every(ctx, snapshotPoll, "freeing deleted snapshots", m.sweepSnapshots) })
 	chores.Go(func() { m.every(ctx, m.askedEvery(), "counting retained copies", m.reviewRetained) })
 	chores.Go(func() {
 		m.everyOr(ctx, m.tuning.SessionTimeout/10, m.pinsChanged, "recording which sessions pin files", m.recordPins)

@@ -54,17 +54,24 @@ func expire[ID any](ctx context.Context, p Primary,
 
 // adopt brings files into the projects that have been made above them.
 func (m *Manager) adopt(ctx context.Context) error {
+	return finishQueue(ctx, m.primary, namespace.Adoptions, adoptionsPerTxn, namespace.Adopt)
+}
+
+// finishQueue is finishAll for the work that each lists, until it lists none.
+func finishQueue[ID any](ctx context.Context, p Primary,
+	each func(kv.Reader, func(ID) bool), perTxn int, step func(kv.Txn, catalog.Env, ID) (bool, error),
+) error {
 	for {
-		var waiting []namespace.Adoption
-		err := m.primary.View(ctx, func(r kv.Reader) error {
-			namespace.Adoptions(r, func(a namespace.Adoption) bool {
-				waiting = append(waiting, a)
+		var waiting []ID
+		err := p.View(ctx, func(r kv.Reader) error {
+			each(r, func(id ID) bool {
+				waiting = append(waiting, id)
 				return len(waiting) < perRound
 			})
 			return nil
 		})
 		if err == nil {
-			err = finishAll(ctx, m.primary, waiting, adoptionsPerTxn, namespace.Adopt)
+			err = finishAll(ctx, p, waiting, perTxn, step)
 		}
 		if err != nil || len(waiting) == 0 {
 			return err

@@ -17,7 +17,10 @@ type Txn struct {
 	Now int64
 	// Resize is set by a save that may be one half of an overwrite.
 	Resize Resize
+	// NewestSnapshot remembers that of the last project to be asked about, so that a change reads it once.
+	NewestSnapshot struct{ Project, Number uint64 }
 
+	failure error
 	entries []entry
 	usual   [3]entry // room for one inode's subjects
 }
@@ -38,6 +41,9 @@ func Transact(tx kv.Txn, do func(*Txn) error) error {
 	if err := do(b); err != nil {
 		return err
 	}
+	if b.failure != nil {
+		return b.failure
+	}
 	if len(b.entries) > 0 {
 		if err := kv.Add(b.Draft, b.settle); err != nil {
 			return err
@@ -45,6 +51,13 @@ func Transact(tx kv.Txn, do func(*Txn) error) error {
 	}
 	b.MergeInto(tx)
 	return nil
+}
+
+// Fail makes the transaction fail when it ends, unless err is nil.
+func (b *Txn) Fail(err error) {
+	if b.failure == nil {
+		b.failure = err
+	}
 }
 
 // settle is the kv.Difference that brings the accounts up to date.

@@ -1,0 +1,330 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/gate"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file takes, lists and ends snapshots, for clients and for the schedule.
+
+var (
+	errHasSnapshots = wire.Errorf(wire.NotEmpty, "the project has snapshots; delete them first")
+	errNotUpgraded  = wire.Errorf(wire.NotSupported, "snapshots need an upgrade that is finished; ask an administrator to run twinfs finish-upgrade")
+	errCounting     = wire.Errorf(wire.Busy, "the project's files are still being counted; try again shortly")
+)
+
+// loadTop loads the directory that a request about snapshots names.
+func (c *call) loadTop(ref *wire.Ref) (*inode, error) {
+	top, err := c.load(ref)
+	switch {
+	case err != nil:
+		return nil, err
+	case !gate.Retired(c.r):
+		return nil, errNotUpgraded
+	case top.links == 0:
+		return nil, wire.NotFound
+	case top.project == 0:
+		return nil, wire.Errorf(wire.Invalid, "only a project has snapshots; ask an administrator to make the directory one")
+	case !top.isTop():
+		return nil, wire.Errorf(wire.Invalid, "snapshots are of a whole project; give its top, %s", Path(c.r, top.project))
+	}
+	return top, c.mayEnterSnapshots(top)
+}
+
+// actor is the caller. A centre's root is no administrator, nor is a user of an administrator's mount.
+func (c *call) actor() snapshots.Actor {
+	return snapshots.Actor{
+		UID: c.who.UID, Admin: c.env.Peer.Role == auth.RoleAdmin && c.who.Root(),
+		Earlier: min(c.env.Now, c.env.Now+c.env.GrantSkew), Later: c.keptFrom(),
+	}
+}
+
+func (c *call) snapshotChange(op *wire.SnapshotChange) error {
+	top, err := c.loadTop(op.GetDir())
+	if err != nil {
+		return err
+	}
+	if !c.owns(top) {
+		return wire.Errorf(wire.NotPermitted, "only the project's owner or an administrator may change its snapshots")
+	}
+	p, err := snapshots.LoadPolicy(c.r, top.ino)
+	if err != nil {
+		return err
+	}
+	switch actor := c.actor(); {
+	case op.Action == wire.SnapshotChange_CREATE:
+		err = c.takeSnapshot(top, p, op)
+	case op.Action == wire.SnapshotChange_DELETE:
+		err = p.Delete(c.tx, actor, op.Name)
+	case op.Action == wire.SnapshotChange_LOCK:
+		err = p.Lock(c.tx, actor, op.Name, op.KeepNanos)
+	case op.Action == wire.SnapshotChange_SCHEDULE:
+		err = p.SetSchedule(actor, op.Schedule)
+	case op.Action != wire.SnapshotChange_ALLOW || op.Allowance < 0:
+		err = wire.Errorf(wire.Invalid, "unknown change to snapshots, or a negative allowance")
+	case !actor.Admin:
+		err = wire.Errorf(wire.NotPermitted, "only an administrator may set the allowance for snapshots")
+	default:
+		p.Allowance = op.Allowance
+	}
+	if err != nil {
+		return err
+	}
+	return p.Store(c.tx)
+}
+
+// takeSnapshot also waits for the changes that have been written behind in the project, as a schedule does not.
+func (c *call) takeSnapshot(top *inode, p *snapshots.Policy, op *wire.SnapshotChange) error {
+	if err := c.hurryAdoption(top.ino); err != nil {
+		return err
+	}
+	s, err := blankSnapshot(c.r, top, p)
+	if err != nil {
+		return err
+	}
+	if c.hasDelegationsIn(top.ino) {
+		c.alsoTouched = append(c.alsoTouched, wire.ProjectsSubject)
+	}
+	s.Name = string(op.Name)
+	return p.Take(c.tx, c.actor(), s, op.KeepNanos)
+}
+
+// hurriedAdoptions is how many steps of adoption a snapshot takes itself, so that a small new project can have one at once.
+const hurriedAdoptions = 8
+
+func (c *call) hurryAdoption(project uint64) error {
+	for range hurriedAdoptions {
+		next, waiting := firstAdoption(c.r, project)
+		if !waiting {
+			break
+		}
+		if _, err := Adopt(c.tx.Draft, c.env.Env, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *call) hasDelegationsIn(project uint64) (has bool) {
+	c.r.Scan([]byte{delegationTable}, []byte{delegationTable + 1}, func(key, value []byte) bool {
+		has = len(key) == keyHead+8 && slices.Contains(decodeDelegatedProjects(value), project)
+		return !has
+	})
+	return has
+}
+
+// blankSnapshot returns one with only its sizes, unless the project can have no more just now.
+// Files that have yet to be adopted would not know that it shows them.
+func blankSnapshot(r kv.Reader, top *inode, p *snapshots.Policy) (*snapshots.Snapshot, error) {
+	if _, counting := firstAdoption(r, top.ino); counting {
+		return nil, errCounting
+	}
+	kept, allowance, err := keptAndAllowance(r, top, p)
+	if err == nil && allowance != 0 && kept > allowance {
+		return nil, wire.Errorf(wire.OverQuota, "the project's snapshots keep %d bytes, and their allowance is %d; delete some, or ask an administrator for more", kept, allowance)
+	}
+	account, damaged := quota.Load(r.Get, quota.Project(top.ino))
+	return &snapshots.Snapshot{Bytes: account.Bytes - account.DeletedBytes, Files: account.Files - account.DeletedFiles}, cmp.Or(err, damaged)
+}
+
+// keptAndAllowance returns what a project's snapshots keep, and may keep. Unless an administrator has set the
+// allowance, it is the project's limit on bytes, or else its owner's, or else its group's. Zero is no limit.
+func keptAndAllowance(r kv.Reader, top *inode, p *snapshots.Policy) (kept, allowance int64, err error) {
+	bytes, err := catalog.KeptBytes(r, top.ino)
+	allowance = p.Allowance
+	for _, s := range []quota.Subject{quota.Project(top.ino), {Kind: wire.Quota_USER, ID: uint64(top.uid)}, {Kind: wire.Quota_GROUP, ID: uint64(top.gid)}} {
+		if allowance != 0 {
+			break
+		}
+		account, damaged := quota.Load(r.Peek, s)
+		limits, unknown := account.Limits(r.Peek, s)
+		allowance, err = cmp.Or(limits.Bytes.Hard, limits.Bytes.Soft), cmp.Or(err, damaged, unknown)
+	}
+	return int64(bytes), allowance, err
+}
+
+func (c *call) snapshotQuery(op *wire.SnapshotQuery) error {
+	n, err := c.load(op.GetDir())
+	if err != nil {
+		return err
+	}
+	c.reply.Snapshots = new(wire.ProjectSnapshots)
+	if n.project == 0 || n.links == 0 {
+		return nil
+	}
+	top, err := loadInode(c.r, n.project)
+	if err == nil {
+		err = c.mayEnterSnapshots(top)
+	}
+	if err != nil {
+		return err
+	}
+	return c.showSnapshots(top)
+}
+
+func (c *call) showSnapshots(top *inode) error {
+	p, damaged := snapshots.LoadPolicy(c.r, top.ino)
+	all, err := snapshots.All(c.r, top.ino)
+	if err := cmp.Or(err, damaged, c.require(top, mayRead)); err != nil {
+		return err
+	}
+	shown := &wire.ProjectSnapshots{Project: top.ino, Path: []byte(Path(c.r, top.ino)), Scratch: p.Scratch}
+	for _, s := range all {
+		shown.Snapshots = append(shown.Snapshots, s.Wire())
+	}
+	for _, r := range p.Schedule {
+		shown.Schedule = append(shown.Schedule, &wire.SnapshotRule{EveryNanos: r.Every, KeepNanos: r.Keep, Next: r.Next})
+	}
+	shown.KeptBytes, shown.Allowance, err = keptAndAllowance(c.r, top, p)
+	c.reply.Snapshots = shown
+	return err
+}
+
+// refuseIfSnapshots is for a project's top that is to be removed or dissolved. Its snapshots are reached only through it.
+func (c *call) refuseIfSnapshots(top *inode) error {
+	newest, err := snapshots.Newest(c.r, top.ino)
+	if newest != 0 {
+		return errHasSnapshots
+	}
+	return err
+}
+
+// settlePolicy is the part of a QuotaChange to a project that concerns snapshots. It comes before the directory is changed.
+// A new project gets the schedule of the one around it, so that a limit on a directory does not quietly leave that unprotected.
+func (c *call) settlePolicy(dir *inode, op *wire.QuotaChange) error {
+	if !gate.Retired(c.r) || dir.isTop() && !op.Dissolve && !op.Scratch {
+		return nil
+	}
+	p, err := snapshots.LoadPolicy(c.r, dir.ino)
+	switch {
+	case err != nil:
+	case op.Dissolve:
+		p, err = &snapshots.Policy{Project: dir.ino}, c.refuseIfSnapshots(dir)
+	case op.Scratch:
+		p.Scratch, p.Schedule = true, nil
+	default:
+		err = c.inheritSchedule(dir, p)
+	}
+	if err != nil {
+		return err
+	}
+	return p.Store(c.tx)
+}
+
+func (c *call) inheritSchedule(dir *inode, p *snapshots.Policy) error {
+	outer, err := c.topAbove(dir.ino)
+	around, damaged := snapshots.LoadPolicy(c.r, outer)
+	if p.Scratch, p.Schedule = around.Scratch, around.Schedule; !p.Scratch && len(p.Schedule) == 0 {
+		p.Schedule = snapshots.DefaultSchedule()
+		p.Schedule[0].Next = c.actor().Earlier + p.Schedule[0].Every
+	}
+	return cmp.Or(err, damaged)
+}
+
+// liveTop returns a project's top, or nil if that has been removed.
+func liveTop(r kv.Reader, project uint64) (*inode, error) {
+	top, err := loadInode(r, project)
+	if errors.Is(err, wire.Gone) || err == nil && (top.links == 0 || !top.isTop()) {
+		return nil, nil
+	}
+	return top, err
+}
+
+// SnapshotWork is what the schedules want done, by project.
+type SnapshotWork struct{ Take, Expire []uint64 }
+
+// FindSnapshotWork reads every project's policy.
+func FindSnapshotWork(r kv.Reader, now int64) (work SnapshotWork, err error) {
+	err = snapshots.EachPolicy(r, func(p *snapshots.Policy) error {
+		if p.HasExpired(r, now) {
+			work.Expire = append(work.Expire, p.Project)
+		}
+		if p.IsDue(now) {
+			if s, err := dueSnapshot(r, p); s != nil || err != nil { // TakeScheduled reports any damage
+				work.Take = append(work.Take, p.Project)
+			}
+		}
+		return nil
+	})
+	return work, err
+}
+
+// dueSnapshot is blankSnapshot for a schedule, which tries again later if it gets nil.
+func dueSnapshot(r kv.Reader, p *snapshots.Policy) (*snapshots.Snapshot, error) {
+	top, err := liveTop(r, p.Project)
+	if top == nil || err != nil {
+		return nil, err
+	}
+	s, err := blankSnapshot(r, top, p)
+	if errors.Is(err, wire.Busy) || errors.Is(err, wire.OverQuota) {
+		return nil, nil
+	}
+	return s, err
+}
+
+// TakeScheduled takes a project's snapshot if one is due today, which is by the earlier of the primary's clocks.
+func TakeScheduled(tx kv.Txn, env catalog.Env, project uint64, today int64) error {
+	p, err := snapshots.LoadPolicy(tx, project)
+	if err != nil {
+		return err
+	}
+	s, err := dueSnapshot(tx, p)
+	if s == nil || err != nil {
+		return err
+	}
+	if err := p.TakeScheduled(tx, snapshots.Actor{Earlier: today, Later: max(today, env.Now)}, s); err != nil {
+		return err
+	}
+	return p.Store(tx)
+}
+
+// ExpireSnapshots ends some of a project's scheduled snapshots whose time is up by every server's clock, and returns them.
+func ExpireSnapshots(tx kv.Txn, project uint64, agreed int64) ([]*snapshots.Snapshot, error) {
+	p, err := snapshots.LoadPolicy(tx, project)
+	if err != nil {
+		return nil, err
+	}
+	ended, err := p.Expire(tx, agreed)
+	if err != nil {
+		return nil, err
+	}
+	return ended, p.Store(tx)
+}
+
+// SnapshotTotals reads a few keys for every project.
+func SnapshotTotals(r kv.Reader) (*wire.SnapshotTotals, error) {
+	totals := new(wire.SnapshotTotals)
+	var failure error
+	err := quota.Each(r, wire.Quota_PROJECT, 0, func(s quota.Subject, _ quota.Account) bool {
+		if quota.IsSafetyNet(s.ID) { // which come last
+			return false
+		}
+		failure = addToTotals(r, totals, s.ID)
+		return failure == nil
+	})
+	return totals, cmp.Or(err, failure)
+}
+
+func addToTotals(r kv.Reader, totals *wire.SnapshotTotals, project uint64) error {
+	top, err := liveTop(r, project)
+	p, damaged := snapshots.LoadPolicy(r, project)
+	if err := cmp.Or(err, damaged); top == nil || err != nil {
+		return err
+	}
+	kept, allowance, err := keptAndAllowance(r, top, p)
+	totals.Projects++
+	totals.Snapshots += p.Count
+	totals.KeptBytes += kept
+	totals.Unprotected += flag(1, !p.Scratch && p.Count == 0 && len(p.Schedule) == 0)
+	totals.OverAllowance += flag(1, allowance != 0 && kept > allowance)
+	return err
+}

@@ -6,4 +6,4 @@
 **Cause.** As for X1980: every reply was voided, so the kernel kept the old mode.
 **Fix.** On such a mount, a stat that has a new owner or mode to show has a child take the inode's lock, which ends the doubt about the size (`mount/kernelrights.go`).
 **Test.** `TestX1981...`, in `test/posix`.
-**Left.** If the child cannot reach the inode, or get its lock in 0.1 s, the refusal stands until a later stat succeeds or the writer closes.
+**Since.** [X2120](X2120-the-kernel-judged-by-an-old-owner.md) replaced this fix with a rule for every mount, which checks its result.

@@ -1,8 +1,14 @@
 package posix
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -34,5 +40,99 @@ func TestX1981ANewModeReachesTheKernelBesideACachedWriter(t *testing.T) {
 			_, err := os.ReadFile(within(in, "file"))
 			return err
 		})
+	}
+}
+
+// Each case changes a file on another machine, and then makes a call that the kernel judges by its own copy of the owner and mode.
+// No stat comes in between.
+func TestX2120TheKernelJudgesByTheFilesPresentOwnerAndMode(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "acting as several users needs root")
+	}
+	const user = 4321
+	giveAway := func(path string) error { return os.Chown(path, user, user) }
+	cases := []struct {
+		name   string
+		mode   uint32
+		change func(path string) error
+		call   func(path string) error
+		after  uint32
+	}{
+		{"a hard link", 0o4666, func(path string) error { return unix.Chmod(path, 0o666) },
+			func(path string) error { return unix.Link(path, path+"-link") }, 0o666},
+		{"O_NOATIME", 0o644, giveAway, openAsOwner, 0o644},
+		{"a chmod to set-group-ID", 0o644, giveAway, func(path string) error { return unix.Chmod(path, 0o2755) }, 0o2755},
+		{"a write, which clears set-user-ID", 0o666, func(path string) error { return unix.Chmod(path, 0o4666) }, func(path string) error {
+			f, err := os.OpenFile(path, os.O_RDWR, 0)
+			if err != nil {
+				return err
+			}
+			_, err = f.WriteString("x")
+			return errors.Join(err, f.Close())
+		}, 0o666},
+	}
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	for _, flags := range [][]string{{}, {"--old-kernel"}, {"--old-kernel", "--default-permissions"}} {
+		root := twins{mountAgain(t, g, flags...).dir, g.Mount(gridtest.North)}
+		besideBusyWriter(t, root.fresh(t), flags)
+		for _, size := range []int64{5000, 100, 9000} {
+			for _, c := range cases {
+				what := fmt.Sprintf("%s, with %v and a new size of %d", c.name, flags, size)
+				dir := root.fresh(t)
+				file, in := dir.join("file"), open(t, dir.here, os.O_RDONLY)
+				must(t, os.Chmod(dir.there, 0o777))
+				must(t, os.WriteFile(file.there, nil, 0o600))
+				must(t, unix.Chmod(file.there, c.mode))
+				writer := open(t, file.here, os.O_RDWR)
+				as(t, 0, nil, "a write on another thread", func() error {
+					_, err := writer.Write(make([]byte, 5000))
+					return err
+				})
+				must(t, writer.Sync())
+				must(t, os.Truncate(file.there, size))
+				must(t, c.change(file.there))
+				as(t, user, nil, what, func() error { return c.call(within(in, "file")) })
+				var stat unix.Stat_t
+				must(t, unix.Stat(file.there, &stat))
+				if mode := stat.Mode & 0o7777; mode != c.after {
+					t.Errorf("%s: the mode is %o, and not %o", what, mode, c.after)
+				}
+			}
+		}
+	}
+}
+
+// openAsOwner is refused by the kernel to anyone whom it does not take for the owner.
+func openAsOwner(path string) error {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NOATIME|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// besideBusyWriter gives a file one owner after another, while each write voids the replies that it crosses.
+func besideBusyWriter(t *testing.T, dir twins, flags []string) {
+	file, in := dir.join("file"), open(t, dir.here, os.O_RDONLY)
+	must(t, os.Chmod(dir.there, 0o755))
+	must(t, os.WriteFile(file.there, nil, 0o644))
+	writer := open(t, file.here, os.O_RDWR)
+	var stop atomic.Bool
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer stop.Store(true)
+	writing.Go(func() {
+		for !stop.Load() {
+			if _, err := writer.WriteString("line\n"); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	for user := 5000; user < 5010 && !t.Failed(); user++ {
+		must(t, os.Chown(file.there, user, user))
+		as(t, uint32(user), nil, fmt.Sprint("O_NOATIME beside a busy writer, with ", flags), func() error { return openAsOwner(within(in, "file")) })
 	}
 }

@@ -76,6 +76,9 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 	if err == nil {
 		err = k.catchUpToShow(newest, kernelAsks)
 	}
+	if err == nil && !kernelAsks {
+		err = k.settleRights(newest)
+	}
 	if err == nil { // last, as a resize may have begun meanwhile; the kernel then keeps the newer size
 		err = k.awaitResize()
 	}

@@ -122,6 +122,7 @@ func (k kernelInode) overlaying(a *wire.Attr, shown **wire.Attr) func() uint64 {
 // tell returns the attributes for a reply that cannot wait for pages.
 func (k kernelInode) tell(a *wire.Attr) (shown *wire.Attr) {
 	k.n.cache.Tell(k.overlaying(a, &shown))
+	k.noteRights(shown, !k.c.corrected && k.n.open.empty())
 	return shown
 }
 
@@ -143,13 +144,14 @@ func (k kernelInode) showAsOf(stat, a *wire.Attr) (shown *wire.Attr) {
 		}
 		return shown.Size
 	})
-	k.noteRights(shown)
+	k.noteRights(shown, !k.c.corrected && k.n.open.empty())
 	return shown
 }
 
 // impose is tell for a reply whose size nothing can void. It must be the last thing in the call that can wait.
 func (k kernelInode) impose(a *wire.Attr) (shown *wire.Attr) {
 	k.n.cache.Impose(k.holding(ranges.All), k.overlaying(a, &shown)) // during a truncation the kernel writes no page back
+	k.noteRights(shown, true)
 	return shown
 }
 
@@ -202,9 +204,6 @@ func (k kernelInode) catchUpToShow(shown *wire.Attr, kernelAsks bool) error {
 		case !c.systemCall().Reads(): // this reply will be voided, and an untraced lseek would give the old size
 			return errGivesWay
 		}
-	}
-	if !kernelAsks { // or the caller may hold the inode's lock
-		k.settleForRights(f, shown, size)
 	}
 	n.cache.Follow(k, f.view, sizeNow)
 	if (c.corrected || k.MayBeWriting()) && !kernelAsks {

@@ -40,6 +40,15 @@ func (fs *fileSystem) findLeaving(wanted caller.Wanted, dir *node, name string) 
 	return fs.inodes.Find(filepath.Join(above, name), wanted, findWithin)
 }
 
+// foundAt is for a look-up, whose caller may have the directory locked.
+func (k kernelInode) foundAt(dir *node, name string) kernelInode {
+	if known := k.n.name.Load(); dir.ID == wire.RootIno && known != nil && *known == name {
+		fs, wanted := k.c.fs, k.wanted()
+		k.reach = func() caller.Inode { return fs.findLeaving(wanted, dir, name) }
+	}
+	return k
+}
+
 func (fs *fileSystem) leavingAt(dir uint64, name string) *leavingName {
 	for l := range fs.leaving.Range {
 		if l := l.(*leavingName); l.dir == dir && l.name == name {

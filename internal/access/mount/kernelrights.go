@@ -1,44 +1,154 @@
 package mount
 
 import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// With Options.DefaultPermissions the kernel judges callers by its own copy of a file's owner and mode, which a voided reply does not update.
-// Beside a descriptor that writes through the page cache, every reply is voided for as long as the kernel's size is in doubt. So a stat
-// that has new rights to show first ends the doubt. See journal/bugs/X1981-an-old-mode-beside-a-cached-writer.md.
+// The kernel judges some calls by its own copy of a file's owner and mode, and never tells the mount of those that it refuses:
+// link, exec, an open with O_NOATIME, a change of an ACL, and with Options.DefaultPermissions every call. It takes that copy from
+// the reply to the call's own look-up or stat. But a reply that is voided for the sake of the size changes nothing:
+//
+//  1. A file is open here. Another machine gives it to a new owner, and lengthens it.
+//  2. The new owner opens it with O_NOATIME. The look-up corrects the kernel's size, which voids the look-up's reply.
+//  3. The kernel still has the old owner, and gives EPERM.
+//
+// Beside a descriptor that writes through the page cache, every reply is voided for as long as the kernel's size is in doubt.
+// So a look-up or stat that may be voided is not answered until the mount has seen that the kernel has the owner and mode.
+// See journal/bugs/X2120-the-kernel-judged-by-an-old-owner.md.
 
-// noteRights is for the attributes in a regular file's reply.
-func (k kernelInode) noteRights(shown *wire.Attr) {
-	if k.c.fs.kernelJudges && !k.c.corrected {
-		k.n.rightsShown.Store(shown)
+var errKeepsRights = wire.Errorf(wire.Unreachable, "the kernel keeps a file's old owner or mode")
+
+// judged leaves out the rights that the kernel makes no use of.
+func (fs *fileSystem) judged(r caller.Rights) caller.Rights {
+	if fs.kernelJudges {
+		return r
+	}
+	return caller.Rights{UID: r.UID, Mode: r.Mode & (unix.S_ISUID | unix.S_ISGID | 0o111)}
+}
+
+func (fs *fileSystem) judgedOf(a *wire.Attr) caller.Rights {
+	return fs.judged(caller.Rights{UID: fs.ids.LocalUID(a.Uid), GID: fs.ids.LocalGID(a.Gid), Mode: a.Mode})
+}
+
+// noteRights is for the attributes in a reply. If the reply is sure, nothing can void it.
+func (k kernelInode) noteRights(shown *wire.Attr, sure bool) {
+	switch last := k.n.rightsShown.Swap(shown); {
+	case sure:
+		k.n.rightsInDoubt.Store(0)
+	case last != nil && k.c.fs.judgedOf(last) != k.c.fs.judgedOf(shown):
+		k.n.rightsInDoubt.Add(1)
 	}
 }
 
-// settleForRights is for a stat. If it fails the kernel may refuse a caller wrongly, but the servers still make their own check.
-func (k kernelInode) settleForRights(f *openFile, a *wire.Attr, size uint64) {
-	n := k.n
-	if last := n.rightsShown.Load(); !k.c.fs.kernelJudges || !k.MayBeWriting() ||
-		last != nil && last.Mode == a.Mode && last.Uid == a.Uid && last.Gid == a.Gid {
-		return
+// settleRights is for a look-up or a program's stat. It has children make stats until one has taken effect.
+// It must come before show, after which those stats could wait for this call's reply.
+func (k kernelInode) settleRights(a *wire.Attr) error {
+	c, n, fs := k.c, k.n, k.c.fs
+	if n.open.empty() && !n.cache.Paged() {
+		return nil
 	}
-	if n.cache.Bounds().Ceiling > size {
-		if f.Refresh(k.c) == nil { // shrink's child is shown the descriptor's attributes
-			_ = k.shrink(f, size, findWithin)
-		}
-		return
+	a = fs.engine.Overlay(a)
+	k.noteRights(a, false)
+	doubts := n.rightsInDoubt.Load()
+	if doubts == 0 || n.StandsInAs() != 0 || fs.inodes.RoleOf(c.from.Pid) != caller.Program {
+		return nil
 	}
-	k.c.stepAside()
-	n.shrinking.Lock()
-	defer n.shrinking.Unlock()
-	inode, err := k.find(findWithin)
-	if err != nil {
-		return
+	mayVoid := c.corrected || k.MayBeWriting() || n.cache.Paged() && n.cache.Bounds().Ceiling > a.Size
+	if !mayVoid && n.anyWriter() == nil {
+		return nil
+	}
+	c.stepAside()
+	inode, err := k.findOpened()
+	if err != nil && !mayVoid { // only a write that crosses the reply can void it
+		return nil
+	} else if err != nil {
+		return err
 	}
 	defer inode.Close()
+	defer n.cache.Void(k) // this call's attributes are older than the children's
+	wanted := fs.judgedOf(n.rightsShown.Load())
+	settled := func() bool {
+		has := fs.judged(inode.Rights())
+		if has == fs.judgedOf(n.rightsShown.Load()) {
+			n.rightsInDoubt.CompareAndSwap(doubts, 0)
+			return true
+		}
+		return has == wanted
+	}
+	for began := time.Now(); !settled(); {
+		switch waited := time.Since(began); {
+		case waited > findForPagesWithin:
+			return errKeepsRights
+		case !wait.Sleep(c, min(waited/8, longestPause)):
+			return wire.Interrupted
+		case k.statWithoutWrites(inode, settled) != nil:
+			return errOutOfSight
+		}
+	}
+	return nil
+}
+
+// findOpened is find for a caller that need not have the file open.
+func (k kernelInode) findOpened() (caller.Inode, error) {
+	for _, f := range k.n.open.list() {
+		var inode caller.Inode // one that is found too late is closed as garbage
+		if inTime(findWithin, func() bool { inode = k.c.fs.inodes.Among(f.opener, k.wanted()); return inode != nil }) {
+			return inode, nil
+		}
+	}
+	return k.find(findForPagesWithin)
+}
+
+// statWithoutWrites has children make stats, while no write can void a reply and the kernel's size is not in doubt.
+// Any step may fail: the kernel's rights say whether it worked.
+func (k kernelInode) statWithoutWrites(inode caller.Inode, settled func() bool) error {
+	if f := k.n.anyWriter(); f != nil {
+		if k.locked = k.c.nodeID == k.n.ID && k.c.systemCall().ChecksRightsUnderLock(); k.locked {
+			k.n.cache.Closed(func() bool { return true }) // no write is under way
+		} else {
+			defer k.keepWritesOut(f, inode).release()
+		}
+		k.reach = inode.Again
+		k.lowerCeiling(f)
+	}
+	for range 2 { // the first may raise the kernel's size to take in the last writes, and so void its own reply
+		ended, err := inode.Stat(caller.Asker)
+		// The stat may wait for a page, and the page for the inode's lock.
+		if err != nil || !inTime(findWithin, func() bool { return ended() == nil }) || settled() {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepWritesOut tries to take the inode's lock. The result must be released.
+func (k kernelInode) keepWritesOut(f *openFile, inode caller.Inode) *inodeLock {
+	k.n.shrinking.Lock()
+	defer k.n.shrinking.Unlock()
 	lock := newInodeLock()
-	defer lock.release()
-	n.shrinksTo.Store(&smallerSize{of: f, lock: lock, within: pagecache.Bounds{Floor: 1}}) // no size is within those, so a late child sets none
-	_ = k.take(lock, inode)
+	if last := k.n.shrinksTo.Load(); last != nil && last.lock.share() {
+		lock = last.lock
+	} else {
+		k.n.shrinksTo.Store(&smallerSize{of: f, lock: lock, within: pagecache.Bounds{Floor: 1}}) // no size is within those, so a late child sets none
+	}
+	if !lock.held.Load() {
+		_ = k.take(lock, inode)
+	}
+	return lock
+}
+
+func (n *node) anyWriter() *openFile {
+	for _, f := range n.open.list() {
+		if f.writable && !f.releasing.Load() {
+			return f
+		}
+	}
+	return nil
 }

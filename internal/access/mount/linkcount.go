@@ -68,7 +68,7 @@ func (l liveChanges) countLinks(c *call, dir *node, name string, locked ...*node
 		}
 		defer inode.Close()
 		for began := time.Now(); inode.Links() < 2 && n.Attr.Load().Nlink > 1 && time.Since(began) < findWithin; {
-			if ended, err := inode.Stat(caller.Program); err != nil || ended() != nil {
+			if ended, err := inode.Stat(caller.Asker); err != nil || ended() != nil {
 				return false
 			}
 		}
@@ -87,7 +87,12 @@ func (k kernelInode) settleSize(reach func() caller.Inode) {
 	}
 	k.locked, k.reach = true, reach
 	k.n.cache.Closed(func() bool { return true }) // no write is under way
+	k.lowerCeiling(f)
+}
+
+// lowerCeiling tries to end any doubt that the kernel's size is beyond the file's.
+func (k kernelInode) lowerCeiling(f *openFile) {
 	if size := k.c.fs.engine.Overlay(k.n.Attr.Load()).Size; k.n.cache.Bounds().Ceiling > size && f.Refresh(k.c) == nil {
-		_ = k.shrink(f, size, findWithin) // the removal is right in any case
+		_ = k.shrink(f, size, findWithin) // the stats that follow show whether it worked
 	}
 }

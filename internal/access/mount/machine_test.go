@@ -180,6 +180,14 @@ func (n fakeInode) Size() uint64  { return n.size(n.node) }
 func (n fakeInode) Links() uint32 { return 2 }
 func (n fakeInode) Close() error  { return nil }
 
+func (n fakeInode) Again() caller.Inode { return n }
+
+// Rights are those of the last reply, as this kernel ignores none.
+func (n fakeInode) Rights() caller.Rights {
+	fs := n.fs.(*handlers).fs
+	return fs.judgedOf(fs.node(n.node).rightsShown.Load())
+}
+
 func (n fakeInode) Stat(caller.Role) (wait func() error, err error) {
 	attr, _ := n.getAttr(from(statterPID, n.node), 0)
 	n.with(func() { n.notes = append(n.notes, fmt.Sprint("a child's stat shows ", attr.Size)) })

@@ -51,6 +51,10 @@ func (l *live) find(c *call, dir *node, name string) (stat, error) {
 	}
 	n := fs.names.found(c, seen, attr, stale)
 	c.inKernel(n).growToShow(attr)
+	if err := c.inKernel(n).foundAt(dir, name).settleRights(attr); err != nil {
+		l.forget(n.ID, 1)
+		return stat{}, err
+	}
 	s := fs.statOf(n, c.inKernel(n).show(attr))
 	s.standIn = n.StandsInAs()
 	if made := n.takeMade(c.from.Pid); made != nil {

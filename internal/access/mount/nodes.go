@@ -33,7 +33,8 @@ type node struct {
 	shrinksTo   atomic.Pointer[smallerSize]
 	losingNames atomic.Int32 // removals for which the kernel may have yet to lower its count; see countLinks
 
-	rightsShown atomic.Pointer[wire.Attr] // in the last reply that was not voided; see settleForRights
+	rightsShown   atomic.Pointer[wire.Attr] // in the last reply
+	rightsInDoubt atomic.Uint32             // changes of those that the kernel may have missed; see settleRights
 
 	lostCapabilities atomic.Bool // they were removed, and no change of attributes has followed
 

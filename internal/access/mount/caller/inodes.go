@@ -42,18 +42,25 @@ type Wanted struct{ Node, Ino uint64 }
 // A Role is what a caller is to the mount.
 type Role int
 
-// A Program is any caller but the mount's own children.
+// A Program is any caller but the mount's own children. An Asker is a child that is answered as a Program is, but starts no children.
 const (
 	Program Role = iota
 	Finder
 	Statter
+	Asker
 )
 
-// An Inode is the kernel's. Size and Links send no request.
+// Rights are a file's owner, group and mode, by this machine's numbers.
+type Rights struct{ UID, GID, Mode uint32 }
+
+// An Inode is the kernel's. Size, Links, Rights and Again send no request.
 type Inode interface {
 	Size() uint64
 	Links() uint32
-	// Stat starts a child that asks for the attributes, as a Program or as a Statter.
+	Rights() Rights
+	// Again returns another reference, or nil.
+	Again() Inode
+	// Stat starts a child that asks for the attributes, as an Asker or as a Statter.
 	Stat(as Role) (wait func() error, err error)
 	// Touch starts a Statter that sets the times, which the kernel does under the inode's lock.
 	Touch() (pid uint32, wait func() error, err error)
@@ -106,6 +113,8 @@ func (p *Proc) RoleOf(pid uint32) Role {
 		return Finder
 	case p.statters.has(pid):
 		return Statter
+	case p.askers.has(pid):
+		return Asker
 	}
 	return Program
 }
@@ -192,13 +201,26 @@ func (n inode) cached(mask int) unix.Statx_t {
 func (n inode) Size() uint64  { return n.cached(unix.STATX_SIZE).Size }
 func (n inode) Links() uint32 { return n.cached(unix.STATX_NLINK).Nlink }
 
+func (n inode) Rights() Rights {
+	stat := n.cached(unix.STATX_UID | unix.STATX_GID | unix.STATX_MODE)
+	return Rights{stat.Uid, stat.Gid, uint32(stat.Mode)}
+}
+
+func (n inode) Again() Inode {
+	fd, err := unix.FcntlInt(n.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	return inode{os.NewFile(uintptr(fd), n.Name()), n.proc}
+}
+
 func (n inode) Stat(as Role) (wait func() error, err error) {
 	child := exec.Command("/bin/sh", "-c", "test -f /proc/self/fd/3")
 	child.ExtraFiles = []*os.File{n.File}
 	if as == Statter {
 		return n.proc.statters.start(child)
 	}
-	return new(children).start(child)
+	return n.proc.askers.start(child)
 }
 
 func (n inode) Touch() (pid uint32, wait func() error, err error) {

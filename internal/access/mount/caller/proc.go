@@ -28,8 +28,8 @@ type Proc struct {
 	// write needs one, and opening it costs several times what reading it does.
 	syscalls [251]syscallFile
 
-	finders, statters children
-	flusher           flusher
+	finders, statters, askers children
+	flusher                   flusher
 }
 
 // MountedOn must come before the first request is served. It sends no request itself, as it asks for no attribute.

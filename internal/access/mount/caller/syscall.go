@@ -177,3 +177,8 @@ func (c Call) Needs() (mask uint32, known bool) {
 	}
 	return unix.R_OK | unix.W_OK, true
 }
+
+// ChecksRightsUnderLock reports whether a stat of a regular file that the kernel makes for this call is made under the inode's lock.
+func (c Call) ChecksRightsUnderLock() bool {
+	return c.Number == unix.SYS_FSETXATTR || c.Number == unix.SYS_FREMOVEXATTR || c.Number == unix.SYS_UTIMENSAT
+}

@@ -117,6 +117,12 @@ func (k *Kernel) reach(n *inode) reached {
 func (r reached) Size() uint64  { return r.attr.Size }
 func (r reached) Links() uint32 { return r.attr.Nlink }
 
+func (r reached) Rights() caller.Rights {
+	return caller.Rights{UID: r.attr.Uid, GID: r.attr.Gid, Mode: r.attr.Mode}
+}
+
+func (r reached) Again() caller.Inode { return r.kernel.reach(r.inode) }
+
 func (r reached) WriteBack(caller.Flush) error { return r.kernel.writeBack(r.inode) }
 
 func (r reached) Close() error {

@@ -227,6 +227,11 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 
 // do sends a request on the caller's behalf.
 func (c *Client) do(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+	if request.Class() == wire.Change {
+		if refs := request.Refs(); refuseSnapshots(refs[:]...) != nil {
+			return nil, ErrInSnapshot
+		}
+	}
 	request.Caller = c.caller
 	reply, err := c.meta.Do(ctx, request)
 	if reply.GetStale() && c.refuseStale { // a mount's own setting may differ

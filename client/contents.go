@@ -55,6 +55,8 @@ func (c *Client) beginPut(ctx context.Context, create *wire.Create) (putter, err
 // attach opens the file itself.
 func (f *File) attach(c *Client, file *wire.Ref) (err error) {
 	switch {
+	case f.flags.Write && file.Snapshot != 0:
+		return ErrInSnapshot
 	case c.mount == nil:
 		f.writer, err = c.engine.Open(f.ctx, c.caller, file, f.flags)
 		f.handle = f.writer

@@ -55,11 +55,19 @@ func (i *Info) Type() fs.FileMode { return i.Mode().Type() }
 // Info returns i.
 func (i *Info) Info() (fs.FileInfo, error) { return i, nil }
 
-// Inode returns the file's number, which is never used again.
-func (i *Info) Inode() uint64 { return i.attr.GetIno() }
+// Inode returns the file's number, which is never used again. In each snapshot a file has another.
+func (i *Info) Inode() uint64 { return i.attr.Identity() }
+
+// InSnapshot reports whether the file is in a snapshot, or is a [SnapshotsDir].
+func (i *Info) InSnapshot() bool { return i.attr.GetSnapshot() != 0 }
+
+// SameContents reports whether two are one generation of one regular file, in whichever snapshots.
+func (i *Info) SameContents(other *Info) bool {
+	return i.Mode().IsRegular() && !i.stale && !other.stale && i.attr.Ino == other.attr.GetIno() && i.Generation() == other.Generation()
+}
 
 // ShownInode returns the number that mounts and commands show for the file, as st_ino. It is another than Inode's.
-func (i *Info) ShownInode() uint64 { return wire.ShownIno(i.Inode()) }
+func (i *Info) ShownInode() uint64 { return i.attr.ShownIdentity() }
 
 // Links returns how many names the file has.
 func (i *Info) Links() int { return int(i.attr.GetNlink()) }

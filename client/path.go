@@ -257,7 +257,10 @@ func (d *Dir) entry(ctx context.Context, name string) (*Dir, []byte, error) {
 		return nil, nil, wire.Errorf(wire.Invalid, "the path must end in a name")
 	}
 	dir, err := d.toChange().openDir(ctx, cmp.Or(parent, "."))
-	return dir, []byte(last), err
+	if err != nil {
+		return nil, nil, err
+	}
+	return dir, []byte(last), refuseSnapshots(dir.ref)
 }
 
 // fileEntry is entry for a file that is about to be written. With follow, it

@@ -42,6 +42,8 @@ type Limits struct {
 	Grace                *time.Duration // zero is the default
 	// These give up a user's or group's own limits, hard and soft, for the defaults.
 	DefaultBytes, DefaultFiles bool
+	// Scratch leaves a project with no scheduled snapshots. Any other new project gets one a day, kept for a week.
+	Scratch bool
 }
 
 // DefaultQuota is the ID under which an administrator is shown the default limits.
@@ -50,7 +52,7 @@ const DefaultQuota = wire.DefaultQuota
 func (l Limits) change(kind wire.Quota_Kind, id uint32) *wire.QuotaChange {
 	return &wire.QuotaChange{
 		Kind: kind, Id: id, MaxBytes: l.Bytes, MaxFiles: l.Files, SoftBytes: l.SoftBytes, SoftFiles: l.SoftFiles,
-		GraceNanos: (*int64)(l.Grace), DefaultBytes: l.DefaultBytes, DefaultFiles: l.DefaultFiles,
+		GraceNanos: (*int64)(l.Grace), DefaultBytes: l.DefaultBytes, DefaultFiles: l.DefaultFiles, Scratch: l.Scratch,
 	}
 }
 

@@ -31,7 +31,7 @@ func (d *Dir) Usage(ctx context.Context, name string) (u Usage, err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	m := &measure{client: d.client, workers: parallel.New(), fail: fail, counted: map[uint64]bool{}}
-	if top.IsDir() {
+	if top.IsDir() && !top.InSnapshot() {
 		if err := m.addProjects(ctx, at.ref); err != nil {
 			return Usage{}, err
 		}
@@ -71,14 +71,14 @@ func (m *measure) addProjects(ctx context.Context, dir *wire.Ref) error {
 func (m *measure) add(a *wire.Attr) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.counted[a.Ino] {
+	if m.counted[a.Identity()] {
 		return false
 	}
 	m.sum.Files++
 	if !fileMode(a.Mode).IsDir() {
 		m.sum.Bytes += int64(a.Stored)
 		if a.Nlink > 1 {
-			m.counted[a.Ino] = true
+			m.counted[a.Identity()] = true
 		}
 	}
 	return true
@@ -96,7 +96,7 @@ func (m *measure) contents(ctx context.Context, dir *wire.Ref) {
 			m.sum.Unreadable++
 			m.mu.Unlock()
 			return
-		case err != nil && !errors.Is(err, wire.Gone):
+		case err != nil && (!errors.Is(err, wire.Gone) || dir.Snapshot != 0):
 			m.fail(err)
 			return
 		case child == nil:

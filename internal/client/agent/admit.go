@@ -52,6 +52,7 @@ func narrow(req *wire.Request) bool {
 		*wire.Request_QuotaQuery, *wire.Request_TrashQuery, *wire.Request_HistoryQuery, *wire.Request_KeyQuery:
 	case *wire.Request_TrashChange, *wire.Request_KeyChange, *wire.Request_VersionChange,
 		*wire.Request_Rename, *wire.Request_Link, *wire.Request_Remove:
+	case *wire.Request_SnapshotQuery, *wire.Request_SnapshotDiff, *wire.Request_SnapshotChange, *wire.Request_SnapshotRestore:
 	case *wire.Request_AccountQuery:
 		table := op.AccountQuery.GetTable()
 		return table == wire.AccountQuery_USERS || table == wire.AccountQuery_GROUPS

@@ -22,8 +22,8 @@ type signatures struct {
 }
 
 type signature struct {
-	uid        uint32
-	ino, value uint64
+	uid                  uint32
+	ino, snapshot, value uint64
 }
 
 func (s *signatures) check(ctx context.Context, router *metaclient.Router, caller *wire.Caller, refs ...*wire.Ref) error {
@@ -47,7 +47,7 @@ func (s *signatures) check(ctx context.Context, router *metaclient.Router, calle
 func (s *signatures) has(caller *wire.Caller, ref *wire.Ref) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	given := signature{caller.Uid, ref.Ino, ref.Signature}
+	given := signature{caller.Uid, ref.Ino, ref.Snapshot, ref.Signature}
 	if _, found := s.older[given]; found {
 		s.remember(given)
 	}
@@ -61,7 +61,7 @@ func (s *signatures) noteGiven(caller *wire.Caller, reply *wire.Reply) {
 	defer s.mu.Unlock()
 	note := func(a *wire.Attr) {
 		if a.GetSignature() != 0 { // a directory that may not be searched is listed without them
-			s.remember(signature{caller.Uid, a.Ino, a.Signature})
+			s.remember(signature{caller.Uid, a.Ino, a.Snapshot, a.Signature})
 		}
 	}
 	note(reply.Attr)

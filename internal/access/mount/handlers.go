@@ -13,16 +13,20 @@ import (
 type handlers struct {
 	fuse.RawFileSystem // refuses what is not implemented here
 
-	fs                 *fileSystem
-	live, past, finder vfs
-	files              handleTable[file]
-	streams            handleTable[listing]
+	fs                            *fileSystem
+	live, past, snapshots, finder vfs
+	files                         handleTable[file]
+	streams                       handleTable[listing]
 }
 
 func newHandlers(fs *fileSystem) *handlers {
 	past := &past{fs: fs}
 	live := &live{fs, past}
-	return &handlers{RawFileSystem: fuse.NewDefaultRawFileSystem(), fs: fs, live: live, past: past, finder: finderTree{live}}
+	snapshots := &snapshots{fs: fs}
+	return &handlers{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), fs: fs,
+		live: withSnapshots{live, snapshots}, past: past, snapshots: snapshots, finder: finderTree{live},
+	}
 }
 
 func (h *handlers) String() string { return subtype }
@@ -33,6 +37,8 @@ func (h *handlers) Admits(from fuse.Caller) bool { return h.fs.admits(from.Pid, 
 // treeOf returns the tree that answers a caller about some nodes.
 func (h *handlers) treeOf(pid uint32, node, other uint64) vfs {
 	switch {
+	case inSnapshot(node), inSnapshot(other):
+		return h.snapshots
 	case (node|other)&pastBit != 0:
 		return h.past
 	case h.fs.inodes.RoleOf(pid) == caller.Finder:

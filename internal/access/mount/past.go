@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -27,16 +26,7 @@ import (
 type past struct {
 	fs     *fileSystem
 	nodes  pastTable
-	recent foundCache
-}
-
-// A pastFile is one open of a regular file of the past.
-type pastFile struct {
-	idleFile
-	handle *files.Handle
-	node   *pastNode
-	stale  bool
-	losses leases.Mark
+	recent foundCache[found]
 }
 
 // A pastStream is an open directory of the past, which is listed as it is opened.
@@ -228,12 +218,7 @@ func (p *past) open(c *call, kernelFlags uint32) (file, caching, error) {
 	if err != nil {
 		return nil, caching{}, err
 	}
-	f := &pastFile{handle: handle, node: n, stale: handle.Stale()}
-	f.losses = p.fs.router.Leases().Losses().Mark()
-	if f.stale {
-		n.staleOpens.Add(1)
-	}
-	return f, caching{}, nil
+	return n.opened(c, handle, n.Attr.Size), caching{}, nil
 }
 
 // open fails with ESTALE, so that the kernel looks the name up again, if what was the present has become a version.
@@ -245,35 +230,6 @@ func (n *pastNode) open(c *call, flags files.Flags) (*files.Handle, error) {
 		return nil, errPathChanged
 	}
 	return handle, err
-}
-
-func (f *pastFile) read(c *call, t transfer, into []byte) (int, error) {
-	if t.offset >= f.node.Attr.Size { // one that was empty is read through a handle on its present contents
-		return 0, nil
-	}
-	read, err := f.handle.ReadAt(c, into, int64(t.offset))
-	return read, files.BeyondReach(err, f.stale)
-}
-
-func (f *pastFile) seek(c *call, from int64, toHole bool) (int64, error) {
-	if uint64(from) >= f.node.Attr.Size {
-		return -1, nil
-	}
-	return seekIn(c, f.handle, from, toHole)
-}
-
-// flush has nothing to save, but a close or an fsync is a barrier like any other.
-func (f *pastFile) flush(c *call, _ uint64) error {
-	return c.barrier(leases.CloseReadOnly, &f.losses).Wait(c)
-}
-
-func (f *pastFile) sync(c *call) error { return c.barrier(leases.Sync, &f.losses).Wait(c) }
-
-func (f *pastFile) release(*call) {
-	if f.stale {
-		f.node.staleOpens.Add(-1)
-	}
-	f.handle.Discard()
 }
 
 func (p *past) access(c *call, mask uint32) error {
@@ -291,17 +247,11 @@ func (p *past) access(c *call, mask uint32) error {
 // getXattr shows the file's attributes as they are now, since no earlier ones are kept.
 func (p *past) getXattr(c *call, name string, room int) ([]byte, error) {
 	n := p.nodes.get(c.nodeID)
-	c.fs.untold.beginGetXattr(c, name, room)
-	untold := name == staleXattr && c.fs.untold.takeUntoldFlag(c, c.systemCall(), n.Attr)
-	switch {
+	switch value := n.stateXattr(c, n.Attr, name, room); {
+	case value != nil:
+		return value, nil
 	case name == capabilityXattr:
 		return nil, wire.NoAttribute
-	case name == generationXattr:
-		return strconv.AppendUint(nil, n.Attr.Generation, 10), nil
-	case name == staleXattr && (untold || n.stale.Load() || n.staleOpens.Load() > 0):
-		return []byte("1"), nil
-	case name == staleXattr:
-		return []byte("0"), nil
 	case name == sitesXattr && n.Version != 0:
 		handle, err := n.open(c, files.Flags{Read: true})
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/twinfs/twinfs/internal/client/history"
@@ -29,22 +28,16 @@ type pastNode struct {
 	// The st_ino of it and of its parent. Unlike the node ids, they are the same on every mount.
 	number, parentNumber uint64
 	found
+	frozenFlag
 
-	stale      atomic.Bool // the last look-up of it possibly was
-	staleOpens atomic.Int32
-	lookups    uint64 // guarded by the table's lock
+	lookups uint64 // guarded by the table's lock
 }
 
 // lacksXattrs spares ls and cp a question about every file.
 func (n *pastNode) lacksXattrs() bool { return n.Entry != nil && !n.Entry.Attr.HasXattrs }
 
 // live returns the inode as it is now, for the questions that are put to that.
-func (n *pastNode) live() *node {
-	live := whole(newNode())
-	live.Ino = n.Attr.Ino
-	live.Attr.Store(n.Attr)
-	return live
-}
+func (n *pastNode) live() *node { return detachedNode(n.Attr) }
 
 // pastKey is all that tells one pastNode from another.
 type pastKey struct {
@@ -94,8 +87,8 @@ func (t *pastTable) remember(name string, n *pastNode) *pastNode {
 	if t.byKey == nil {
 		t.byKey, t.keys = map[pastKey]*pastNode{}, map[uint64]pastKey{}
 	}
-	for n.id = key.hash(); t.keys[n.id] != (pastKey{}); {
-		n.id = (n.id + 1) | pastBit
+	for n.id = key.hash() &^ snapshotBit; t.keys[n.id] != (pastKey{}); {
+		n.id = (n.id+1)&^snapshotBit | pastBit
 	}
 	n.number = keyOfPast(n.parentNumber, name, n.File).hash()
 	n.lookups, t.byKey[key], t.keys[n.id] = 1, n, key

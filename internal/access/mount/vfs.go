@@ -7,7 +7,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A vfs is a tree that the mount shows: the live one, or the past. Its methods are about the node that their call names.
+// A vfs is a tree that the mount shows: the live one, the past, or the snapshots. Its methods are about the node that their call names.
 type vfs interface {
 	// subject returns the inode for which a request's flag is kept.
 	subject(node uint64) (ino uint64)

@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// snapshotBit, beside pastBit, marks the node ids of snapshots.
+const snapshotBit = 1 << 62
+
+func inSnapshot(node uint64) bool { return node&(pastBit|snapshotBit) == pastBit|snapshotBit }
+
+// A snapshotNode is a file of a snapshot that the kernel knows, or a wire.SnapshotsDir. All names of a file share one.
+type snapshotNode struct {
+	frozenFlag
+	id  uint64
+	key snapshotKey
+
+	found        atomic.Pointer[wire.Attr] // by the last look-up, whose times of a directory may lag
+	described    atomic.Pointer[wire.Attr] // of a directory, by a GetAttr that was not stale
+	parentNumber atomic.Uint64             // the st_ino of a directory's ".."
+	plantedFor   userSet                   // as in node
+	lookups      uint64                    // guarded by the table's lock
+}
+
+func (n *snapshotNode) ref() *wire.Ref { return n.found.Load().Ref() }
+
+// isList reports whether the node is a wire.SnapshotsDir, which alone can change.
+func (n *snapshotNode) isList() bool { return n.key.snapshot == wire.SnapshotList }
+
+// snapshotKey is all that tells one snapshotNode from another.
+type snapshotKey struct {
+	top, snapshot, ino uint64
+	// The kernel keeps a file's pages for as long as its node. A possibly stale answer may be of a
+	// snapshot that was never committed, and whose number has been given again.
+	generation uint64
+	ctime      int64
+}
+
+type snapshotTable struct {
+	mu     sync.Mutex
+	byKey  map[snapshotKey]*snapshotNode
+	byID   map[uint64]*snapshotNode
+	lastID uint64
+}
+
+func (t *snapshotTable) get(id uint64) *snapshotNode {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byID[id]
+}
+
+// remember counts one more reference by the kernel, to a file that was reached through a project's top.
+func (t *snapshotTable) remember(top uint64, a *wire.Attr) *snapshotNode {
+	key := snapshotKey{top: top, snapshot: a.Snapshot, ino: a.Ino}
+	if a.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		key.generation, key.ctime = a.Generation, a.Ctime
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byKey == nil {
+		t.byKey, t.byID = map[snapshotKey]*snapshotNode{}, map[uint64]*snapshotNode{}
+	}
+	n := t.byKey[key]
+	if n == nil {
+		t.lastID++
+		n = &snapshotNode{id: pastBit | snapshotBit | t.lastID, key: key}
+		t.byKey[key], t.byID[n.id] = n, n
+	}
+	n.lookups++
+	n.found.Store(a)
+	return n
+}
+
+func (t *snapshotTable) forget(id, lookups uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n := t.byID[id]; n != nil && n.lookups > lookups {
+		n.lookups -= lookups
+	} else if n != nil {
+		delete(t.byID, id)
+		delete(t.byKey, n.key)
+	}
+}

@@ -1,0 +1,243 @@
+package mount
+
+import (
+	"errors"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/leases"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// snapshots serves wire.SnapshotsDir and all below it, read-only. The servers resolve those names and judge all rights.
+//
+// It has nodes of its own because a file has the same inode in a snapshot as in the present. In the live tree,
+// the two would share pages, locks and unsaved bytes. See journal/245-snapshots-through-every-way-in.md.
+type snapshots struct {
+	fs     *fileSystem
+	nodes  snapshotTable
+	recent foundCache[*wire.Attr]
+}
+
+// withSnapshots is the live tree, with the way into the snapshots.
+type withSnapshots struct {
+	*live
+	snapshots *snapshots
+}
+
+func (w withSnapshots) lookup(c *call, name string) (stat, error) {
+	if name != wire.SnapshotsDir {
+		return w.live.lookup(c, name)
+	}
+	s, top := w.snapshots, c.node()
+	// A remembered answer lets nobody in, since each step from the list on is put to a server.
+	list, stale, err := s.recent.find(foundKeyOf(c, top.ID, top.Ino, name), func() (*wire.Attr, bool, error) {
+		a, stale, err := lookUpIn(c, top.ref(), name)
+		if errors.Is(err, wire.NotFound) || err == nil && a.Snapshot == 0 {
+			err = errOrdinaryName
+		}
+		return a, stale, err
+	})
+	if errors.Is(err, errOrdinaryName) {
+		return w.live.lookup(c, name)
+	} else if err != nil {
+		return stat{}, inDir(err)
+	}
+	stalePath, err := c.fs.paths.revalidateToRead(c, top)
+	if err != nil {
+		return stat{}, err
+	}
+	n := s.nodes.remember(top.Ino, list)
+	n.parentNumber.Store(wire.ShownIno(top.Ino))
+	n.stale.Store(stale || stalePath)
+	return s.statOf(n, list), nil
+}
+
+var errOrdinaryName = errors.New("the directory is no project's top, or has a file of that name")
+
+func lookUpIn(c *call, dir *wire.Ref, name string) (found *wire.Attr, stale bool, err error) {
+	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{[]byte(name)}}}})
+	return reply.GetAttr(), reply.GetStale(), err
+}
+
+func (s *snapshots) changes() changes             { return readOnly{} }
+func (s *snapshots) subject(uint64) uint64        { return s.fs.nodes.InoOf(wire.RootIno) }
+func (s *snapshots) forget(id, lookups uint64)    { s.nodes.forget(id, lookups) }
+func (s *snapshots) space(c *call) (space, error) { return s.fs.spaceAt(c, s.fs.node(wire.RootIno)) }
+
+// statOf shows one link for the list, which tells find not to count on that number.
+func (s *snapshots) statOf(n *snapshotNode, a *wire.Attr) stat {
+	shown := stat{Attr: a, node: n.id, stIno: s.fs.narrow(a.ShownIdentity()), links: a.Nlink}
+	if n.isList() {
+		shown.links = 1
+	}
+	return shown
+}
+
+// lookup always asks about a snapshot's own name, which can be deleted and given again.
+//
+// In a snapshot that has been deleted it fails with ESTALE. With ENOENT, rsync and tar would take the file for
+// one that has merely vanished, and readdir would end a listing in silence.
+func (s *snapshots) lookup(c *call, name string) (_ stat, err error) {
+	dir := s.nodes.get(c.nodeID)
+	ask := func() (*wire.Attr, bool, error) { return lookUpIn(c, dir.ref(), name) }
+	var a *wire.Attr
+	var stale bool
+	if dir.isList() {
+		a, stale, err = ask()
+	} else {
+		a, stale, err = s.recent.find(foundKeyOf(c, dir.id, dir.key.ino, name), ask)
+	}
+	if err != nil {
+		return stat{}, err
+	}
+	planted, err := c.fs.rights.checkFound(c, detachedNode(dir.found.Load()), a)
+	if err != nil {
+		return stat{}, err
+	}
+	n := s.nodes.remember(dir.key.top, a)
+	n.plantedFor.set(c.from.Uid, planted)
+	n.parentNumber.Store(dir.found.Load().ShownIdentity())
+	n.stale.Store(stale || dir.stale.Load())
+	return s.statOf(n, a), nil
+}
+
+func (s *snapshots) stat(c *call, _ bool) (stat, error) {
+	n := s.nodes.get(c.nodeID)
+	if a := n.found.Load(); a.Mode&unix.S_IFMT != unix.S_IFDIR {
+		return s.statOf(n, a), nil
+	}
+	if a := n.described.Load(); a != nil {
+		return s.statOf(n, a), nil
+	}
+	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref()}}})
+	if err != nil {
+		return stat{}, err
+	}
+	if !reply.Stale && !n.isList() {
+		n.described.Store(reply.Attr)
+	}
+	return s.statOf(n, reply.Attr), nil
+}
+
+func (s *snapshots) access(c *call, mask uint32) error {
+	if mask&unix.W_OK != 0 {
+		return errReadOnly
+	}
+	return c.access(s.nodes.get(c.nodeID).found.Load(), mask)
+}
+
+func (s *snapshots) readlink(c *call) ([]byte, error) {
+	n := s.nodes.get(c.nodeID)
+	if n.plantedFor.has(c.from.Uid) && !c.systemCall().ReadsLink() {
+		return nil, wire.AccessDenied
+	}
+	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
+	return reply.GetData(), err
+}
+
+func (s *snapshots) getXattr(c *call, name string, room int) ([]byte, error) {
+	n := s.nodes.get(c.nodeID)
+	a := n.found.Load()
+	switch value := n.stateXattr(c, a, name, room); {
+	case value != nil:
+		return value, nil
+	case name == sitesXattr:
+		reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: a.Ref(), Sites: true}}})
+		return c.fs.siteList(wire.Sites(reply.GetLayout().GetSites())), err
+	case name == capabilityXattr, showsState(name), !a.HasXattrs:
+		return nil, wire.NoAttribute
+	}
+	return getStoredXattr(c, detachedNode(a), name)
+}
+
+func (s *snapshots) listXattr(c *call) ([][]byte, error) {
+	if a := s.nodes.get(c.nodeID).found.Load(); a.HasXattrs {
+		return listStoredXattrs(c, detachedNode(a))
+	}
+	return nil, nil
+}
+
+func (s *snapshots) open(c *call, kernelFlags uint32) (file, caching, error) {
+	n, flags := s.nodes.get(c.nodeID), openFlags(kernelFlags)
+	if flags.Write || kernelFlags&unix.O_TRUNC != 0 {
+		return nil, caching{}, errReadOnly
+	}
+	a := n.found.Load()
+	handle, err := c.fs.engine.Open(c, c.caller(), a.Ref(), files.Flags{Read: flags.Read, Execute: flags.Execute, Private: true, Stale: n.stale.Load()})
+	if err == nil && (handle.Attr().Generation != a.Generation || handle.Attr().Size != a.Size) {
+		handle.Discard()
+		err = wire.Errorf(wire.Gone, "the file is not the one that was found")
+	}
+	if errors.Is(err, wire.Gone) { // the kernel looks the path up again
+		s.recent.clear()
+	}
+	if err != nil {
+		return nil, caching{}, err
+	}
+	return n.opened(c, handle, a.Size), caching{keepPages: true}, nil
+}
+
+// A snapshotStream is an open directory of a snapshot, which is listed a page at a time.
+type snapshotStream struct {
+	tree   *snapshots
+	dir    *snapshotNode
+	losses leases.Mark
+
+	mu     sync.Mutex
+	cursor cursor
+}
+
+// openDir checks the right to list by fetching the first page.
+func (s *snapshots) openDir(c *call) (listing, error) {
+	stream := &snapshotStream{tree: s, dir: s.nodes.get(c.nodeID)}
+	stream.losses = s.fs.router.Leases().Losses().Mark()
+	if err := stream.list(c, dots, func(dirEntry) bool { return false }); err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (s *snapshotStream) list(c *call, offset uint64, add func(dirEntry) bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if offset == 0 {
+		add(dirEntry{".", unix.S_IFDIR, c.fs.narrow(s.dir.found.Load().ShownIdentity())})
+	}
+	if offset < dots {
+		add(dirEntry{"..", unix.S_IFDIR, c.fs.narrow(s.dir.parentNumber.Load())})
+	}
+	if offset < dots && s.dir.isList() {
+		s.cursor.rewind()
+	}
+	return s.cursor.list(max(offset, dots)-dots,
+		func(after []byte) ([]*wire.Entry, bool, error) { return s.readPage(c, after) },
+		func(e *wire.Entry) bool {
+			return add(dirEntry{string(e.Name), e.Attr.GetMode(), c.fs.narrow(e.Attr.ShownIdentity())})
+		})
+}
+
+// readPage keeps the entries' attributes, so that a program which walks the tree needs no request for each.
+func (s *snapshotStream) readPage(c *call, after []byte) (entries []*wire.Entry, more bool, err error) {
+	dir, asked := s.dir, leaseclock.Now()
+	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: dir.ref(), After: after, Attrs: true}}})
+	if err != nil {
+		return nil, false, err
+	}
+	if reply.Stale {
+		dir.stale.Store(true)
+		return reply.Entries, reply.More, nil
+	}
+	for _, e := range reply.Entries {
+		if e.Attr.GetSignature() != 0 { // or else the directory may not be searched
+			s.tree.recent.put(foundKeyOf(c, dir.id, dir.key.ino, string(e.Name)), e.Attr, asked)
+		}
+	}
+	return reply.Entries, reply.More, nil
+}
+
+func (s *snapshotStream) sync(c *call) error { return c.barrier(leases.Sync, &s.losses).Wait(c) }
+func (s *snapshotStream) release()           {}

@@ -154,18 +154,17 @@ type fileDescription struct {
 
 func describeFile(ctx context.Context, c *client.Client, name string, info *client.Info) (d fileDescription, err error) {
 	d = fileDescription{
-		Path: name, Name: info.Name(), Type: "special", Size: info.Size(), Mode: unixMode(info.Mode()),
+		Path: name, Name: info.Name(), Type: typeWord(info.Type()), Size: info.Size(), Mode: unixMode(info.Mode()),
 		UID: info.UID(), GID: info.GID(), Links: info.Links(), Inode: info.ShownInode(), Modified: info.ModTime(),
 		Generation: info.Generation(), Sites: info.Sites(), Stale: info.Stale(),
 	}
-	switch info.Type() {
-	case 0:
-		d.Type = "file"
-	case fs.ModeDir:
-		d.Type = "directory"
-	case fs.ModeSymlink:
-		d.Type = "symlink"
+	if info.Type() == fs.ModeSymlink {
 		d.Target, err = c.Readlink(ctx, name)
 	}
 	return d, err
+}
+
+// typeWord is a file's type in JSON.
+func typeWord(mode fs.FileMode) string {
+	return cmp.Or(map[fs.FileMode]string{0: "file", fs.ModeDir: "directory", fs.ModeSymlink: "symlink"}[mode.Type()], "special")
 }

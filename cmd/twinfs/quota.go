@@ -293,6 +293,7 @@ func quotaSetCommand(a *app) *cobra.Command {
 			"  twinfs quota set project /projects/lhc --soft-bytes 400TiB --bytes 500TiB --grace 30d",
 		Args: argCount(2, 2),
 	}
+	scratch := cmd.Flags().Bool("scratch", false, "give the project no scheduled snapshots (a new one otherwise gets one a day, kept for a week)")
 	readLimits := limitFlags(cmd)
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		limits, err := readLimits()
@@ -306,12 +307,15 @@ func quotaSetCommand(a *app) *cobra.Command {
 			if name, err = a.leaveMount(ctx, name, followsLink); err != nil {
 				return err
 			}
+			limits.Scratch = *scratch
 			if err := c.LimitProject(ctx, gridPath(name), limits); err != nil {
 				return err
 			}
 			return awaitCount(cmd, c, gridPath(name))
 		case limit == nil:
 			return fmt.Errorf("%q has no quota; say user, group or project", kind)
+		case *scratch:
+			return fmt.Errorf("--scratch is for a project, and not for a %s", kind)
 		case limits == client.Limits{}:
 			return errNoLimits
 		}

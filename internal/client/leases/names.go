@@ -178,6 +178,9 @@ func (n *names) search(req *wire.Request) (free bool, tell *hold) {
 	if len(op.GetNames()) != 1 || !h.answersFor(req.Caller) {
 		return false, nil
 	}
+	if op.Dir.Snapshot != 0 || wire.IsSnapshotsDir(op.Names[0]) { // a hold knows only the names that are listed now
+		return false, nil
+	}
 	return h.isFree(op.Names[0]), h
 }
 

@@ -10,7 +10,7 @@ import (
 func (t *trees) route(req *wire.Request) step {
 	return t.afterOthers(req, func() step {
 		d, ref := t.userOf(req.Caller).delegation, req.Refs()[0]
-		if d == nil || ref == nil {
+		if d == nil || ref == nil || ref.Snapshot != 0 {
 			return step{send: req}
 		}
 		if req.GetOpen() != nil && d.state == active {

@@ -43,6 +43,9 @@ var actions = map[string]action{
 	"links":    {http.MethodGet, (*exchange).listLinks, usersOnly},
 	"share":    {http.MethodPost, (*exchange).share, usersOnly},
 	"withdraw": {http.MethodPost, (*exchange).withdraw, usersOnly},
+
+	"snapshots":        {http.MethodGet, (*exchange).listSnapshots, usersOnly},
+	"restore-snapshot": {http.MethodPost, (*exchange).restoreSnapshot, usersOnly},
 }
 
 // isNavigation reports whether a person is pointing a browser at the address. They get the file
@@ -90,10 +93,11 @@ type row struct {
 	ETag     string   `json:"etag,omitempty"`
 	Sites    []string `json:"sites,omitempty"`
 	Stale    bool     `json:"stale,omitempty"`
+	Frozen   bool     `json:"frozen,omitempty"` // it is in a snapshot
 }
 
 func rowOf(name string, info *client.Info) row {
-	r := row{Name: url.PathEscape(name), Dir: info.IsDir(), Modified: info.ModTime().UnixMilli(), Stale: info.Stale()}
+	r := row{Name: url.PathEscape(name), Dir: info.IsDir(), Modified: info.ModTime().UnixMilli(), Stale: info.Stale(), Frozen: info.InSnapshot()}
 	if !r.Dir {
 		r.Size, r.ETag, r.Sites = info.Size(), etag(info), info.Sites()
 	}

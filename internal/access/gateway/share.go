@@ -111,6 +111,9 @@ func (x *exchange) beneath(top *client.Entry) (subject, error) {
 	if rest == "." && !top.Info().IsDir() {
 		return top, nil
 	}
+	if strings.Contains(rest+"/", "/"+client.SnapshotsDir+"/") { // its maker may have deleted a file so as not to share it
+		return nil, refuse(http.StatusForbidden, "a link does not share snapshots")
+	}
 	dir, err := top.Dir(x.ctx)
 	if err != nil {
 		return nil, err

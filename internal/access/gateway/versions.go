@@ -91,7 +91,7 @@ func (x *exchange) whatIsKept(l *listing) (map[string]any, error) {
 		var earlier []client.Earlier
 		earlier, err = x.grid.EarlierVersions(x.ctx, dir)
 		if slices.ContainsFunc(earlier, func(v client.Earlier) bool { return v.Mode.IsDir() }) {
-			answer["remade"] = (&url.URL{Path: dir}).EscapedPath()
+			answer["remade"] = escapedPath(dir)
 			break
 		}
 	}

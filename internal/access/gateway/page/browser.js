@@ -40,7 +40,7 @@ async function load() {
     await betweenClicks();
     if (turn !== view.turn) return;
     view.folder = answer.self.dir ? new Folder(path, answer, view.folder) : null;
-    shown = [answer.stale && staleNotice(), view.folder?.nodes ?? fileCard(path, { ...answer.self, described: true })].flat();
+    shown = [answer.stale && staleNotice(), answer.self.frozen && snapshotNotice(path), view.folder?.nodes ?? fileCard(path, { ...answer.self, described: true })].flat();
   } catch (error) {
     shown = error.status === 401 ? await signInCard(error) : failureCard(error);
     await betweenClicks();
@@ -94,6 +94,7 @@ function failureCard(error) {
     el("h1", places.length > 0 ? "Your folders" : { 403: "No access", 404: "Not found", 410: "This link has ended" }[error.status] ?? "That did not work"),
     el("p.soft", places.length > 0 ? "You cannot see what is here, but your sign-in covers these." : error.message),
     places.map(place => Object.assign(link(place, () => go(place), icon("folder"), shownName(place)), { className: "button" })),
+    error.status === 404 && !byLink && button("", () => showSnapshots(here()), "Look in the snapshots"),
     (error.status === 0 || error.status >= 429) && button("", load, "Try again"));
 }
 
@@ -119,8 +120,11 @@ class Folder {
       for (const file of picker.files) upload(file, join(path, encodeURIComponent(file.name)), refresh);
       picker.value = "";
     };
-    const tools = el("div.tools", this.filter, !byLink && [
+    const tools = el("div.tools", this.filter, byLink ? [] : self.frozen ? [
+      splitAtSnapshot(path).name && button(".primary", () => restoreAtOnce(path, self), "Restore this folder"),
+    ] : [
       button("", () => showVersions(path, self), "Deleted files"),
+      button("", () => showSnapshots(path), "Snapshots"),
       button("", () => askForFolder(path), "New folder"),
       button(".primary", () => picker.click(), icon("up"), "Upload"), picker,
     ]);

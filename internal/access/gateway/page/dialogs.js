@@ -6,10 +6,12 @@ function actionsFor(path, row) {
   return [
     !row.dir && ["down", "Download", () => download(path, row)],
     ...linkExpires ? [] : [
-      linkDays > 0 && ["link", "Share a link", () => askToShare(path, row)],
-      !row.dir && ["clock", "Earlier versions", () => showVersions(path, row)],
-      ["pen", "Rename", () => askToRename(path, row)],
-      ["bin", "Delete", () => askToDelete(path, row)],
+      linkDays > 0 && !row.frozen && ["link", "Share a link", () => askToShare(path, row)],
+      ...row.frozen ? [["clock", "Restore", () => restoreAtOnce(path, row)]] : [
+        !row.dir && ["clock", "Earlier versions", () => showVersions(path, row)],
+        ["pen", "Rename", () => askToRename(path, row)],
+        ["bin", "Delete", () => askToDelete(path, row)],
+      ],
     ],
   ].filter(Boolean);
 }
@@ -101,7 +103,7 @@ function askToShare(path, row) {
 // showVersions is of one file or, for a folder, of the files that have been deleted from it.
 function showVersions(path, row) {
   const dialog = row.dir ? new Dialog("Deleted files") : new Dialog("Earlier versions of ", shownName(row.name));
-  const dir = row.dir ? path : parentOf(path), all = [];
+  const dir = row.dir ? path : parentOf(path), all = [], inSnapshots = snapshotsOf(path, dialog);
   const item = version => el("li",
     el("div", row.dir ? shownName(version.name) : exactTimes.format(version.modified),
       el("small", (version.dir ? "Folder" : sizeOf(version.size)) + " · ", row.dir ? "deleted " : "replaced ", dateOf(version.until))),
@@ -111,14 +113,16 @@ function showVersions(path, row) {
   const showMore = async () => {
     const answer = await ask(path, "versions", { stale: "accept", after: unescaped(all.at(-1)?.label ?? "") });
     all.push(...answer.versions);
+    await inSnapshots.filled; // so that the buttons do not move once they are shown
     dialog.show(
       answer.stale && staleNotice(),
-      all.length > 0 ? el("ul.items", all.map(item)) : el("p.soft", row.dir ? "None of yours are listed in this folder." : "None of yours are listed under this name."),
+      all.length > 0 ? el("ul.items", all.map(item)) : !inSnapshots.querySelector("li") && el("p.soft", row.dir ? "None of yours are listed in this folder." : "None of yours are listed under this name."),
       answer.more && dialog.button("", "Show older ones", showMore),
       answer.remade && el("p.hint", "An earlier folder named ", shownName(answer.remade.split("/").at(-1)), " was deleted, with what it had. ", lookIn(parentOf(answer.remade), "Show it")),
       !row.dir && el("p.hint", "If it has been renamed or moved, look for its old name among that folder’s deleted files. ", lookIn(dir, "Deleted files")),
       el("p.hint", whatIsKept(answer)),
-      all.some(version => version.dir) && el("p.hint", "A folder comes back empty. What it had is then among its own deleted files."));
+      all.some(version => version.dir) && el("p.hint", "A folder comes back empty. What it had is then among its own deleted files."),
+      inSnapshots);
   };
   dialog.run(showMore);
 }
@@ -126,8 +130,7 @@ function showVersions(path, row) {
 function whatIsKept({ trash, keepsVersions }) {
   if (trash === undefined) return "";
   if (trash === 0) return "There is no trash here. What is deleted here or through WebDAV is kept for seven days while there is room, and so is what is replaced in an outage.";
-  const [unit, length] = [["day", 86_400_000], ["hour", 3_600_000], ["minute", 60_000]].find(([, length]) => trash % length === 0) ?? ["second", 1000];
-  const time = count(Math.floor(trash / length), unit);
+  const time = lengthOf(trash);
   return keepsVersions
     ? `This project keeps deleted files and earlier versions for ${time}.`
     : `This project keeps deleted and replaced files for ${time}, but not what a program overwrites in place.`;

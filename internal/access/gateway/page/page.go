@@ -30,10 +30,12 @@ var (
 	transfers string
 	//go:embed dialogs.js
 	dialogs string
+	//go:embed snapshots.js
+	snapshots string
 	//go:embed browser.js
 	browser string
 
-	script   = strings.Join([]string{api, widgets, transfers, dialogs, browser}, "\n")
+	script   = strings.Join([]string{api, widgets, transfers, dialogs, snapshots, browser}, "\n")
 	document = strings.NewReplacer("/*STYLE*/", style, "/*SCRIPT*/", script).Replace(skeleton)
 	policy   = fmt.Sprintf("default-src 'none'; script-src 'sha256-%s'; style-src 'sha256-%s'; connect-src 'self'; img-src data:; "+
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'", hash(script), hash(style))

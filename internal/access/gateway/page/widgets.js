@@ -54,6 +54,11 @@ function dateOf(time) {
 
 const count = (n, thing) => `${n.toLocaleString()} ${thing}${n === 1 ? "" : "s"}`;
 
+function lengthOf(milliseconds) {
+  const [unit, length] = [["day", 86_400_000], ["hour", 3_600_000], ["minute", 60_000]].find(([, length]) => milliseconds % length === 0) ?? ["second", 1000];
+  return count(Math.floor(milliseconds / length), unit);
+}
+
 const capitalised = word => word[0].toUpperCase() + word.slice(1);
 
 // safetyOf says where a file is: its tone, a word or two, and a sentence. It says nothing until that is known.

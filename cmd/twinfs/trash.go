@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/base/human"
@@ -95,20 +96,43 @@ func trashOnCommand(a *app) *cobra.Command {
 // turnOnCommand completes `trash on` or `versions on`.
 func (a *app) turnOnCommand(cmd *cobra.Command, versions bool) *cobra.Command {
 	keep := cmd.Flags().String("keep", "", "for how long, in the trash and as versions, even what is kept already (otherwise as before, or at first 7d)")
-	return a.commandOnMount(cmd, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
-		dir := gridPath(args[0])
+	var recursive bool
+	recursiveFlag(cmd, &recursive, "do the same in the projects below it, such as homes")
+	turnOn := func(ctx context.Context, c *client.Client, dir string) error {
 		age, err := parseAge("keep", *keep)
 		switch {
 		case !cmd.Flags().Changed("keep"):
-			err = c.TurnTrashOn(ctx, dir, versions)
+			return c.TurnTrashOn(ctx, dir, versions)
 		case err != nil:
+			return err
 		case versions:
-			err = c.KeepVersions(ctx, dir, age)
-		default:
-			err = c.SetTrash(ctx, dir, age)
+			return c.KeepVersions(ctx, dir, age)
 		}
+		return c.SetTrash(ctx, dir, age)
+	}
+	return a.commandOnMount(cmd, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
+		dir := gridPath(args[0])
+		if err := turnOn(ctx, c, dir); err != nil {
+			return err
+		}
+		projects, err := c.Projects(ctx, dir)
 		if err != nil {
 			return err
+		}
+		changes, ctx := errgroup.WithContext(ctx)
+		changes.SetLimit(64)
+		lacking := 0
+		for _, p := range projects {
+			if recursive && p.Path != "" {
+				changes.Go(func() error { return turnOn(ctx, c, p.Path) })
+			} else if p.Trash == 0 || versions && !p.Versions {
+				lacking++
+			}
+		}
+		if err := changes.Wait(); err != nil {
+			return err
+		} else if lacking > 0 {
+			cmd.PrintErrf("%s: warning: it is still off in %s below; -r turns it on there too\n", cmd.CommandPath(), human.Count(lacking, "project"))
 		}
 		return awaitCount(cmd, c, dir)
 	})

@@ -36,30 +36,35 @@ func userCommand(a *app) *cobra.Command {
 func userAddCommand(a *app) *cobra.Command {
 	add := new(wire.AccountChange_AddUser)
 	var home string
+	var scratch bool
 	cmd := a.registryCommand(&cobra.Command{
 		Use:     "add NAME",
 		Short:   "Add a user",
 		Example: "  twinfs user add ada --home /ada\n  twinfs user add grace --uid 2001 --group physics",
 		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
+		if scratch && home == "" {
+			return errors.New("--scratch is about a home; give --home too")
+		}
 		add.Name = args[0]
 		reply, err := r.ask(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: add}})
 		for _, user := range reply.GetUsers() {
 			fmt.Fprintf(r.out, "added user %s, with uid %d and gid %d\n", user.Name, user.Uid, user.Gid)
 			if home != "" {
-				return makeHome(r, gridPath(home), user)
+				return makeHome(r, gridPath(home), user, scratch)
 			}
 		}
 		return err
 	})
 	cmd.Flags().Uint32Var(&add.Uid, "uid", 0, "the user's grid-wide number (otherwise a new one)")
 	cmd.Flags().StringVar(&add.Group, "group", "", "the user's primary group (otherwise a new one of the same name)")
-	cmd.Flags().StringVar(&home, "home", "", "make a `directory` that only the user can enter")
+	cmd.Flags().StringVar(&home, "home", "", "make a `directory` that only the user can enter, as a project with a daily snapshot")
+	cmd.Flags().BoolVar(&scratch, "scratch", false, "give the home no scheduled snapshots")
 	return cmd
 }
 
 // makeHome acts as root, which only the administrator who has just added the user can.
-func makeHome(r *registry, home string, user *wire.User) (err error) {
+func makeHome(r *registry, home string, user *wire.User, scratch bool) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("the user has no home, as %s: %w; make one as root, on a mount with this credential", home, err)
@@ -80,6 +85,10 @@ func makeHome(r *registry, home string, user *wire.User) (err error) {
 			return err
 		}
 		dir = reply.Attr.Ref()
+	}
+	project := &wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: dir, Scratch: scratch}
+	if _, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: project}}); err != nil {
+		return err
 	}
 	chown := &wire.SetAttr{File: dir, Change: &wire.AttrChange{Uid: &user.Uid, Gid: &user.Gid}}
 	_, err = r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_SetAttr{SetAttr: chown}})

@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has copies that have not been read for {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged
+      - alert: TwinfsSnapshotsStopped
+        expr: max(twinfs_projects_over_snapshot_allowance) > 0
+        for: 10m
+        labels: {severity: handle signature}
+        annotations:
+          summary: "Snapshots have stopped in {{ $value }} of the projects, whose allowance is spent."
+          runbook: docs/runbook.md#a-projects-snapshots-have-stopped
       - alert: TwinfsCredentialExpiring
         expr: twinfs_credential_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: handle signature}

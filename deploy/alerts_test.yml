@@ -96,3 +96,18 @@ tests:
             exp_annotations:
               summary: "a has copies that have not been read for 3d 0h 0m 0s."
               runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged
+
+  - name: a spent allowance is reported once it has lasted, whichever server counts it
+    interval: 5m
+    input_series:
+      - {series: 'twinfs_projects_over_snapshot_allowance{instance="a"}', values: "2 0 0"}
+      - {series: 'twinfs_projects_over_snapshot_allowance{instance="b"}', values: "0 2 2"}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: TwinfsSnapshotsStopped}
+      - eval_time: 10m
+        alertname: TwinfsSnapshotsStopped
+        exp_alerts:
+          - exp_labels: {severity: handle signature}
+            exp_annotations:
+              summary: "Snapshots have stopped in 2 of the projects, whose allowance is spent."
+              runbook: docs/runbook.md#a-projects-snapshots-have-stopped

@@ -111,6 +111,15 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	sheet.Gauge("twinfs_damaged_databases", "Databases that this server could not read, and has set aside.", float64(len(*s.damagedDatabases.Load())))
 	databaseFigures(sheet, s.database)
 	s.link.figures(sheet)
+	snapshotFigures(sheet, status.Snapshots)
+}
+
+// snapshotFigures gives zeros on any server but the primary.
+func snapshotFigures(sheet monitor.Sheet, t *wire.SnapshotTotals) {
+	sheet.Gauge("twinfs_snapshots", "Snapshots of all projects, as the primary counts them.", float64(t.GetSnapshots()))
+	sheet.Gauge("twinfs_snapshot_kept_bytes", "Bytes that only snapshots hold.", float64(t.GetKeptBytes()))
+	sheet.Gauge("twinfs_projects_without_snapshots", "Projects that are not scratch, and have neither a snapshot nor a schedule.", float64(t.GetUnprotected()))
+	sheet.Gauge("twinfs_projects_over_snapshot_allowance", "Projects that take no snapshots, as those keep more than they may.", float64(t.GetOverAllowance()))
 }
 
 func databaseFigures(sheet monitor.Sheet, l *metadb.DB) {

@@ -78,6 +78,8 @@ type Report struct {
 	Nodes            []Node  `json:"nodes"`
 	// LostChanges are those that mounts have lately written behind, and then could not make.
 	LostChanges []LostChange `json:"lost_changes,omitempty"`
+	// Snapshots is nil if there is no primary to count them.
+	Snapshots *Snapshots `json:"snapshots,omitempty"`
 	// CutPaths are those that clients are going round.
 	CutPaths []CutPath `json:"cut_paths,omitempty"`
 
@@ -147,6 +149,7 @@ func (s *survey) report() *Report {
 	}
 	r.Link, r.Conflict = s.link(), s.conflict()
 	r.LostChanges, r.CutPaths = lostChangesOf(best), s.cutPaths()
+	r.Snapshots = snapshotsOf(best.Snapshots)
 	r.Gateways, r.S3 = map[string]string{}, map[string]string{}
 	for _, w := range s.grid.S3 {
 		r.S3[w.Name] = w.URL()

@@ -38,6 +38,7 @@ func (r *Report) WriteText(out io.Writer) error {
 		section("Copying", r.CatchUp.String())
 	}
 	section("Link", r.Link.Lines()...)
+	section("Snapshots", r.Snapshots.lines()...)
 	var events []string
 	for _, e := range r.Events[max(0, len(r.Events)-mostEvents):] {
 		events = append(events, fmt.Sprintf("%s  %s", e.Time.Format(time.DateTime), e.Reason))

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"iter"
 	"syscall"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -97,8 +99,16 @@ func (d *Dir) snapshots(ctx context.Context) (*ProjectSnapshots, error) {
 // CreateSnapshot takes a snapshot of the project whose top is a directory, and locks it for a time unless that is zero.
 // It is for the owner of that directory and for administrators, as are the other changes to snapshots.
 func (d *Dir) CreateSnapshot(ctx context.Context, top, snapshot string, keep time.Duration) error {
-	return d.changeSnapshots(ctx, top, &wire.SnapshotChange{Action: wire.SnapshotChange_CREATE, Name: []byte(snapshot), KeepNanos: int64(keep)})
+	for end := time.Now().Add(countingLimit); ; {
+		err := d.changeSnapshots(ctx, top, &wire.SnapshotChange{Action: wire.SnapshotChange_CREATE, Name: []byte(snapshot), KeepNanos: int64(keep)})
+		if !errors.Is(err, wire.Busy) || time.Now().After(end) || !wait.Sleep(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
 }
+
+// countingLimit is how long CreateSnapshot waits for a new project's files to be counted.
+const countingLimit = time.Minute
 
 // DeleteSnapshot deletes a snapshot. What only it held is freed in the background.
 func (d *Dir) DeleteSnapshot(ctx context.Context, top, snapshot string) error {

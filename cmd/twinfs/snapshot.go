@@ -99,7 +99,7 @@ func snapshotCreateCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "create DIR NAME",
 		Short:   "Take a snapshot, which stays until it is deleted",
-		Example: "  twinfs snapshot create /projects/lhc before-cleanup\n  twinfs snapshot create /projects/lhc paper --until 2037-01-01",
+		Example: "  twinfs snapshot create /projects/lhc before-cleanup\n  twinfs snapshot create /projects/lhc paper --until 2035-01-01",
 		Args:    argCount(2, 2),
 	}
 	readLock := lockFlags(cmd)
@@ -116,7 +116,7 @@ func snapshotLockCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "lock DIR NAME --keep TIME|--until DATE",
 		Short:   "Keep a snapshot from being deleted; only an administrator can shorten a lock",
-		Example: "  twinfs snapshot lock /projects/lhc paper --until 2037-01-01",
+		Example: "  twinfs snapshot lock /projects/lhc paper --until 2035-01-01",
 		Args:    argCount(2, 2),
 	}
 	readLock := lockFlags(cmd)
@@ -144,25 +144,25 @@ func snapshotScheduleCommand(a *app) *cobra.Command {
 	keep := cmd.Flags().StringArray("keep", nil, "for how long to keep each, such as 7d")
 	off := cmd.Flags().Bool("off", false, "take no more; those that have been taken stay until they expire")
 	asJSON := cmd.Flags().Bool("json", false, "print the schedule and the kept bytes as JSON")
+	var recursive bool
+	recursiveFlag(cmd, &recursive, "show the schedules of all projects at or below DIR")
 	return a.commandOnProject(cmd, func(ctx context.Context, c *client.Client, top string, _ []string) error {
 		rules, err := parseSchedule(*every, *keep)
-		switch {
+		shown := []client.Quota{{Path: top}}
+		switch replaces := *off || len(rules) > 0; {
 		case err != nil:
 		case *off && len(rules) > 0:
 			err = errors.New("--off leaves no schedule; give it without --every and --keep")
-		case *off || len(rules) > 0:
+		case replaces && recursive:
+			err = errors.New("-r only shows schedules; replace them one project at a time")
+		case replaces:
 			err = c.ScheduleSnapshots(ctx, top, rules...)
+		case recursive:
+			shown, err = c.Projects(ctx, top)
 		}
-		if err != nil {
-			return err
+		for i := 0; err == nil && i < len(shown); i++ {
+			err = a.writeSchedule(ctx, cmd.OutOrStdout(), c, shown[i].Path, *asJSON)
 		}
-		project, err := projectSnapshots(ctx, c, top)
-		if err != nil {
-			return err
-		} else if *asJSON {
-			return writeJSON(cmd.OutOrStdout(), a.scheduleRowOf(project))
-		}
-		_, err = fmt.Fprint(cmd.OutOrStdout(), a.describeKeeping(project))
 		return err
 	})
 }

@@ -128,12 +128,19 @@ type ruleRow struct {
 	Next         time.Time `json:"next,omitzero"`
 }
 
-func (a *app) scheduleRowOf(p *client.ProjectSnapshots) scheduleRow {
+func (a *app) writeSchedule(ctx context.Context, out io.Writer, c *client.Client, dir string, asJSON bool) error {
+	p, err := projectSnapshots(ctx, c, dir)
+	if err != nil {
+		return err
+	} else if !asJSON {
+		_, err = fmt.Fprint(out, a.describeKeeping(p))
+		return err
+	}
 	row := scheduleRow{a.shown(p.Path), []ruleRow{}, p.Scratch, p.KeptBytes, p.Allowance}
 	for _, r := range p.Schedule {
 		row.Schedule = append(row.Schedule, ruleRow{r.Every.Seconds(), r.Keep.Seconds(), r.Next})
 	}
-	return row
+	return writeJSON(out, row)
 }
 
 func snapshotDiffCommand(a *app) *cobra.Command {

@@ -63,8 +63,10 @@ func (r *readers) serve(ctx context.Context, queue chan []call, rest func()) {
 	}
 }
 
+func (c call) isListing() bool { return c.GetReadDir() != nil || c.GetSnapshotDiff() != nil }
+
 func (r *readers) laneOf(reads []call) (queue chan []call, turns *limits.Pool) {
-	if reads[0].GetReadDir() != nil {
+	if reads[0].isListing() {
 		return r.listings, r.listingTurns
 	}
 	return r.queue, r.turns
@@ -87,7 +89,7 @@ type bundler struct {
 }
 
 func (b *bundler) add(c call) {
-	listing := c.GetReadDir() != nil // which the others should not wait for
+	listing := c.isListing() // which the others should not wait for
 	if listing || len(b.reads) > 0 && b.reads[0].Caller.GetUid() != c.Caller.GetUid() {
 		b.handOver()
 	}

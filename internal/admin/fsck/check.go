@@ -98,7 +98,9 @@ func (c *checker) judgeFile(ino uint64) {
 	// An error here has been reported by the checks before.
 	_ = catalog.EachBlob(c.state, ino, func(b *catalog.Blob) bool {
 		kind, detail := c.judgeBlob(b)
-		if b.Retired() {
+		if b.Retired() && kind != "" && namespace.IsInSnapshot(c.state, ino) {
+			detail = "in a snapshot or an earlier version, " + detail
+		} else if b.Retired() {
 			detail = "in an earlier version, " + detail
 		}
 		if kind != "" && (worst == "" || slices.Index(kinds, kind) < slices.Index(kinds, worst)) {
@@ -110,7 +112,7 @@ func (c *checker) judgeFile(ino uint64) {
 		return
 	}
 	// Nobody will miss a file that has been deleted for good.
-	if f, err := namespace.Inspect(c.state, ino); err == nil && (f.Attr.Nlink > 0 || f.Trashed) {
+	if f, err := namespace.Inspect(c.state, ino); err == nil && (f.Attr.Nlink > 0 || f.Trashed) || namespace.IsInSnapshot(c.state, ino) {
 		c.report(worst, ino, why)
 	}
 }

@@ -37,6 +37,8 @@ func TestVersionsKeepTheirBytesWhateverHappensToTheFile(t *testing.T) {
 			"scatter": step(func() { m.keeping(func() { m.edit(1+random.IntN(12), random.IntN(900), 2) }) }),
 			"revert":  step(func() { m.keeping(m.revert) }),
 			"expire":  step(func() { m.dropVersion(m.anyVersion()) }),
+			"pin":     step(m.pin),
+			"empty":   step(m.empty),
 			"release": step(m.release),
 			"mode":    step(func() { m.env.Sites = []wire.Sites{1, 2, 3, 3, 3}[random.IntN(5)] }),
 			"mishap":  step(m.mishap),

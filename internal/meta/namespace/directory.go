@@ -261,8 +261,8 @@ func Path(r kv.Reader, ino uint64) string {
 	var names [][]byte
 	prefix, suffix := "/", ""
 	for ino != wire.RootIno {
-		n, err := loadInode(r, ino)
-		if err != nil || len(names) == maxClimbed {
+		n, err := loadAnyInode(r, ino)
+		if err != nil || n.reclaiming && !n.parked || len(names) == maxClimbed {
 			prefix = "?/"
 			break
 		}

@@ -33,6 +33,16 @@ func Inspect(r kv.Reader, ino uint64) (*File, error) {
 	return &File{Attr: attr, Parent: n.parent, Name: string(n.name), Target: n.target, Contents: n.contents, Trashed: n.trashed()}, nil
 }
 
+// IsInSnapshot reports whether some snapshot shows an inode otherwise than it is now, if it still is at all.
+func IsInSnapshot(r kv.Reader, ino uint64) bool {
+	n, err := loadAnyInode(r, ino)
+	if err != nil {
+		return false
+	}
+	shown, _ := n.hasImages(r) // Check reports any damage
+	return shown
+}
+
 // HasNamesake reports whether a state has anything under the name that f has in another.
 func HasNamesake(r kv.Reader, f *File) bool {
 	_, taken := r.Get(entryKey(f.Parent, []byte(f.Name)))

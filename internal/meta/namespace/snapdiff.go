@@ -61,7 +61,14 @@ func (c *call) snapshotDiff(op *wire.SnapshotDiff) error {
 	is, _ := d.newer.inode(top.ino)
 	d.steady[top.ino] = &pair{".", was, is, true, true}
 	c.reply.Differences = new(wire.DifferencePage)
-	err = d.fill(op.From)
+	from := op.From
+	if len(op.Newer) == 0 && len(from) <= recallCursorSize { // the present includes what has been written behind
+		next, err := c.recallIn(from, c.newPathCache(top.ino), func(project uint64) bool { return project == top.ino })
+		if c.reply.Differences.Next, from = next, nil; next != nil || err != nil {
+			return err
+		}
+	}
+	err = d.fill(from)
 	return cmp.Or(d.older.Err, d.newer.Err, err)
 }
 

@@ -170,6 +170,8 @@ func (c *call) readInSnapshot(req *wire.Request, ref *wire.Ref) error {
 	switch {
 	case req.GetOpen().GetWrite(), rights(req.GetAccess().GetMask())&mayWrite != 0, req.GetQuotaQuery().GetQuestion() == wire.QuotaQuery_ROOM:
 		return errInSnapshot
+	case req.GetQuotaQuery().GetQuestion() == wire.QuotaQuery_PROJECTS:
+		return wire.Errorf(wire.Invalid, "a snapshot has no projects; give a path outside %s", wire.SnapshotsDir)
 	case string(req.GetGetXattr().GetName()) == wire.WriteBehindXattr:
 		return wire.NoAttribute
 	case req.GetReadDir() != nil && ref.Snapshot == wire.SnapshotList:

@@ -65,15 +65,19 @@ func decodeRecallCursor(from []byte) recallCursor {
 	return recallCursor{binary.BigEndian.Uint64(from), binary.BigEndian.Uint64(from[8:])}
 }
 
-// recallForTrash fails with Held if the delegation at the cursor is in a project whose trash is listed.
-// Otherwise it returns the cursor for the next page, or nil if no delegation is left.
+// recallForTrash is recallIn, for the projects whose trash is listed.
 func (c *call) recallForTrash(from []byte, places *pathCache, isListed func(project uint64) bool) (next []byte, err error) {
-	if c.ignoreHolds {
-		return nil, nil
-	}
-	hasListedTrash := func(project uint64) bool {
+	return c.recallIn(from, places, func(project uint64) bool {
 		a, damaged := quota.Load(c.r.Peek, quota.Project(project)) // a change of settings recalls every delegation
 		return (damaged != nil || a.Trash) && isListed(project)
+	})
+}
+
+// recallIn fails with Held if the delegation at the cursor is in a project that is wanted.
+// Otherwise it returns the cursor for the next page, or nil if no delegation is left.
+func (c *call) recallIn(from []byte, places *pathCache, isWanted func(project uint64) bool) (next []byte, err error) {
+	if c.ignoreHolds {
+		return nil, nil
 	}
 	start := decodeRecallCursor(from)
 	for at := start; ; at = (recallCursor{at.session + 1, math.MaxUint64}) {
@@ -87,7 +91,7 @@ func (c *call) recallForTrash(from []byte, places *pathCache, isListed func(proj
 			case id == c.delegation: // the listing follows its changes
 			case here != start && places.spent():
 				return here.encode(), nil
-			case !slices.ContainsFunc(projects[i], hasListedTrash):
+			case !slices.ContainsFunc(projects[i], isWanted):
 			case here != start:
 				return here.encode(), nil
 			default:

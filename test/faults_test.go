@@ -33,6 +33,9 @@ func survivesWith(t *testing.T, workers int, chosen []faults.Fault) {
 	if faults.NeedCentre(chosen) {
 		flags = append(flags, "--centres=1")
 	}
+	if faults.NeedRelays(chosen) {
+		flags = append(flags, "--relays=2")
+	}
 	judgeUnderFaults(t, gridtest.Start(t, flags...), workers, chosen)
 }
 

@@ -73,6 +73,9 @@ func (a *app) runCheck(ctx context.Context, gridDir string, o check.Options, tun
 			gridDir = filepath.Join(dir, "grid")
 			// A short grace period brings deletion into even a short run.
 			flags := []string{"--set=grace=10s", "--both-kinds", "--centres=1"}
+			if faults.NeedRelays(o.Faults) || len(o.Faults) == 0 && o.Seed%2 == 0 { // other seeds try the centre's direct route
+				flags = append(flags, "--relays=2")
+			}
 			for _, setting := range tuning {
 				flags = append(flags, "--set="+setting)
 			}

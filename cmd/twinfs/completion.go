@@ -40,6 +40,11 @@ func (a *app) addCompletion(root *cobra.Command) {
 						names = append(names, w.Name)
 					}
 				}
+				if kind == config.RoleRelay {
+					for _, r := range grid.Relays {
+						names = append(names, r.Name)
+					}
+				}
 				for _, n := range grid.Nodes {
 					if n.Role == kind {
 						names = append(names, n.Name)
@@ -57,12 +62,12 @@ func (a *app) addCompletion(root *cobra.Command) {
 		"STORE":  named(config.RoleStore),
 		"NODE":   named(config.RoleMeta, config.RoleStore, config.RoleWitness),
 		"A":      named(site, config.RoleWitness),
-		"TARGET": named(site, config.RoleMeta, config.RoleStore, config.RoleWitness, gateway, s3),
+		"TARGET": named(site, config.RoleMeta, config.RoleStore, config.RoleWitness, config.RoleRelay, gateway, s3),
 	}
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		switch words := strings.Fields(cmd.Use); {
-		case cmd.Parent() == root && (cmd.Name() == config.RoleMeta || cmd.Name() == config.RoleStore || cmd.Name() == gateway):
+		case cmd.Parent() == root && (cmd.Name() == config.RoleMeta || cmd.Name() == config.RoleStore || cmd.Name() == config.RoleRelay || cmd.Name() == gateway):
 			cmd.ValidArgsFunction = named(cmd.Name())
 		case cmd.Name() == "serve" && cmd.Parent().Name() == s3:
 			cmd.ValidArgsFunction = named(s3)

@@ -225,6 +225,9 @@ func exists(r *registry, role auth.Role, name string) (bool, error) {
 		return name == config.Admin, nil
 	case auth.RoleGuest:
 		return name == config.Guest, nil
+	case auth.RoleRelay:
+		_, listed := r.grid.Relay(name)
+		return listed, nil
 	case auth.RoleGateway:
 		return slices.ContainsFunc(r.grid.AllGateways(), func(w config.Gateway) bool { return w.Name == name }), nil
 	}

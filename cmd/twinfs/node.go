@@ -86,16 +86,23 @@ func (r *registry) changeStore(change *wire.ChangeStore) (*wire.StoreReport, err
 
 func nodeAddCommand(a *app) *cobra.Command {
 	node := config.Node{Role: config.RoleStore}
+	var centre string
 	cmd := a.registryCommand(&cobra.Command{
-		Use:   "add STORE --site SITE --address HOST:PORT",
-		Short: "Give a new store its credential and its entry in cluster.toml",
-		Long: `Give a new store its credential and its entry in cluster.toml.
+		Use:   "add NAME {--site SITE | --centre CENTRE} --address HOST:PORT",
+		Short: "Give a new store or relay its credential and its entry in cluster.toml",
+		Long: `Give a new store or relay its credential and its entry in cluster.toml.
 
 Only the new store needs the changed file. It joins the grid when it starts, and
-the other nodes learn of it from the primary.`,
-		Example: "  twinfs node add northgate-store4 --site northgate --address n6:7400",
-		Args:    argCount(1, 1),
+the other nodes learn of it from the primary.
+
+With --centre it adds a relay. Only that centre's machines need the changed file.`,
+		Example: "  twinfs node add northgate-store4 --site northgate --address n6:7400\n" +
+			"  twinfs node add harwell-relay1 --centre harwell --address login1:7400",
+		Args: argCount(1, 1),
 	}, func(r *registry, args []string) error {
+		if centre != "" {
+			return addRelay(r, config.Relay{Name: args[0], Centre: centre, Address: node.Address, Metrics: node.Metrics})
+		}
 		if _, ok := r.grid.SiteIndex(a.site); !ok {
 			return fmt.Errorf("it needs --site %s or --site %s", r.grid.Sites[0], r.grid.Sites[1])
 		}
@@ -105,6 +112,8 @@ the other nodes learn of it from the primary.`,
 	cmd.Flags().StringVar(&node.Address, "address", "", "where others reach it, as `HOST:PORT`")
 	cmd.Flags().StringVar(&node.Data, "data", "", "its data `folder` (otherwise named and placed as for the other stores of its site)")
 	cmd.Flags().StringVar(&node.Metrics, "metrics", "", "where it serves metrics and health checks, as `HOST:PORT` (otherwise placed as for those stores)")
+	cmd.Flags().StringVar(&centre, "centre", "", "add a relay for this `centre`, and not a store")
+	cmd.MarkFlagsMutuallyExclusive("centre", "data")
 	cmd.PreRunE = needFlags("address")
 	return cmd
 }
@@ -122,11 +131,7 @@ func addStore(r *registry, node config.Node) error {
 	if old, err := auth.Inspect(path); err == nil && (old.Role != auth.RoleStore || old.Site != node.Site) {
 		return fmt.Errorf("%s is the credential of %s at %s; choose another name", path, old.Holder(), cmp.Or(old.Site, "no site"))
 	}
-	authority, err := auth.LoadAuthority(grid.AuthorityPath())
-	if err != nil {
-		return err
-	}
-	credential, err := authority.Issue(auth.RoleStore, node.Name, node.Site, provision.DefaultLifetime)
+	credential, err := issueToNode(grid, node)
 	if err != nil {
 		return err
 	}
@@ -135,10 +140,25 @@ func addStore(r *registry, node config.Node) error {
 	if err != nil && !errors.Is(err, wire.NotFound) {
 		return err
 	}
-	if err := r.record(credential.Identity()); err != nil {
+	return enrolNode(r, credential, add)
+}
+
+func issueToNode(grid *config.Grid, node config.Node) (*auth.Credential, error) {
+	authority, err := auth.LoadAuthority(grid.AuthorityPath())
+	if err != nil {
+		return nil, err
+	}
+	return authority.Issue(auth.Role(node.Role), node.Name, node.Site, provision.DefaultLifetime)
+}
+
+// enrolNode tells the grid of a new node's credential, and writes that and the changed configuration.
+func enrolNode(r *registry, credential *auth.Credential, add func(*config.Grid) error) error {
+	grid, id := r.grid, credential.Identity()
+	path := grid.Credential(id.Name)
+	if err := r.record(id); err != nil {
 		return err
 	}
-	err = grid.Update(func(now *config.Grid) error {
+	err := grid.Update(func(now *config.Grid) error {
 		if err := add(now); err != nil {
 			return err
 		}
@@ -147,7 +167,7 @@ func addStore(r *registry, node config.Node) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(r.out, "Copy %s and %s to its machine, keeping their layout. There, run:\n\n  twinfs store %s\n", grid.Path(), path, node.Name)
+	_, err = fmt.Fprintf(r.out, "Copy %s and %s to its machine, keeping their layout. There, run:\n\n  twinfs %s %s\n", grid.Path(), path, id.Role, id.Name)
 	return err
 }
 
@@ -220,7 +240,7 @@ func copiesLeft(report *wire.StoreReport) string {
 func nodeRemoveCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "remove STORE",
-		Short:   "Take a drained or dead store out of the grid, and out of cluster.toml",
+		Short:   "Take a drained or dead store, or a relay, out of the grid, and out of cluster.toml",
 		Example: "  twinfs node remove northgate-store1\n  twinfs node remove southmere-store2 --force",
 		Args:    argCount(1, 1),
 	}
@@ -230,6 +250,9 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 	force := cmd.Flags().Bool("force", false, "give up the copies that it still has; a file with no other copy becomes unreadable")
 	return a.registryCommand(cmd, func(r *registry, args []string) error {
 		name, grid := args[0], *r.grid
+		if _, isRelay := grid.Relay(name); isRelay {
+			return removeRelay(r, name)
+		}
 		leaveOut := func(grid *config.Grid) error {
 			grid.Nodes = slices.DeleteFunc(slices.Clone(grid.Nodes), func(n config.Node) bool {
 				return n.Name == name && n.Role == config.RoleStore

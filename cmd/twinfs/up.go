@@ -57,6 +57,7 @@ passes an emulated link. Run again on the same folder, the grid resumes with its
 	flags.IntVar(&o.Stores, "stores", lab.DefaultStores, "stores at each site")
 	flags.IntVar(&o.Mounts, "mounts", 1, "mounts at each site")
 	flags.IntVar(&o.Centres, "centres", 0, "mounts at a computing centre, which is one --rtt from each site")
+	flags.IntVar(&o.Relays, "relays", 0, "relays at that centre, which its mounts then use")
 	// These two are off so that a lab's mounts are as a real one is by default. Turn them on to try or test writing behind,
 	// whose gains and risks are beside mount's flag and in journal/105-write-behind.md.
 	flags.BoolVar(&o.WriteBehind, "write-behind", false, "pass --write-behind to every mount")

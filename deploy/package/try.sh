@@ -13,7 +13,7 @@ trap clean_up EXIT
 
 /usr/bin/twinfs --version | grep -F "twinfs $(dpkg-query --show --showformat '${Version}' twinfs) "
 dpkg-deb --contents "$1" >"$dir/contents" # some machines are set to install no manuals
-for path in man1/twinfs-cp.1.gz completions/twinfs system/twinfs-meta@.service sbin/mount.fuse.twinfs sbin/umount.fuse.twinfs; do
+for path in man1/twinfs-cp.1.gz completions/twinfs system/twinfs-meta@.service system/twinfs-relay@.service sbin/mount.fuse.twinfs sbin/umount.fuse.twinfs; do
 	grep -F "$path" "$dir/contents"
 done
 id twinfs

@@ -34,6 +34,7 @@ const (
 	RoleUser    Role = "user"
 	RoleGuest   Role = "guest"   // redeems tokens for short-lived certificates
 	RoleGateway Role = "gateway" // redeems tokens, and its clients' certificates
+	RoleRelay   Role = "relay"   // forwards a centre's connections, and caches blocks that it cannot read
 )
 
 // Server reports whether the role is that of one of the grid's own nodes.
@@ -45,7 +46,7 @@ func (r Role) OnlyRedeems() bool { return r == RoleGuest || r == RoleGateway }
 func (r Role) seals() bool { return r == RoleMeta || r == RoleStore }
 
 func (r Role) valid() bool {
-	return r.Server() || r.OnlyRedeems() || slices.Contains([]Role{RoleAdmin, RoleCentre, RoleUser}, r)
+	return r.Server() || r.OnlyRedeems() || slices.Contains([]Role{RoleAdmin, RoleCentre, RoleUser, RoleRelay}, r)
 }
 
 // Identity is what a certificate says of its holder.

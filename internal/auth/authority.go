@@ -98,7 +98,7 @@ func (a *Authority) Issue(role Role, name, site string, lifetime time.Duration) 
 func (a *Authority) issue(id Identity, lifetime time.Duration) (*Credential, error) {
 	role := id.Role
 	if !role.valid() || id.Name == "" {
-		return nil, errors.New("a credential needs a name and one of the roles admin, centre, user, guest, gateway, meta, store or witness")
+		return nil, errors.New("a credential needs a name and one of the roles admin, centre, user, guest, gateway, relay, meta, store or witness")
 	}
 	b := &bundle{}
 	if role.seals() {
@@ -110,7 +110,7 @@ func (a *Authority) issue(id Identity, lifetime time.Duration) (*Credential, err
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if role.Server() {
+	if role.Server() || role == RoleRelay {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	if err := b.certify(template, a.bundle); err != nil {

@@ -214,6 +214,7 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	s.tasks.Go(func() { f.subscribers.run(s.tasks.ctx, holder.Now) })
 	s.relay = &relay.Service{Server: holder.Server, Dialer: holder.Dialer, Serves: s.follows}
 	wire.RegisterForwarderServer(holder.Server, s.relay)
+	wire.RegisterStoreDirectoryServer(holder.Server, storeDirectory{s})
 	wire.RegisterMetaServer(holder.Server, f)
 	holder.Server.Announce(s.driver.standing)
 	wire.RegisterIssuerServer(holder.Server, certs.NewIssuer(s.grid, holder.Dialer.Cred, s.admitToCertificate, s.accessKey, certs.Clocks{Wall: clocks.Wall, Steady: clocks.Steady}, holder.Log))

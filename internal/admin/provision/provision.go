@@ -119,12 +119,15 @@ func Create(g *config.Grid, lifetime time.Duration) (*auth.Authority, error) {
 	return authority, g.Save()
 }
 
-// IssueMissing issues a credential to each node and gateway, the administrator
+// IssueMissing issues a credential to each node, gateway and relay, the administrator
 // and the guest, if it has no file yet.
 func IssueMissing(g *config.Grid, authority *auth.Authority, lifetime time.Duration) error {
 	clients := []config.Node{{Name: config.Admin, Role: string(auth.RoleAdmin)}, {Name: config.Guest, Role: string(auth.RoleGuest)}}
 	for _, w := range g.AllGateways() {
 		clients = append(clients, config.Node{Name: w.Name, Role: string(auth.RoleGateway), Site: w.Site})
+	}
+	for _, r := range g.Relays {
+		clients = append(clients, r.Node())
 	}
 	for _, n := range append(clients, g.Nodes...) {
 		if _, err := os.Lstat(g.Credential(n.Name)); !errors.Is(err, fs.ErrNotExist) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -32,18 +33,26 @@ func (s *survey) lastCalls() map[caller]*wire.PeerBuild {
 	return calls
 }
 
-// gateways have no heartbeat but their calls to the metadata servers.
+// KeepsData reports whether the node is one of the grid's servers, and not a gateway or a relay.
+func (n Node) KeepsData() bool { return n.Role != "gateway" && n.Role != config.RoleRelay }
+
+// gateways and relays have no heartbeat but their calls to the metadata servers. A relay's site is its centre.
 func (s *survey) gateways() (nodes []Node) {
-	calls := s.lastCalls()
 	for _, w := range s.grid.AllGateways() {
-		n := Node{Name: w.Name, Site: w.Site, Role: "gateway", State: Down}
+		nodes = append(nodes, Node{Name: w.Name, Site: w.Site, Role: "gateway", State: Down})
+	}
+	for _, r := range s.grid.Relays {
+		nodes = append(nodes, Node{Name: r.Name, Site: r.Centre, Role: config.RoleRelay, State: Down})
+	}
+	calls := s.lastCalls()
+	for i := range nodes {
+		n := &nodes[i]
 		switch call := calls[caller{n.Role, n.Name}]; {
 		case len(s.answers) == 0:
 			n.State = Unknown
 		case call != nil && call.Fit == wire.PeerBuild_COMPATIBLE && time.Duration(call.QuietNanos) < gatewaySilence:
 			n.State = Up
 		}
-		nodes = append(nodes, n)
 	}
 	return nodes
 }
@@ -92,6 +101,10 @@ func explainGateways(r *Report) {
 	if down := r.names("gateway", "", Down); len(down) > 0 {
 		r.why("%s down or out of reach.", are(down))
 		r.todo("Start %s again. Mounts and commands need no gateway.", human.List(down))
+	}
+	if down := r.names(config.RoleRelay, "", Down); len(down) > 0 {
+		r.why("%s down or out of reach.", are(down))
+		r.todo("Start %s again. A centre's machines that have no route out need one of its relays.", human.List(down))
 	}
 }
 

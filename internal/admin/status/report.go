@@ -136,7 +136,7 @@ type Node struct {
 
 // Healthy reports whether saves reach both sites and every node that keeps data is up, on a sound disk.
 func (r *Report) Healthy() bool {
-	return r.Mode == TwoSite && !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role != "gateway" && (n.State != Up || n.Disk != nil) })
+	return r.Mode == TwoSite && !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.KeepsData() && (n.State != Up || n.Disk != nil) })
 }
 
 func (s *survey) report() *Report {

@@ -42,6 +42,7 @@ type Grid struct {
 	Tuning   Tuning
 	Gateways []Gateway
 	S3       []Gateway
+	Relays   []Relay
 	Issuers  []Issuer
 	Dir      string // the folder of the file
 
@@ -162,6 +163,9 @@ func (g *Grid) Validate() error {
 		return err
 	}
 	if err := g.checkDistinct(); err != nil {
+		return err
+	}
+	if err := g.checkRelays(); err != nil {
 		return err
 	}
 	return g.checkCounts()

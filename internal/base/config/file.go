@@ -38,6 +38,7 @@ type document struct {
 	Nodes    []Node         `toml:"node"`              // a table for each server: two metadata servers and some stores at each site, and a witness. Never reorder the metadata servers
 	Gateways []Gateway      `toml:"gateway,omitempty"` // a table for each HTTPS and WebDAV gateway
 	S3       []Gateway      `toml:"s3,omitempty"`      // a table for each S3 gateway
+	Relays   []Relay        `toml:"relay,omitempty"`   // a table for each relay at a computing centre
 	Issuers  []Issuer       `toml:"issuer,omitempty"`  // a table for each OpenID provider whose tokens are accepted
 }
 
@@ -81,7 +82,7 @@ func parse(text []byte, dir string) (*Grid, error) {
 		return nil, fmt.Errorf("a grid needs exactly 2 sites, and this has %d", len(doc.Sites))
 	}
 	g := &Grid{
-		ID: doc.ID, Sites: [2]string(doc.Sites), Nodes: doc.Nodes, Gateways: doc.Gateways, S3: doc.S3, Issuers: doc.Issuers,
+		ID: doc.ID, Sites: [2]string(doc.Sites), Nodes: doc.Nodes, Gateways: doc.Gateways, S3: doc.S3, Relays: doc.Relays, Issuers: doc.Issuers,
 		Link: doc.Link, Console: doc.Console, Tuning: DefaultTuning(), Dir: dir,
 	}
 	for _, key := range slices.Sorted(maps.Keys(doc.Tuning)) {
@@ -137,7 +138,7 @@ func (g *Grid) Save() error {
 		return err
 	}
 	doc := document{
-		Version: fileVersion, ID: g.ID, Sites: g.Sites[:], Nodes: slices.Clone(g.Nodes), Gateways: g.Gateways, S3: g.S3, Issuers: g.Issuers,
+		Version: fileVersion, ID: g.ID, Sites: g.Sites[:], Nodes: slices.Clone(g.Nodes), Gateways: g.Gateways, S3: g.S3, Relays: g.Relays, Issuers: g.Issuers,
 		Link: g.Link, Console: g.Console, Tuning: g.Tuning.overrides(),
 	}
 	for i, n := range doc.Nodes {

@@ -53,6 +53,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/cache"
 	"github.com/twinfs/twinfs/internal/client/leases"
+	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -90,10 +91,13 @@ type Router struct {
 	keeper     *sessionKeeper
 	questions  *lockQuestions
 	workers    *wait.Workers
+	relays     *relay.Pool
 }
 
 // New returns a Router, which connects in the background.
 func New(o Options) *Router {
+	relays := relay.NewPool(o.Dialer, o.Log)
+	o.Dialer = relays.Carry(o.Dialer)
 	var conns []*conn
 	for _, node := range o.Dialer.Grid.Metas() {
 		l := newConn(node.Name, node.Site == o.Dialer.Site, nil)
@@ -110,7 +114,9 @@ func New(o Options) *Router {
 		// A server that has restarted may refuse the certificate. It must then be replaced, and the server dialled again.
 		o.reissueTime = 2 * redialledAfter
 	}
-	return start(o, conns)
+	r := start(o, conns)
+	r.relays = relays
+	return r
 }
 
 func start(o Options, conns []*conn) *Router {
@@ -173,6 +179,7 @@ func (r *Router) Close() error {
 	r.keeper.closeSession()
 	r.dispatcher.close()
 	r.workers.Stop()
+	r.relays.Close()
 	return nil
 }
 

@@ -30,6 +30,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -86,6 +87,7 @@ type Options struct {
 type Client struct {
 	opts       Options
 	site       int
+	relays     *relay.Pool
 	storeList  *storeList
 	reports    *reports
 	siteLeft   atomic.Pointer[time.Time] // nil while saves need both sites
@@ -136,7 +138,10 @@ func New(o Options) *Client {
 	if o.Pacer == nil {
 		o.Pacer = (*pace.Pacer)(nil)
 	}
+	relays := relay.NewPool(o.Dialer, o.Log)
+	o.Dialer = relays.Carry(o.Dialer)
 	c := &Client{
+		relays:    relays,
 		opts:      o,
 		storeList: newStoreList(o.Stores),
 		reports:   newReports(),
@@ -172,6 +177,7 @@ func (c *Client) Close() error {
 		p.close()
 	}
 	c.tasks.Wait()
+	c.relays.Close()
 	return nil
 }
 

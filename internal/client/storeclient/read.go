@@ -28,6 +28,8 @@ type Range struct {
 // ReadAt fills p with verified bytes of the blob, from the nearest copy that can
 // give them. It fails with Damaged if every copy is damaged or missing.
 func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *wire.Blob, p []byte, offset int64) error {
+	cached := c.relays.ReadAt(ctx, grant, ino, blob, p, offset)
+	p, offset = p[cached:], offset+int64(cached)
 	r := &reading{Range: Range{Grant: grant, Ino: ino, Blob: blob, Offset: offset, Length: int64(len(p))}, client: c}
 	r.take = func(data []byte) error {
 		p = p[copy(p, data):]

@@ -1,4 +1,5 @@
-// Package relay carries a client's connection through a node that it can reach, to a server that it cannot.
+// Package relay carries a client's connection through a node that it can reach, to a server that it cannot. That node is
+// a follower, or a relay at the client's centre. A Pool is a client's use of the latter, and of their cache of blocks.
 //
 // Invariants:
 //   - The client's TLS runs end to end inside the forwarded connection. A relay can delay or
@@ -7,9 +8,11 @@
 //     a node and never an address, so no relay is a way to any other machine.
 //   - A connection is open only once the server has taken it, and ends when either end does.
 //     So a client judges a server through a relay as it would without one.
+//   - No byte from a relay's cache is used unless it passes a check whose key the relay lacks.
 //
 // Why it is built this way:
 //   - journal/229-a-way-round-a-cut-path.md
+//   - journal/249-a-relay-that-cannot-read.md
 package relay
 
 import (
@@ -28,10 +31,13 @@ const segmentBytes = 32 << 10
 
 // Through returns a dialer whose connections are forwarded by the relay at the end of a channel.
 func Through(d *transport.Dialer, relay grpc.ClientConnInterface) *transport.Dialer {
-	return d.Over(func(ctx context.Context, to config.Node) (net.Conn, error) { return connect(ctx, relay, to) })
+	return d.Over(func(ctx context.Context, to config.Node) (net.Conn, error) {
+		c, err := connect(ctx, relay, to)
+		return c, transport.FromError(err)
+	})
 }
 
-// connect returns a connection that outlasts ctx. Its goroutines end when it is closed.
+// connect returns a connection that outlasts ctx, or gRPC's error. Its goroutines end when it is closed.
 func connect(ctx context.Context, relay grpc.ClientConnInterface, to config.Node) (net.Conn, error) {
 	open, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, hangUp)()
@@ -42,7 +48,7 @@ func connect(ctx context.Context, relay grpc.ClientConnInterface, to config.Node
 	}
 	if err != nil {
 		hangUp()
-		return nil, transport.FromError(err)
+		return nil, err
 	}
 	ours, theirs := net.Pipe()
 	go func() {
@@ -56,7 +62,7 @@ func connect(ctx context.Context, relay grpc.ClientConnInterface, to config.Node
 // A stream is either end of a call of Forward.
 type stream interface {
 	Send(*wire.Segment) error
-	Recv() (*wire.Segment, error)
+	RecvMsg(any) error
 }
 
 // pumpOut sends what it reads from a connection, until either fails. It then closes the connection.
@@ -74,10 +80,9 @@ func pumpOut(from net.Conn, to stream) {
 // pumpIn is pumpOut for the other direction.
 func pumpIn(from stream, to net.Conn) {
 	defer to.Close()
-	for {
-		segment, err := from.Recv()
-		if err != nil {
-			return
+	for segment := new(segmentInto); from.RecvMsg(segment) == nil; {
+		if cap(segment.Data) <= 2*segmentBytes {
+			segment.room = segment.Data[:0]
 		}
 		if _, err := to.Write(segment.Data); err != nil {
 			return

@@ -3,8 +3,10 @@ package relay
 import (
 	"cmp"
 	"context"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -18,9 +20,12 @@ type Service struct {
 	Dialer *transport.Dialer
 	// Serves reports whether connections may be forwarded to one of the grid's nodes just now.
 	Serves func(config.Node) bool
+	// Find, if set, looks up nodes in place of the Dialer's configuration.
+	Find func(name string) (config.Node, bool)
 
-	mu   sync.Mutex
-	open map[route]uint32
+	bytes atomic.Uint64
+	mu    sync.Mutex
+	open  map[route]uint32
 }
 
 type route struct{ account, to string }
@@ -39,7 +44,11 @@ func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
 	if err != nil {
 		return err
 	}
-	to, known := r.Dialer.Grid.Node(first.To)
+	find := r.Dialer.Grid.Node
+	if r.Find != nil {
+		find = r.Find
+	}
+	to, known := find(first.To)
 	switch relay := r.Dialer.Cred.Identity().Name; {
 	case !known:
 		return wire.Errorf(wire.Unauthorized, "%s does not forward to %.64q, which is no node of the grid", relay, first.To)
@@ -63,9 +72,34 @@ func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
 	way := route{auth.AccountOf(peer.Holder()), to.Name}
 	r.count(way, +1)
 	defer r.count(way, -1)
-	go pumpIn(s, onward) // returning from the handler is what ends its Recv
-	pumpOut(onward, s)
+	counted := countedConn{onward, &r.bytes}
+	go pumpIn(s, counted) // returning from the handler is what ends its Recv
+	pumpOut(counted, s)
 	return nil
+}
+
+// A countedConn adds up the bytes that pass both ways.
+type countedConn struct {
+	net.Conn
+	bytes *atomic.Uint64
+}
+
+func (c countedConn) Read(p []byte) (int, error)  { return c.count(c.Conn.Read(p)) }
+func (c countedConn) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
+
+func (c countedConn) count(n int, err error) (int, error) {
+	c.bytes.Add(uint64(n))
+	return n, err
+}
+
+// Totals returns how many connections are open, and how many bytes all connections have carried.
+func (r *Service) Totals() (connections uint32, bytes uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, open := range r.open {
+		connections += open
+	}
+	return connections, r.bytes.Load()
 }
 
 func (r *Service) count(way route, change int) {

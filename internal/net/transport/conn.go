@@ -172,11 +172,13 @@ func (w *watch) tick() {
 	}
 }
 
+const pingMethod = "/twinfs.v1.Transport/Ping"
+
 // Ping checks that the server at the end of a channel answers.
 func Ping(ctx context.Context, channel *grpc.ClientConn, opts ...grpc.CallOption) error {
 	// No service has this method, so gRPC itself replies, and no handler can
 	// delay that.
-	err := channel.Invoke(ctx, "/twinfs.v1.Transport/Ping", &emptypb.Empty{}, &emptypb.Empty{}, opts...)
+	err := channel.Invoke(ctx, pingMethod, &emptypb.Empty{}, &emptypb.Empty{}, opts...)
 	if status.Code(err) == codes.Unimplemented {
 		return nil
 	}

@@ -22,7 +22,7 @@ func newPeerLimits() *peerLimits {
 	pool := func(user, centre, guest, gateway int64) *limits.Pool {
 		return limits.NewPool(0, limits.ByRole(map[auth.Role]limits.Limit{
 			auth.RoleUser: {Person: user, Account: 4 * user}, auth.RoleCentre: {Account: centre},
-			auth.RoleGuest: {Account: guest}, auth.RoleGateway: {Account: gateway},
+			auth.RoleGuest: {Account: guest}, auth.RoleGateway: {Account: gateway}, auth.RoleRelay: {Account: gateway},
 		}))
 	}
 	return &peerLimits{

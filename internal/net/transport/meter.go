@@ -55,7 +55,7 @@ func (d *Dialer) For(class Class) *Dialer {
 // meterTo returns nil unless the node is across the link.
 func (d *Dialer) meterTo(to config.Node) *meter {
 	from := cmp.Or(d.Site, d.Grid.Sites[0])
-	if from == to.Site || from == config.WitnessSite || to.Site == config.WitnessSite {
+	if from == to.Site || from == config.WitnessSite || to.Site == config.WitnessSite || to.Role == config.RoleRelay {
 		return nil
 	}
 	return &meters[d.class]

@@ -58,7 +58,12 @@ func newPeers(speaks versions) *peers {
 	return &peers{speaks: speaks, nodes: map[string]peerVersion{}, clients: map[string]peerVersion{}, open: map[Connected]int{}}
 }
 
-func isNode(id auth.Identity) bool { return id.Role.Server() || id.Role == auth.RoleGateway }
+func isNode(id auth.Identity) bool {
+	return id.Role.Server() || id.Role == auth.RoleGateway || id.Role == auth.RoleRelay
+}
+
+// relayCalls are all that a relay's credential may make. A relay stands at a centre, outside the grid's own machines.
+var relayCalls = []string{pingMethod, wire.StoreDirectory_List_FullMethodName, wire.Blocks_Admit_FullMethodName, wire.Blocks_Fetch_FullMethodName}
 
 func (s peerVersion) refused() bool { return versionIn(s.choice) == 0 }
 
@@ -122,6 +127,9 @@ func (p *peers) admitCall(ctx context.Context, call *tap.Info) (context.Context,
 		p.note(seen)
 		return ctx, status.Errorf(codes.PermissionDenied, "%v: the grid runs a newer twinfs, %s with %v; upgrade this machine",
 			ErrIncompatible, Build(), p.speaks)
+	}
+	if info.identity.Role == auth.RoleRelay && !slices.Contains(relayCalls, call.FullMethodName) {
+		return ctx, status.Errorf(codes.PermissionDenied, "%s may only list the stores and fetch encrypted blocks", info.identity.Holder())
 	}
 	if isNode(info.identity) {
 		seen.build = buildIn(strings.Join(call.Header["user-agent"], " "))

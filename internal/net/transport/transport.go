@@ -285,7 +285,7 @@ func (d *Dialer) Connect(ctx context.Context, to config.Node) (net.Conn, error) 
 	}
 	network := cmp.Or(d.host, ThisHost()).network
 	from := cmp.Or(d.Place, d.Site, d.Grid.Sites[0])
-	if d.Grid.Link == "" || from == to.Site {
+	if d.Grid.Link == "" || from == to.Site || to.Role == config.RoleRelay { // a relay is beside its clients
 		return network.Dial(ctx, to.Address)
 	}
 	c, err := network.Dial(ctx, d.Grid.Link)

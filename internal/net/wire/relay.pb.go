@@ -134,20 +134,278 @@ func (x *Forwarded) GetConnections() uint32 {
 	return 0
 }
 
+type RelayCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayCheck) Reset() {
+	*x = RelayCheck{}
+	mi := &file_relay_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayCheck) ProtoMessage() {}
+
+func (x *RelayCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayCheck.ProtoReflect.Descriptor instead.
+func (*RelayCheck) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{2}
+}
+
+// BlockRequest asks for a range of a blob, encrypted. It has none of the secret that the key comes from.
+type BlockRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // only someone with the Pass can work it out; it covers the next six fields
+	Ino      uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Blob     *BlobID                `protobuf:"bytes,3,opt,name=blob,proto3" json:"blob,omitempty"`
+	Bounds   []uint64               `protobuf:"varint,4,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // of the Pass
+	Checksum uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`   // the blob's, as the layout gave it
+	Offset   uint64                 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length   uint64                 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
+	Grant    *Grant                 `protobuf:"bytes,8,opt,name=grant,proto3" json:"grant,omitempty"`
+	Copies   []*Copy                `protobuf:"bytes,9,rep,name=copies,proto3" json:"copies,omitempty"`     // to a store: only its own
+	Discard  bool                   `protobuf:"varint,10,opt,name=discard,proto3" json:"discard,omitempty"` // to a relay: the block that it sent was bad. It sends nothing
+	// A relay sets these.
+	Holder        string `protobuf:"bytes,11,opt,name=holder,proto3" json:"holder,omitempty"` // of the client's certificate
+	Serial        string `protobuf:"bytes,12,opt,name=serial,proto3" json:"serial,omitempty"` // likewise
+	Far           bool   `protobuf:"varint,13,opt,name=far,proto3" json:"far,omitempty"`      // as in ReadCopy
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockRequest) Reset() {
+	*x = BlockRequest{}
+	mi := &file_relay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockRequest) ProtoMessage() {}
+
+func (x *BlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
+func (*BlockRequest) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BlockRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *BlockRequest) GetBlob() *BlobID {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *BlockRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *BlockRequest) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *BlockRequest) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetCopies() []*Copy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
+func (x *BlockRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *BlockRequest) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *BlockRequest) GetFar() bool {
+	if x != nil {
+		return x.Far
+	}
+	return false
+}
+
+type KnownStores struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stores        []*StoreInfo           `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	Current       bool                   `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"` // the server has a lease
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownStores) Reset() {
+	*x = KnownStores{}
+	mi := &file_relay_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownStores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownStores) ProtoMessage() {}
+
+func (x *KnownStores) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownStores.ProtoReflect.Descriptor instead.
+func (*KnownStores) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KnownStores) GetStores() []*StoreInfo {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *KnownStores) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
 var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
 	"\n" +
-	"\vrelay.proto\x12\ttwinfs.v1\"-\n" +
+	"\vrelay.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\vstore.proto\"-\n" +
 	"\aSegment\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"W\n" +
 	"\tForwarded\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
-	"\vconnections\x18\x03 \x01(\rR\vconnections2B\n" +
+	"\vconnections\x18\x03 \x01(\rR\vconnections\"\f\n" +
+	"\n" +
+	"RelayCheck\"\xec\x02\n" +
+	"\fBlockRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
+	"\x04blob\x18\x03 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x16\n" +
+	"\x06bounds\x18\x04 \x03(\x04R\x06bounds\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x16\n" +
+	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\a \x01(\x04R\x06length\x12&\n" +
+	"\x05grant\x18\b \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12'\n" +
+	"\x06copies\x18\t \x03(\v2\x0f.twinfs.v1.CopyR\x06copies\x12\x18\n" +
+	"\adiscard\x18\n" +
+	" \x01(\bR\adiscard\x12\x16\n" +
+	"\x06holder\x18\v \x01(\tR\x06holder\x12\x16\n" +
+	"\x06serial\x18\f \x01(\tR\x06serial\x12\x10\n" +
+	"\x03far\x18\r \x01(\bR\x03far\"U\n" +
+	"\vKnownStores\x12,\n" +
+	"\x06stores\x18\x01 \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12\x18\n" +
+	"\acurrent\x18\x02 \x01(\bR\acurrent2B\n" +
 	"\tForwarder\x125\n" +
-	"\aForward\x12\x12.twinfs.v1.Segment\x1a\x12.twinfs.v1.Segment(\x010\x01B,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\aForward\x12\x12.twinfs.v1.Segment\x1a\x12.twinfs.v1.Segment(\x010\x012|\n" +
+	"\vCentreRelay\x125\n" +
+	"\x05Check\x12\x15.twinfs.v1.RelayCheck\x1a\x15.twinfs.v1.RelayCheck\x126\n" +
+	"\x05Block\x12\x17.twinfs.v1.BlockRequest\x1a\x12.twinfs.v1.Segment0\x012w\n" +
+	"\x06Blocks\x127\n" +
+	"\x05Admit\x12\x17.twinfs.v1.BlockRequest\x1a\x15.twinfs.v1.RelayCheck\x124\n" +
+	"\x05Fetch\x12\x17.twinfs.v1.BlockRequest\x1a\x10.twinfs.v1.Chunk0\x012G\n" +
+	"\x0eStoreDirectory\x125\n" +
+	"\x04List\x12\x15.twinfs.v1.RelayCheck\x1a\x16.twinfs.v1.KnownStoresB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_relay_proto_rawDescOnce sync.Once
@@ -161,19 +419,41 @@ func file_relay_proto_rawDescGZIP() []byte {
 	return file_relay_proto_rawDescData
 }
 
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_relay_proto_goTypes = []any{
-	(*Segment)(nil),   // 0: twinfs.v1.Segment
-	(*Forwarded)(nil), // 1: twinfs.v1.Forwarded
+	(*Segment)(nil),      // 0: twinfs.v1.Segment
+	(*Forwarded)(nil),    // 1: twinfs.v1.Forwarded
+	(*RelayCheck)(nil),   // 2: twinfs.v1.RelayCheck
+	(*BlockRequest)(nil), // 3: twinfs.v1.BlockRequest
+	(*KnownStores)(nil),  // 4: twinfs.v1.KnownStores
+	(*BlobID)(nil),       // 5: twinfs.v1.BlobID
+	(*Grant)(nil),        // 6: twinfs.v1.Grant
+	(*Copy)(nil),         // 7: twinfs.v1.Copy
+	(*StoreInfo)(nil),    // 8: twinfs.v1.StoreInfo
+	(*Chunk)(nil),        // 9: twinfs.v1.Chunk
 }
 var file_relay_proto_depIdxs = []int32{
-	0, // 0: twinfs.v1.Forwarder.Forward:input_type -> twinfs.v1.Segment
-	0, // 1: twinfs.v1.Forwarder.Forward:output_type -> twinfs.v1.Segment
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5,  // 0: twinfs.v1.BlockRequest.blob:type_name -> twinfs.v1.BlobID
+	6,  // 1: twinfs.v1.BlockRequest.grant:type_name -> twinfs.v1.Grant
+	7,  // 2: twinfs.v1.BlockRequest.copies:type_name -> twinfs.v1.Copy
+	8,  // 3: twinfs.v1.KnownStores.stores:type_name -> twinfs.v1.StoreInfo
+	0,  // 4: twinfs.v1.Forwarder.Forward:input_type -> twinfs.v1.Segment
+	2,  // 5: twinfs.v1.CentreRelay.Check:input_type -> twinfs.v1.RelayCheck
+	3,  // 6: twinfs.v1.CentreRelay.Block:input_type -> twinfs.v1.BlockRequest
+	3,  // 7: twinfs.v1.Blocks.Admit:input_type -> twinfs.v1.BlockRequest
+	3,  // 8: twinfs.v1.Blocks.Fetch:input_type -> twinfs.v1.BlockRequest
+	2,  // 9: twinfs.v1.StoreDirectory.List:input_type -> twinfs.v1.RelayCheck
+	0,  // 10: twinfs.v1.Forwarder.Forward:output_type -> twinfs.v1.Segment
+	2,  // 11: twinfs.v1.CentreRelay.Check:output_type -> twinfs.v1.RelayCheck
+	0,  // 12: twinfs.v1.CentreRelay.Block:output_type -> twinfs.v1.Segment
+	2,  // 13: twinfs.v1.Blocks.Admit:output_type -> twinfs.v1.RelayCheck
+	9,  // 14: twinfs.v1.Blocks.Fetch:output_type -> twinfs.v1.Chunk
+	4,  // 15: twinfs.v1.StoreDirectory.List:output_type -> twinfs.v1.KnownStores
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -181,15 +461,17 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
+	file_types_proto_init()
+	file_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   4,
 		},
 		GoTypes:           file_relay_proto_goTypes,
 		DependencyIndexes: file_relay_proto_depIdxs,

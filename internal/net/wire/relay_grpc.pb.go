@@ -119,3 +119,407 @@ var Forwarder_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "relay.proto",
 }
+
+const (
+	CentreRelay_Check_FullMethodName = "/twinfs.v1.CentreRelay/Check"
+	CentreRelay_Block_FullMethodName = "/twinfs.v1.CentreRelay/Block"
+)
+
+// CentreRelayClient is the client API for CentreRelay service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// CentreRelay is what a centre's relay offers its clients, besides Forwarder.
+type CentreRelayClient interface {
+	// Check fails if the relay reaches no metadata server.
+	Check(ctx context.Context, in *RelayCheck, opts ...grpc.CallOption) (*RelayCheck, error)
+	// Block streams an encrypted block, from the relay's cache or else from a store.
+	Block(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Segment], error)
+}
+
+type centreRelayClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewCentreRelayClient(cc grpc.ClientConnInterface) CentreRelayClient {
+	return &centreRelayClient{cc}
+}
+
+func (c *centreRelayClient) Check(ctx context.Context, in *RelayCheck, opts ...grpc.CallOption) (*RelayCheck, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RelayCheck)
+	err := c.cc.Invoke(ctx, CentreRelay_Check_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *centreRelayClient) Block(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Segment], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &CentreRelay_ServiceDesc.Streams[0], CentreRelay_Block_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BlockRequest, Segment]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CentreRelay_BlockClient = grpc.ServerStreamingClient[Segment]
+
+// CentreRelayServer is the server API for CentreRelay service.
+// All implementations should embed UnimplementedCentreRelayServer
+// for forward compatibility.
+//
+// CentreRelay is what a centre's relay offers its clients, besides Forwarder.
+type CentreRelayServer interface {
+	// Check fails if the relay reaches no metadata server.
+	Check(context.Context, *RelayCheck) (*RelayCheck, error)
+	// Block streams an encrypted block, from the relay's cache or else from a store.
+	Block(*BlockRequest, grpc.ServerStreamingServer[Segment]) error
+}
+
+// UnimplementedCentreRelayServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedCentreRelayServer struct{}
+
+func (UnimplementedCentreRelayServer) Check(context.Context, *RelayCheck) (*RelayCheck, error) {
+	return nil, status.Error(codes.Unimplemented, "method Check not implemented")
+}
+func (UnimplementedCentreRelayServer) Block(*BlockRequest, grpc.ServerStreamingServer[Segment]) error {
+	return status.Error(codes.Unimplemented, "method Block not implemented")
+}
+func (UnimplementedCentreRelayServer) testEmbeddedByValue() {}
+
+// UnsafeCentreRelayServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to CentreRelayServer will
+// result in compilation errors.
+type UnsafeCentreRelayServer interface {
+	mustEmbedUnimplementedCentreRelayServer()
+}
+
+func RegisterCentreRelayServer(s grpc.ServiceRegistrar, srv CentreRelayServer) {
+	// If the following call panics, it indicates UnimplementedCentreRelayServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&CentreRelay_ServiceDesc, srv)
+}
+
+func _CentreRelay_Check_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayCheck)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CentreRelayServer).Check(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CentreRelay_Check_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CentreRelayServer).Check(ctx, req.(*RelayCheck))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CentreRelay_Block_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BlockRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CentreRelayServer).Block(m, &grpc.GenericServerStream[BlockRequest, Segment]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CentreRelay_BlockServer = grpc.ServerStreamingServer[Segment]
+
+// CentreRelay_ServiceDesc is the grpc.ServiceDesc for CentreRelay service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var CentreRelay_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "twinfs.v1.CentreRelay",
+	HandlerType: (*CentreRelayServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Check",
+			Handler:    _CentreRelay_Check_Handler,
+		},
+	},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Block",
+			Handler:       _CentreRelay_Block_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "relay.proto",
+}
+
+const (
+	Blocks_Admit_FullMethodName = "/twinfs.v1.Blocks/Admit"
+	Blocks_Fetch_FullMethodName = "/twinfs.v1.Blocks/Fetch"
+)
+
+// BlocksClient is the client API for Blocks service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Blocks is what a store offers relays.
+type BlocksClient interface {
+	// Admit fails unless the request's grant lets its client read the inode.
+	Admit(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*RelayCheck, error)
+	// Fetch is Admit, and then streams the encrypted block.
+	Fetch(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+}
+
+type blocksClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewBlocksClient(cc grpc.ClientConnInterface) BlocksClient {
+	return &blocksClient{cc}
+}
+
+func (c *blocksClient) Admit(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (*RelayCheck, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RelayCheck)
+	err := c.cc.Invoke(ctx, Blocks_Admit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *blocksClient) Fetch(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Blocks_ServiceDesc.Streams[0], Blocks_Fetch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BlockRequest, Chunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Blocks_FetchClient = grpc.ServerStreamingClient[Chunk]
+
+// BlocksServer is the server API for Blocks service.
+// All implementations should embed UnimplementedBlocksServer
+// for forward compatibility.
+//
+// Blocks is what a store offers relays.
+type BlocksServer interface {
+	// Admit fails unless the request's grant lets its client read the inode.
+	Admit(context.Context, *BlockRequest) (*RelayCheck, error)
+	// Fetch is Admit, and then streams the encrypted block.
+	Fetch(*BlockRequest, grpc.ServerStreamingServer[Chunk]) error
+}
+
+// UnimplementedBlocksServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedBlocksServer struct{}
+
+func (UnimplementedBlocksServer) Admit(context.Context, *BlockRequest) (*RelayCheck, error) {
+	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
+}
+func (UnimplementedBlocksServer) Fetch(*BlockRequest, grpc.ServerStreamingServer[Chunk]) error {
+	return status.Error(codes.Unimplemented, "method Fetch not implemented")
+}
+func (UnimplementedBlocksServer) testEmbeddedByValue() {}
+
+// UnsafeBlocksServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to BlocksServer will
+// result in compilation errors.
+type UnsafeBlocksServer interface {
+	mustEmbedUnimplementedBlocksServer()
+}
+
+func RegisterBlocksServer(s grpc.ServiceRegistrar, srv BlocksServer) {
+	// If the following call panics, it indicates UnimplementedBlocksServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Blocks_ServiceDesc, srv)
+}
+
+func _Blocks_Admit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BlockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BlocksServer).Admit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Blocks_Admit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BlocksServer).Admit(ctx, req.(*BlockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Blocks_Fetch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BlockRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BlocksServer).Fetch(m, &grpc.GenericServerStream[BlockRequest, Chunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Blocks_FetchServer = grpc.ServerStreamingServer[Chunk]
+
+// Blocks_ServiceDesc is the grpc.ServiceDesc for Blocks service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Blocks_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "twinfs.v1.Blocks",
+	HandlerType: (*BlocksServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Admit",
+			Handler:    _Blocks_Admit_Handler,
+		},
+	},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Fetch",
+			Handler:       _Blocks_Fetch_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "relay.proto",
+}
+
+const (
+	StoreDirectory_List_FullMethodName = "/twinfs.v1.StoreDirectory/List"
+)
+
+// StoreDirectoryClient is the client API for StoreDirectory service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// StoreDirectory is all that a metadata server offers relays.
+type StoreDirectoryClient interface {
+	List(ctx context.Context, in *RelayCheck, opts ...grpc.CallOption) (*KnownStores, error)
+}
+
+type storeDirectoryClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewStoreDirectoryClient(cc grpc.ClientConnInterface) StoreDirectoryClient {
+	return &storeDirectoryClient{cc}
+}
+
+func (c *storeDirectoryClient) List(ctx context.Context, in *RelayCheck, opts ...grpc.CallOption) (*KnownStores, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KnownStores)
+	err := c.cc.Invoke(ctx, StoreDirectory_List_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// StoreDirectoryServer is the server API for StoreDirectory service.
+// All implementations should embed UnimplementedStoreDirectoryServer
+// for forward compatibility.
+//
+// StoreDirectory is all that a metadata server offers relays.
+type StoreDirectoryServer interface {
+	List(context.Context, *RelayCheck) (*KnownStores, error)
+}
+
+// UnimplementedStoreDirectoryServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedStoreDirectoryServer struct{}
+
+func (UnimplementedStoreDirectoryServer) List(context.Context, *RelayCheck) (*KnownStores, error) {
+	return nil, status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedStoreDirectoryServer) testEmbeddedByValue() {}
+
+// UnsafeStoreDirectoryServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to StoreDirectoryServer will
+// result in compilation errors.
+type UnsafeStoreDirectoryServer interface {
+	mustEmbedUnimplementedStoreDirectoryServer()
+}
+
+func RegisterStoreDirectoryServer(s grpc.ServiceRegistrar, srv StoreDirectoryServer) {
+	// If the following call panics, it indicates UnimplementedStoreDirectoryServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&StoreDirectory_ServiceDesc, srv)
+}
+
+func _StoreDirectory_List_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayCheck)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreDirectoryServer).List(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreDirectory_List_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreDirectoryServer).List(ctx, req.(*RelayCheck))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// StoreDirectory_ServiceDesc is the grpc.ServiceDesc for StoreDirectory service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var StoreDirectory_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "twinfs.v1.StoreDirectory",
+	HandlerType: (*StoreDirectoryServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "List",
+			Handler:    _StoreDirectory_List_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "relay.proto",
+}

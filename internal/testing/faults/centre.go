@@ -9,17 +9,61 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
-// CentrePathCut names the one fault that needs a client at lab.Centre. Without one it has no path to cut.
-const CentrePathCut = "centre-path-cut"
+// These faults need a client at lab.Centre, and the second needs two relays there. Without those they break nothing.
+const (
+	CentrePathCut = "centre-path-cut"
+	RelayFails    = "relay-fails"
+)
+
+// NeedRelays reports whether a grid that is to meet these faults should have relays at lab.Centre.
+func NeedRelays(deck []Fault) bool {
+	return slices.ContainsFunc(deck, func(f Fault) bool { return f.Name == RelayFails })
+}
 
 // NeedCentre reports whether a grid that is to meet these faults should have a mount at lab.Centre.
 func NeedCentre(deck []Fault) bool {
-	return slices.ContainsFunc(deck, func(f Fault) bool { return f.Name == CentrePathCut })
+	return NeedRelays(deck) || slices.ContainsFunc(deck, func(f Fault) bool { return f.Name == CentrePathCut })
+}
+
+func (n *Injector) hasCentre() bool {
+	return slices.ContainsFunc(n.clients, func(c *adapter.Client) bool { return c.Site == lab.Centre })
+}
+
+func (n *Injector) relays() (names []string) {
+	for _, r := range n.grid.RelaysOf(lab.Centre) {
+		names = append(names, r.Name)
+	}
+	return names
+}
+
+// relayFails kills each relay in turn, and then hangs each, so that both faults strike the one in use.
+func relayFails(n *Injector) {
+	if !n.hasCentre() || len(n.relays()) < 2 {
+		n.Step("stop nothing, as the centre lacks a mount or two relays", func() error { return nil })
+		return
+	}
+	for _, steps := range [][2]lab.Action{{lab.Kill, lab.Start}, {lab.Pause, lab.Resume}} {
+		for _, relay := range n.relays() {
+			n.Do(steps[0], relay)
+			n.awaitSaves(lab.Centre)
+			n.awaitRelay(relay, status.Down)
+			n.Do(steps[1], relay)
+			n.awaitRelay(relay, status.Up)
+			n.awaitSaves(lab.Centre)
+		}
+	}
+	n.noFailover()
+}
+
+func (n *Injector) awaitRelay(name, state string) {
+	n.awaitStatus(name+" to be "+state, func(r *status.Report) bool {
+		return slices.ContainsFunc(r.Nodes, func(node status.Node) bool { return node.Name == name && node.State == state })
+	})
 }
 
 // centrePathCut cuts the centre off from each site in turn.
 func centrePathCut(n *Injector) {
-	if !slices.ContainsFunc(n.clients, func(c *adapter.Client) bool { return c.Site == lab.Centre }) {
+	if !n.hasCentre() {
 		n.Step("cut nothing, as the centre has no mount", func() error { return nil })
 		return
 	}

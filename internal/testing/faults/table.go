@@ -105,6 +105,8 @@ var Table = []Fault{
 	{"timed-failover-in-cut", Outage, timedInCut(func(n *Injector, site string) {
 		n.Do(lab.Kill, n.pick(n.nodes(config.RoleMeta, n.other(site))...))
 	})},
+
+	{RelayFails, aPause, relayFails},
 }
 
 func (n *Injector) outlastLeases() {

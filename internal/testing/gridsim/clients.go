@@ -39,6 +39,9 @@ func (c *cluster) addMount(name, site string, writeBehind bool) *machine {
 		if err != nil {
 			return err
 		}
+		if m.Site == lab.Centre {
+			dialer.Place = lab.Centre
+		}
 		o := mount.Options{Sites: grid.Sites, Root: "/", AllowOther: true, Log: m.log, OldKernel: c.world.PageCache}
 		o.Router = metaclient.New(metaclient.Options{Dialer: dialer, CacheBytes: c.world.MetadataCache, WriteBehind: writeBehind, Log: m.log})
 		defer o.Router.Close()

@@ -56,6 +56,9 @@ func newCluster(dir string, w world, t *trace) (*cluster, error) {
 	for i, node := range plan.Nodes {
 		plan.Nodes[i].Address, plan.Nodes[i].Data = node.Name+":7400", dataDir
 	}
+	for i := range w.Relays {
+		plan.Relays = append(plan.Relays, config.Relay{Name: lab.RelayName(i), Centre: lab.Centre, Address: lab.RelayName(i) + ":7400"})
+	}
 	var err error
 	if c.authority, err = provision.Create(plan, provision.DefaultLifetime); err != nil {
 		return nil, err
@@ -65,6 +68,9 @@ func newCluster(dir string, w world, t *trace) (*cluster, error) {
 	}
 	for _, node := range c.grid.Nodes {
 		c.addServer(node)
+	}
+	for _, relay := range c.grid.Relays {
+		c.addRelay(relay)
 	}
 	c.admin, err = transport.NewDialer(c.grid, c.grid.Credential(config.Admin), "")
 	return c, err

@@ -25,7 +25,7 @@ import (
 // dataDir is every server's data folder, each on its own disk.
 const dataDir = "/data"
 
-// A machine runs one program: a server, a mount, or a Go client.
+// A machine runs one program: a server, a relay, a mount, or a Go client.
 type machine struct {
 	*simnet.Machine
 	cluster     *cluster
@@ -113,7 +113,7 @@ func (m *machine) start() {
 
 // answers reports whether the program is ready for work.
 func (m *machine) answers(ctx context.Context) bool {
-	if !m.isServer() {
+	if m.mounts {
 		return m.incarnation.kernel.Attached()
 	}
 	channel, err := m.cluster.admin.Dial(m.node)

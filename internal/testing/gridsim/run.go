@@ -183,7 +183,7 @@ func (r *run) boot(ctx context.Context) (check.Target, error) {
 	}
 	if r.world.Centre {
 		m := r.addMount(lab.Centre+"-mount", lab.Centre, false)
-		if err := r.Do(ctx, lab.Start, m.Name); err != nil {
+		if err := errors.Join(r.startRelays(ctx, m), r.Do(ctx, lab.Start, m.Name)); err != nil {
 			return target, err
 		}
 		r.centre = adapter.Mount(m.Name, lab.Centre, newSyscalls(m, sideDir))

@@ -21,6 +21,7 @@ type world struct {
 	PowerLoss     float64 // the share of kills that are losses of power
 	PageCache     bool
 	Centre        bool // a mount is at neither site
+	Relays        int  // through which that mount goes
 	ClientMemory  int64
 	MetadataCache int64
 	KeepVersions  time.Duration // of the load's files; zero for none
@@ -70,6 +71,9 @@ func drawWorld(deck []faults.Fault) world {
 		w.KeepVersions = oneOf(0, 0, 0, 20*time.Second, time.Hour)
 	}
 	w.Centre = rand.IntN(4) == 0 || faults.NeedCentre(deck)
+	if w.Centre && rand.IntN(3) == 0 || faults.NeedRelays(deck) {
+		w.Relays = 2
+	}
 	return w
 }
 

@@ -24,7 +24,7 @@ func (l *lab) boot(ctx context.Context) error {
 	for _, stage := range []struct {
 		processes []*process
 		serving   func(context.Context) error
-	}{{l.servers, l.serversReady}, {l.clients(), l.clientsReady}} {
+	}{{l.servers, l.serversReady}, {l.relays, l.allAnswer(l.relays)}, {l.clients(), l.allAnswer(l.clients())}} {
 		l.faults.Lock()
 		_, err := startAll(stage.processes)
 		l.faults.Unlock()
@@ -75,8 +75,8 @@ func (l *lab) serversReady(ctx context.Context) error {
 	var late []string
 	for _, n := range report.Nodes {
 		// An operator may have drained or removed a store in an earlier run.
-		// Gateways are started later.
-		if n.Role != "gateway" && n.State != status.Up && n.State != status.Draining && n.State != status.Gone {
+		// Gateways and relays are started later.
+		if n.KeepsData() && n.State != status.Up && n.State != status.Draining && n.State != status.Gone {
 			late = append(late, n.Name+" is "+n.State)
 		}
 	}
@@ -92,19 +92,21 @@ func (l *lab) serversReady(ctx context.Context) error {
 	return nil
 }
 
-func (l *lab) clientsReady(ctx context.Context) error {
-	for _, p := range l.clients() {
-		if err := l.answers(ctx, p); err != nil {
-			return fmt.Errorf("%s: %w", p.name, err)
+func (l *lab) allAnswer(processes []*process) func(context.Context) error {
+	return func(ctx context.Context) error {
+		for _, p := range processes {
+			if err := l.answers(ctx, p); err != nil {
+				return fmt.Errorf("%s: %w", p.name, err)
+			}
+			if _, err := os.Stat(p.mountPoint); p.mountPoint != "" && err != nil {
+				return err
+			}
 		}
-		if _, err := os.Stat(p.mountPoint); p.mountPoint != "" && err != nil {
-			return err
-		}
+		return nil
 	}
-	return nil
 }
 
-// answers checks that a server or gateway accepts calls, or that a mount is in place.
+// answers checks that a server, gateway or relay accepts calls, or that a mount is in place.
 func (l *lab) answers(ctx context.Context, p *process) error {
 	if p.web != "" {
 		conn, err := net.DialTimeout("tcp", p.web, time.Second)

@@ -91,7 +91,7 @@ type ProcessState struct {
 
 func (l *lab) state() *State {
 	s := &State{Ready: l.ready.Load(), Link: l.link.Conditions(), Paths: l.link.Paths()}
-	for _, p := range slices.Concat(l.servers, l.clients()) {
+	for _, p := range slices.Concat(l.servers, l.relays, l.clients()) {
 		s.Processes = append(s.Processes, p.state())
 	}
 	return s

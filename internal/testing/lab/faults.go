@@ -19,7 +19,7 @@ const startPatience = 10 * time.Second
 
 // resolve turns names into processes. A site's name means its servers.
 func (l *lab) resolve(targets []string) ([]*process, error) {
-	all := slices.Concat(l.servers, l.clients())
+	all := slices.Concat(l.servers, l.relays, l.clients())
 	var chosen []*process
 	for _, target := range targets {
 		found := false

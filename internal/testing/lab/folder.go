@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/admin/provision"
@@ -69,6 +70,10 @@ func prepare(dir string, o Options, reserved *ports.Set) (*config.Grid, error) {
 			grid.S3 = append(grid.S3, config.Gateway{Name: site + "-s3", Site: site, Admins: true})
 		}
 	}
+	grid.Relays = slices.DeleteFunc(grid.Relays, func(r config.Relay) bool { return r.Centre == Centre })
+	for i := range o.Relays {
+		grid.Relays = append(grid.Relays, config.Relay{Name: RelayName(i), Centre: Centre})
+	}
 	if have := len(grid.Stores()); o.Stores != 0 && have > 2*o.Stores {
 		return nil, fmt.Errorf("the grid in %s has %d stores at each site, which hold its data; leave out --stores, or choose another --dir",
 			dir, have/2)
@@ -91,6 +96,9 @@ func prepare(dir string, o Options, reserved *ports.Set) (*config.Grid, error) {
 	}
 	return grid, grid.Save()
 }
+
+// RelayName returns the name of the relay at Centre that has the given index.
+func RelayName(index int) string { return fmt.Sprintf("%s-relay%d", Centre, index+1) }
 
 func loadOrPlan(dir string, stores int) (*config.Grid, *auth.Authority, error) {
 	grid, err := config.Load(filepath.Join(dir, config.FileName))
@@ -127,6 +135,11 @@ func assignPorts(grid *config.Grid, reserved *ports.Set) (err error) {
 	}
 	for i := range grid.S3 {
 		addresses = append(addresses, &grid.S3[i].Address, &grid.S3[i].Metrics)
+	}
+	for i, r := range grid.Relays {
+		if r.Centre == Centre {
+			addresses = append(addresses, &grid.Relays[i].Address, &grid.Relays[i].Metrics)
+		}
 	}
 	var lost []*string
 	for _, address := range addresses {

@@ -72,6 +72,7 @@ type Options struct {
 	Stores      int      // at each site; zero keeps what the grid has
 	Mounts      int      // at each site
 	Centres     int      // mounts at Centre
+	Relays      int      // at Centre
 	Tuning      []string // KEY=VALUE; kept in the grid's configuration
 	WriteBehind bool     // is passed on to every mount
 	BothKinds   bool     // each site has one more mount, which writes behind
@@ -85,8 +86,8 @@ func (o Options) validate() error {
 	if o.Stores < 0 || o.Stores > maxPerSite || o.Mounts < 0 || o.Mounts > maxPerSite {
 		return fmt.Errorf("a site can have 1 to %d stores and 0 to %[1]d mounts", maxPerSite)
 	}
-	if o.Centres < 0 || o.Centres > maxPerSite {
-		return fmt.Errorf("the centre can have 0 to %d mounts", maxPerSite)
+	if o.Centres < 0 || o.Centres > maxPerSite || o.Relays < 0 || o.Relays > maxPerSite {
+		return fmt.Errorf("the centre can have 0 to %d mounts, and as many relays", maxPerSite)
 	}
 	return o.Link.Validate()
 }
@@ -99,6 +100,7 @@ type lab struct {
 	servers  []*process
 	mounts   []*process
 	gateways []*process
+	relays   []*process
 
 	ready   atomic.Bool
 	crashes chan error // holds the first exit before ready that nobody asked for
@@ -157,7 +159,7 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 		return nil, err
 	}
 	places := []string{grid.Sites[0], grid.Sites[1], config.WitnessSite}
-	if o.Centres > 0 {
+	if o.Centres+o.Relays > 0 {
 		places = append(places, Centre)
 	}
 	l := &lab{
@@ -184,6 +186,11 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 		p := l.newProcess(w.Name, w.Site, "s3", "serve", w.Name)
 		p.web, p.metrics = w.Address, w.Metrics
 		l.gateways = append(l.gateways, p)
+	}
+	for _, r := range grid.RelaysOf(Centre) {
+		p := l.newProcess(r.Name, Centre, config.RoleRelay, r.Name, "--cache-memory=512MiB", "--"+PlaceFlag, Centre)
+		p.web, p.metrics = r.Address, r.Metrics
+		l.relays = append(l.relays, p)
 	}
 	if err := l.addMounts(o, reserved); err != nil {
 		return nil, err
@@ -294,14 +301,14 @@ func (l *lab) stop() (unsafe error) {
 	for _, p := range l.servers {
 		p.disk.Set(faultfs.None)
 	}
-	signalAll(l.servers, syscall.SIGCONT)
+	signalAll(slices.Concat(l.servers, l.relays), syscall.SIGCONT)
 	behind := map[*process]*incarnation{}
 	for _, p := range l.mounts {
 		if current := p.alive(); p.writesBehind && current != nil {
 			behind[p] = current
 		}
 	}
-	err := errors.Join(terminate(l.clients()), Unmount(l.grid.Dir))
+	err := errors.Join(terminate(l.clients()), Unmount(l.grid.Dir), terminate(l.relays))
 	for p, last := range behind {
 		if !last.ended() || !last.succeeded {
 			unsafe = errors.Join(unsafe, fmt.Errorf("%s may have lost changes that it wrote behind; see %s", p.name, p.logPath))

@@ -35,7 +35,7 @@ type process struct {
 	disk         *faultfs.Switch // likewise
 	mountPoint   string          // of a mount
 	writesBehind bool
-	web          string // of a gateway: its address
+	web          string // of a gateway or a relay: its address
 	metrics      string // its HTTP address
 	program      string // the build to run, if not the lab's own; guarded by lab.faults
 	args         []string

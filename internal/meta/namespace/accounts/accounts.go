@@ -111,7 +111,7 @@ func Resolve(r kv.Reader, peer auth.Identity, claim *wire.Caller) (Principal, er
 			return nobody, wire.Errorf(wire.Unauthorized, "user %d is not one of centre %s's", claim.Uid, centre.Name)
 		}
 		return principalOf(&user, claim), nil
-	case auth.RoleMeta, auth.RoleStore, auth.RoleWitness, auth.RoleGuest, auth.RoleGateway:
+	case auth.RoleMeta, auth.RoleStore, auth.RoleWitness, auth.RoleGuest, auth.RoleGateway, auth.RoleRelay:
 		return nobody, nil
 	}
 	return nobody, wire.Errorf(wire.Unauthorized, "unknown role %q", peer.Role)

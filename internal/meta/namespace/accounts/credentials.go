@@ -67,7 +67,7 @@ func checkRevoked(r kv.Reader, peer auth.Identity) error {
 func (e editor) editHolder(name string, edit func(*wire.Holder) error) error {
 	role, rest, _ := strings.Cut(name, "/")
 	roles := []auth.Role{
-		auth.RoleUser, auth.RoleCentre, auth.RoleAdmin, auth.RoleGuest, auth.RoleGateway,
+		auth.RoleUser, auth.RoleCentre, auth.RoleAdmin, auth.RoleGuest, auth.RoleGateway, auth.RoleRelay,
 		auth.RoleStore, auth.RoleMeta, auth.RoleWitness,
 	}
 	if !slices.Contains(roles, auth.Role(role)) || CheckName(rest) != nil {

@@ -105,6 +105,8 @@ type Machine struct {
 	Name string
 	// Site is empty for an observer, which is near to all and never cut off.
 	Site string
+	// NoRouteOut drops its dials to other sites, as a firewall would.
+	NoRouteOut bool
 
 	network   *Network
 	off       bool
@@ -173,7 +175,7 @@ func (m *Machine) Dial(ctx context.Context, address string) (net.Conn, error) {
 		to, wait, answered := n.machines[address], localRoundTrip, true
 		if to != nil {
 			wait = 2 * time.Until(n.arrival(m, to, 0))
-			if answered = !to.off && !n.Parted(m, to); !answered {
+			if answered = !to.off && !n.Parted(m, to) && (!m.NoRouteOut || m.Site == to.Site); !answered {
 				wait = time.Second
 			}
 		}

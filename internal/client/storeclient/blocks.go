@@ -1,0 +1,85 @@
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/relay"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// AdmitBlock is for a relay. It asks a store that has the blob whether a request's grant is good.
+func (c *Client) AdmitBlock(ctx context.Context, req *wire.BlockRequest) error {
+	return c.askHolders(ctx, req, func(op *operation, req *wire.BlockRequest) error {
+		_, err := op.peer.blocks(0).Admit(op, req)
+		return err
+	})
+}
+
+// FetchBlock is for a relay. It returns an encrypted block, which only the relay's client can verify.
+func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (block []byte, err error) {
+	size := int(req.Length) + relay.BlockOverhead
+	block = make([]byte, 0, size)
+	err = c.askHolders(ctx, req, func(op *operation, req *wire.BlockRequest) error {
+		chunks, err := op.peer.blocks(req.Length).Fetch(op, req)
+		for block = block[:0]; err == nil && len(block) <= size; {
+			var chunk *wire.Chunk
+			chunk, err = chunks.Recv()
+			block = append(block, chunk.GetData()...)
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		} else if len(block) != size {
+			return wire.Errorf(wire.Internal, "a block of the wrong length")
+		}
+		return nil
+	})
+	return block, err
+}
+
+// blocks returns the quick connection or the bulk one, as suits an answer of so many bytes.
+func (p *peer) blocks(length uint64) wire.BlocksClient {
+	if length <= SmallBlob {
+		return wire.NewBlocksClient(p.conns[0])
+	}
+	return wire.NewBlocksClient(p.conns[1])
+}
+
+// askHolders tries each copy's store once, until one answers. Waiting, and reporting bad copies, are left to the relay's client.
+func (c *Client) askHolders(ctx context.Context, req *wire.BlockRequest, ask func(*operation, *wire.BlockRequest) error) error {
+	holders, err := (&reading{Range: Range{Blob: &wire.Blob{Copies: req.Copies}}, client: c}).holders(ctx)
+	if err != nil {
+		return err
+	}
+	err = wire.Errorf(wire.Unreachable, "no known store holds the contents of inode %d", req.Ino)
+	for i := 0; i < len(holders) && errors.Is(err, wire.Unreachable); i++ {
+		one := req.CloneVT()
+		one.Copies, one.Far = []*wire.Copy{holders[i].copy}, int(holders[i].store.Site) != c.site
+		err = c.askHolder(ctx, holders[i].store, i < len(holders)-1, func(op *operation) error { return ask(op, one) })
+	}
+	return err
+}
+
+// askHolder gives up a store whose disk is stalled, if there is another to turn to.
+func (c *Client) askHolder(ctx context.Context, store *wire.StoreInfo, hasNext bool, ask func(*operation) error) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	if hasNext {
+		defer time.AfterFunc(hedgeAfter, func() {
+			for wait.Sleep(ctx, hedgeAfter) {
+				if c.health(store).stalled {
+					giveUp(wire.Errorf(wire.Unreachable, "the disk of %s is stalled", store.Name))
+				}
+			}
+		}).Stop()
+	}
+	op, err := c.begin(ctx, store)
+	if err != nil {
+		return err
+	}
+	defer op.end()
+	return op.outcome(ask(op))
+}

@@ -1,0 +1,30 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A storeDirectory tells relays where the stores are, since a store that was added or moved need not be in their cluster.toml.
+type storeDirectory struct{ *server }
+
+// List implements wire.StoreDirectoryServer.
+func (s storeDirectory) List(ctx context.Context, _ *wire.RelayCheck) (*wire.KnownStores, error) {
+	peer := transport.Peer(ctx)
+	if peer.Role != auth.RoleRelay {
+		return nil, transport.Error(wire.Errorf(wire.Unauthorized, "%s is not a relay", peer.Holder()))
+	}
+	known := &wire.KnownStores{Current: s.driver.standing() >= transport.Current}
+	return known, transport.Error(s.readAccounts(func(r kv.Reader) (err error) {
+		if err = namespace.Admit(r, peer); err == nil {
+			known.Stores, err = catalog.Stores(r)
+		}
+		return err
+	}))
+}

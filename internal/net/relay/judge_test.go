@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestWhenARelayIsLeft(t *testing.T) {
+	const never = -1
+	for name, c := range map[string]struct {
+		answer []bool // whether each way passes its checks. The client waits for the first, and the last is the direct route
+		leftAt int
+	}{
+		"it is only waiting for a server": {[]bool{true, true, true}, never},
+		"another relay answers":           {[]bool{false, false, true, false}, leaveTicks},
+		"only the direct route answers":   {[]bool{false, false, true}, bypassTicks},
+		"it is alone, with a route out":   {[]bool{false, true}, bypassTicks},
+		"nothing answers":                 {[]bool{false, false, false}, never},
+	} {
+		ways, leftAt := make([]wayState, len(c.answer)), never
+		step := func() bool {
+			for i := range ways {
+				ways[i].heard = ways[i].check && c.answer[i]
+			}
+			return judge(ways)
+		}
+		ways[0].awaited = true
+		for now := 1; now < 100; now++ {
+			if step(); ways[0].leave {
+				leftAt = now
+			}
+			if slices.ContainsFunc(ways[1:], func(w wayState) bool { return w.leave }) {
+				t.Errorf("when %s, a way that nobody waits for is left", name)
+			}
+		}
+		if leftAt != c.leftAt {
+			t.Errorf("when %s, the relay is left at tick %d, not %d", name, leftAt, c.leftAt)
+		}
+		c.answer[0], ways[0].awaited = true, false
+		for range checkTicks {
+			step()
+		}
+		if busy := step(); busy || ways[0].left {
+			t.Errorf("when %s, a relay that answers again is not taken back, or the clock never rests", name)
+		}
+	}
+}

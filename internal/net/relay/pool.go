@@ -1,0 +1,256 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A Pool is a client's use of its centre's relays. A nil Pool has none. It is safe for concurrent use.
+//
+// New connections go through one relay until that fails, so that a relay's fault hides all servers or none.
+// With no relay left they take the direct route, if the machine has one.
+type Pool struct {
+	direct  *transport.Dialer
+	log     *slog.Logger
+	relays  []*way
+	bypass  way          // the direct route
+	current atomic.Int32 // the index of the relay to try first
+	workers *wait.Workers
+	wake    wait.Notifier
+	asleep  atomic.Bool // the watcher waits for wake
+}
+
+// A way is a relay, or the direct route, which has only the first two fields.
+type way struct {
+	heard, checking atomic.Bool
+
+	name    string
+	channel *grpc.ClientConn
+	blocks  chan struct{} // an element for each block that is being asked for
+	owes    atomic.Bool   // it has been sent something since it was last heard
+	calls   atomic.Int32  // that are waiting for it
+
+	mu    sync.Mutex
+	inUse context.Context // ends when the way is left, and is replaced when it answers again
+	leave context.CancelFunc
+}
+
+// NewPool returns the pool for a dialer's credential, or nil if its centre has no relays. The caller closes it.
+func NewPool(d *transport.Dialer, log *slog.Logger) *Pool {
+	var listed []config.Relay
+	if id := d.Cred.Identity(); id.Role == auth.RoleCentre {
+		listed = d.Grid.RelaysOf(id.Name)
+	} else if id.Role == auth.RoleAdmin {
+		listed = d.Grid.RelaysOf(d.Place)
+	}
+	p := &Pool{direct: d, log: cmp.Or(log, slog.New(slog.DiscardHandler)), wake: wait.NewNotifier()}
+	for _, r := range listed {
+		w := &way{name: r.Name, blocks: make(chan struct{}, blocksAtOnce)}
+		// Dial fails only for another grid's credential, which the servers' dials report.
+		if channel, err := d.Resting(func() bool { return !w.awaited() && !w.checking.Load() }).Dial(r.Node()); err == nil {
+			w.channel = channel
+			w.inUse, w.leave = context.WithCancel(context.Background())
+			p.relays = append(p.relays, w)
+		}
+	}
+	if len(p.relays) == 0 {
+		return nil
+	}
+	p.current.Store(rand.Int32N(int32(len(p.relays))))
+	p.workers = wait.NewWorkers()
+	p.workers.Spawn(p.watch)
+	return p
+}
+
+// Close ends every connection that goes through a relay.
+func (p *Pool) Close() {
+	if p == nil {
+		return
+	}
+	p.workers.Stop()
+	for _, w := range p.relays {
+		_ = w.channel.Close() // it fails only if closed twice
+	}
+}
+
+// Carry returns a dialer like d whose connections go through the pool.
+func (p *Pool) Carry(d *transport.Dialer) *transport.Dialer {
+	if p == nil {
+		return d
+	}
+	return d.Over(p.connect)
+}
+
+func (p *Pool) connect(ctx context.Context, to config.Node) (net.Conn, error) {
+	first := int(p.current.Load())
+	for n := range p.relays {
+		i := (first + n) % len(p.relays)
+		c, err := p.connectThrough(ctx, p.relays[i], to)
+		switch {
+		case err == nil:
+			p.current.CompareAndSwap(int32(first), int32(i))
+			return c, nil
+		case ctx.Err() != nil, transport.FromHandler(err) && wire.KindOf(transport.FromError(err)) == wire.Unreachable:
+			return nil, transport.FromError(err) // the server is at fault. If the relay reaches none, it fails its check.
+		}
+	}
+	return p.direct.Connect(ctx, to)
+}
+
+func (p *Pool) connectThrough(ctx context.Context, w *way, to config.Node) (c net.Conn, err error) {
+	inUse := w.use()
+	err = p.call(ctx, w, func(ctx context.Context) (err error) {
+		c, err = connect(ctx, w.channel, to)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &forwardedConn{Conn: c, pool: p, way: w, forget: closeWith(inUse, c)}, nil
+}
+
+func closeWith(ctx context.Context, c net.Conn) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { c.Close() })
+}
+
+// call makes a call to a relay, which ends if the relay is left.
+func (p *Pool) call(ctx context.Context, w *way, do func(context.Context) error) error {
+	inUse := w.use()
+	if err := inUse.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(inUse, cancel)()
+	w.calls.Add(1)
+	defer w.calls.Add(-1)
+	p.await(w)
+	return do(ctx)
+}
+
+func (w *way) use() context.Context {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.inUse
+}
+
+func (w *way) awaited() bool { return w.owes.Load() || w.calls.Load() > 0 }
+
+func (w *way) hear() {
+	w.owes.Store(false)
+	w.heard.Store(true)
+}
+
+func (p *Pool) await(w *way) {
+	if w.owes.Store(true); p.asleep.Load() {
+		p.wake.Notify()
+	}
+}
+
+// A forwardedConn tells the pool whether its relay is carrying anything back.
+type forwardedConn struct {
+	net.Conn
+	pool   *Pool
+	way    *way
+	forget func() bool
+}
+
+func (c *forwardedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.way.hear()
+	}
+	return n, err
+}
+
+func (c *forwardedConn) Write(p []byte) (int, error) {
+	c.pool.await(c.way)
+	return c.Conn.Write(p)
+}
+
+func (c *forwardedConn) Close() error {
+	c.forget()
+	return c.Conn.Close()
+}
+
+// watch is the pool's clock. It rests while nothing is awaited.
+func (p *Pool) watch(ctx context.Context) {
+	ways := append(p.relays[:len(p.relays):len(p.relays)], &p.bypass)
+	states := make([]wayState, len(ways))
+	for wait.Sleep(ctx, tick) {
+		p.asleep.Store(true) // before the look, so that what follows the look wakes it
+		for i, w := range ways {
+			states[i].heard, states[i].awaited = w.heard.Swap(false), w.awaited()
+		}
+		busy := judge(states)
+		for i, w := range p.relays {
+			p.follow(w, states[i])
+		}
+		for i, w := range ways {
+			if states[i].check && w.checking.CompareAndSwap(false, true) {
+				p.workers.Spawn(func(ctx context.Context) { p.check(ctx, w) })
+			}
+		}
+		if !busy {
+			select {
+			case <-p.wake:
+			case <-ctx.Done():
+			}
+		}
+		p.asleep.Store(false)
+	}
+}
+
+// follow leaves a relay, or takes it back, as it has been judged.
+func (p *Pool) follow(w *way, judged wayState) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case judged.leave:
+		p.log.Warn("a relay does not answer, or reaches no server; going another way", "relay", w.name)
+		relaysLeft.Inc()
+		w.leave()
+	case !judged.left && w.inUse.Err() != nil:
+		p.log.Info("a relay answers again", "relay", w.name)
+		w.inUse, w.leave = context.WithCancel(context.Background())
+	}
+}
+
+// check gives up soon, so that the next can find out if the machine has restarted.
+func (p *Pool) check(ctx context.Context, w *way) {
+	defer w.checking.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, leaveTicks*tick)
+	defer cancel()
+	var err error
+	if w == &p.bypass {
+		err = p.pingDirectly(ctx)
+	} else {
+		_, err = wire.NewCentreRelayClient(w.channel).Check(ctx, &wire.RelayCheck{})
+	}
+	if err == nil {
+		w.hear()
+	}
+}
+
+func (p *Pool) pingDirectly(ctx context.Context) error {
+	metas := p.direct.Grid.Metas()
+	channel, err := p.direct.Dial(metas[rand.N(len(metas))])
+	if err != nil {
+		return err
+	}
+	defer channel.Close()
+	return transport.Ping(ctx, channel)
+}

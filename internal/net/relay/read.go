@@ -1,0 +1,127 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// blocksAtOnce is how many blocks one client asks one relay for. So many fill 1 GB/s at 16 ms.
+const blocksAtOnce = 16
+
+var (
+	relaysLeft = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_client_relays_left_total", Help: "Times that this client has left a relay that did not answer.",
+	})
+	badBlocks = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_client_relay_bad_blocks_total", Help: "Blocks from a relay that failed their check, and were read from a store instead.",
+	})
+
+	blockBuffers = sync.Pool{New: func() any { return new([MaxBlock + BlockOverhead]byte) }}
+)
+
+// ReadAt fills as much of the start of contents as the relays can give, and returns how much that is.
+// The caller reads the rest from the stores, and so learns from a store itself whatever is wrong.
+func (p *Pool) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *wire.Blob, contents []byte, offset int64) (filled int) {
+	if p == nil || !grant.GetRead() || grant.Ino != ino || offset < 0 {
+		return 0
+	}
+	for filled < len(contents) {
+		at := uint64(offset) + uint64(filled)
+		length := min(uint64(len(contents)-filled), MaxBlock-at%MaxBlock)
+		pass := blob.PassFor(at, length)
+		if len(pass.GetSeal()) == 0 { // the bytes are inline, or the client's own upload
+			break
+		}
+		req := &wire.BlockRequest{Ino: ino, Blob: blob.Id, Bounds: pass.Bounds, Checksum: blob.Checksum, Offset: at, Length: length, Grant: grant, Copies: blob.Copies}
+		if !p.readBlock(ctx, KeyOf(pass, req), req, contents[filled:][:length]) {
+			break
+		}
+		filled += int(length)
+	}
+	return filled
+}
+
+func (p *Pool) readBlock(ctx context.Context, key BlockKey, req *wire.BlockRequest, contents []byte) bool {
+	req.Name = key.Name[:]
+	for _, w := range p.keepersOf(key.Name) {
+		good := false
+		err := p.call(ctx, w, func(ctx context.Context) (err error) {
+			good, err = p.readFrom(ctx, w, key, req, contents)
+			return err
+		})
+		if err == nil || ctx.Err() != nil || transport.FromHandler(err) {
+			return good
+		}
+	}
+	return false
+}
+
+// keepersOf orders the relays for one block, by rendezvous hashing. All clients agree on the order, so
+// a centre fetches and keeps each block once, and a relay's loss moves only its own blocks.
+func (p *Pool) keepersOf(name Name) []*way {
+	weight := func(w *way) uint64 {
+		sum := sha256.Sum256(append(name[:], w.name...))
+		return binary.BigEndian.Uint64(sum[:])
+	}
+	return slices.SortedFunc(slices.Values(p.relays), func(a, b *way) int { return cmp.Compare(weight(a), weight(b)) })
+}
+
+// readFrom fails if the relay sends no block, and otherwise reports whether the block was good.
+func (p *Pool) readFrom(ctx context.Context, w *way, key BlockKey, req *wire.BlockRequest, contents []byte) (good bool, err error) {
+	select {
+	case w.blocks <- struct{}{}:
+		defer func() { <-w.blocks }()
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	buffer := blockBuffers.Get().(*[MaxBlock + BlockOverhead]byte)
+	defer blockBuffers.Put(buffer)
+	block, err := w.receive(ctx, req, buffer[:0:len(contents)+BlockOverhead])
+	if err != nil || key.Decrypt(contents, block) {
+		return err == nil, err
+	}
+	badBlocks.Inc()
+	p.log.Warn("a relay has sent a bad block; reading it from a store", "relay", w.name, "ino", req.Ino)
+	req.Discard = true
+	_, _ = w.receive(ctx, req, nil) // otherwise the next reader tells it
+	return false, nil
+}
+
+// receive appends a relay's answer to block. It stops once that has more than block had room for.
+func (w *way) receive(ctx context.Context, req *wire.BlockRequest, block []byte) ([]byte, error) {
+	stream, err := wire.NewCentreRelayClient(w.channel).Block(ctx, req)
+	for room := cap(block); err == nil && len(block) <= room; {
+		part := segmentInto{room: block[len(block):]}
+		if err = stream.RecvMsg(&part); err == nil {
+			w.hear()
+			block = append(block, part.Data...) // which are in place already, unless they are too many
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return block, err
+}
+
+// A segmentInto is decoded into room, since the generated decoder appends to a message's bytes.
+type segmentInto struct {
+	wire.Segment
+	room []byte
+}
+
+func (s *segmentInto) UnmarshalVT(data []byte) error {
+	s.Data = s.room
+	return s.Segment.UnmarshalVT(data)
+}

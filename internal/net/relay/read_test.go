@@ -1,0 +1,88 @@
+package relay_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/relay"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A faultyRelay sends whatever answer returns.
+type faultyRelay struct {
+	answer   func(*wire.BlockRequest) []byte
+	discards atomic.Int32
+}
+
+func (*faultyRelay) Check(_ context.Context, req *wire.RelayCheck) (*wire.RelayCheck, error) {
+	return req, nil
+}
+
+func (f *faultyRelay) Block(req *wire.BlockRequest, s wire.CentreRelay_BlockServer) error {
+	if req.Discard {
+		f.discards.Add(1)
+		return nil
+	}
+	for part := range slices.Chunk(f.answer(req), 100<<10) {
+		if err := s.Send(&wire.Segment{Data: part}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestOnlyTheBlockThatAStoreMadeIsUsed(t *testing.T) {
+	const ino = 7
+	contents := make([]byte, 2*relay.MaxBlock)
+	rand.Read(contents)
+	seal := auth.NewSeal([]byte("key"))
+	blob := &wire.Blob{Id: &wire.BlobID{Number: 1}, Size: uint64(len(contents)), Checksum: 5}
+	blob.Passes = []*wire.Pass{seal.Pass(ino, blob.Id, []uint64{0, blob.Size})}
+	made := func(req *wire.BlockRequest) []byte {
+		return relay.KeyOf(seal.Pass(req.Ino, req.Blob, req.Bounds), req).Encrypt(contents[req.Offset:][:req.Length])
+	}
+	for name, answer := range map[string]func(*wire.BlockRequest) []byte{
+		"good":            made,
+		"a bit flipped":   func(r *wire.BlockRequest) []byte { b := made(r); b[len(b)/2] ^= 1; return b },
+		"short":           func(r *wire.BlockRequest) []byte { return made(r)[1:] },
+		"long":            func(r *wire.BlockRequest) []byte { return append(made(r), contents...) },
+		"empty":           func(*wire.BlockRequest) []byte { return nil },
+		"another offset":  func(r *wire.BlockRequest) []byte { r.Offset++; return made(r) },
+		"another file":    func(r *wire.BlockRequest) []byte { r.Ino++; return made(r) },
+		"another history": func(r *wire.BlockRequest) []byte { r.Checksum++; return made(r) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := testgrid.New(t)
+			g.Relays = []config.Relay{{Name: "relay1", Centre: "harwell", Address: g.Witness().Address}}
+			faulty := &faultyRelay{answer: func(req *wire.BlockRequest) []byte {
+				if bytes.Contains(must(req.MarshalVT()), blob.Passes[0].Seal) {
+					t.Error("the relay was sent the secret that keys come from")
+				}
+				return answer(req)
+			}}
+			server := transport.NewServer(g.Issue(auth.RoleRelay, "relay1"))
+			wire.RegisterCentreRelayServer(server, faulty)
+			(&rig{T: t}).serve(server, g.Relays[0].Node())
+			pool := relay.NewPool(&transport.Dialer{Grid: g.Grid, Cred: g.Issue(auth.RoleCentre, "harwell")}, nil)
+			defer pool.Close()
+
+			got := make([]byte, len(contents)-10)
+			got = got[:pool.ReadAt(t.Context(), &wire.Grant{Ino: ino, Read: true}, ino, blob, got, 10)]
+			want, discards := contents[10:], int32(0)
+			if name != "good" {
+				want, discards = nil, 1
+			}
+			if !bytes.Equal(got, want) || faulty.discards.Load() != discards {
+				t.Errorf("%d bytes were used, and %d blocks reported", len(got), faulty.discards.Load())
+			}
+		})
+	}
+}

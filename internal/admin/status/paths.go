@@ -7,7 +7,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/human"
 )
 
-// A CutPath leads from some clients to a site, which they now reach through the other site.
+// A CutPath leads from some clients to a site, or to the primary's machine alone. They now go through a follower.
 type CutPath struct {
 	From    string `json:"from"` // the account whose credential they have
 	To      string `json:"to"`
@@ -20,7 +20,11 @@ func (s *survey) cutPaths() (paths []CutPath) {
 	for _, answer := range s.answers {
 		for _, f := range answer.Forwarded {
 			server, _ := s.grid.Node(f.To)
-			clients[CutPath{From: f.Account, To: server.Site}] += int(f.Connections)
+			lost := server.Site
+			if through, _ := s.grid.Node(answer.Server); through.Site == server.Site {
+				lost = server.Name
+			}
+			clients[CutPath{From: f.Account, To: lost}] += int(f.Connections)
 		}
 	}
 	for path, count := range clients {
@@ -39,7 +43,7 @@ func explainCutPaths(r *Report) {
 			r.why("More paths are cut; `twinfs status --json` lists them.")
 			return
 		}
-		r.why("The path from %s to %s is cut, so the other site passes on the requests of %s.", p.From, p.To, human.Count(p.Clients, "client"))
+		r.why("The path from %s to %s is cut, so a follower passes on the requests of %s.", p.From, p.To, human.Count(p.Clients, "client"))
 		r.todo("Mend the path from %s to %s. Until then those clients are slower, and need both sites.", p.From, p.To)
 	}
 }

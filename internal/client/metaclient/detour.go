@@ -11,13 +11,16 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A client that has lost its path to the primary's site reaches the primary through a follower at the
-// other, which forwards its connection. To the rest of the client, and to the primary, a move onto a detour
+// A client that has lost its path to the primary reaches the primary through a follower,
+// which forwards its connection. To the rest of the client, and to the primary, a move onto a detour
 // or off it is a stream that ends and another that begins. See journal/229-a-way-round-a-cut-path.md.
 
 const (
 	// detourAfter runs from when the primary was found to be silent, which takes suspectAfter.
 	detourAfter = 500 * time.Millisecond
+	// machineDetourAfter takes its place while the primary's neighbour answers. By then the followers of a primary
+	// that has died or hung have lost their leases, and name it no more.
+	machineDetourAfter = 2 * time.Second
 	// detourStep is the time between a pathFinder's looks, and detourPause that between its pings.
 	detourStep, detourPause = 2 * tick, time.Second
 	// detourLimit covers two connections, one inside the other.
@@ -26,22 +29,23 @@ const (
 	healedAfter = 3
 )
 
-// cutOffPrimary returns the server that a follower names as its primary, if nothing is heard from that server's whole site.
-// A primary that is merely dead or busy has a neighbour that answers, and is spared a crowd of new connections.
+// cutOffPrimary returns the silent server that a follower names as its primary, once the path to it is to blame.
+// A primary that is merely dead or busy is spared a crowd of new connections.
 func (s *serverSet) cutOffPrimary(now time.Time) *conn {
 	l := s.silentPrimary()
 	if l == nil || now.Sub(l.pulse.Crowded(transport.Running)) < noticeLasts {
 		return nil
 	}
-	for _, other := range s.conns {
-		if other.near == l.near && !other.silent() && other.detour == nil {
-			return nil
-		}
+	siteAnswers := slices.ContainsFunc(s.conns, func(other *conn) bool { return other.near == l.near && !other.silent() && other.detour == nil })
+	mayBeDead := now.Sub(later(s.writable.noticed, s.started)) < machineDetourAfter
+	mayBeBusy := l.pulse.Accepted() && now.Sub(l.saidCrowded(transport.Running)) < noticeLasts
+	if siteAnswers && (mayBeDead || mayBeBusy) {
+		return nil
 	}
 	return l
 }
 
-// silentPrimary returns the silent server that a follower at the other site names, if no primary is in reach.
+// silentPrimary returns the silent server that a follower names, if no primary is in reach.
 func (s *serverSet) silentPrimary() *conn {
 	if s.primary() != nil {
 		return nil
@@ -54,13 +58,20 @@ func (s *serverSet) silentPrimary() *conn {
 	return nil
 }
 
+// relaysTo returns the followers to go through: the primary's neighbour, which spares the link, or else those at the other site.
 func (s *serverSet) relaysTo(primary *conn) (followers []*conn) {
 	for _, l := range s.conns {
-		if l.near != primary.near && l.detour == nil && l.role() == wire.Availability_FOLLOWER && l.availability.Primary == primary.name {
+		if l.follows(primary) && l.near == primary.near {
+			return []*conn{l}
+		} else if l.follows(primary) {
 			followers = append(followers, l)
 		}
 	}
 	return followers
+}
+
+func (l *conn) follows(primary *conn) bool {
+	return l.detour == nil && l.role() == wire.Availability_FOLLOWER && l.availability.Primary == primary.name
 }
 
 // needsPathFinder returns the server, if any, for which one should be started.
@@ -126,7 +137,7 @@ func (f pathFinder) goThrough(ctx context.Context, relay *conn) {
 	if !f.enter(way) {
 		return
 	}
-	f.d.log.Warn("the path to the primary is cut; going through the other site", "primary", f.l.name, "through", relay.name)
+	f.d.log.Warn("the path to the primary is cut; going through a follower", "primary", f.l.name, "through", relay.name)
 	if f.awaitHealing(ctx, way, relay) {
 		f.d.log.Info("the path to a metadata server has healed", "server", f.l.name)
 		f.leave(ctx)
@@ -182,7 +193,7 @@ func (f pathFinder) awaitHealing(ctx context.Context, way path, relay *conn) boo
 func (f pathFinder) keep(way path, relay *conn) bool {
 	f.d.mu.Lock()
 	defer f.d.mu.Unlock()
-	if f.l.detour == way && f.l.state == suspect && !slices.Contains(f.d.servers.relaysTo(f.l), relay) {
+	if f.l.detour == way && f.l.state == suspect && !relay.follows(f.l) {
 		f.l.detour = nil
 		f.d.closeStream(f.l, nil)
 	}

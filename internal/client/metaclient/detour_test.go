@@ -35,3 +35,20 @@ func TestOnlyASilentSiteCallsForADetour(t *testing.T) {
 		}
 	}
 }
+
+func TestX2040APrimaryThatAloneIsOutOfReachIsReachedThroughItsNeighbour(t *testing.T) {
+	began := time.Now()
+	var conns []*conn
+	for i, server := range []string{"north1", "north2", "south1", "south2"} {
+		conns = append(conns, newConn(server, i >= south1, nil))
+		conns[i].hear(&wire.Availability{Role: wire.Availability_FOLLOWER, Primary: "north1"}, began)
+	}
+	conns[north1].state = suspect
+	s := newServerSet(conns, began)
+	if s.cutOffPrimary(began.Add(machineDetourAfter-tick)) != nil {
+		t.Error("the client goes round a primary that may have died")
+	}
+	if through := s.relaysTo(conns[north1]); s.cutOffPrimary(began.Add(machineDetourAfter)) != conns[north1] || len(through) != 1 || through[0] != conns[north2] {
+		t.Error("the client does not go through the neighbour of a primary that has kept its lease")
+	}
+}

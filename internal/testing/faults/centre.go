@@ -9,10 +9,11 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
-// These faults need a client at lab.Centre, and the second needs two relays there. Without those they break nothing.
+// These faults need a client at lab.Centre, and the last needs two relays there. Without those they break nothing.
 const (
-	CentrePathCut = "centre-path-cut"
-	RelayFails    = "relay-fails"
+	CentrePathCut      = "centre-path-cut"
+	CentreLosesPrimary = "centre-loses-primary"
+	RelayFails         = "relay-fails"
 )
 
 // NeedRelays reports whether a grid that is to meet these faults should have relays at lab.Centre.
@@ -22,7 +23,7 @@ func NeedRelays(deck []Fault) bool {
 
 // NeedCentre reports whether a grid that is to meet these faults should have a mount at lab.Centre.
 func NeedCentre(deck []Fault) bool {
-	return NeedRelays(deck) || slices.ContainsFunc(deck, func(f Fault) bool { return f.Name == CentrePathCut })
+	return NeedRelays(deck) || slices.ContainsFunc(deck, func(f Fault) bool { return f.Name == CentrePathCut || f.Name == CentreLosesPrimary })
 }
 
 func (n *Injector) hasCentre() bool {
@@ -63,24 +64,31 @@ func (n *Injector) awaitRelay(name, state string) {
 
 // centrePathCut cuts the centre off from each site in turn.
 func centrePathCut(n *Injector) {
+	first := cmp.Or(n.strike.Site, n.home)
+	n.cutCentreFrom(first, n.other(first))
+}
+
+// centreLosesPrimary cuts the centre off from that one machine.
+func centreLosesPrimary(n *Injector) { n.cutCentreFrom(n.primary) }
+
+func (n *Injector) cutCentreFrom(places ...string) {
 	if !n.hasCentre() {
 		n.Step("cut nothing, as the centre has no mount", func() error { return nil })
 		return
 	}
-	first := cmp.Or(n.strike.Site, n.home)
-	for _, site := range []string{first, n.other(first)} {
+	for _, place := range places {
 		switch n.random.IntN(4) {
 		case 0:
-			n.cutOneWay(lab.Centre, site)
+			n.cutOneWay(lab.Centre, place)
 		case 1:
-			n.cutOneWay(site, lab.Centre)
+			n.cutOneWay(place, lab.Centre)
 		default:
-			n.cut(lab.Centre, site)
+			n.cut(lab.Centre, place)
 		}
 		n.outlastLeases()
 		n.awaitSaves(lab.Centre)
-		if site == n.home {
-			n.awaitStatus("word of the cut path", func(r *status.Report) bool { return len(r.CutPaths) == 1 && r.CutPaths[0].To == site })
+		if place == n.home || place == n.primary {
+			n.awaitStatus("word of the cut path", func(r *status.Report) bool { return len(r.CutPaths) == 1 && r.CutPaths[0].To == place })
 		}
 		n.heal()
 		n.awaitStatus("the centre to take the direct path", func(r *status.Report) bool { return len(r.CutPaths) == 0 })

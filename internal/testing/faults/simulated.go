@@ -39,6 +39,7 @@ type Simulator interface {
 var Simulated = []Fault{
 	{"clocks-step", aPause, clocksStep},
 	{"connections-reset", aPause, connectionsReset},
+	{CentreLosesPrimary, aPause, centreLosesPrimary},
 	{"disk-slows", aPause, diskSlows},
 	{"site-disks-hang", singleSite, siteDisksHang},
 	{"sole-site-disks-hang", Outage, soleSiteDisksHang},

@@ -24,7 +24,7 @@ var pauseLimits = map[string]time.Duration{
 	"meta-dies": 3 * time.Second, "meta-hangs": 3 * time.Second, "voter-disk-breaks": 3 * time.Second, "voter-disk-fills": 3 * time.Second,
 	"site-dies": 5 * time.Second, "site-hangs": 5 * time.Second, "holder-cut-off": 5 * time.Second, "site-cut-off": 5 * time.Second,
 	"mount-dies": 3 * time.Second, "mount-hangs": 3 * time.Second, // these may kill the primary too
-	"clients-die": 2 * time.Second, faults.CentrePathCut: 5 * time.Second,
+	"clients-die": 2 * time.Second, faults.CentrePathCut: 5 * time.Second, faults.CentreLosesPrimary: 5 * time.Second, faults.RelayFails: 5 * time.Second,
 
 	"none": time.Second, "witness-dies": time.Second, "witness-path-cut": time.Second, "clocks-step": time.Second,
 	"witness-then-meta": 3 * time.Second, "switchover": 3 * time.Second, "rolling-restart": 3 * time.Second,

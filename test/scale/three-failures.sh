@@ -1,24 +1,27 @@
 #!/bin/bash
-# One of the brief's three failures, on a grid of 205 processes on this machine. It needs root, FUSE and an idle machine.
+# One of the brief's three failures, on a grid of processes on this machine. It needs root, FUSE and an idle machine.
 #
-#	three-failures.sh FOLDER-OF-PROGRAMS burst|storm|return
+#	three-failures.sh FOLDER-OF-PROGRAMS burst|storm|return [STORES MOUNTS]
 #
+# Each site has 60 stores and 40 mounts by default. 244 and 256 make a grid of 1,005 nodes, which share the same work.
 # Eight mounts record every call beside the job. The judge excuses only the single-site mark, and that
 # only from the fault on. At the end the job's files are read back from one site alone.
 set -eu
 PATH=$(realpath "$1"):$PATH
-failure=$2
+failure=$2 stores=${3:-60} mounts=${4:-40}
+writers=$((mounts - 4)) # at each site
 work=$(mktemp -d)
 cd "$work"
 export TWINFS_CONFIG=$work/grid/cluster.toml
 
-twinfs up --dir grid --stores 60 --mounts 40 >up.log 2>&1 &
+twinfs up --dir grid --stores "$stores" --mounts "$mounts" >up.log 2>&1 &
 up=$!
-trap 'kill $up; wait; [ -e passed ] && rm -rf --one-file-system "$work" || echo "FAILED; see $work"' EXIT
+trap 'kill $up || cat up.log; wait; [ -e passed ] && rm -rf --one-file-system "$work" || echo "FAILED; see $work"' EXIT
 
 await() {
 	for _ in $(seq 600); do
 		"$@" && return
+		kill -0 $up
 		sleep 1
 	done
 	return 1
@@ -26,12 +29,12 @@ await() {
 status_has() { twinfs status --json | grep -q "$1"; }
 caught_up() { status_has '"mode":"two-site".*"single_site_files":0,'; }
 
-# job saves files through mounts 5 to $1 of each site in $2. The other arguments are for "bench rank".
+# job saves files through the mounts that do not record, at each site in $1. The other arguments are for "bench rank".
 job() {
-	local last=$1 sites=$2
-	shift 2
+	local sites=$1
+	shift
 	for site in $sites; do
-		for i in $(seq 5 "$last"); do
+		for i in $(seq 5 "$mounts"); do
 			twinfs-test bench rank "grid/mnt/$site-$i/job" "rank-$site-$i-$SECONDS.log" "$@" >>job.out 2>&1 &
 			ranks+=($!)
 		done
@@ -56,23 +59,23 @@ for mount in {northgate,southmere}{,-2,-3,-4}; do
 done
 
 case $failure in
-burst) # 201,600 small files, during which the primary's site dies
-	job 40 "northgate southmere" --files 2800 --size 4KiB --limit 10m
+burst) # 200,000 small files, during which the primary's site dies
+	job "northgate southmere" --files $((100800 / writers)) --size 4KiB --limit 10m
 	sleep 10
 	strike kill northgate
 	;;
 storm) # more than the link can carry, during which the writers' site loses its disks
 	twinfs lab link --mbit 1000
-	job 40 northgate --workers 4 --least-size 4MiB --size 32MiB --files 10 --limit 10m
+	job northgate --workers 4 --least-size 4MiB --size 32MiB --files $(((360 + writers - 1) / writers)) --limit 10m
 	sleep 30
 	strike wipe northgate
 	;;
 return) # a site comes back under load, and must then have everything by itself
 	strike kill northgate
-	job 40 "northgate southmere" --files 1500 --size 32KiB --limit 10m
+	job "northgate southmere" --files $((54000 / writers)) --size 32KiB --limit 10m
 	finish "${ranks[@]}"
 	ranks=()
-	job 40 "northgate southmere" --rate 10 --size 32KiB --limit 60s
+	job "northgate southmere" --rate $(((360 + writers - 1) / writers)) --size 32KiB --limit 60s
 	twinfs lab start northgate
 	began=$SECONDS
 	await caught_up

@@ -222,3 +222,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [264. No bytes beyond the kernel's size](264-no-bytes-beyond-the-kernels-size.md). A read raises the size while it has the page locked, so no write-back wipes them.
 - [245. Snapshots through every way in](245-snapshots-through-every-way-in.md). The servers resolve the names; whatever goes by inode must tell then from now.
 - [249. A relay that cannot read](249-a-relay-that-cannot-read.md). Forwarding for a centre, and a cache of blocks whose keys come from the layout's pass.
+- [280. The three failures at a thousand nodes](280-three-failures-at-a-thousand-nodes.md). They do not fit on one machine; what separate machines showed.

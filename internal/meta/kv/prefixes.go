@@ -53,3 +53,15 @@ const PrefixLen = 2
 func (p Prefix) Owns(key []byte) bool {
 	return len(key) >= PrefixLen && key[0] == prefixMark && key[1] == byte(p)
 }
+
+// The lengths of the keys that IsNumbered knows.
+const (
+	inodeKeyLen    = 1 + 8
+	MaxNumberedKey = 1 + 4 + 8
+)
+
+// IsNumbered reports whether a key ends in a number that is handed out in order: an inode's, or a
+// copy's in the catalog's index. It is a hint to the database, and a wrong one would cost only time.
+func IsNumbered(key []byte) bool {
+	return len(key) == inodeKeyLen && key[0] == 'i' || len(key) == MaxNumberedKey && key[0] == 'I'
+}

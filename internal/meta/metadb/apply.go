@@ -72,7 +72,12 @@ func (a *applier) apply(records []*wire.Record) error {
 	// A batch that has no index fails only when it is committed.
 	batch := a.db.NewBatchWithSize(net.Size() + net.Size()/8)
 	defer batch.Close()
+	var lastRun runName
 	net.Each(func(key, value []byte) {
+		if run := runOf(key); run.size > 0 && run != lastRun {
+			lastRun = run
+			h.rows.apply(run.key(), nil, p)
+		}
 		h.rows.apply(key, value, p)
 		if value == nil {
 			_ = batch.Delete(key, nil)

@@ -129,8 +129,15 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 	if value, known := rows.find(key, v.base.position); known {
 		return value, value != nil
 	}
+	vacant, worthSeeking := v.isVacant(key)
+	if vacant {
+		return nil, false
+	}
 	value, closer, err := v.base.snapshot.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
+		if worthSeeking {
+			v.seekVacancy(key)
+		}
 		rows.offer(key, nil, v.base.position)
 		return nil, false
 	} else if err != nil {

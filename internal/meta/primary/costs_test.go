@@ -6,12 +6,14 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -177,4 +179,32 @@ func BenchmarkTheSequencer(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkAFollower reports all the processor time that a database takes for a save's keys, with Pebble's compactions.
+func BenchmarkAFollower(b *testing.B) {
+	crowd := newCrowd(b, false)
+	var records []*wire.Record
+	for done := 0; done < b.N; done += len(crowd.dirs) {
+		crowd.send(crowd.nextSaves(false))
+		crowd.sequence()
+		records = append(records, crowd.database.Recent(uint64(len(records)+1), math.MaxInt)...)
+		crowd.database.Commit(math.MaxUint64)
+	}
+	time.Sleep(time.Second) // for the primary's own compactions to end
+	follower, err := metadb.Open(vfs.Default, b.TempDir(), metadb.Options{CacheBytes: config.SmallCache})
+	crowd.must(err)
+	var before, after syscall.Rusage
+	crowd.must(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	b.ResetTimer()
+	for some := range slices.Chunk(records, 16) {
+		follower.Append(some)
+		follower.Commit(math.MaxUint64)
+		for follower.Stats().Applied+32 < some[0].Seq {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	crowd.must(follower.Close())
+	crowd.must(syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	b.ReportMetric(float64(after.Utime.Nano()-before.Utime.Nano())/float64(b.N), "user-ns/op")
 }

@@ -58,9 +58,6 @@ func draftOf(r Reader) *Draft {
 
 func (d *Draft) asDraft() *Draft { return d }
 
-// Reserve makes room for about n keys in a draft that has none.
-func (d *Draft) Reserve(n int) { d.writes = make([]write, 0, n) }
-
 // Restart empties the draft and puts it on another base, keeping the room that it had.
 func (d *Draft) Restart(base Reader) {
 	clear(d.writes)
@@ -218,11 +215,6 @@ func (d *Draft) Each(visit func(key, value []byte)) {
 	for _, w := range sorted {
 		visit(w.key, w.value)
 	}
-}
-
-// Replay repeats encoded changes in the draft, which keeps pointers into them.
-func (d *Draft) Replay(c Changes) error {
-	return c.Each(func(key, value []byte) { d.write(write{key, value}) })
 }
 
 // Changes returns the draft's effect, with each key once, in order of arrival. It is

@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/twinfs/twinfs/internal/base/invariant"
-	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -26,6 +25,7 @@ type applier struct {
 	lifetime *engine.Lifetime
 	// recentBytes of applied records stay in memory, for followers that lag a little.
 	recentBytes int
+	net         netEffect
 }
 
 // step applies one batch.
@@ -62,18 +62,18 @@ func (a *applier) apply(records []*wire.Record) error {
 		return invariant.Errorf("applying records %d to %d after %d, with %d committed and %d durable", first, p.seq, old.seq, committed, durable)
 	}
 
-	net := kv.NewDraft(nil)
-	net.Reserve(min(64*len(records), gatherLayers*layerVersions))
+	net := &a.net
+	defer net.reset()
 	for _, r := range records {
-		if err := net.Replay(r.Changes); err != nil {
+		if err := net.add(r.Changes); err != nil {
 			return invariant.Errorf("record %d has changed since it was appended: %v", r.Seq, err)
 		}
 	}
 	// A batch that has no index fails only when it is committed.
-	batch := a.db.NewBatchWithSize(net.Size() + net.Size()/8)
+	batch := a.db.NewBatchWithSize(net.settle() + 256)
 	defer batch.Close()
 	var lastRun runName
-	net.Each(func(key, value []byte) {
+	net.each(func(key, value []byte) {
 		if run := runOf(key); run.size > 0 && run != lastRun {
 			lastRun = run
 			h.rows.apply(run.key(), nil, p)

@@ -31,6 +31,7 @@ const (
 	layerBytes    = 8 << 20
 	layerBuckets  = 8192
 	maxHeight     = 7
+	nodesAtOnce   = 128 // are allocated together, since a layer is dropped whole
 )
 
 // withRoom returns an overlay whose top layer can take the record after last.
@@ -38,7 +39,7 @@ func (o overlay) withRoom(last uint64) overlay {
 	if len(o) > 0 && o[0].versions < layerVersions && o[0].bytes < layerBytes {
 		return o
 	}
-	return slices.Concat(overlay{{new(layer), last}}, o)
+	return slices.Concat(overlay{{&layer{head: node{next: new(links)}}, last}}, o)
 }
 
 // without returns the overlay less the full layers that end by applied.
@@ -78,7 +79,8 @@ type layer struct {
 	filter          [layerBuckets / 4]atomic.Uint64 // a Bloom filter, small enough to stay in the processor's cache
 	buckets         [layerBuckets]atomic.Pointer[node]
 	head            node
-	versions, bytes int // the writer's own
+	versions, bytes int    // the writer's own
+	spare           []node // likewise
 
 	arrivals [256]struct{ newest, sorted atomic.Pointer[node] } // all from sorted back are in the skip list
 	sorting  sync.Mutex
@@ -90,9 +92,12 @@ type node struct {
 	inBucket     *node
 	arrivedAfter *node
 	newest       atomic.Pointer[version]
-	next         [maxHeight]atomic.Pointer[node]
+	next         *links  // nil until it is sorted
 	oldest       version // kept here to save an allocation
 }
+
+// links are a node's successors in the skip list, at each height.
+type links [maxHeight]atomic.Pointer[node]
 
 type version struct {
 	seq   uint64
@@ -154,6 +159,7 @@ func (y *layer) sortArrivals(first int) {
 	var f finger
 	for _, n := range nodes {
 		f.moveTo(y, n.key)
+		n.next = new(links)
 		// The hash's high bits serve as the coin: one node in four rises a level.
 		for height := range min(1+bits.LeadingZeros64(n.hash)/2, maxHeight) {
 			n.next[height].Store(f.before[height].next[height].Load())
@@ -215,7 +221,12 @@ func (y *layer) put(key, value []byte, seq uint64) {
 		return
 	}
 	bucket, arrival := &y.buckets[hash%layerBuckets], &y.arrivals[key[0]].newest
-	n := &node{key: key, hash: hash, inBucket: bucket.Load(), arrivedAfter: arrival.Load(), oldest: version{seq: seq, value: value}}
+	if len(y.spare) == 0 {
+		y.spare = make([]node, nodesAtOnce)
+	}
+	n := &y.spare[0]
+	y.spare = y.spare[1:]
+	n.key, n.hash, n.inBucket, n.arrivedAfter, n.oldest = key, hash, bucket.Load(), arrival.Load(), version{seq: seq, value: value}
 	n.newest.Store(&n.oldest)
 	bucket.Store(n)
 	word, set := y.filterBits(hash)

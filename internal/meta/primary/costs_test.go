@@ -117,6 +117,28 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 	}
 }
 
+func TestFullRecordsFollowOneAnotherWithNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		crowd := newCrowd(t, false)
+		saves, large := crowd.nextSaves(true)[:64], make([]byte, 64<<10)
+		for _, req := range saves {
+			save := req.GetCreate().Save
+			u := save.Uploads[0]
+			u.Inline, u.Size, u.Checksum, save.Edits[0].Length = large, uint64(len(large)), wire.Checksum(0, large), uint64(len(large))
+		}
+		crowd.send(saves)
+		s, began := crowd.sequencer, time.Now()
+		s.announced <- new(batch) // a record is in flight
+		go s.sequence()
+		for done := 0; done < len(saves); {
+			done += len((<-s.numbered).jobs)
+		}
+		if waited := time.Since(began); waited != 0 {
+			t.Errorf("the sequencer rested for %v while full records were waiting", waited)
+		}
+	})
+}
+
 // A follower takes each record into memory, writes it to its journal, and later applies it.
 func TestWhatASaveCostsAFollower(t *testing.T) {
 	const rounds, mostAllocations, mostBytes = 16, 10, 6500

@@ -28,7 +28,8 @@ const (
 	batchBytes = 256 << 10
 	batchTime  = 4 * time.Millisecond // the first in a batch waits for all the others
 	// recordGap is the least time between records while several are in flight. Each
-	// costs four syncs and six messages, however little it holds.
+	// costs four syncs and six messages, however little it holds. No gap follows a full
+	// record, or a burst of large inline saves would drain at only four a millisecond.
 	recordGap = time.Millisecond
 	// byteCost is what a byte of journal counts for beside the sequencer's time, since
 	// everyone shares the window too.
@@ -103,7 +104,9 @@ func (s *sequencer) sequence() {
 				time.Sleep(time.Until(last.Add(recordGap)))
 			}
 			last = time.Now()
-			s.runBatch(j)
+			if full := s.runBatch(j); full {
+				last = time.Time{}
+			}
 			continue
 		}
 		var restEnds <-chan time.Time
@@ -180,11 +183,12 @@ func (s *sequencer) rush(now time.Duration) *job {
 	return j
 }
 
-func (s *sequencer) runBatch(first *job) {
+// runBatch makes one record, and reports whether that is as large as a record should be.
+func (s *sequencer) runBatch(first *job) (full bool) {
 	sites, err := s.begin()
 	if err != nil {
 		first.end(s.now(), wire.WrongServer)
-		return
+		return false
 	}
 	b := &batch{view: s.database.View(metadb.Latest)}
 	tx, began := &s.draft, s.now()
@@ -213,9 +217,10 @@ func (s *sequencer) runBatch(first *job) {
 		for _, j := range b.jobs {
 			j.end(s.now(), err)
 		}
-		return
+		return false
 	}
 	s.numbered <- b
+	return tx.Size() >= batchBytes
 }
 
 // env returns what a job is told, if it is to be in the record after a view.

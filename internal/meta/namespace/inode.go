@@ -161,12 +161,23 @@ func (n *inode) encode() []byte {
 }
 
 func decodeInode(ino uint64, value []byte) (*inode, error) {
+	n := new(inode)
+	return n, n.decode(ino, value)
+}
+
+// glance is loadInode for a caller that only looks at a few fields, and so needs no inode on the heap.
+func (n *inode) glance(r kv.Reader, ino uint64) (found bool) {
+	value, ok := r.Get(inodeKey(ino))
+	return ok && n.decode(ino, value) == nil && !n.reclaiming
+}
+
+func (n *inode) decode(ino uint64, value []byte) error {
 	r := codec.NewReader(value)
 	flags := r.Uint()
 	if flags >= endOfFlags {
 		r.Fail()
 	}
-	n := &inode{
+	*n = inode{
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
 		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
 		choice: choice(flags & (choseBehind | choseStrict)), parked: flags&isParked != 0,
@@ -224,7 +235,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 		n.rdev = r.Uint32()
 	}
 	n.charged, n.stored = n.charge(), n.standing()
-	return n, r.Close("inode")
+	return r.Close("inode")
 }
 
 // loadAnyInode is loadInode, even for one that is being reclaimed.

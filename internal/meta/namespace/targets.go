@@ -111,10 +111,11 @@ func followed(r kv.Reader, inos []uint64) (targets []Target, dirs []uint64) {
 		return []Target{untoldPath}, nil
 	}
 	for _, ino := range inos {
-		switch link, err := loadInode(r, ino); {
-		case err == nil && link.isDir():
+		var link inode
+		switch found := link.glance(r, ino); {
+		case found && link.isDir():
 			dirs = append(dirs, ino)
-		case err != nil || link.kind() != typeSymlink:
+		case !found || link.kind() != typeSymlink:
 		case link.links > 1:
 			targets = append(targets, untoldPath)
 		default:
@@ -135,8 +136,8 @@ func passed(r kv.Reader, dirs []uint64) (targets []Target) {
 			if ino == wire.RootIno {
 				break
 			}
-			dir, err := loadInode(r, ino)
-			if err != nil {
+			var dir inode
+			if !dir.glance(r, ino) {
 				break
 			}
 			ino = dir.parent

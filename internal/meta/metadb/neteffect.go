@@ -29,6 +29,9 @@ type writeRank struct {
 // add keeps pointers into the changes until reset.
 func (n *netEffect) add(c kv.Changes) error {
 	return c.Each(func(key, value []byte) {
+		if full := len(n.writes); full == cap(n.writes) { // append would grow large slices by only a quarter
+			n.writes, n.order = slices.Grow(n.writes, full+1), slices.Grow(n.order, full+1)
+		}
 		var head [16]byte
 		copy(head[:], key)
 		n.order = append(n.order, writeRank{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), len(n.writes)})

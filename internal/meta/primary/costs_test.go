@@ -81,10 +81,10 @@ func TestWhatASaveCostsThePrimary(t *testing.T) {
 		shared, inline bool
 		most           saveCosts
 	}{
-		"own directories, stored": {false, false, saveCosts{30, 8.1, 292, 0.008, 1, 146}},
-		"own directories, inline": {false, true, saveCosts{27, 7.1, 1235, 0.008, 1, 130}},
-		"one directory, stored":   {true, false, saveCosts{30, 7.1, 268, 0.008, 1, 148}},
-		"one directory, inline":   {true, true, saveCosts{27, 6.1, 1211, 0.008, 1, 132}},
+		"own directories, stored": {false, false, saveCosts{30, 8.1, 292, 0.008, 1, 143}},
+		"own directories, inline": {false, true, saveCosts{27, 7.1, 1235, 0.008, 1, 127}},
+		"one directory, stored":   {true, false, saveCosts{30, 7.1, 268, 0.008, 1, 145}},
+		"one directory, inline":   {true, true, saveCosts{27, 6.1, 1211, 0.008, 1, 129}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -141,7 +141,7 @@ func TestFullRecordsFollowOneAnotherWithNoGap(t *testing.T) {
 
 // A follower takes each record into memory, writes it to its journal, and later applies it.
 func TestWhatASaveCostsAFollower(t *testing.T) {
-	const rounds, mostAllocations, mostBytes = 16, 10, 6500
+	const rounds, mostAllocations, mostBytes = 16, 2, 6500
 	synctest.Test(t, func(t *testing.T) {
 		crowd := newCrowd(t, false)
 		for range rounds {

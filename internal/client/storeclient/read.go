@@ -177,6 +177,9 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 		}
 		health := c.health(store)
 		h := holder{r.Blob.Copies[i], store, health.load}
+		if r.Repair && r.Length <= SmallBlob { // the first is the one that this store is likely to be connected to
+			h.cost = i
+		}
 		if health.stalled {
 			h.cost += stalled
 		}

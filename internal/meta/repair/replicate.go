@@ -40,7 +40,7 @@ func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, 
 	if err != nil {
 		return err
 	}
-	p := &planner{Repairer: r, clusterState: r.clusterState.Load(), mode: r.primary.Sites(), urgent: urgent, booking: booked}
+	p := &planner{Repairer: r, clusterState: r.clusterState.Load(), mode: r.primary.Sites(), urgent: urgent, booking: booked, cohorts: map[uint32]*cohort{}}
 	var surplus []catalog.BlobName
 	for _, d := range short {
 		// An inline blob may have enough copies to destage on, though it would like better ones.
@@ -93,15 +93,45 @@ type planner struct {
 	urgent       bool
 	booking      *booking
 
+	cohorts map[uint32]*cohort
+	*cohort // of the blob that is being planned
+	orders  []*order
+	err     error
+}
+
+// A cohort is the blobs of a batch whose first sources have neighbouring numbers. They share their
+// targets, which are partners of one of those sources. If a whole batch shared them, then after an outage:
+//
+//  1. A batch has blobs from nearly every store of the other site.
+//  2. So each store that takes a batch connects to all of those.
+//  3. The handshakes, whose number grows with the square of the grid, starve live saves.
+type cohort struct {
+	source *catalog.Store // nil if the targets may be anywhere
 	picked [2][]*wire.StoreInfo
 	spent  [2]bool // the site has no further store to offer
-	orders []*order
-	err    error
+}
+
+// cohortStores is how many numbers of stores a cohort spans.
+const cohortStores = 16
+
+func (p *planner) cohortOf(b *catalog.Blob) *cohort {
+	var key uint32
+	var source *catalog.Store
+	if sc := p.clusterState; !p.pressing(b) && len(sc.stores) > cohortStores {
+		if copies := sc.source(b).Copies; len(copies) > 0 {
+			key, source = 1+copies[0].Store/cohortStores, sc.stores[copies[0].Store]
+		}
+	}
+	if p.cohorts[key] == nil {
+		p.cohorts[key] = &cohort{source: source}
+	}
+	return p.cohorts[key]
 }
 
 // plan orders the copies that a blob lacks, and reports whether it lacks any.
 func (p *planner) plan(ctx context.Context, d catalog.QueueEntry) (lacks bool) {
 	var targets []uint32
+	p.cohort = p.cohortOf(d.Blob)
 	for _, site := range [...]int{p.near, 1 - p.near} {
 		for range p.wants(d.Blob, site) {
 			lacks = true
@@ -183,6 +213,9 @@ func (p *planner) pickAnother(ctx context.Context, site int) bool {
 	}
 	// The other site's come first, so that copies go between stores that are connected.
 	var not []uint32
+	if p.source != nil && p.source.Site != site {
+		not = append(not, p.source.ID)
+	}
 	for _, store := range slices.Concat(p.picked[1-site], p.picked[site]) {
 		not = append(not, store.Id)
 	}

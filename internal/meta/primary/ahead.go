@@ -76,10 +76,11 @@ func (s *sequencer) settle(a *runAhead, tx kv.Txn, env namespace.Env) *kv.Draft 
 	return &s.settlement.Draft
 }
 
-// check runs a job in its turn, with the time of its run ahead. do reports whether its other results are the same.
+// check runs a job in its turn, with the time and position of its run ahead. do reports whether its other results are the same.
+// A reply's dependencies are dated with that position, and an earlier one only makes a callback harder to get.
 func (a *runAhead) check(settled *kv.Draft, tx kv.Txn, inTurn namespace.Env, do func(kv.Txn, namespace.Env) bool) {
 	serial, env := kv.NewDraft(tx), a.env
-	env.Record, env.Committed = inTurn.Record, inTurn.Committed
+	env.Record = inTurn.Record
 	if same := do(serial, env); !same || !bytes.Equal(settled.Sorted(), serial.Sorted()) {
 		invariant.Panicf("a run ahead differs (reply and claims agree: %v). It wrote %.2000q, and in its turn %.2000q", same, settled.Sorted(), serial.Sorted())
 	}

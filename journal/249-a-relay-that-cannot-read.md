@@ -9,7 +9,7 @@ A relay serves the `Forwarder` of [229](229-a-way-round-a-cut-path.md), so that 
 Its credential may make four calls, and the transport refuses all others. Giving it a `Router` was the first plan, but it could then have read whatever `nobody` may.
 
 - A client sends all its connections through one relay, so that a fault hides every server or none. Metadata and contents each have their own connection to it.
-- It leaves a silent relay after 1 s, and only for one that has answered meanwhile. So load alone moves nobody. The direct route is one more way out, taken after 2 s.
+- It leaves a silent relay after 1 to 3 s, and only for one that has kept answering meanwhile ([X2041](bugs/X2041-load-moved-clients-between-relays.md)). The direct route is one more way out, taken a second later.
 - A relay that hears no metadata server fails its check, so its clients leave it as if it hung.
 
 **Wrong guess.** Checks had no deadline, on a connection that the transport was told to leave alone. When a relay lost power and came back, a check stayed stuck on the old connection for up to 30 s.

@@ -13,16 +13,18 @@ func TestWhenARelayIsLeft(t *testing.T) {
 	}{
 		"it is only waiting for a server": {[]bool{true, true, true}, never},
 		"another relay answers":           {[]bool{false, false, true, false}, leaveTicks},
-		"only the direct route answers":   {[]bool{false, false, true}, bypassTicks},
-		"it is alone, with a route out":   {[]bool{false, true}, bypassTicks},
+		"only the direct route answers":   {[]bool{false, false, true}, leaveTicks + bypassTicks},
+		"it is alone, with a route out":   {[]bool{false, true}, leaveTicks + bypassTicks},
 		"nothing answers":                 {[]bool{false, false, false}, never},
 	} {
 		ways, leftAt := make([]wayState, len(c.answer)), never
+		j := judge{ways: ways}
 		step := func() bool {
 			for i := range ways {
 				ways[i].heard = ways[i].check && c.answer[i]
+				ways[i].passed = ways[i].heard
 			}
-			return judge(ways)
+			return j.tick()
 		}
 		ways[0].awaited = true
 		for now := 1; now < 100; now++ {
@@ -42,6 +44,27 @@ func TestWhenARelayIsLeft(t *testing.T) {
 		}
 		if busy := step(); busy || ways[0].left {
 			t.Errorf("when %s, a relay that answers again is not taken back, or the clock never rests", name)
+		}
+	}
+}
+
+func TestX2041RelaysThatAreAllLateAreNotLeft(t *testing.T) {
+	for _, lateness := range [][]int{{8, 20}, {20, 70}, {1, 6, 15}} { // the ticks that each relay takes over a check
+		j, asked := judge{ways: make([]wayState, len(lateness)+1)}, make([]int, len(lateness))
+		for now := 1; now < 1000; now++ {
+			for i, late := range lateness {
+				w := &j.ways[i]
+				if w.check && asked[i] == 0 {
+					asked[i] = now
+				}
+				w.passed = asked[i] > 0 && now >= asked[i]+late
+				if w.heard, w.awaited = w.passed, now > 50 || i < 2; w.passed {
+					asked[i] = 0
+				}
+			}
+			if j.tick(); slices.ContainsFunc(j.ways, func(w wayState) bool { return w.leave }) {
+				t.Fatalf("with relays as late as %v, one is left at tick %d", lateness, now)
+			}
 		}
 	}
 }

@@ -33,9 +33,9 @@ type Pool struct {
 	asleep  atomic.Bool // the watcher waits for wake
 }
 
-// A way is a relay, or the direct route, which has only the first two fields.
+// A way is a relay, or the direct route, which has only the first three fields.
 type way struct {
-	heard, checking atomic.Bool
+	heard, passed, checking atomic.Bool
 
 	name    string
 	channel *grpc.ClientConn
@@ -190,12 +190,13 @@ func (c *forwardedConn) Close() error {
 func (p *Pool) watch(ctx context.Context) {
 	ways := append(p.relays[:len(p.relays):len(p.relays)], &p.bypass)
 	states := make([]wayState, len(ways))
+	j := judge{ways: states}
 	for wait.Sleep(ctx, tick) {
 		p.asleep.Store(true) // before the look, so that what follows the look wakes it
 		for i, w := range ways {
-			states[i].heard, states[i].awaited = w.heard.Swap(false), w.awaited()
+			states[i].passed, states[i].heard, states[i].awaited = w.passed.Swap(false), w.heard.Swap(false), w.awaited()
 		}
-		busy := judge(states)
+		busy := j.tick()
 		for i, w := range p.relays {
 			p.follow(w, states[i])
 		}
@@ -242,6 +243,7 @@ func (p *Pool) check(ctx context.Context, w *way) {
 	}
 	if err == nil {
 		w.hear()
+		w.passed.Store(true)
 	}
 }
 

@@ -17,6 +17,8 @@ package relay
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 
 	"google.golang.org/grpc"
@@ -55,8 +57,29 @@ func connect(ctx context.Context, relay grpc.ClientConnInterface, to config.Node
 		defer hangUp()
 		pumpOut(theirs, s)
 	}()
-	go pumpIn(s, theirs)
+	go pumpIn(clientStream{s, ours}, theirs)
 	return ours, nil
+}
+
+// A clientStream tells a relay's failure from the server's hanging up. The first closes the client's own
+// end of the pipe, which then gives io.ErrClosedPipe. The second gives io.EOF.
+type clientStream struct {
+	stream
+	ours net.Conn
+}
+
+// Send leaves a failure to RecvMsg, which alone can tell whose it is.
+func (s clientStream) Send(segment *wire.Segment) error {
+	_ = s.stream.Send(segment)
+	return nil
+}
+
+func (s clientStream) RecvMsg(m any) error {
+	err := s.stream.RecvMsg(m)
+	if err != nil && !errors.Is(err, io.EOF) {
+		s.ours.Close()
+	}
+	return err
 }
 
 // A stream is either end of a call of Forward.

@@ -2,9 +2,12 @@ package relay_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
+	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,5 +133,28 @@ func TestWhatIsNotForwarded(t *testing.T) {
 		if _, err := r.through(c.holder).Connect(t.Context(), config.Node{Name: c.to}); err == nil || !strings.Contains(err.Error(), c.why) {
 			t.Errorf("%s asked for %q, and got %v", c.holder, c.to, err)
 		}
+	}
+}
+
+func TestX2041ARelaysDeathInAHandshakeIsNotHeldAgainstTheServer(t *testing.T) {
+	r, pulse := newRig(t), new(transport.Pulse)
+	slow := must(transport.Listen(r.dead))
+	defer slow.Close()
+	channel := r.dial(r.dialer(config.Admin), r.via)
+	var dials atomic.Int32
+	once := r.dialer(config.Admin).Feeling(pulse).Over(func(ctx context.Context, to config.Node) (net.Conn, error) {
+		if dials.Add(1) > 1 {
+			<-ctx.Done()
+		}
+		return relay.Through(r.dialer(config.Admin), channel).Connect(ctx, to)
+	})
+	var pinging sync.WaitGroup
+	pinging.Go(func() { _ = transport.Ping(t.Context(), r.dial(once, r.dead)) })
+	c := must(slow.Accept())
+	defer c.Close()
+	must(c.Read(make([]byte, 1)))
+	r.service.Server.Stop()
+	if pinging.Wait(); !pulse.Accepted() {
+		t.Error("the server counts as gone, so reads would not wait for it")
 	}
 }

@@ -103,6 +103,7 @@ func (p *Pulse) noteHandshake(err error) {
 	p.jammed.Store(hungUp(err))
 	switch {
 	case err == nil:
+	case errors.Is(err, io.ErrClosedPipe): // a relay has failed or been left, which says nothing of the peer
 	case timedOut(err):
 		p.keptWaiting.Store(new(time.Now()))
 	case turnedAway(err):

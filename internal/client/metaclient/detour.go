@@ -18,7 +18,7 @@ import (
 const (
 	// detourAfter runs from when the primary was found to be silent, which takes suspectAfter.
 	detourAfter = 500 * time.Millisecond
-	// machineDetourAfter takes its place while the primary's neighbour answers. By then the followers of a primary
+	// machineDetourAfter is the silence that it takes while the primary's neighbour answers. By then the followers of a primary
 	// that has died or hung have lost their leases, and name it no more.
 	machineDetourAfter = 2 * time.Second
 	// detourStep is the time between a pathFinder's looks, and detourPause that between its pings.
@@ -37,7 +37,11 @@ func (s *serverSet) cutOffPrimary(now time.Time) *conn {
 		return nil
 	}
 	siteAnswers := slices.ContainsFunc(s.conns, func(other *conn) bool { return other.near == l.near && !other.silent() && other.detour == nil })
-	mayBeDead := now.Sub(later(s.writable.noticed, s.started)) < machineDetourAfter
+	silentFor := now.Sub(later(s.writable.noticed, s.started))
+	if l.state == suspect {
+		silentFor += suspectAfter
+	}
+	mayBeDead := silentFor < machineDetourAfter
 	mayBeBusy := l.pulse.Accepted() && now.Sub(l.saidCrowded(transport.Running)) < noticeLasts
 	if siteAnswers && (mayBeDead || mayBeBusy) {
 		return nil

@@ -45,10 +45,28 @@ func TestX2040APrimaryThatAloneIsOutOfReachIsReachedThroughItsNeighbour(t *testi
 	}
 	conns[north1].state = suspect
 	s := newServerSet(conns, began)
-	if s.cutOffPrimary(began.Add(machineDetourAfter-tick)) != nil {
+	if s.cutOffPrimary(began.Add(machineDetourAfter-suspectAfter-tick)) != nil {
 		t.Error("the client goes round a primary that may have died")
 	}
-	if through := s.relaysTo(conns[north1]); s.cutOffPrimary(began.Add(machineDetourAfter)) != conns[north1] || len(through) != 1 || through[0] != conns[north2] {
+	if through := s.relaysTo(conns[north1]); s.cutOffPrimary(began.Add(machineDetourAfter-suspectAfter)) != conns[north1] || len(through) != 1 || through[0] != conns[north2] {
 		t.Error("the client does not go through the neighbour of a primary that has kept its lease")
 	}
+}
+
+func TestX2042NewsFromAServerThatCannotHearDoesNotReviveIt(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.pause(south1, south2)
+		answerer(t, r)
+		deaf := streamer{r.dispatcher, r.dispatcher.servers.conns[south1]}
+		var out *outbox
+		r.dispatcher.withServers(func(*serverSet) { out = deaf.l.out })
+		time.Sleep(2 * suspectAfter)
+		for _, news := range []*wire.Replies{{Committed: &wire.Position{Epoch: 1, Seq: 1}}, {Lease: &wire.LeaseReply{Recalled: []uint64{1}}}} {
+			deaf.receive(out, news)
+			if began := time.Now(); answerer(t, r) == "" || time.Since(began) > 0 {
+				t.Errorf("after %v, a read took %v", news, time.Since(began))
+			}
+		}
+	})
 }

@@ -207,7 +207,9 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	case !r.l.probationEnds.IsZero() && !now.Before(r.l.probationEnds):
 		r.l.probationEnds, news = time.Time{}, true
 	}
-	r.l.hear(batch.Availability, now)
+	if !unprompted(batch) {
+		r.l.hear(batch.Availability, now)
+	}
 	if batch.OldestProtocol > wire.OldestProtocol && out.told == nil {
 		out.told = toldLinks{}
 	}
@@ -248,6 +250,16 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	if news {
 		r.d.reconsider(now)
 	}
+}
+
+// unprompted reports whether a batch has only news, such as a commit or a recall, and so is no sign that
+// its server hears the client. If it counted as one:
+//  1. The path to a follower is cut one way, so the client suspects the follower and takes its reads back.
+//  2. The client saves through the primary, and the follower tells of that commit.
+//  3. The follower counts as live, and is sent the next read, which waits another second.
+func unprompted(batch *wire.Replies) bool {
+	answers := len(batch.Replies) + len(batch.Provisional) + len(batch.Lease.GetVerdicts())
+	return answers == 0 && batch.Availability == nil && batch.Lease.GetRenewal() == 0
 }
 
 // closeStream ends the connection's stream and takes back its calls. With a nil cause the

@@ -194,3 +194,20 @@ func TestX60ALargeCopyThatAKilledStoreLeftIsSyncedBeforeItIsListed(t *testing.T)
 		f.check(f.read(c))
 	}
 }
+
+func TestX2080ADeletionLastsThoughAnotherRemovesTheEmptyFolder(t *testing.T) {
+	f := newFixture(t)
+	c := f.add(MaxPacked + 1)
+	folder := f.v().groupPath(c.Serial >> groupShift)
+	f.inject(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpenDir && op.Path == folder {
+			f.check(f.mem.Remove(folder))
+		}
+		return nil
+	})
+	f.check(f.Delete(0, []Name{c.Name}))
+	f.losePower()
+	if files, _ := f.usage("/data/blobs"); files != 0 {
+		t.Errorf("%d deleted files are back", files)
+	}
+}

@@ -63,7 +63,11 @@ func (l *largeFiles) removeAll(files []place, lowWater func() uint64) error {
 		groups[p.Serial>>groupShift] = true
 	}
 	for group := range groups {
-		if err := l.SyncDir(l.groupPath(group)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := l.SyncDir(l.groupPath(group))
+		if errors.Is(err, fs.ErrNotExist) { // another deletion has removed the folder, which a power cut would bring back as it was last synced
+			err = l.SyncDir(l.Path(filesDir))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		if group < lowWater()>>groupShift {

@@ -225,6 +225,7 @@ func (r *run) startSideWork(ctx context.Context) error {
 	if r.centre != nil {
 		r.side.Go(func() { r.probe(ctx, r.centre) })
 		r.side.Go(func() { r.guardWithLock(ctx, r.centre) })
+		r.side.Go(func() { r.fillTogether(ctx) })
 	}
 	for _, m := range r.mounts {
 		r.side.Go(func() { r.wanderOn(ctx, m) })

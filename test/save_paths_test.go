@@ -56,3 +56,49 @@ func TestASiteIsKilledInEachPathOfASave(t *testing.T) {
 		})
 	}
 }
+
+// Each of two centres' mounts has enough writers to watch the directory's names. Each file is looked for at once through the other.
+func TestASiteIsKilledWhileCentresFillOneDirectory(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const filesBefore, filesAfter = 30, 10
+	g := gridtest.Start(t, "--mounts=0", "--centres=2")
+	roots := []string{g.Mount(gridtest.Centre) + "/", g.Mount(gridtest.Centre+"-2") + "/"}
+	succeed(t, os.Mkdir(roots[0]+"results", 0o755))
+	var saved sync.Map
+	var begun, writers sync.WaitGroup
+	var killed atomic.Bool
+	for writer := range 16 {
+		begun.Add(1)
+		writers.Go(func() {
+			begin := sync.OnceFunc(begun.Done)
+			defer begin()
+			for n, after := 0, 0; after < filesAfter; n++ {
+				name := fmt.Sprint("results/", writer, "-", n)
+				err := os.WriteFile(roots[writer%2]+name, []byte(name), 0o644)
+				if err == nil {
+					_, err = os.Stat(roots[1-writer%2] + name)
+				}
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if saved.Store(name, nil); killed.Load() {
+					after++
+				} else if n == filesBefore {
+					begin()
+				}
+			}
+		})
+	}
+	begun.Wait()
+	g.Kill(gridtest.North)
+	killed.Store(true)
+	writers.Wait()
+	reader := g.Client(gridtest.South)
+	for name := range saved.Range {
+		if got, err := reader.ReadFile(t.Context(), name.(string)); err != nil || string(got) != name {
+			t.Errorf("%s was saved, and now has %q: %v", name, got, err)
+		}
+	}
+}

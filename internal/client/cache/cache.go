@@ -131,6 +131,9 @@ func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
 		c.giveUp(wire.Subject(s))
 		c.backOff(now, wire.Subject(s))
 	}
+	for _, given := range reply.Given {
+		c.noteGiven(now, given)
+	}
 	c.lease.answered(now, reply)
 	if reply.Revoked {
 		// A surrender does not answer the recall of an account.

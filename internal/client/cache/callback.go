@@ -32,6 +32,8 @@ type callback struct {
 	claims  map[*Claim]bool
 
 	misses int // of a directory's entries: look-ups that a listing would have spared
+
+	names *givenNames // of a watch of names
 }
 
 // callbacks are those that the cache has, or has asked for.

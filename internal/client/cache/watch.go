@@ -68,3 +68,55 @@ func (w *DirWatch) Release() {
 	}
 	w.on = nil
 }
+
+const (
+	// keptFor is how long a watch of names lasts after Keep. It costs other clients' creations a round trip.
+	keptFor = 250 * time.Millisecond
+	// maxGiven bounds the names that wait for TakeGiven.
+	maxGiven = 1 << 14
+)
+
+// givenNames are those that the primary has announced to a watch of names.
+type givenNames struct {
+	untaken   []wire.Subject
+	keptUntil time.Time
+}
+
+// Keep says that the watch is only of names, and is still wanted.
+func (w *DirWatch) Keep(now time.Time) {
+	w.cache.mu.Lock()
+	defer w.cache.mu.Unlock()
+	own := w.on[0]
+	if own.names == nil {
+		own.names = new(givenNames)
+	}
+	own.names.keptUntil = now.Add(keptFor)
+}
+
+// IsKept reports whether a watch of names is neither idle nor lost.
+func (w *DirWatch) IsKept(now time.Time) bool {
+	w.cache.mu.Lock()
+	defer w.cache.mu.Unlock()
+	return !anyGone(w.on) && now.Before(w.on[0].names.keptUntil)
+}
+
+// TakeGiven returns the names that have been announced since it was last called.
+func (w *DirWatch) TakeGiven() (given []wire.Subject) {
+	w.cache.mu.Lock()
+	defer w.cache.mu.Unlock()
+	given, w.on[0].names.untaken = w.on[0].names.untaken, nil
+	return given
+}
+
+// noteGiven lets another client have a name. If this client's path is slow it gives up the watch, and so does not set that client's pace.
+func (c *Cache) noteGiven(now time.Time, given *wire.GivenName) {
+	switch cb := c.bySubject[wire.Subject(given.Watch)]; {
+	case cb == nil:
+	case cb.names != nil && now.Before(cb.names.keptUntil) && len(cb.names.untaken) < maxGiven && !c.lease.slow(now):
+		cb.names.untaken = append(cb.names.untaken, wire.Subject(given.Name))
+	default:
+		c.giveUp(cb.subject)
+		c.backOff(now, cb.subject)
+	}
+	c.giveUp(wire.Subject(given.Name))
+}

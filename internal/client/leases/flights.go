@@ -64,6 +64,7 @@ type Flight struct {
 	keys     []watchKey
 	watching *wire.Watching
 	wanted   []*cache.DirWatch // for the directories that watching lists
+	names    *nameWatch        // or else, if only names are to be watched
 	room     [2]watchKey       // for the keys of most
 }
 
@@ -93,7 +94,9 @@ func (x *watches) begin(req *wire.Request, mayAsk bool) *Flight {
 	}
 	f := &Flight{req: req, parts: e.Parts, began: x.tick()}
 	f.keys = f.room[:0]
-	mayAsk, watched := mayAsk && req.Caller != nil && !req.GetCreate().GetAnswered(), false
+	create := req.GetCreate()
+	kind := create.GetMode() & syscall.S_IFMT
+	mayAsk, watched := mayAsk && req.Caller != nil && !create.GetAnswered(), false
 	for _, p := range f.parts {
 		ino := p.Ref.GetIno()
 		w, _ := x.find(ino)
@@ -106,17 +109,17 @@ func (x *watches) begin(req *wire.Request, mayAsk bool) *Flight {
 		}
 		name := string(p.Name)
 		f.keys = append(f.keys, watchKey{ino, name}, timesKey(ino))
+		x.endIdleNames(ino)
 		if w != nil {
 			if p.Does(wire.TakesName) {
 				x.end(x.byDir[w.entries[name].ino])
 			}
 			x.forget(w, name)
-		} else if mayAsk {
+		} else if mayAsk && !(x.remote && kind == syscall.S_IFREG && x.askForNames(f, p.Ref)) {
 			x.want(f, ino)
 		}
 	}
-	create := req.GetCreate()
-	if mayAsk && create.GetMode()&syscall.S_IFMT == syscall.S_IFDIR {
+	if mayAsk && kind == syscall.S_IFDIR {
 		x.want(f, create.Ino)
 	}
 	// The plain reply to a save or a creation has the file. The directory's times are of no use beside other changes.
@@ -141,6 +144,9 @@ func (x *watches) land(f *Flight, reply *wire.Reply, err error) {
 	for _, k := range f.keys {
 		if x.busy[k]--; x.busy[k] == 0 {
 			delete(x.busy, k)
+			if k == timesKey(k.ino) {
+				delete(x.overlaps, k.ino)
+			}
 		}
 	}
 	if reply == nil || errors.Is(err, wire.Unknown) { // it may yet be committed
@@ -155,7 +161,13 @@ func (x *watches) land(f *Flight, reply *wire.Reply, err error) {
 	for i, callbacks := range f.wanted {
 		x.settle(f, f.watching.Wanted[i], callbacks, reply)
 	}
+	if f.names != nil {
+		x.settleNames(f.names, reply)
+	}
 	for i, p := range f.parts {
+		if w := x.namesByDir[p.Ref.GetIno()]; w != nil && p.Does(wire.GivesName) {
+			w.take(p.Name) // even after a failure, since the primary takes this client to know of the name
+		}
 		if p.Does(wire.WritesEntries) {
 			x.landName(f, i, reply)
 		} else if p.Does(wire.WritesInode) {

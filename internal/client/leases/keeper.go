@@ -72,10 +72,13 @@ func newMachine(c Config, now, leaseNow func() time.Time) machine {
 	files := newFiles{byIno: map[uint64]*newFile{}, byName: map[uint64]map[string][]*newFile{}}
 	holds := map[uint64]*hold{}
 	return machine{
-		table:   t,
-		watches: &watches{table: t, byDir: map[uint64]*watch{}, files: map[uint64]*watchedInode{}, flights: flights{busy: map[watchKey]int{}}},
-		names:   &names{table: t, newFiles: files, holds: holds, filling: map[uint64]*filling{}},
-		trees:   &trees{table: t, sites: c.Sites, holds: holds, everywhere: c.Scope == Everything, users: map[uint32]*user{}},
+		table: t,
+		watches: &watches{
+			table: t, byDir: map[uint64]*watch{}, files: map[uint64]*watchedInode{}, flights: flights{busy: map[watchKey]int{}},
+			nameWatches: nameWatches{crowdedAt: crowdedAfter, namesByDir: map[uint64]*nameWatch{}, overlaps: map[uint64]int{}},
+		},
+		names: &names{table: t, newFiles: files, holds: holds, filling: map[uint64]*filling{}},
+		trees: &trees{table: t, sites: c.Sites, holds: holds, everywhere: c.Scope == Everything, users: map[uint32]*user{}},
 	}
 }
 
@@ -335,12 +338,14 @@ func (k *Keeper) MakeWay(ctx context.Context, req *wire.Request, refusal *wire.R
 }
 
 // Changing is told of each change as it is queued. If it returns a Flight, Changed must follow.
-func (k *Keeper) Changing(req *wire.Request) *Flight {
+// Remote says that no server is near.
+func (k *Keeper) Changing(req *wire.Request, remote bool) *Flight {
 	if k.Scope != NewNames {
 		return nil
 	}
 	k.mu.Lock()
 	defer k.unlock()
+	k.watches.remote = remote
 	return k.changing(req)
 }
 

@@ -1,7 +1,6 @@
 package leases
 
 import (
-	"hash/maphash"
 	"iter"
 	"maps"
 	"math"
@@ -18,7 +17,6 @@ const (
 	holdIdle     = 5 * time.Second // a hold that is not used for this long is ended
 	holdAskEvery = 2 * time.Second // after one has been refused or ended
 	maxFilling   = 4096            // directories that are tracked at once
-	maxHeldNames = 1 << 18         // known for one of them
 )
 
 // names is the leases of the scope NewNames, and the client's new files.
@@ -36,23 +34,14 @@ type filling struct{ used, nextAsk time.Time }
 // A hold is a lease of the scope NewNames, on one directory and for one caller.
 type hold struct {
 	*lease
+	takenNames
 	names *names
-	dir   *wire.Ref
-
-	// taken has every name that this client may have given since it asked for the hold.
-	// If complete is set, it also has all that were there before.
-	taken    map[uint64]struct{}
-	complete bool
-	missed   string   // a name that a server has found free during the hold
-	listing  *listing // set while listing the directory could still make taken complete
 	// examples are the attributes that servers have given to new files. So the rules for
 	// owners, modes and default ACLs need no copy here.
 	examples map[permissions]*wire.Attr
 }
 
 type permissions struct{ mode, umask uint32 }
-
-var nameSeed = maphash.MakeSeed()
 
 func (h *hold) limits() (idle, flush time.Duration) { return holdIdle, math.MaxInt64 }
 
@@ -67,20 +56,6 @@ func (h *hold) ended() {
 	n.uncoverAll(h)
 	delete(n.holds, h.dir.GetIno())
 	n.filling[h.dir.GetIno()] = &filling{used: h.used, nextAsk: n.now().Add(holdAskEvery)}
-}
-
-func (h *hold) take(name []byte) {
-	if len(h.taken) >= maxHeldNames {
-		clear(h.taken)
-		h.complete, h.missed, h.listing = false, "", nil
-	}
-	h.taken[maphash.Bytes(nameSeed, name)] = struct{}{}
-}
-
-// isFree reports whether a name surely is, given that the hold may be used.
-func (h *hold) isFree(name []byte) bool {
-	_, taken := h.taken[maphash.Bytes(nameSeed, name)]
-	return !taken && wire.PlainName(name) && (h.complete || h.missed == string(name))
 }
 
 // answersFor reports whether the hold may be used just now, for a caller. A nil hold may not.
@@ -114,7 +89,8 @@ func (n *names) consider(session Session, caller *wire.Caller, create *wire.Crea
 	if !n.isWorthAsking(session, dir) {
 		return nil, false
 	}
-	h = &hold{names: n, dir: create.Dir, taken: map[uint64]struct{}{}, complete: true, examples: map[permissions]*wire.Attr{}}
+	h = &hold{names: n, takenNames: newTakenNames(create.Dir), examples: map[permissions]*wire.Attr{}}
+	h.complete = true
 	h.lease, n.holds[dir] = n.begin(h, session, caller), h
 	h.errands++ // the creation
 	for req := range pending {
@@ -184,44 +160,9 @@ func (n *names) search(req *wire.Request) (free bool, tell *hold) {
 	return h.isFree(op.Names[0]), h
 }
 
-// A listing fetches the names of a directory that had too many to come with the hold. Until
-// it ends, each new file costs a look-up at a server, for which the kernel keeps the directory locked.
-//
-// The pages need not be of one moment. Nobody else can add a name during the hold, and the
-// hold notes each that this client gives, so only a name that has since gone can be left out.
-// See journal/124-listing-a-held-directory.md.
-type listing struct {
-	after    []byte // the last name so far
-	fetching bool
-}
-
-// noteMiss is for each look-up that a complete list of names would have spared. Each
-// fetches one page, so a few files in a huge directory cost a few pages, and not all.
+// noteMiss is for a name that a server has found free during the hold.
 func (h *hold) noteMiss(name []byte) {
-	h.missed = string(name)
-	l := h.listing
-	if l == nil || l.fetching || h.state != active {
-		return
-	}
-	l.fetching = true
-	req := &wire.Request{Caller: h.caller, Op: &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: h.dir, After: l.after}}}
-	h.names.errands = append(h.names.errands, errand{req: req, current: true, done: func(page *wire.Reply, err error) { h.addPage(l, page, err) }})
-}
-
-func (h *hold) addPage(l *listing, page *wire.Reply, err error) {
-	if h.listing != l { // the hold has had to forget its names
-		return
-	}
-	if err != nil || page.Stale || len(h.taken)+len(page.Entries) > maxHeldNames {
-		h.listing = nil // look-ups go on asking a server
-		return
-	}
-	for _, entry := range page.Entries {
-		h.take(entry.Name)
-		l.after = entry.Name
-	}
-	l.fetching = false
-	if !page.More {
-		h.complete, h.listing = true, nil
+	if h.missed = string(name); h.state == active {
+		h.listMore(h.names.table, h.caller)
 	}
 }

@@ -41,16 +41,16 @@ func TestOnlyAWholeListingOfThePresentHoldShowsNamesAsFree(t *testing.T) {
 		"a page fails":    {func(h *hold) { h.addPage(h.listing, nil, wire.AccessDenied) }, false},
 		"a page is stale": {func(h *hold) { h.addPage(h.listing, &wire.Reply{Stale: true}, nil) }, false},
 		"the hold is ended, and given again": {func(h *hold) {
-			*h = hold{taken: map[uint64]struct{}{}, listing: new(listing)}
+			*h = hold{takenNames: takenNames{taken: map[wire.Subject]struct{}{}, listing: new(listing)}}
 		}, false},
 		"the names are forgotten": {func(h *hold) {
-			for n := range maxHeldNames {
+			for n := range maxTakenNames {
 				h.take(strconv.AppendInt(nil, int64(n), 10))
 			}
 		}, false},
 	} {
 		l := new(listing)
-		h := &hold{taken: map[uint64]struct{}{}, listing: l}
+		h := &hold{takenNames: takenNames{taken: map[wire.Subject]struct{}{}, listing: l}}
 		h.addPage(l, page("a", true), nil)
 		story.between(h)
 		h.addPage(l, page("b", false), nil)

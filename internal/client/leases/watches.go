@@ -29,6 +29,7 @@ type watches struct {
 	order   list.List                // of watches, the last changed first
 	names   int
 	flights
+	nameWatches
 }
 
 // A watch is what one directory's owner knows of it.
@@ -131,7 +132,7 @@ func (x *watches) learn(w *watch, name string, a *wire.Attr, since moment) {
 
 // answer returns what a server would answer to a read, or nil.
 func (x *watches) answer(req *wire.Request) *wire.Reply {
-	if len(x.byDir) == 0 {
+	if len(x.byDir)+len(x.namesByDir) == 0 {
 		return nil
 	}
 	e := req.Effects()
@@ -151,6 +152,9 @@ func (x *watches) answer(req *wire.Request) *wire.Reply {
 func (x *watches) lookup(caller *wire.Caller, part wire.Part) *wire.Reply {
 	dir, name := part.Ref.GetIno(), string(part.Name)
 	w := x.usable(dir, caller)
+	if w == nil && x.isFree(caller, dir, part.Name) {
+		return &wire.Reply{Failure: wire.FailureOf(wire.NotFound)}
+	}
 	if w == nil || x.isBusy(watchKey{dir, name}) {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	recalls "github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -27,6 +28,42 @@ func TestAWatchAnswersAsAServerWouldAtEveryInstant(t *testing.T) {
 	if answered < 500*watchSeeds {
 		t.Errorf("watches gave only %d answers, which is too few to show anything", answered)
 	}
+}
+
+// The same, for a mount that watches names, beside a busy client and a second watcher that is slow to answer.
+func TestAWatchOfNamesAnswersAsAServerWouldAtEveryInstant(t *testing.T) {
+	answered := 0
+	for seed := range uint64(watchSeeds) {
+		run := &watchRun{world: newWorld(t, NewNames), r: rand.New(rand.NewPCG(seed, 2)), dirs: []*wire.Ref{{Ino: wire.RootIno}}}
+		run.watches.enabled, run.watches.remote, run.watches.crowdedAt, run.inodes = true, true, 1, run.dirs
+		second := run.recalls.Join("second", false, func() {})
+		for step := range 600 {
+			switch run.now += 2 * time.Millisecond; run.r.IntN(16) {
+			case 0, 1:
+				run.serve(&message{req: run.change(run.other), from: run.other, done: run.noteMade})
+			case 2:
+				run.actAsWatcher(second)
+			}
+			run.step(int(seed%4) + 1)
+			if n := run.compare(fmt.Sprint("seed ", seed, ", step ", step)); len(run.watches.byDir) == 0 {
+				answered += n
+			}
+		}
+	}
+	if answered < 20*watchSeeds {
+		t.Errorf("watches of names gave only %d answers, which is too few to show anything", answered)
+	}
+}
+
+func (w *watchRun) actAsWatcher(h *recalls.Holder) {
+	heard := w.recalls.Outbox(h)
+	answer := &wire.LeaseRequest{Renewal: 1, Released: heard.GetRecalled()}
+	for _, given := range heard.GetGiven() {
+		answer.Released = append(answer.Released, given.Name)
+	}
+	w.recalls.Handle(w.now, w.now+time.Hour, h, answer)
+	w.resume()
+	w.recalls.WatchNames(w.now, h, oneOf(w.r, lastFew(w.dirs, 3)).Ino, false)
 }
 
 const watchSeeds = 150

@@ -322,11 +322,15 @@ func (c *callbacks) MayDelegate(dir uint64) bool {
 
 func (c *callbacks) WatchesEndedBy(touched []wire.Subject, req *wire.Request) []wire.Subject {
 	if c.m.from != c.w.mount {
-		return c.w.recalls.WatchesEndedBy(nil, touched, req)
+		return c.w.recalls.WatchesEndedBy(c.w.now, nil, touched, req)
 	}
-	return c.w.recalls.WatchesEndedBy(c.w.holder, touched, req)
+	return c.w.recalls.WatchesEndedBy(c.w.now, c.w.holder, touched, req)
 }
 
 func (c *callbacks) Watch(dir uint64) bool {
 	return c.w.recalls.Watch(c.w.now, c.w.holder, dir, c.m.from.id)
+}
+
+func (c *callbacks) WatchNames(dir uint64) bool {
+	return c.w.recalls.WatchNames(c.w.now, c.w.holder, dir, c.m.resumed)
 }

@@ -154,7 +154,7 @@ func start(o Options, conns []*conn) *Router {
 		d.onOutcome = r.leases.Changed
 		d.onChange = func(req *wire.Request) *leases.Flight {
 			r.cache.Changing(leaseclock.Now(), req)
-			return r.leases.Changing(req)
+			return r.leases.Changing(req, !slices.ContainsFunc(d.servers.conns, func(l *conn) bool { return l.live() && !l.isRemote() }))
 		}
 	}
 

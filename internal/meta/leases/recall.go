@@ -78,7 +78,9 @@ func (t *Table[C]) Admit(now time.Duration, c Change[C]) bool {
 			admitted = false
 		}
 	}
-	if !admitted {
+	if admitted {
+		t.endAnnouncements(c.Touched)
+	} else {
 		t.putAside(c)
 	}
 	return admitted
@@ -195,7 +197,7 @@ func (t *Table[C]) letGo(h *Holder, s wire.Subject) {
 func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if h == nil || h.barred(now) || h.evicted || !t.history.alone(now, dir, by) {
+	if h == nil || h.barred(now) || h.evicted || !t.history.alone(now, dir, by) || t.othersWatchNames(h, dir) {
 		return false
 	}
 	// The hold needs this callback, and unzip sets a directory's mode just before it fills it.

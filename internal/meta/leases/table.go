@@ -63,9 +63,10 @@ type Table[C any] struct {
 	accounts  map[string]*account
 	callbacks index
 	history   history
-	recalls   map[wire.Subject][]*recall // those that changes must wait for
-	departed  []*Holder                  // whose streams have ended, oldest first
-	sweepAt   time.Duration              // when idle holders may next be looked for
+	recalls   map[wire.Subject][]*recall     // those that changes must wait for
+	departed  []*Holder                      // whose streams have ended, oldest first
+	sweepAt   time.Duration                  // when idle holders may next be looked for
+	announced map[wire.Subject]announcements // by WatchSubject, for as long as some client watches those names
 	queue[C]
 
 	sessions     map[uint64]*Holder // where the recalls of range leases go
@@ -90,7 +91,7 @@ func New[C any](now time.Duration, c Config) *Table[C] {
 	return &Table[C]{
 		Config: c, began: now, holders: map[holderID]*Holder{}, accounts: map[string]*account{},
 		callbacks: newIndex(), history: newHistory(now, c.First), recalls: map[wire.Subject][]*recall{},
-		sessions: map[uint64]*Holder{}, rangeRecalls: map[rangeLease]*rangeRecall{},
+		sessions: map[uint64]*Holder{}, rangeRecalls: map[rangeLease]*rangeRecall{}, announced: map[wire.Subject]announcements{},
 		queue: queue[C]{queued: map[wire.Subject]int{}}, stats: Stats{Late: map[string]uint64{}},
 	}
 }
@@ -186,6 +187,9 @@ func (t *Table[C]) forget(h *Holder, s wire.Subject) {
 		t.callbacks.remove(s, h.id)
 		h.account.callbacks--
 		t.stats.Callbacks--
+		if t.announced[s] != nil && len(t.callbacks.holdersOf(s)) == 0 {
+			delete(t.announced, s)
+		}
 	}
 }
 
@@ -235,6 +239,7 @@ func (t *Table[C]) Tick(now time.Duration) {
 	t.expireRecalls(now)
 	t.tendDrains(now)
 	t.expireRangeRecalls(now)
+	t.expireAnnouncements(now)
 	t.history.age(now)
 	t.clearDeparted(now)
 	t.makeRoom(now)

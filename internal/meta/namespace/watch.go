@@ -16,6 +16,8 @@ type Watches interface {
 	WatchesEndedBy(touched []wire.Subject, req *wire.Request) []wire.Subject
 	// Watch follows Admit. It grants a directory's WatchSubject, if that is wise.
 	Watch(dir uint64) bool
+	// WatchNames is Watch for a client that asks only which names are free.
+	WatchNames(dir uint64) bool
 }
 
 // admitWatched is claims.admit, with the watches that the change ends and begins.
@@ -28,7 +30,12 @@ func (p *Proposal) admitWatched(table Callbacks, req *wire.Request) error {
 	}
 	err := claims.admit(table)
 	if shown := p.Reply.Watched; err == nil && shown != nil {
-		shown.Granted = slices.DeleteFunc(shown.Granted, func(dir uint64) bool { return !keepsWatches || !watches.Watch(dir) })
+		shown.Granted = slices.DeleteFunc(shown.Granted, func(dir uint64) bool {
+			if keepsWatches && req.Watching.GetNames() {
+				return !watches.WatchNames(dir)
+			}
+			return !keepsWatches || !watches.Watch(dir)
+		})
 	}
 	return err
 }
@@ -85,7 +92,19 @@ func (c *call) loadWithAttr(ino uint64) (*inode, *wire.Attr, error) {
 	return n, attr, err
 }
 
-// showInode offers a watch only to a directory's owner, so that no group bears on what the watch may answer.
+// mayOfferWatch offers a whole watch only to a directory's owner, so that no group bears on what the watch may answer.
+// Its names are offered to whoever may list them.
+func (c *call) mayOfferWatch(dir *inode, ofNames bool) bool {
+	if c.who.Anonymous || dir.links == 0 || c.isDelegated(dir) {
+		return false
+	}
+	if !ofNames {
+		return dir.uid == c.who.UID && (dir.heldBy == 0 || dir.heldBy == c.session)
+	}
+	a, err := loadActivity(c.r.Get, dir.ino)
+	return err == nil && a.entries <= wire.MaxWatchedEntries && dir.heldBy == 0 && c.surelyPermits(dir, mayRead|mayExec)
+}
+
 func (c *call) showInode(shown *wire.Watched, req *wire.Request, ino uint64, mayWatch bool) error {
 	n, attr, err := c.loadWithAttr(ino)
 	if err != nil {
@@ -94,7 +113,7 @@ func (c *call) showInode(shown *wire.Watched, req *wire.Request, ino uint64, may
 	e := &wire.Entry{Attr: attr}
 	shown.Inodes = append(shown.Inodes, e)
 	mayWatch = mayWatch && n.isDir() && slices.Contains(req.Watching.Wanted, ino) && !slices.Contains(shown.Granted, ino)
-	if mayWatch && n.uid == c.who.UID && !c.who.Anonymous && n.links > 0 && (n.heldBy == 0 || n.heldBy == c.session) && !c.isDelegated(n) {
+	if mayWatch && c.mayOfferWatch(n, req.Watching.Names) {
 		shown.Granted = append(shown.Granted, ino)
 	}
 	// rsync sets a file's times, and then opens it to set its mode.

@@ -191,10 +191,15 @@ func (c *jobCallbacks) YieldRanges(ino, lease, recall uint64) {
 var _ namespace.Watches = (*jobCallbacks)(nil)
 
 func (c *jobCallbacks) WatchesEndedBy(touched []wire.Subject, req *wire.Request) []wire.Subject {
-	return c.leases.WatchesEndedBy(c.job.from.holder(), touched, req)
+	return c.leases.WatchesEndedBy(c.now(), c.job.from.holder(), touched, req)
 }
 
 func (c *jobCallbacks) Watch(dir uint64) bool {
 	h := c.job.from.leaseholder.Load()
 	return h != nil && h.table == c.leases && h.table.Watch(c.now(), h.Holder, dir, c.job.from.Number)
+}
+
+func (c *jobCallbacks) WatchNames(dir uint64) bool {
+	h := c.job.from.leaseholder.Load()
+	return h != nil && h.table == c.leases && h.table.WatchNames(c.now(), h.Holder, dir, c.job.resumed)
 }

@@ -250,6 +250,7 @@ type LeaseReply struct {
 	Term           int64                  `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`                                          // nanoseconds from when that was asked; zero is a refusal
 	Revoked        bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`                                    // the client is to surrender
 	RecalledRanges []*RangeLeaseName      `protobuf:"bytes,7,rep,name=recalled_ranges,json=recalledRanges,proto3" json:"recalled_ranges,omitempty"` // to be ended, once what was buffered under them is saved
+	Given          []*GivenName           `protobuf:"bytes,8,rep,name=given,proto3" json:"given,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -333,6 +334,66 @@ func (x *LeaseReply) GetRecalledRanges() []*RangeLeaseName {
 	return nil
 }
 
+func (x *LeaseReply) GetGiven() []*GivenName {
+	if x != nil {
+		return x.Given
+	}
+	return nil
+}
+
+// GivenName tells a client that watches a directory's names of one that may no longer be free. The client answers by releasing the name.
+type GivenName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Watch         uint64                 `protobuf:"fixed64,1,opt,name=watch,proto3" json:"watch,omitempty"` // the directory's WatchSubject
+	Name          uint64                 `protobuf:"fixed64,2,opt,name=name,proto3" json:"name,omitempty"`   // a NameSubject
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GivenName) Reset() {
+	*x = GivenName{}
+	mi := &file_leases_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenName) ProtoMessage() {}
+
+func (x *GivenName) ProtoReflect() protoreflect.Message {
+	mi := &file_leases_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenName.ProtoReflect.Descriptor instead.
+func (*GivenName) Descriptor() ([]byte, []int) {
+	return file_leases_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GivenName) GetWatch() uint64 {
+	if x != nil {
+		return x.Watch
+	}
+	return 0
+}
+
+func (x *GivenName) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
 // CallbackReply grants all that was asked for but the refused subjects.
 type CallbackReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +405,7 @@ type CallbackReply struct {
 
 func (x *CallbackReply) Reset() {
 	*x = CallbackReply{}
-	mi := &file_leases_proto_msgTypes[4]
+	mi := &file_leases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +417,7 @@ func (x *CallbackReply) String() string {
 func (*CallbackReply) ProtoMessage() {}
 
 func (x *CallbackReply) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[4]
+	mi := &file_leases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +430,7 @@ func (x *CallbackReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallbackReply.ProtoReflect.Descriptor instead.
 func (*CallbackReply) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{4}
+	return file_leases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CallbackReply) GetId() uint64 {
@@ -407,7 +468,7 @@ type RangeLease struct {
 
 func (x *RangeLease) Reset() {
 	*x = RangeLease{}
-	mi := &file_leases_proto_msgTypes[5]
+	mi := &file_leases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +480,7 @@ func (x *RangeLease) String() string {
 func (*RangeLease) ProtoMessage() {}
 
 func (x *RangeLease) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[5]
+	mi := &file_leases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +493,7 @@ func (x *RangeLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLease.ProtoReflect.Descriptor instead.
 func (*RangeLease) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{5}
+	return file_leases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeLease) GetId() uint64 {
@@ -502,7 +563,7 @@ type RangeLeaseName struct {
 
 func (x *RangeLeaseName) Reset() {
 	*x = RangeLeaseName{}
-	mi := &file_leases_proto_msgTypes[6]
+	mi := &file_leases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +575,7 @@ func (x *RangeLeaseName) String() string {
 func (*RangeLeaseName) ProtoMessage() {}
 
 func (x *RangeLeaseName) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[6]
+	mi := &file_leases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +588,7 @@ func (x *RangeLeaseName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeaseName.ProtoReflect.Descriptor instead.
 func (*RangeLeaseName) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{6}
+	return file_leases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeLeaseName) GetIno() uint64 {
@@ -584,7 +645,7 @@ type LeasedRanges struct {
 
 func (x *LeasedRanges) Reset() {
 	*x = LeasedRanges{}
-	mi := &file_leases_proto_msgTypes[7]
+	mi := &file_leases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +657,7 @@ func (x *LeasedRanges) String() string {
 func (*LeasedRanges) ProtoMessage() {}
 
 func (x *LeasedRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[7]
+	mi := &file_leases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +670,7 @@ func (x *LeasedRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedRanges.ProtoReflect.Descriptor instead.
 func (*LeasedRanges) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{7}
+	return file_leases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeasedRanges) GetBounds() []uint64 {
@@ -643,7 +704,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_leases_proto_msgTypes[8]
+	mi := &file_leases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +716,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[8]
+	mi := &file_leases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +729,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{8}
+	return file_leases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Evict) GetHolder() string {
@@ -690,7 +751,7 @@ type SlowHolder struct {
 
 func (x *SlowHolder) Reset() {
 	*x = SlowHolder{}
-	mi := &file_leases_proto_msgTypes[9]
+	mi := &file_leases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +763,7 @@ func (x *SlowHolder) String() string {
 func (*SlowHolder) ProtoMessage() {}
 
 func (x *SlowHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_leases_proto_msgTypes[9]
+	mi := &file_leases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +776,7 @@ func (x *SlowHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowHolder.ProtoReflect.Descriptor instead.
 func (*SlowHolder) Descriptor() ([]byte, []int) {
-	return file_leases_proto_rawDescGZIP(), []int{9}
+	return file_leases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SlowHolder) GetName() string {
@@ -768,7 +829,7 @@ const file_leases_proto_rawDesc = "" +
 	"\arenewal\x18\x05 \x01(\x04R\arenewal\"J\n" +
 	"\x0fCallbackRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
-	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\x80\x02\n" +
+	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\xac\x02\n" +
 	"\n" +
 	"LeaseReply\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
@@ -777,7 +838,11 @@ const file_leases_proto_rawDesc = "" +
 	"\arenewal\x18\x04 \x01(\x04R\arenewal\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x03R\x04term\x12\x18\n" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12B\n" +
-	"\x0frecalled_ranges\x18\a \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x0erecalledRanges\"9\n" +
+	"\x0frecalled_ranges\x18\a \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x0erecalledRanges\x12*\n" +
+	"\x05given\x18\b \x03(\v2\x14.twinfs.v1.GivenNameR\x05given\"5\n" +
+	"\tGivenName\x12\x14\n" +
+	"\x05watch\x18\x01 \x01(\x06R\x05watch\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\x06R\x04name\"9\n" +
 	"\rCallbackReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\x06R\arefused\"\xb1\x01\n" +
@@ -822,31 +887,33 @@ func file_leases_proto_rawDescGZIP() []byte {
 	return file_leases_proto_rawDescData
 }
 
-var file_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_leases_proto_goTypes = []any{
 	(*Dependencies)(nil),    // 0: twinfs.v1.Dependencies
 	(*LeaseRequest)(nil),    // 1: twinfs.v1.LeaseRequest
 	(*CallbackRequest)(nil), // 2: twinfs.v1.CallbackRequest
 	(*LeaseReply)(nil),      // 3: twinfs.v1.LeaseReply
-	(*CallbackReply)(nil),   // 4: twinfs.v1.CallbackReply
-	(*RangeLease)(nil),      // 5: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 6: twinfs.v1.RangeLeaseName
-	(*LeasedRanges)(nil),    // 7: twinfs.v1.LeasedRanges
-	(*Evict)(nil),           // 8: twinfs.v1.Evict
-	(*SlowHolder)(nil),      // 9: twinfs.v1.SlowHolder
-	(*Position)(nil),        // 10: twinfs.v1.Position
+	(*GivenName)(nil),       // 4: twinfs.v1.GivenName
+	(*CallbackReply)(nil),   // 5: twinfs.v1.CallbackReply
+	(*RangeLease)(nil),      // 6: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 7: twinfs.v1.RangeLeaseName
+	(*LeasedRanges)(nil),    // 8: twinfs.v1.LeasedRanges
+	(*Evict)(nil),           // 9: twinfs.v1.Evict
+	(*SlowHolder)(nil),      // 10: twinfs.v1.SlowHolder
+	(*Position)(nil),        // 11: twinfs.v1.Position
 }
 var file_leases_proto_depIdxs = []int32{
-	10, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
+	11, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
 	2,  // 1: twinfs.v1.LeaseRequest.wanted:type_name -> twinfs.v1.CallbackRequest
 	0,  // 2: twinfs.v1.CallbackRequest.on:type_name -> twinfs.v1.Dependencies
-	4,  // 3: twinfs.v1.LeaseReply.verdicts:type_name -> twinfs.v1.CallbackReply
-	6,  // 4: twinfs.v1.LeaseReply.recalled_ranges:type_name -> twinfs.v1.RangeLeaseName
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	5,  // 3: twinfs.v1.LeaseReply.verdicts:type_name -> twinfs.v1.CallbackReply
+	7,  // 4: twinfs.v1.LeaseReply.recalled_ranges:type_name -> twinfs.v1.RangeLeaseName
+	4,  // 5: twinfs.v1.LeaseReply.given:type_name -> twinfs.v1.GivenName
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_leases_proto_init() }
@@ -861,7 +928,7 @@ func file_leases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leases_proto_rawDesc), len(file_leases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2206,6 +2206,7 @@ func (x *Reply) GetLeased() *LeasedRanges {
 type Watching struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wanted        []uint64               `protobuf:"varint,1,rep,packed,name=wanted,proto3" json:"wanted,omitempty"` // directories to be watched: those whose entries it changes, or the one that it makes
+	Names         bool                   `protobuf:"varint,2,opt,name=names,proto3" json:"names,omitempty"`          // only their names are to be watched, which other clients may do too; see GivenName
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2245,6 +2246,13 @@ func (x *Watching) GetWanted() []uint64 {
 		return x.Wanted
 	}
 	return nil
+}
+
+func (x *Watching) GetNames() bool {
+	if x != nil {
+		return x.Names
+	}
+	return false
 }
 
 // Watched is the answer to Watching. The answer to a change that was sent again may lack it.
@@ -5731,9 +5739,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x06vacate\x18\xa2\x01 \x01(\bR\x06vacate\x12>\n" +
 	"\x0estored_entries\x18\xa3\x01 \x03(\v2\x16.twinfs.v1.StoredEntryR\rstoredEntries\x12-\n" +
 	"\awatched\x18\xdf\x01 \x01(\v2\x12.twinfs.v1.WatchedR\awatched\x12/\n" +
-	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"\"\n" +
+	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"8\n" +
 	"\bWatching\x12\x16\n" +
-	"\x06wanted\x18\x01 \x03(\x04R\x06wanted\"\xaa\x01\n" +
+	"\x06wanted\x18\x01 \x03(\x04R\x06wanted\x12\x14\n" +
+	"\x05names\x18\x02 \x01(\bR\x05names\"\xaa\x01\n" +
 	"\aWatched\x12&\n" +
 	"\x05named\x18\x01 \x03(\v2\x10.twinfs.v1.EntryR\x05named\x12(\n" +
 	"\x06inodes\x18\x02 \x03(\v2\x10.twinfs.v1.EntryR\x06inodes\x12\x18\n" +

@@ -839,6 +839,7 @@ func (m *Watching) CloneVT() *Watching {
 		return (*Watching)(nil)
 	}
 	r := new(Watching)
+	r.Names = m.Names
 	if rhs := m.Wanted; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3955,6 +3956,9 @@ func (this *Watching) EqualVT(that *Watching) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Names != that.Names {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -8176,6 +8180,16 @@ func (m *Watching) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Names {
+		i--
+		if m.Names {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Wanted) > 0 {
 		var pksize2 int
@@ -12602,6 +12616,9 @@ func (m *Watching) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Names {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19292,6 +19309,26 @@ func (m *Watching) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Wanted", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Names", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Names = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,5 +1,16 @@
 package wire
 
+import "github.com/cespare/xxhash/v2"
+
+// MaxWatchedEntries is how large a directory may be when a client begins to watch its names.
+const MaxWatchedEntries = 1 << 17
+
+// NameSubject covers one name's being free. It has no callbacks of its own, and borrows a number that no inode has.
+func NameSubject(dir uint64, name []byte) Subject {
+	const beyondInodes = 0xf << 60
+	return WritersSubject(xxhash.Sum64(name)+dir) | beyondInodes
+}
+
 // WatchSubject covers all that a directory's InodeSubject and EntriesSubject do, except against its holder's own tracked
 // changes. Only the primary's admission of a change grants it. It borrows the kind of WritersSubject, which no directory has.
 func WatchSubject(dir uint64) Subject { return WritersSubject(dir) }

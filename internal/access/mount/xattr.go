@@ -137,12 +137,24 @@ func (l liveChanges) setXattr(c *call, name string, set *wire.SetXattr) (err err
 		return err
 	}
 	caller := c.caller()
+	if fs.removesNothing(caller, set) {
+		return nil
+	}
 	set.ByName = l.changesByName(c, n)
 	return fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
 		_, err := fs.router.Do(c, &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: set}})
 		n.noteIfNameless(err)
 		return err
 	})
+}
+
+// removesNothing reports whether a directory's owner is removing a default ACL that it is known not to have, as cp -a does.
+func (fs *fileSystem) removesNothing(caller *wire.Caller, set *wire.SetXattr) bool {
+	if !set.Remove || string(set.Name) != acl.DefaultXattr || fs.router.Writable() != nil {
+		return false
+	}
+	known, _ := fs.router.Leases().Watched(&wire.Request{Caller: caller, Op: &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: set.File}}})
+	return known.GetAttr().GetMode()&unix.S_IFMT == unix.S_IFDIR && !known.Attr.HasXattrs
 }
 
 // modeSetBy returns a file's new mode, if that is all that would change. It is how cp sets a mode.

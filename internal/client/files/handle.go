@@ -191,6 +191,7 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	h.doubts, h.losses = v.doubts, v.engine.losses.Mark()
 	v.onlyWrites = v.private && f.writes() && !f.Read
 	v.users.add(h)
+	v.confirmByOpen(opened, asked)
 	v.mu.Unlock()
 	err := h.moveTo(ctx, openReplyOf(opened, 0).askedAt(asked))
 	if err == nil && f.writes() {

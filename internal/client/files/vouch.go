@@ -19,7 +19,7 @@ import (
 // the time that the grid takes to miss a store.
 const reconfirmAfter = time.Second
 
-// A confirmation is a primary's word that a generation was where the mode then required.
+// A confirmation is a current server's word that a generation was where the mode then required.
 type confirmation struct {
 	generation uint64
 	sites      wire.Sites
@@ -28,6 +28,14 @@ type confirmation struct {
 
 func confirmationIn(reply *wire.Reply, now time.Time) confirmation {
 	return confirmation{reply.Attr.GetGeneration(), wire.Sites(reply.Layout.GetSites()), now}
+}
+
+// confirmByOpen spares a commit to a close that follows at once, as when a shell redirects its output. The caller holds v.mu.
+func (v *vnode) confirmByOpen(opened *wire.Reply, asked time.Time) {
+	c := confirmationIn(opened, asked)
+	if opened.Safe && !opened.Stale && c.sites == wire.BothSites && !v.copiesInDoubt && c.generation >= v.confirmed.generation && asked.After(v.confirmed.at) {
+		v.confirmed = c
+	}
 }
 
 // serves reports whether a call that began at some time can rest on it. The other site may

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/cache"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -35,7 +36,8 @@ type filling struct{ used, nextAsk time.Time }
 type hold struct {
 	*lease
 	takenNames
-	names *names
+	names   *names
+	advance cache.Advance // until the creation that asks for the hold has its outcome
 	// examples are the attributes that servers have given to new files. So the rules for
 	// owners, modes and default ACLs need no copy here.
 	examples map[permissions]*wire.Attr
@@ -90,7 +92,7 @@ func (n *names) consider(session Session, caller *wire.Caller, create *wire.Crea
 		return nil, false
 	}
 	h = &hold{names: n, takenNames: newTakenNames(create.Dir), examples: map[permissions]*wire.Attr{}}
-	h.complete = true
+	h.complete, h.advance = true, n.cache.Expect(wire.HoldSubjects(dir))
 	h.lease, n.holds[dir] = n.begin(h, session, caller), h
 	h.errands++ // the creation
 	for req := range pending {
@@ -125,25 +127,34 @@ func (n *names) isWorthAsking(session Session, dir uint64) bool {
 // created takes the outcome of a creation for which consider returned a hold.
 func (n *names) created(h *hold, asked bool, caller *wire.Caller, create *wire.Create, reply *wire.Reply, err error) {
 	if asked {
-		h.errands--
-		h.news.Notify()
-		if err != nil || reply.Dependencies == nil {
-			h.end()
-			return
+		var granted *wire.Dependencies
+		if err == nil && reply.HoldGranted {
+			granted = reply.Dependencies
 		}
-		if h.complete && reply.More {
-			h.complete, h.listing = false, new(listing)
-		}
-		for _, name := range reply.Names {
-			h.take(name)
-		}
-		n.grant(h.lease, h.rights[0], reply.Dependencies)
+		h.advance.Settle(granted, func() { n.answered(h, reply, err) })
 	}
 	// A change to the directory's mode or ACL since the hold began would have ended it.
 	if err == nil && h.state == active && h.caller.EqualVT(caller) {
 		h.examples[permissions{create.Mode, create.Umask}] = reply.Attr
 		n.cover(n.byIno[create.Ino], h)
 	}
+}
+
+// answered takes the outcome of the creation that asked for a hold.
+func (n *names) answered(h *hold, reply *wire.Reply, err error) {
+	h.errands--
+	h.news.Notify()
+	if err != nil || reply.Dependencies == nil {
+		h.end()
+		return
+	}
+	if h.complete && reply.More {
+		h.complete, h.listing = false, new(listing)
+	}
+	for _, name := range reply.Names {
+		h.take(name)
+	}
+	n.grant(h.lease, h.rights[0], reply.Dependencies)
 }
 
 // search reports whether a look-up is of a name that a hold shows to be free. If not, it

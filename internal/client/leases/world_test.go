@@ -334,3 +334,7 @@ func (c *callbacks) Watch(dir uint64) bool {
 func (c *callbacks) WatchNames(dir uint64) bool {
 	return c.w.recalls.WatchNames(c.w.now, c.w.holder, dir, c.m.resumed)
 }
+
+func (c *callbacks) GrantHold(dir uint64, asOf *wire.Position) bool {
+	return c.m.from == c.w.mount && c.w.recalls.GrantHold(c.w.now, c.w.holder, dir, asOf)
+}

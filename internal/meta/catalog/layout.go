@@ -97,6 +97,13 @@ func Sites(r kv.Reader, env Env, ino uint64, c Contents) (wire.Sites, error) {
 	return f.sites(env), f.close()
 }
 
+// IsSafe reports whether both sites are up, and Confirm would pass at a glance.
+func IsSafe(r kv.Reader, env Env, ino uint64, c Contents) bool {
+	f := reading(peekingStores{r}).openContents(ino, c)
+	safe := env.Sites == wire.BothSites && f.knownWhole(wire.BothSites) && f.sites(env) == wire.BothSites
+	return f.close() == nil && safe
+}
+
 func (f *file) sites(env Env) wire.Sites {
 	sites := f.recordedAt(env)
 	doubted := f.trouble().doubted

@@ -205,6 +205,21 @@ func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {
 	return true
 }
 
+// GrantHold follows the admission of a creation that has been given a hold. It grants the
+// directory's callbacks, as of that creation, so that the client need not ask for them.
+func (t *Table[C]) GrantHold(now time.Duration, h *Holder, dir uint64, asOf *wire.Position) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	subjects := wire.HoldSubjects(dir)
+	if slices.ContainsFunc(subjects, func(s wire.Subject) bool { return !t.mayGrant(now, h, s, asOf) }) {
+		return false
+	}
+	for _, s := range subjects {
+		t.grant(h, s)
+	}
+	return true
+}
+
 // MayDelegate is MayHold for a delegation, which also recalls every path through the directory.
 func (t *Table[C]) MayDelegate(now time.Duration, h *Holder, dir, by uint64) bool {
 	if !t.MayHold(now, h, dir, by) {

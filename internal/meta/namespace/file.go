@@ -53,6 +53,9 @@ func (c *call) openInode(n *inode, op *wire.Open) error {
 	if held&mayRead != 0 {
 		c.renewed = op.Held
 	}
+	if isCurrent := c.env.Committed.Epoch != 0; op.Write && isCurrent && n.contents.Stored > 0 {
+		c.reply.Safe = catalog.IsSafe(c.r, c.env.Env, n.ino, n.contents)
+	}
 	return c.show(res, op.From)
 }
 

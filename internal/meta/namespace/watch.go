@@ -18,6 +18,8 @@ type Watches interface {
 	Watch(dir uint64) bool
 	// WatchNames is Watch for a client that asks only which names are free.
 	WatchNames(dir uint64) bool
+	// GrantHold follows Admit too. It grants the HoldSubjects of a directory that the client has just been given.
+	GrantHold(dir uint64, asOf *wire.Position) bool
 }
 
 // admitWatched is claims.admit, with the watches that the change ends and begins.
@@ -29,6 +31,9 @@ func (p *Proposal) admitWatched(table Callbacks, req *wire.Request) error {
 		claims.touched = append(slices.Clip(claims.touched), ended...)
 	}
 	err := claims.admit(table)
+	if create, on := req.GetCreate(), p.Reply.Dependencies; err == nil && keepsWatches && create.GetHold() && on != nil && p.Reply.Failure == nil {
+		p.Reply.HoldGranted = watches.GrantHold(create.Dir.GetIno(), on.AsOf)
+	}
 	if shown := p.Reply.Watched; err == nil && shown != nil {
 		shown.Granted = slices.DeleteFunc(shown.Granted, func(dir uint64) bool {
 			if keepsWatches && req.Watching.GetNames() {

@@ -203,3 +203,8 @@ func (c *jobCallbacks) WatchNames(dir uint64) bool {
 	h := c.job.from.leaseholder.Load()
 	return h != nil && h.table == c.leases && h.table.WatchNames(c.now(), h.Holder, dir, c.job.resumed)
 }
+
+func (c *jobCallbacks) GrantHold(dir uint64, asOf *wire.Position) bool {
+	h := c.job.from.leaseholder.Load()
+	return h != nil && h.table == c.leases && h.table.GrantHold(c.now(), h.Holder, dir, asOf)
+}

@@ -1859,7 +1859,9 @@ type Reply struct {
 	Vacate          bool                   `protobuf:"varint,162,opt,name=vacate,proto3" json:"vacate,omitempty"` // for a change under a delegation: a limit is near, so the holder is to end it
 	StoredEntries   []*StoredEntry         `protobuf:"bytes,163,rep,name=stored_entries,json=storedEntries,proto3" json:"stored_entries,omitempty"`
 	Watched         *Watched               `protobuf:"bytes,223,opt,name=watched,proto3" json:"watched,omitempty"`
-	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"` // for a change that names a range lease, if that is live
+	HoldGranted     bool                   `protobuf:"varint,274,opt,name=hold_granted,json=holdGranted,proto3" json:"hold_granted,omitempty"` // with a new hold: the client's stream already has callbacks on its HoldSubjects
+	Safe            bool                   `protobuf:"varint,275,opt,name=safe,proto3" json:"safe,omitempty"`                                  // for an open to write: a save of nothing would find every copy in place, at both sites
+	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                               // for a change that names a range lease, if that is live
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2193,6 +2195,20 @@ func (x *Reply) GetWatched() *Watched {
 		return x.Watched
 	}
 	return nil
+}
+
+func (x *Reply) GetHoldGranted() bool {
+	if x != nil {
+		return x.HoldGranted
+	}
+	return false
+}
+
+func (x *Reply) GetSafe() bool {
+	if x != nil {
+		return x.Safe
+	}
+	return false
 }
 
 func (x *Reply) GetLeased() *LeasedRanges {
@@ -5685,7 +5701,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
 	"\n" +
 	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
-	"\x03era\x18I \x01(\x04R\x03era\"\xfc\r\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\xb5\x0e\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -5738,7 +5754,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x06recall\x18\xa1\x01 \x01(\v2\x18.twinfs.v1.EndDelegationR\x06recall\x12\x17\n" +
 	"\x06vacate\x18\xa2\x01 \x01(\bR\x06vacate\x12>\n" +
 	"\x0estored_entries\x18\xa3\x01 \x03(\v2\x16.twinfs.v1.StoredEntryR\rstoredEntries\x12-\n" +
-	"\awatched\x18\xdf\x01 \x01(\v2\x12.twinfs.v1.WatchedR\awatched\x12/\n" +
+	"\awatched\x18\xdf\x01 \x01(\v2\x12.twinfs.v1.WatchedR\awatched\x12\"\n" +
+	"\fhold_granted\x18\x92\x02 \x01(\bR\vholdGranted\x12\x13\n" +
+	"\x04safe\x18\x93\x02 \x01(\bR\x04safe\x12/\n" +
 	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"8\n" +
 	"\bWatching\x12\x16\n" +
 	"\x06wanted\x18\x01 \x03(\x04R\x06wanted\x12\x14\n" +

@@ -773,6 +773,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.Recall = m.Recall.CloneVT()
 	r.Vacate = m.Vacate
 	r.Watched = m.Watched.CloneVT()
+	r.HoldGranted = m.HoldGranted
+	r.Safe = m.Safe
 	r.Leased = m.Leased.CloneVT()
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -3931,6 +3933,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 				return false
 			}
 		}
+	}
+	if this.HoldGranted != that.HoldGranted {
+		return false
+	}
+	if this.Safe != that.Safe {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -7691,6 +7699,30 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Safe {
+		i--
+		if m.Safe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.HoldGranted {
+		i--
+		if m.HoldGranted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Multiparts) > 0 {
 		for iNdEx := len(m.Multiparts) - 1; iNdEx >= 0; iNdEx-- {
@@ -12599,6 +12631,12 @@ func (m *Reply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HoldGranted {
+		n += 3
+	}
+	if m.Safe {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19182,6 +19220,46 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 274:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldGranted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldGranted = bool(v != 0)
+		case 275:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Safe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Safe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,9 @@ func EntriesSubject(dir uint64) Subject { return Subject(dir)<<kindBits | entrie
 // HoldSubject covers a client's right to make files in a directory without asking.
 func HoldSubject(dir uint64) Subject { return Subject(dir)<<kindBits | holdSubject }
 
+// HoldSubjects are those of a directory's on which a hold rests.
+func HoldSubjects(dir uint64) []Subject { return []Subject{InodeSubject(dir), HoldSubject(dir)} }
+
 // WritersSubject covers the range leases on a file. Changes queue on it, but it has no callbacks.
 func WritersSubject(file uint64) Subject { return Subject(file)<<kindBits | writersSubject }
 

@@ -16,15 +16,32 @@ import (
 // See journal/bugs/X979-a-late-change-above-a-save.md.
 type followedLinks struct {
 	mu     sync.Mutex
-	byUser map[uint32]map[uint64]time.Time // when each was last read; link zero stands for those that did not fit
+	byUser map[uint32]*linkList
 	swept  time.Time
+}
+
+// A linkList is in the order of the links' numbers. Link zero stands for those that did not fit.
+type linkList struct {
+	links []uint64
+	reads []time.Time // when each was last read
+}
+
+// keep drops the links for which wanted is false.
+func (l *linkList) keep(wanted func(link uint64, read time.Time) bool) {
+	kept := 0
+	for i, link := range l.links {
+		if wanted(link, l.reads[i]) {
+			l.links[kept], l.reads[kept] = link, l.reads[i]
+			kept++
+		}
+	}
+	l.links, l.reads = l.links[:kept], l.reads[:kept]
 }
 
 // A linkReport is the links that one change names.
 type linkReport struct {
-	links []uint64
-	reads []time.Time // when each was last read
-	made  time.Time
+	linkList
+	made time.Time
 }
 
 func (f *followedLinks) note(caller *wire.Caller, link uint64, now time.Time) {
@@ -32,17 +49,22 @@ func (f *followedLinks) note(caller *wire.Caller, link uint64, now time.Time) {
 	defer f.mu.Unlock()
 	f.sweep(now)
 	if f.byUser == nil {
-		f.byUser = map[uint32]map[uint64]time.Time{}
+		f.byUser = map[uint32]*linkList{}
 	}
-	links := f.byUser[caller.GetUid()]
-	if links == nil {
-		links = map[uint64]time.Time{}
-		f.byUser[caller.GetUid()] = links
+	l := f.byUser[caller.GetUid()]
+	if l == nil {
+		l = new(linkList)
+		f.byUser[caller.GetUid()] = l
 	}
-	if _, known := links[link]; !known && len(links) >= wire.MaxFollowed {
-		link = 0
+	at, known := slices.BinarySearch(l.links, link)
+	if !known && len(l.links) >= wire.MaxFollowed {
+		link, at, known = 0, 0, l.links[0] == 0
 	}
-	links[link] = now
+	if known {
+		l.reads[at] = now
+	} else {
+		l.links, l.reads = slices.Insert(l.links, at, link), slices.Insert(l.reads, at, now)
+	}
 }
 
 // sweep drops what was read so long ago that no change of a client that had died by then can still begin.
@@ -51,9 +73,9 @@ func (f *followedLinks) sweep(now time.Time) {
 		return
 	}
 	f.swept = now
-	maps.DeleteFunc(f.byUser, func(_ uint32, links map[uint64]time.Time) bool {
-		maps.DeleteFunc(links, func(_ uint64, read time.Time) bool { return now.Sub(read) > wire.EchoLasts })
-		return len(links) == 0
+	maps.DeleteFunc(f.byUser, func(_ uint32, l *linkList) bool {
+		l.keep(func(_ uint64, read time.Time) bool { return now.Sub(read) <= wire.EchoLasts })
+		return len(l.links) == 0
 	})
 }
 
@@ -65,16 +87,11 @@ func (f *followedLinks) reportFor(req *wire.Request, now time.Time) linkReport {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sweep(now)
-	links := f.byUser[req.Caller.GetUid()]
-	if len(links) == 0 {
+	l := f.byUser[req.Caller.GetUid()]
+	if l == nil || len(l.links) == 0 {
 		return linkReport{}
 	}
-	r := linkReport{slices.AppendSeq(make([]uint64, 0, len(links)), maps.Keys(links)), make([]time.Time, len(links)), now}
-	slices.Sort(r.links)
-	for i, link := range r.links {
-		r.reads[i] = links[link]
-	}
-	return r
+	return linkReport{linkList{slices.Clone(l.links), slices.Clone(l.reads)}, now}
 }
 
 // toldLinks is when each link was last named on one stream. The primary applies what a change names to the
@@ -104,10 +121,9 @@ func (f *followedLinks) forget(caller *wire.Caller, r linkReport) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	links := f.byUser[caller.GetUid()]
-	for _, link := range r.links {
-		if links[link].Before(r.made) { // or it has been read again since
-			delete(links, link)
-		}
+	if l := f.byUser[caller.GetUid()]; l != nil {
+		l.keep(func(link uint64, read time.Time) bool {
+			return !read.Before(r.made) || !slices.Contains(r.links, link) // the first has been read again since
+		})
 	}
 }

@@ -315,13 +315,29 @@ func tableOf(rows ...operation) map[reflect.Type]operation {
 	return table
 }
 
+// A client asks for the rows of a save's requests again and again, so those are spared the map.
+var (
+	lookupRow = operations[reflect.TypeFor[*Request_Lookup]()]
+	createRow = operations[reflect.TypeFor[*Request_Create]()]
+)
+
+func (r *Request) operation() operation {
+	switch r.GetOp().(type) {
+	case *Request_Lookup:
+		return lookupRow
+	case *Request_Create:
+		return createRow
+	}
+	return operations[reflect.TypeOf(r.GetOp())]
+}
+
 // Class returns the request's class.
-func (r *Request) Class() Class { return operations[reflect.TypeOf(r.GetOp())].class }
+func (r *Request) Class() Class { return r.operation().class }
 
 // Effects returns what the request does. One that is Malformed does nothing.
 func (r *Request) Effects() Effects {
-	op, known := operations[reflect.TypeOf(r.GetOp())]
-	if !known {
+	op := r.operation()
+	if op.effects == nil {
 		return Effects{}
 	}
 	e := op.effects(r.Op)

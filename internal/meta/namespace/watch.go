@@ -98,7 +98,7 @@ func (c *call) loadWithAttr(ino uint64) (*inode, *wire.Attr, error) {
 }
 
 // mayOfferWatch offers a whole watch only to a directory's owner, so that no group bears on what the watch may answer.
-// Its names are offered to whoever may list them.
+// Its names are offered to whoever may list them, and may keep others waiting there.
 func (c *call) mayOfferWatch(dir *inode, ofNames bool) bool {
 	if c.who.Anonymous || dir.links == 0 || c.isDelegated(dir) {
 		return false
@@ -107,7 +107,7 @@ func (c *call) mayOfferWatch(dir *inode, ofNames bool) bool {
 		return dir.uid == c.who.UID && (dir.heldBy == 0 || dir.heldBy == c.session)
 	}
 	a, err := loadActivity(c.r.Get, dir.ino)
-	return err == nil && a.entries <= wire.MaxWatchedEntries && dir.heldBy == 0 && c.surelyPermits(dir, mayRead|mayExec)
+	return err == nil && a.entries <= wire.MaxWatchedEntries && dir.heldBy == 0 && c.mayShut(dir) && c.surelyPermits(dir, mayRead|mayExec)
 }
 
 func (c *call) showInode(shown *wire.Watched, req *wire.Request, ino uint64, mayWatch bool) error {

@@ -55,9 +55,8 @@ func TestAWarmCacheGivesNobodyARightThatTheyLack(t *testing.T) {
 		before := g.Metric("northgate-meta1", recalls)
 		// Until a change needs a recall, nothing that it touches had been cached. What keeps changing is
 		// never cached, so each try reads for longer than the last.
-		warmUp := 100
+		warmUp := 200
 		gridtest.Eventually(t, "a recall for "+change.what, func() error {
-			warmUp *= 2
 			if !reads(ada, warmUp) {
 				return fmt.Errorf("ada cannot read before a change to %s", change.what)
 			}
@@ -70,6 +69,7 @@ func TestAWarmCacheGivesNobodyARightThatTheyLack(t *testing.T) {
 			recalled := g.Metric("northgate-meta1", recalls) > before
 			change.undo()
 			if before = g.Metric("northgate-meta1", recalls); !recalled {
+				warmUp *= 2
 				return fmt.Errorf("nothing was recalled")
 			}
 			return nil

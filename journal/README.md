@@ -223,3 +223,6 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [245. Snapshots through every way in](245-snapshots-through-every-way-in.md). The servers resolve the names; whatever goes by inode must tell then from now.
 - [249. A relay that cannot read](249-a-relay-that-cannot-read.md). Forwarding for a centre, and a cache of blocks whose keys come from the layout's pass.
 - [280. The three failures at a thousand nodes](280-three-failures-at-a-thousand-nodes.md). They do not fit on one machine; what separate machines showed.
+- [274. Shared directories](274-shared-directories.md). A centre's mount hears of each name before it is given, and makes eight times the files there.
+- [275. What tools still wait for](275-what-tools-still-wait-for.md). Three needless waits, and where a commit's other 3 ms go.
+- [276. A mount's cost for a save](276-a-mounts-cost-for-a-save.md). A flat profile, and a guard.

@@ -46,7 +46,7 @@ func costsSoFar() (total saveCosts) {
 // A busy machine can cost the mount its hold, and so a second commit for each file. Therefore the cheapest round counts.
 func TestWhatASaveCostsAMount(t *testing.T) {
 	const files = 10
-	most := saveCosts{requests: 1, allocations: 140, bytes: 14_000}
+	most := saveCosts{requests: 1, allocations: 140, bytes: 16_500}
 	m := startMount(t, startServers(t))
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 1

@@ -30,14 +30,20 @@ The goal of 4.3 trips a file allows 15.4 ms for each, of which the link takes 13
 **The guess was that a timer or a batch's delay was hiding there.** None showed. It is some twenty wake-ups of cold threads, and one sync.
 A standby that told the far site directly would spare one hop, but the far site's own syncs ended no sooner in either save. Not built.
 
-TIMES
-
 ## Other programs
 
 Seconds from a centre, in single runs on that machine, so the counts say more than the times. The repository has 150 files, and the checkout changes 50. The array has 100 chunks.
 The job array is eight shells on two mounts; each makes ten files in one directory, and appends ten lines to one log.
 
-APPS
+| before these changes | strict: s | its changes; reads | written behind: s |
+|---|--:|--:|--:|
+| `git clone` | 10.1 | 457; 122 | 6.9 |
+| `git checkout` | 3.9 | 182; 57 | 2.1 |
+| `python -m venv` | 96 | 3,403; 1,174 | 64 |
+| zarr, with Python's start | 2.6 | 266; 102 | 1.4 |
+| the job array | 1.65 | 139; 112 | 1.60 |
+
+`git` and `venv` wait mostly for commits that the rules require. The worst gap was the job array's: [its directory](274-shared-directories.md), and its needless closes.
 
 ## Left
 

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path"
-	"runtime"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -141,11 +139,6 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	procs.RelaxTimers()
 	defer procs.Fit(1)()
 	o := f.options
-	// A mount that writes behind answers from memory, so programs wait mostly for it to wake.
-	// It polls instead, if a processor can be spared. See journal/105-write-behind.md.
-	if f.behind && runtime.NumCPU() >= 4 {
-		o.PollFor = 200 * time.Microsecond
-	}
 	if o.Protected = mount.ProtectedHere(); f.protect {
 		o.Protected = mount.ProtectAll
 	}

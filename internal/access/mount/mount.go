@@ -40,6 +40,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -101,8 +102,6 @@ type Options struct {
 	// OldKernel is for tests. It sends all writes but appends through the kernel's page cache, as they
 	// must go on kernels before 6.6.
 	OldKernel bool
-	// PollFor is how long to look for the kernel's next request before sleeping.
-	PollFor time.Duration
 	// Debug logs every request and reply.
 	Debug bool
 	Log   *slog.Logger
@@ -132,7 +131,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 		o.Log.Warn("cannot learn the mount's device, and so which mappings are of its files", "error", err)
 	}
 	fs.adapt(kernel)
-	kernel.PollFor(o.PollFor)
+	if runtime.NumCPU() >= 4 { // so that one can be spared
+		kernel.AllowPolling()
+	}
 	served := make(chan struct{})
 	go func() {
 		defer close(served)

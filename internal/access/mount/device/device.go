@@ -63,7 +63,9 @@ const (
 	opListXattr   = 23
 	opFlush       = 25
 	opInit        = 26
+	opOpenDir     = 27
 	opReadDir     = 28
+	opAccess      = 34
 	opIoctl       = 39
 	opNotifyReply = 41
 	opReadDirPlus = 44
@@ -74,7 +76,8 @@ var native = binary.NativeEndian
 // A Device is one mounted connection.
 type Device struct {
 	file     *os.File
-	conn     syscall.RawConn
+	conn     syscall.RawConn // for messages, which may be sent after Serve has closed the file
+	fd       int             // for workers, which Serve outlasts
 	protocol *fuse.ProtocolServer
 	log      *slog.Logger
 	settings fuse.InitIn
@@ -86,8 +89,14 @@ type Device struct {
 	lastDrain atomic.Uint64
 	replies   sync.Map // of channels, by request; see Replied
 
-	pollFor    time.Duration // see PollFor
 	background background
+	inProgress atomic.Int32
+
+	// These are the first turn's.
+	mayPoll bool
+	polling pollPolicy
+	bell    *bell
+	sleeper sleeper
 
 	reading  sync.Mutex
 	turns    [maxTurns]turn
@@ -109,11 +118,16 @@ type turn struct {
 
 // open takes over a descriptor, and answers the kernel's first request.
 func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger) (*Device, error) {
+	file := os.NewFile(uintptr(fd), "/dev/fuse") // while it blocks, so that Go's poller does not watch it
 	if err := unix.SetNonblock(fd, true); err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
+		return nil, errors.Join(err, file.Close())
+	}
+	bell, err := newBell()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	d := &Device{
-		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o), log: log,
+		file: file, fd: fd, bell: bell, protocol: fuse.NewProtocolServer(fs, o), log: log,
 		rouse: wait.NewNotifier(), vacant: make(chan *turn), ended: make(chan struct{}),
 	}
 	if watcher, ok := fs.(ReleaseWatcher); ok {
@@ -125,12 +139,12 @@ func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger)
 	d.background.limit = uint64(max(o.MaxBackground/2, 1))
 	size := max(o.MaxWrite, quickTransfer) + os.Getpagesize()
 	d.buffers.New = func() any { return new(make([]byte, size)) }
-	var err error
+	d.sleeper.step = d.readForSleeper
 	if d.conn, err = d.file.SyscallConn(); err == nil {
 		err = d.greet()
 	}
 	if err != nil {
-		return nil, errors.Join(err, d.file.Close())
+		return nil, errors.Join(err, file.Close(), bell.file.Close())
 	}
 	return d, nil
 }
@@ -152,9 +166,8 @@ func (d *Device) greet() error {
 // Settings returns what the kernel said that it can do.
 func (d *Device) Settings() *fuse.InitIn { return &d.settings }
 
-// PollFor has the first turn look for the next request for a moment before it sleeps. That costs a
-// processor meanwhile, and spares a waking. It must come before Serve.
-func (d *Device) PollFor(moment time.Duration) { d.pollFor = moment }
+// AllowPolling lets the first turn look for the next request for a moment before it sleeps. It must come before Serve.
+func (d *Device) AllowPolling() { d.mayPoll = true }
 
 // Serve answers requests until the kernel ends the connection, and they have all returned.
 func (d *Device) Serve() {
@@ -162,6 +175,7 @@ func (d *Device) Serve() {
 	d.watch()
 	d.workers.Wait()
 	d.file.Close()
+	d.bell.file.Close()
 }
 
 // Ended is closed once the connection is unmounted or aborted. No more requests come then,
@@ -199,7 +213,7 @@ func (d *Device) handOver(t *turn) {
 
 // work answers requests until the turn ends, or passes to another goroutine.
 func (w *worker) work(t *turn) {
-	for {
+	for w.replied = false; ; {
 		request, err := w.receive(t)
 		switch {
 		case err != nil && t != &w.turns[0]: // the first turn will meet any real failure too
@@ -344,16 +358,18 @@ func (d *Device) Prune(nodes []uint64) {
 }
 
 // send reports whether the kernel took the message.
-func (d *Device) send(message []byte) bool { return d.sendBy(blockingWrite, message) }
-
-func (d *Device) sendBy(write func(uintptr, []byte) (int, error), message []byte) bool {
+func (d *Device) send(message []byte) bool {
 	var err error
-	if d.conn.Control(func(fd uintptr) { _, err = write(fd, message) }) != nil {
+	if d.conn.Control(func(fd uintptr) { _, err = blockingWrite(fd, message) }) != nil {
 		return false
 	}
+	d.noteRefusal(err)
+	return err == nil
+}
+
+func (d *Device) noteRefusal(err error) {
 	// The first means that nobody awaits the message any more; the second, that nobody can.
 	if err != nil && err != unix.ENOENT && err != unix.ENODEV {
 		d.log.Warn("the kernel refused a message", "error", err)
 	}
-	return err == nil
 }

@@ -75,6 +75,7 @@ func connect(t *testing.T, fs fuse.RawFileSystem) (kernel, *Device) {
 		t.Fatal(err)
 	}
 	k.answered()
+	device.AllowPolling()
 	served := make(chan struct{})
 	go func() {
 		defer close(served)

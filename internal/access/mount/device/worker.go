@@ -19,6 +19,7 @@ type worker struct {
 	in, out [smallMessage]byte
 	large   *[]byte // holds the present request, unless in does
 	vectors [2][]byte
+	replied bool // since it took its turn, so that a caller is running
 }
 
 func (d *Device) newWorker() *worker { return &worker{Device: d} }
@@ -29,31 +30,16 @@ func header(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Poin
 // none, the first turn waits, and any other gets EAGAIN.
 func (w *worker) receive(t *turn) ([]byte, error) {
 	buffer := w.buffers.Get().(*[]byte)
-	var n int
-	var err, pollErr error
+	n, err := w.read(*buffer)
 	if t == &w.turns[0] {
-		began := time.Now()
-		pollErr = w.conn.Read(func(fd uintptr) bool {
-			for {
-				n, err = w.read(fd, *buffer)
-				if err != unix.EAGAIN {
-					return true
-				}
-				t.streak = 0
-				if w.pollFor == 0 || time.Since(began) >= w.pollFor {
-					return false
-				}
-				if runtime.GOMAXPROCS(0) == 1 {
-					runtime.Gosched() // with more, that would wake a thread each time
-				}
-			}
-		})
-	} else {
-		pollErr = w.conn.Control(func(fd uintptr) { n, err = w.read(fd, *buffer) })
+		if err == unix.EAGAIN {
+			t.streak = 0
+			n, err = w.await(*buffer)
+		} else if t.streak >= backlog {
+			w.bell.silence(w.fd)
+		}
 	}
 	switch {
-	case pollErr != nil: // an unmount shows as an error on the descriptor
-		return nil, fmt.Errorf("%w: %w", unix.ENODEV, pollErr)
 	case err != nil:
 		w.buffers.Put(buffer)
 		return nil, err
@@ -65,12 +51,69 @@ func (w *worker) receive(t *turn) ([]byte, error) {
 	return w.in[:copy(w.in[:], (*buffer)[:n])], nil
 }
 
+// await is read for when the kernel's queue is empty.
+func (w *worker) await(buffer []byte) (n int, err error) {
+	if !w.mayPoll || !w.replied {
+		return w.sleep(buffer)
+	}
+	began := time.Now()
+	now, err := began, unix.EAGAIN
+	if w.polling.pays(began, w.inProgress.Load(), processors) {
+		w.bell.silence(w.fd)
+		for err == unix.EAGAIN && now.Sub(began) < pollFor {
+			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the caller may have been woken on this very processor
+			n, err = w.read(buffer)
+			last := now
+			now = time.Now()
+			w.polling.looked(now, now.Sub(last))
+		}
+	}
+	if err == unix.EAGAIN {
+		n, err = w.sleep(buffer)
+		now = time.Now()
+		w.polling.slept = now
+	}
+	w.polling.came(now.Sub(began))
+	return n, err
+}
+
+func processors() int { return runtime.GOMAXPROCS(0) }
+
+// A sleeper is the read that the bell wakes. It is kept with its step, so that a sleep allocates nothing.
+type sleeper struct {
+	buffer []byte
+	n      int
+	err    error
+	step   func(uintptr) (over bool)
+}
+
+func (d *Device) sleep(buffer []byte) (int, error) {
+	for d.bell.arm(d.fd) != nil { // the kernel is short of memory, or the user of epoll watches
+		if n, err := d.read(buffer); err != unix.EAGAIN {
+			return n, err
+		}
+		time.Sleep(tick)
+	}
+	s := &d.sleeper
+	s.buffer = buffer
+	if err := d.bell.conn.Read(s.step); err != nil {
+		return 0, err
+	}
+	return s.n, s.err
+}
+
+func (d *Device) readForSleeper(uintptr) (over bool) {
+	s := &d.sleeper
+	s.n, s.err = d.read(s.buffer)
+	return s.err != unix.EAGAIN
+}
+
 // read takes one request from the kernel, without waiting.
-func (d *Device) read(fd uintptr, buffer []byte) (int, error) {
+func (d *Device) read(buffer []byte) (int, error) {
 	d.reading.Lock()
 	defer d.reading.Unlock()
 	for {
-		switch n, err := nonblock.Read(fd, buffer); {
+		switch n, err := nonblock.Read(uintptr(d.fd), buffer); {
 		case err == unix.ENOENT: // a request that was withdrawn as it was being read
 		case err != nil:
 			return 0, err
@@ -85,6 +128,8 @@ func (d *Device) read(fd uintptr, buffer []byte) (int, error) {
 
 // answer runs a request's handler, and sends the reply if there is one.
 func (w *worker) answer(request []byte) {
+	w.inProgress.Add(1)
+	defer w.inProgress.Add(-1)
 	reply := w.out[:]
 	if payloadWanted(request) > len(reply)-headroom {
 		buffer := w.buffers.Get().(*[]byte)
@@ -103,7 +148,9 @@ func (w *worker) answer(request []byte) {
 		*(*fuse.OutHeader)(unsafe.Pointer(&reply[0])) = fuse.OutHeader{Length: uint32(n), Status: -int32(status), Unique: unique}
 	}
 	if n > 0 {
-		w.sendBy(write, reply[:n])
+		_, err := write(uintptr(w.fd), reply[:n])
+		w.noteRefusal(err)
+		w.replied = true
 	}
 	w.background.end(request)
 	if w.large != nil {
@@ -119,7 +166,7 @@ func (w *worker) answer(request []byte) {
 // its caller, but after a release it may go on to evict the inode, which waits for its pages.
 func writerOfReply(opcode uint32) func(uintptr, []byte) (int, error) {
 	switch opcode {
-	case opLookup, opGetAttr, opMknod, opOpen, opRead, opWrite, opFlush:
+	case opLookup, opGetAttr, opMknod, opOpen, opRead, opWrite, opFlush, opGetXattr, opListXattr, opOpenDir, opReadDir, opAccess:
 		return nonblock.Write
 	}
 	return blockingWrite

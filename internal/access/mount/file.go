@@ -30,7 +30,7 @@ func openFlags(flags uint32) files.Flags {
 
 func (f *openFile) read(c *call, t transfer, into []byte) (int, error) {
 	if name := f.node.name.Load(); t.offset == 0 && name != nil {
-		f.ReadingIn(f.node.parent().ref(), *name)
+		f.ReadingUnder(f.node.lineage(), *name)
 	}
 	read := f.readDirect
 	if t.cached {

@@ -60,6 +60,14 @@ func whole(n *nodes.Node) *node {
 // parent returns the directory in which the node was last found, or nil for the root.
 func (n *node) parent() *node { return whole(n.Parent.Load()) }
 
+// lineage returns the directories above a file.
+func (n *node) lineage() (dirs files.Lineage) {
+	for i, dir := 0, n.parent(); i < len(dirs) && dir != nil; i, dir = i+1, dir.parent() {
+		dirs[i] = dir.ref()
+	}
+	return dirs
+}
+
 // Outgrown implements nodes.Owner. Two nodes' mappings would be as if on two
 // machines, so a node that could have any that are stored to is kept.
 func (n *node) Outgrown() bool { return n.flagged() && n.pages.Load() == nil }

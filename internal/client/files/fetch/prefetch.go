@@ -17,6 +17,7 @@ import (
 // guess is wrong. See journal/091-content-cache.md.
 const (
 	firstCredit   = 64 // given with a directory's second file
+	earlyReads    = 12 // in a small directory, given again with each miss among so many
 	creditPerRead = 4
 	maxCredit     = 256
 	leastBatch    = 16 // a batch waits for this much credit
@@ -83,6 +84,9 @@ func (s *scan) note(dir uint64, uid uint32, file uint64, missed bool) (credit in
 	if s.reads == 2 {
 		s.credit += firstCredit
 	}
+	if !s.busy && missed && s.reads <= earlyReads && s.page.isSmallDirectory() { // whose reader keeps to no order
+		s.credit = max(s.credit, firstCredit)
+	}
 	if s.busy || s.credit < leastBatch || !missed && !s.more {
 		return 0
 	}
@@ -111,6 +115,10 @@ func (p *Reader) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name 
 	}
 	started, all := p.Prefetch(slices.Concat(s.page.entries[next:], s.page.entries[:next]), credit)
 	return credit - started, !all || !s.page.last
+}
+
+func (p *listed) isSmallDirectory() bool {
+	return p != nil && p.after == nil && p.last && len(p.entries) <= maxCredit
 }
 
 func (p *listed) find(name []byte) (int, bool) {

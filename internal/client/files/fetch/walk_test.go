@@ -3,6 +3,7 @@ package fetch
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -63,5 +64,31 @@ func TestAWalkIsForeseenAndALookIsNot(t *testing.T) {
 		if got.wasted = len(fetched); got != test.want {
 			t.Errorf("%s: %+v, and not %+v", test.name, got, test.want)
 		}
+	}
+}
+
+func TestOnlyASureWalkerDisturbsABusyDirectory(t *testing.T) {
+	w, entries := walk{now: time.Unix(1000, 0)}, entriesOf(1)
+	for _, e := range entries {
+		e.Attr.Mtime = w.now.UnixNano()
+	}
+	w.listed(1, nil, entries)
+	for step, want := range []int{0, 6} {
+		w.listed(uint64(11+step), nil, nil)
+		if due := w.due(); len(due) != want {
+			t.Errorf("step %d has %d listed, and not %d", step+1, len(due), want)
+		}
+	}
+}
+
+func TestAReadingWalkerIsGivenTheNextDirectoriesFiles(t *testing.T) {
+	w := walk{read: 10}
+	w.listed(111, nil, entriesOf(111))
+	w.listed(1111, nil, entriesOf(1111))
+	for _, dir := range w.due() {
+		w.expand(dir.Ino, entriesOf(dir.Ino))
+	}
+	if some, all := len(w.upcoming(15)), len(w.upcoming(maxCredit)); some != 15 || all != 10*listingsPerStep {
+		t.Errorf("%d files of 15, and %d in all", some, all)
 	}
 }

@@ -10,7 +10,7 @@ const (
 	// A request that came within pollFor earns one credit, and a later one costs missCost. Polling needs half of mostCredit.
 	mostCredit, missCost = 32, 4
 	// If another thread has had the processor in the midst of a poll, there are none for so many times as long.
-	restFactor, longestRest = 50, time.Second
+	restFactor, longestRest = 50, 5 * time.Second
 	// With more requests than this in progress, no single program's wait decides the pace.
 	mostInProgress = 4
 	// On a single processor, nothing reads the network during a poll. So the mount sleeps at least this often.
@@ -39,8 +39,8 @@ func (p *pollPolicy) came(after time.Duration) {
 	}
 }
 
-// looked notes how long one step of a poll took.
-func (p *pollPolicy) looked(now time.Time, took time.Duration) {
+// yielded notes for how long a poll gave up its processor.
+func (p *pollPolicy) yielded(now time.Time, took time.Duration) {
 	if took > 4*pollFor {
 		p.restUntil = now.Add(min(restFactor*took, longestRest))
 	}

@@ -27,7 +27,7 @@ func TestPollingLastsOnlyWhileItPays(t *testing.T) {
 		{"its end", func() { inProgress = 0 }, true},
 		{"a single processor", func() { processors = 1 }, false},
 		{"which has just read the network", func() { p.slept = now }, true},
-		{"another thread's turn", func() { processors = 2; p.looked(now, time.Hour) }, false},
+		{"another thread's turn", func() { processors = 2; p.yielded(now, time.Hour) }, false},
 		{"the longest rest", func() { now = now.Add(longestRest) }, true},
 		{"a slow program", requests(5, 2*pollFor), false},
 	} {

@@ -61,11 +61,11 @@ func (w *worker) await(buffer []byte) (n int, err error) {
 	if w.polling.pays(began, w.inProgress.Load(), processors) {
 		w.bell.silence(w.fd)
 		for err == unix.EAGAIN && now.Sub(began) < pollFor {
+			before := time.Now()
 			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the caller may have been woken on this very processor
-			n, err = w.read(buffer)
-			last := now
 			now = time.Now()
-			w.polling.looked(now, now.Sub(last))
+			w.polling.yielded(now, now.Sub(before))
+			n, err = w.read(buffer)
 		}
 	}
 	if err == unix.EAGAIN {

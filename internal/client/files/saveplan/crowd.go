@@ -3,7 +3,9 @@ package saveplan
 import "sync/atomic"
 
 // A client is crowded from when crowdBegins saves are under way, until only crowdEnds are. The gap keeps a steady load on one route.
-const crowdBegins, crowdEnds = 32, 8
+// A bundle has about one file for each 20 saves under way, and with fewer than two it is slower and dearer than going inline.
+// See journal/254-the-servers-share-of-a-save.md.
+const crowdBegins, crowdEnds = 96, 40
 
 // A Crowd counts a client's saves that are under way. The zero Crowd has none. It is safe for concurrent use.
 type Crowd struct {

@@ -218,6 +218,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [205. Lending directories' names to the kernel](205-lending-directories-names.md). Short terms that a recall waits out, and why a pause still defeats them.
 - [236. Auditing detours, limps and the quicker saves](236-auditing-detours-limps-and-speed.md). The promise check on new seeds, with a stricter judge.
 - [238. Speed beside 0.2.0](238-speed-beside-0.2.0.md). Every run, and the goals that are still missed.
+- [253. Where a save's processor time and its tail go](253-where-a-save-goes.md). The budget by process, and a site's death at the full rate.
+- [254. The servers' share of a save](254-the-servers-share-of-a-save.md). Later bundles, vacancies and a cheaper applier, with no new format.
 - [259. Filling a new store](259-filling-a-new-store.md). From its own site, through the deletion queue, and never past three quarters.
 - [264. No bytes beyond the kernel's size](264-no-bytes-beyond-the-kernels-size.md). A read raises the size while it has the page locked, so no write-back wipes them.
 - [245. Snapshots through every way in](245-snapshots-through-every-way-in.md). The servers resolve the names; whatever goes by inode must tell then from now.

@@ -77,11 +77,34 @@ func fit(least int, unhurried bool) (stop func()) {
 	}
 }
 
+// bulkProcs is about how many processors a long stream of contents keeps busy.
+const bulkProcs = 8
+
+var expected = wait.NewNotifier()
+
+// Expect says that a long stream of contents is passing. To find that out from the load would take a third of a second.
+func Expect() { expected.Notify() }
+
+// pause sleeps for a tick, and takes more processors meanwhile if a stream is expected.
+func pause(ctx context.Context, g *governor, tick time.Duration) bool {
+	for timer := time.After(tick); ; {
+		select {
+		case <-expected:
+			g.now, g.spent, g.span = max(g.now, min(bulkProcs, g.most)), 0, 0
+			runtime.GOMAXPROCS(g.now)
+		case <-timer:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
 func follow(ctx context.Context, g *governor, unhurried bool) {
 	defer runtime.GOMAXPROCS(g.most)
 	runtime.GOMAXPROCS(g.now)
 	at, used := time.Now(), processorTime()
-	for tick := busyTick; wait.Sleep(ctx, tick); {
+	for tick := busyTick; pause(ctx, g, tick); {
 		elapsed, more := time.Since(at), processorTime()-used
 		at, used = at.Add(elapsed), used+more
 		load := more.Seconds() / elapsed.Seconds()

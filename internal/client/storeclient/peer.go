@@ -161,8 +161,9 @@ func (p *peer) forRead() wire.StoreClient {
 
 // forUpload returns the connection for a large upload. Those that cross the link
 // together are spread out, since each lost packet slows all that share its connection.
-func (p *peer) forUpload() wire.StoreClient {
-	if !p.far || p.load.Load() == 1 {
+// So are a stream's, since one connection with Linux's default buffers carries only 4 MiB in a round trip.
+func (p *peer) forUpload(continues bool) wire.StoreClient {
+	if !p.far && !continues || p.load.Load() == 1 {
 		return p.bulk
 	}
 	turn := p.uploads.Add(1) % (wideConns + 1)

@@ -109,6 +109,13 @@ func New(memory int64, disk *Disk) *Cache {
 	return &Cache{disk: disk, limit: memory, room: memory, blocks: map[blockKey]*block{}}
 }
 
+// Limit returns how much memory the cache may use just now.
+func (c *Cache) Limit() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.limit
+}
+
 // ReadAt fills p from a blob. What is missing is fetched in blocks of at least the given size.
 func (c *Cache) ReadAt(ctx context.Context, blob Blob, from Source, p []byte, at, least int64) error {
 	blocks, hit := c.gather(blob, from, at, min(at+int64(len(p)), blob.Size), least)

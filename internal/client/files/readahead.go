@@ -1,6 +1,7 @@
 package files
 
 import (
+	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files/fetch"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -13,7 +14,10 @@ func (h *reader) readAhead(off, end int64) (block int64) {
 	size := h.vnode.size()
 	h.vnode.mu.Unlock()
 	plan := h.readStreak.Advance(off, end, size)
-	if plan.Length > 0 {
+	if ahead := plan.From - end; plan.Length > 0 && ahead < h.vnode.engine.contents.MostAhead() {
+		if ahead >= fetch.UsualAhead/4 && size-end > fetch.UsualAhead {
+			procs.Expect()
+		}
 		h.fetchInOrder(plan.From, plan.Length)
 	}
 	for _, run := range plan.Strided {

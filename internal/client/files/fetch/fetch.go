@@ -34,6 +34,9 @@ func NewReader(router *metaclient.Router, blobs *storeclient.Client, cache *bloc
 	return &Reader{router: router, blobs: blobs, cache: cache, grid: grid, workers: workers}
 }
 
+// MostAhead returns how far ahead of one reader the cache can afford to fetch.
+func (r *Reader) MostAhead() int64 { return max(r.cache.Limit()/16, UsualAhead) }
+
 // Source returns one of a file's blobs. The function gives a grant for the file.
 func (r *Reader) Source(ino uint64, blob *wire.Blob, grant func(context.Context) *wire.Grant) *Source {
 	return &Source{r, ino, blob, grant}

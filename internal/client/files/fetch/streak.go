@@ -9,8 +9,10 @@ import (
 
 const (
 	minStreak = 128 << 10 // bytes read in order before reading ahead begins
-	maxAhead  = 16 << 20
-	aheadStep = 2 << 20 // planned at once, beyond what the reader has just used up
+	// The window grows quickly to UsualAhead, and then no faster than the streak, to maxAhead.
+	UsualAhead = 16 << 20
+	maxAhead   = 64 << 20
+	aheadStep  = 2 << 20 // planned at once, beyond what the reader has just used up
 	// freeJumps is how many jumps bring the bytes around them, as suits a file's headers and indexes.
 	freeJumps = 32
 )
@@ -71,8 +73,8 @@ func (s *Streak) inOrder(off, end int64) (from, length int64) {
 	s.bytes += max(end-max(s.next, off), 0)
 	s.next = max(s.next, end)
 	s.fetched = max(s.fetched, s.next)
-	window, have := min(4*s.bytes, maxAhead), s.fetched-s.next
-	if s.bytes < minStreak || window-have < window/16 {
+	window, have := max(min(4*s.bytes, UsualAhead), min(s.bytes, maxAhead)), s.fetched-s.next
+	if s.bytes < minStreak || window-have < min(window, UsualAhead)/16 {
 		return 0, 0
 	}
 	return s.fetched, min(window-have, aheadStep+end-off)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -120,8 +121,17 @@ func (s *server) create(blob disk.Blob) digestWriter {
 	return digestWriter{s.disk.Create(blob), sha256.New()}
 }
 
+// hashAsideFrom is the length from which hashing takes far longer than waking another processor.
+const hashAsideFrom = 128 << 10
+
 func (w digestWriter) Write(p []byte) (int, error) {
-	w.digest.Write(p)
+	if len(p) < hashAsideFrom {
+		w.digest.Write(p)
+		return w.Writer.Write(p)
+	}
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	hashing.Go(func() { w.digest.Write(p) })
 	return w.Writer.Write(p)
 }
 

@@ -24,7 +24,7 @@ const (
 	// maxStreams bounds the memory. A stream has two places while its earlier bytes are being saved.
 	maxStreams = 3
 	// stripeLead is about how far a stream runs ahead of the stores, if they are too slow for mostStripes.
-	stripeLead = 200 * time.Millisecond
+	stripeLead = time.Second
 	// stripedBelow keeps a file's blobs too few for compaction to merge them.
 	stripedBelow = 128 << 30
 )

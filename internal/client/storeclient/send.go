@@ -136,7 +136,11 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 		return nil, err
 	}
 	s := &Stream{op: op, clock: stages.Of(ctx), flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
-	if s.parts, err = op.peer.forUpload(header.Continues).Upload(op); err != nil {
+	via := op.peer.forUpload()
+	if header.Continues {
+		via = op.peer.forStripe(op)
+	}
+	if s.parts, err = via.Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
 		err = s.Send(&wire.UploadPart{Header: header})

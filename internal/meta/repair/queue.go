@@ -62,7 +62,11 @@ func (r *Repairer) destage(ctx context.Context) {
 // the next from the first queue that has any. The throttle may be nil.
 func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *throttle, queues ...*queueCursor) {
 	const mostInFlight = 256
-	done := make(chan int, mostInFlight)
+	type outcome struct {
+		batch []catalog.QueueEntry
+		took  time.Duration
+	}
+	done := make(chan outcome, mostInFlight)
 	began := time.Now()
 	for inFlight, blobs := 0, 0; ctx.Err() == nil; {
 		if b != nil {
@@ -71,7 +75,9 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *throttle
 		}
 		running := r.clusterState.Load().running
 		if len(done) > 0 || inFlight >= min(8+2*(running[0]+running[1]), mostInFlight) || b.holds(blobs) {
-			inFlight, blobs = inFlight-1, blobs-<-done
+			o := <-done
+			b.finished(o.took, bytesOf(o.batch))
+			inFlight, blobs = inFlight-1, blobs-len(o.batch)
 			continue
 		}
 		q, batch, err := r.nextBatch(ctx, queues)
@@ -81,8 +87,9 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *throttle
 		} else if len(batch) > 0 {
 			inFlight, blobs = inFlight+1, blobs+len(batch)
 			r.tasks.Go(func() {
+				start := time.Now()
 				r.replicateBatch(ctx, q, batch)
-				done <- len(batch)
+				done <- outcome{batch, time.Since(start)}
 			})
 			if q.need == catalog.Undestaged && !q.filledBy(len(batch), bytesOf(batch)) {
 				wait.Sleep(ctx, destageGap+idle/time.Duration(1+len(batch)))

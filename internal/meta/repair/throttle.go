@@ -14,10 +14,12 @@ const (
 	slowBy = 8 * time.Millisecond
 	// throttleMemory is how long the best time is remembered, at least.
 	throttleMemory = time.Minute
+	// A batch is slow if it takes slowTimes as long as the quickest, and slowBatch at least.
+	slowTimes, slowBatch = 4, time.Second
 )
 
-// A throttle limits the blobs that are being copied at once while clients' changes are
-// slow. Pacing keeps repair from filling the link, but small blobs fill processors and
+// A throttle limits the blobs that are being copied at once while clients' changes, or most of its own
+// batches, are slow. Pacing keeps repair from filling the link, but small blobs fill processors and
 // disks first. It always allows one batch, and so hardly holds back large blobs.
 type throttle struct {
 	allowed       int // blobs
@@ -27,10 +29,26 @@ type throttle struct {
 	changes       uint64
 	took          time.Duration
 	best, earlier time.Duration // means, in this memory and the last; zero for none
+
+	quickest time.Duration // of the batches; zero for none
+	slow     int           // how many more batches were slow than not, since the last adjustment
 }
 
 // holds reports whether another batch must wait.
 func (b *throttle) holds(copying int) bool { return b != nil && copying >= max(b.allowed, batchBlobs) }
+
+// finished is told of each batch. Stores that are choking delay saves before the primary hears of them, so only this shows it.
+func (b *throttle) finished(took time.Duration, bytes uint64) {
+	if b == nil || bytes > 2*batchBytes { // a large blob takes long in any case
+		return
+	}
+	b.quickest = min(cmp.Or(b.quickest, took), took)
+	if took > max(slowTimes*b.quickest, slowBatch) {
+		b.slow++
+	} else {
+		b.slow--
+	}
+}
 
 // adjust is given the primary's running totals.
 func (b *throttle) adjust(now time.Duration, sites wire.Sites, copying int, changes uint64, took time.Duration) {
@@ -40,7 +58,8 @@ func (b *throttle) adjust(now time.Duration, sites wire.Sites, copying int, chan
 		return
 	}
 	room := 2*b.busiest + batchBlobs // an allowance that is not used proves nothing
-	b.busiest = 0
+	less, choking := max(min(b.allowed, room)*3/4, batchBlobs), b.slow > 0
+	b.busiest, b.slow = 0, 0
 	count, total := changes-b.changes, took-b.took
 	b.at, b.changes, b.took = now, changes, took
 	if sites != b.sites { // changes now wait for other servers
@@ -50,6 +69,10 @@ func (b *throttle) adjust(now time.Duration, sites wire.Sites, copying int, chan
 	if now >= b.forgetAt {
 		b.best, b.earlier, b.forgetAt = 0, b.best, now+throttleMemory
 	}
+	if choking {
+		b.allowed = less
+		return
+	}
 	if count == 0 {
 		b.allowed = max(b.allowed, min(2*b.allowed, room))
 		return
@@ -57,7 +80,7 @@ func (b *throttle) adjust(now time.Duration, sites wire.Sites, copying int, chan
 	mean := total / time.Duration(count)
 	b.best = min(cmp.Or(b.best, mean), mean)
 	if best := min(b.best, cmp.Or(b.earlier, b.best)); mean > best+max(slowBy, best/3) {
-		b.allowed = max(min(b.allowed, room)*3/4, batchBlobs)
+		b.allowed = less
 	} else {
 		b.allowed = max(b.allowed, min(b.allowed+max(b.allowed/16, batchBlobs/4), room))
 	}

@@ -69,3 +69,27 @@ func TestTheThrottleComesOffThoughEachPeriodEndsBetweenBatches(t *testing.T) {
 		t.Error("an idle grid is held to one batch at a time")
 	}
 }
+
+func TestRepairGivesWayWhenItChokesTheStores(t *testing.T) {
+	const quick = 50 * time.Millisecond
+	for name, c := range map[string]struct {
+		slowOfFive  int
+		least, most int
+	}{"most are slow beyond 2,000 blobs": {4, 1400, 2400}, "one limps": {1, 1 << 16, 1 << 16}} {
+		var d drive
+		allowed := d.run(wire.BothSites, 50, func(blobs int) time.Duration {
+			for i := range 5 {
+				if i < c.slowOfFive && blobs > 2000 {
+					d.finished(2*slowBatch, batchBytes)
+				} else {
+					d.finished(quick, batchBytes)
+				}
+				d.finished(time.Hour, wire.MaxBlob)
+			}
+			return 11 * time.Millisecond
+		})
+		if allowed < c.least || allowed > c.most {
+			t.Errorf("%s: %d blobs are allowed", name, allowed)
+		}
+	}
+}

@@ -228,3 +228,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [274. Shared directories](274-shared-directories.md). A centre's mount hears of each name before it is given, and makes eight times the files there.
 - [275. What tools still wait for](275-what-tools-still-wait-for.md). Three needless waits, and where a commit's other 3 ms go.
 - [276. A mount's cost for a save](276-a-mounts-cost-for-a-save.md). A flat profile, and a guard.
+- [265. Reading through the page cache](265-reading-through-the-page-cache.md). Which opens may, and what keeps their answers right if the file then changes.
+- [266. Blanket locks](266-blanket-locks.md). A mount that locks a file again and again grants those locks by itself.

@@ -30,6 +30,9 @@ The goal of 4.3 trips a file allows 15.4 ms for each, of which the link takes 13
 **The guess was that a timer or a batch's delay was hiding there.** None showed. It is some twenty wake-ups of cold threads, and one sync.
 A standby that told the far site directly would spare one hop, but the far site's own syncs ended no sooner in either save. Not built.
 
+No quiet machine timed these changes. In one run each on the busy one, with other changes of the day, `cp -a` went from 6.29 trips a file to 6.07, and `tar x` from 5.76 to 5.67.
+A small save at a centre went from 2.51 to 2.29, though nothing here should move it, so those differences are within the noise.
+
 ## Other programs
 
 Seconds from a centre, in single runs on that machine, so the counts say more than the times. The repository has 150 files, and the checkout changes 50. The array has 100 chunks.
@@ -43,7 +46,8 @@ The job array is eight shells on two mounts; each makes ten files in one directo
 | zarr, with Python's start | 2.6 | 266; 102 | 1.4 |
 | the job array | 1.65 | 139; 112 | 1.60 |
 
-`git` and `venv` wait mostly for commits that the rules require. The worst gap was the job array's: [its directory](274-shared-directories.md), and its needless closes.
+`git` and `venv` wait mostly for commits that the rules require. Their counts of changes did not move, and the job array hardly gained either (1.60 s).
+Its shells had been sharing each other's confirmations, and four on a mount are too few for [a watch of names](274-shared-directories.md).
 
 ## Left
 

@@ -24,7 +24,7 @@ func splitAtSnapshot(names []string) (top, snapshot string, below []string, ok b
 	return "/" + strings.Join(names[:i], "/"), snapshot, below, true
 }
 
-// nearestDir returns the last directory that a path reaches, and the names after it, which need not exist.
+// nearestDir returns the last directory that a path reaches, and the names after it, which need not exist or be open to the caller.
 // A final symbolic link is not followed.
 func (d *Dir) nearestDir(ctx context.Context, name string) (dir *Dir, rest []string, err error) {
 	for follow := false; ; follow = true {
@@ -33,7 +33,8 @@ func (d *Dir) nearestDir(ctx context.Context, name string) (dir *Dir, rest []str
 			return &at.Dir, rest, nil
 		}
 		parent, last := path.Split(strings.TrimRight(name, "/"))
-		if err != nil && (!errors.Is(err, wire.NotFound) && !errors.Is(err, wire.NotDirectory) || !wire.PlainName([]byte(last))) {
+		blocked := errors.Is(err, wire.NotFound) || errors.Is(err, wire.NotDirectory) || errors.Is(err, wire.AccessDenied)
+		if err != nil && (!blocked || !wire.PlainName([]byte(last))) {
 			return nil, nil, err
 		}
 		if name, rest = parent, slices.Insert(rest, 0, last); name == "" {

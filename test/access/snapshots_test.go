@@ -134,6 +134,9 @@ fails empty twinfs snapshot diff . paper ''; fails 'to come' twinfs snapshot cre
 for line in 'delete . paper' 'unlock . paper' 'lock . paper --keep 1d' 'allow . 1TiB'; do fails administrator twinfs snapshot $line; done
 test "$(ls $S | xargs)" = "base paper"`)
 	n.run(t, localBob, `fails owner twinfs snapshot create . his; fails owner twinfs snapshot delete . base`)
+	if out, err := n.Try("mount", t.TempDir(), "--subdir=/ada/.twinfs-snapshots/paper"); !strings.Contains(fmt.Sprint(out, err), "is in a snapshot") {
+		t.Errorf("mounting a snapshot gave %v: %s", err, out)
+	}
 	n.top = n.AddMount(gridtest.North) // whose administrator's credential is not its users'
 	n.run(t, localBob, `fails administrator twinfs snapshot delete . paper`)
 }
@@ -207,7 +210,9 @@ func (n loginNode) testClients(t *testing.T) {
 func (n loginNode) testRestoring(t *testing.T) {
 	n.run(t, localBob, `mkdir -m 700 group/his; echo his >group/his/work`)
 	n.run(t, localAda, `twinfs snapshot create . all`)
-	n.run(t, localBob, `rm -r group/his; fails 'denied\|permitted' twinfs snapshot restore notes --from paper`)
+	n.run(t, localBob, `echo spoilt >group/his/work`)
+	n.run(t, localAda, `twinfs snapshot restore twinfs:/ada/group/his/work --from all; fails denied cat group/his/work`)
+	n.run(t, localBob, `grep his group/his/work; rm -r group/his; fails 'denied\|permitted' twinfs snapshot restore notes --from paper`)
 	n.run(t, localAda, `
 twinfs snapshot restore gone/below/f --from paper; twinfs snapshot restore $S/paper/run --json | grep '"left":0'
 diff -r $TMPDIR/then/gone gone; diff -r --no-dereference $TMPDIR/then/run run; grep later notes

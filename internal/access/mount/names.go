@@ -90,6 +90,9 @@ func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err
 	if reply.GetStale() && (last || c.systemCall().FollowsTwoPaths()) {
 		reply, err = c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: op})
 	}
+	if reply.GetAttr().GetSnapshot() != 0 { // the directory has just become a project. The live tree must never take such an inode for its own
+		return nil, false, errPathChanged
+	}
 	return reply.GetAttr(), reply.GetStale(), err
 }
 

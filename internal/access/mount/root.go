@@ -36,6 +36,8 @@ func findRoot(ctx context.Context, o Options) (*wire.Attr, error) {
 		return nil, fmt.Errorf("cannot mount the grid's %s: %w; check --subdir", o.Root, err)
 	case reply.Attr.GetMode()&unix.S_IFMT != unix.S_IFDIR:
 		return nil, fmt.Errorf("the grid's %s is not a directory, or leads through a symbolic link; check --subdir", o.Root)
+	case reply.Attr.Snapshot != 0:
+		return nil, fmt.Errorf("the grid's %s is in a snapshot; mount its project, and use `mount --bind`", o.Root)
 	}
 	return reply.Attr, nil
 }

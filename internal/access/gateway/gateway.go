@@ -51,6 +51,8 @@ import (
 const (
 	maxConnections = 8192
 	maxHeaderBytes = 32 << 10
+	// uploadWindow is how much an HTTP/2 client may send in a round trip. It is the most that net/http allows.
+	uploadWindow = 4<<20 - 1
 	// stallLimit is how long a client may send or take nothing in mid-request.
 	stallLimit = time.Minute
 	// drainLimit is how long requests under way have to finish when it stops.
@@ -93,7 +95,7 @@ func Run(ctx context.Context, o Options) error {
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
-		HTTP2: &http.HTTP2Config{WriteByteTimeout: stallLimit},
+		HTTP2: &http.HTTP2Config{WriteByteTimeout: stallLimit, MaxReceiveBufferPerConnection: uploadWindow, MaxReceiveBufferPerStream: uploadWindow},
 		TLSConfig: &tls.Config{
 			// TLS 1.2 would show a client's certificate to anyone on the path.
 			MinVersion: tls.VersionTLS13, GetCertificate: front.Certificate,

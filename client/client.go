@@ -129,6 +129,7 @@ type Client struct {
 	staleAnswers atomic.Uint64
 	listed       atomic.Int64
 
+	uncached       bool // every look-up takes a round trip
 	recordsDigests bool // the servers take its word for them
 }
 
@@ -162,6 +163,7 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 		engine:         files.New(files.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Cache: cmp.Or(o.Cache, &Cache{}).blocks, Log: log}),
 		caller:         ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
 		recordsDigests: dialer.Cred.Identity().MayRecordDigests(),
+		uncached:       o.MetadataCacheBytes == 0,
 	}
 	c.Dir, c.uid = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}, c.caller.Uid
 	return c, nil

@@ -81,6 +81,7 @@ func TestClient(t *testing.T) {
 		"a deadline hides no change":          testDeadlines,
 		"attributes are kept":                 testAttributes,
 		"a large tree is listed and removed":  testLargeTree,
+		"a put from memory is like any other": testPutFromMemory,
 		"it is an fs.FS":                      testFS,
 	} {
 		t.Run(name, func(t *testing.T) {

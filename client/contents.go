@@ -53,8 +53,13 @@ func (c *Client) beginPut(ctx context.Context, create *wire.Create) (putter, err
 }
 
 // attach opens the file itself.
-func (f *File) attach(c *Client, file *wire.Ref) (err error) {
+func (f *File) attach(at *place) (err error) {
+	c, file := at.client, at.ref
 	switch {
+	case at.opened != nil:
+		f.writer, err = c.engine.OpenFound(f.ctx, c.caller, at.opened)
+		f.handle = f.writer
+		return err
 	case f.flags.Write && file.Snapshot != 0:
 		return ErrInSnapshot
 	case c.mount == nil:

@@ -109,6 +109,9 @@ func (f *File) openExisting() error {
 	from := f.dir
 	if f.flags.Write {
 		from = from.toChange()
+	} else if from.client.uncached {
+		from = new(*from)
+		from.opening = true
 	}
 	at, err := from.walk(f.ctx, f.name, true)
 	if err != nil {
@@ -126,7 +129,7 @@ func (f *File) openAt(at *place) (err error) {
 		return flagged(wire.Errorf(wire.NotSupported, "not a regular file"), at.stale)
 	}
 	f.flags.Stale = at.stale
-	if err := f.attach(at.client, at.ref); err != nil {
+	if err := f.attach(at); err != nil {
 		return flagged(files.BeyondReach(err, at.stale), at.stale)
 	}
 	if f.handle.Stale() {

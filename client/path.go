@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/twinfs/twinfs/internal/client/history"
@@ -35,6 +36,7 @@ type Dir struct {
 	changing    bool // what is found from here is to be changed, so no stale answer will do
 	plain       bool // no symbolic link is followed from here
 	recoverable bool // what is removed from here goes to the safety net
+	opening     bool // a regular file that is found from here is about to be read
 }
 
 var errNotFollowed = wire.Errorf(wire.AccessDenied, "a symbolic link is not followed here")
@@ -133,6 +135,8 @@ type place struct {
 	Dir
 	kind uint32     // S_IFREG and so on
 	attr *wire.Attr // as the last look-up showed it, if the walk ended in one
+	// opened is that look-up's reply, if it has opened the file too.
+	opened *wire.Reply
 }
 
 // walk resolves a path. Each run of plain names costs one request.
@@ -221,11 +225,15 @@ func (at *place) retreat(rest []string) []string {
 
 // descend looks names up until one is a symbolic link, and says how many it used.
 func (at *place) descend(ctx context.Context, names []string) (int, error) {
-	lookup := &wire.Lookup{Dir: at.ref}
+	lookup := &wire.Lookup{Dir: at.ref, Open: at.opening && !at.stale}
 	for _, name := range names {
 		lookup.Names = append(lookup.Names, []byte(name))
 	}
 	reply, err := at.read(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
+	if lookup.Open && reply.GetStale() { // a site that is cut off picks a generation that it has when it is asked to open
+		at.opening = false
+		return at.descend(ctx, names)
+	}
 	if errors.Is(err, wire.NotFound) && slices.Contains(names, history.DirName) {
 		return 0, fmt.Errorf("%w; only a mount shows %s, so use a path on one, or `twinfs versions`", err, history.DirName)
 	} else if err != nil {
@@ -234,6 +242,9 @@ func (at *place) descend(ctx context.Context, names []string) (int, error) {
 	used := int(reply.Resolved)
 	if used < 1 || used > len(names) {
 		return 0, wire.Errorf(wire.Internal, "the server resolved %d names of %d", used, len(names))
+	}
+	if lookup.Open && reply.Grant != nil && reply.Layout != nil {
+		at.opened = reply
 	}
 	at.attr = reply.Attr
 	at.ref, at.names = reply.Attr.Ref(), slices.Concat(at.names, names[:used])
@@ -270,8 +281,16 @@ func (d *Dir) fileEntry(ctx context.Context, name string, follow bool) (*Dir, []
 		if strings.HasSuffix(name, "/") {
 			return nil, nil, wire.IsDirectory
 		}
+		var noLink bool
+		var meanwhile sync.WaitGroup
+		if follow && d.client.uncached && strings.LastIndexByte(name, '/') > 0 { // so that both look-ups share a round trip
+			meanwhile.Go(func() {
+				at, err := d.toChange().walk(ctx, name, false)
+				noLink = absent(err) || err == nil && at.kind != syscall.S_IFLNK
+			})
+		}
 		dir, last, err := d.entry(ctx, name)
-		if err != nil || !follow {
+		if meanwhile.Wait(); err != nil || !follow || noLink {
 			return dir, last, err
 		}
 		at := &place{Dir: *dir}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"io/fs"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,7 +78,11 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	if !o.Exclusive {
 		create.Replace = wire.Create_OVERWRITE
 	}
-	u, err := d.upload(ctx, name, !o.Exclusive, create, o.Digests)
+	begun, atHand := create.CloneVT(), isAtHand(r)
+	if atHand { // so nothing is asked about the old file, which would take longer than an upload in vain
+		begun.Replace = wire.Create_NEVER
+	}
+	u, err := d.upload(ctx, name, !o.Exclusive, begun, o.Digests)
 	if err != nil {
 		return nil, err
 	}
@@ -85,16 +90,26 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	if err := fill(ctx, u.put, io.TeeReader(r, u.sums)); err != nil {
 		return nil, err
 	}
-	// That may have taken hours, and the directory that the path led to may be a backup by now.
-	dir, last, err := d.fileEntry(ctx, name, !o.Exclusive)
-	if err != nil {
-		return nil, err
+	dir, last := u.dir, []byte(u.name)
+	if !atHand { // that may have taken hours, and the directory that the path led to may be a backup by now
+		if dir, last, err = d.fileEntry(ctx, name, !o.Exclusive); err != nil {
+			return nil, err
+		}
 	}
 	if dir.Path() != u.dir.Path() || string(last) != u.name {
 		return nil, errRedirected
 	}
 	u.aimAt(dir, last, create.CloneVT(), o.IfVersion)
 	return u.commit()
+}
+
+// isAtHand reports whether contents are small, and are all in memory already. See journal/246-go-and-the-gateways-from-a-centre.md.
+func isAtHand(r io.Reader) bool {
+	switch r.(type) {
+	case *bytes.Reader, *bytes.Buffer, *strings.Reader:
+		return r.(interface{ Len() int }).Len() <= 8<<20
+	}
+	return false
 }
 
 func fill(ctx context.Context, put putter, r io.Reader) error {

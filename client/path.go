@@ -96,6 +96,11 @@ func (d *Dir) retrace(ctx context.Context) error {
 // Path returns the directory's absolute path, with no symbolic links in it.
 func (d *Dir) Path() string { return "/" + strings.Join(d.names, "/") }
 
+// Same reports whether two handles are on one directory.
+func (d *Dir) Same(other *Dir) bool {
+	return d.ref.Ino == other.ref.Ino && d.ref.Snapshot == other.ref.Snapshot
+}
+
 // OpenDir returns a handle on the directory at name.
 func (d *Dir) OpenDir(ctx context.Context, name string) (dir *Dir, err error) {
 	defer d.describe(ctx, &err, "open", name)

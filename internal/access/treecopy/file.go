@@ -206,12 +206,8 @@ func checkStillNamed(ctx context.Context, to entry) error {
 	if !onGrid || to.depth > 0 || to.via == "" {
 		return nil
 	}
-	held, err := d.Stat(ctx, ".")
-	if err != nil {
-		return err
-	}
-	named, err := d.Stat(ctx, to.via)
-	if err == nil && named.Inode() != held.Inode() {
+	named, err := d.OpenDir(ctx, to.via)
+	if err == nil && !named.Same(d.Dir) {
 		return wire.Errorf(wire.Changed, "the directory of %s was moved during the copy", to.path)
 	}
 	return err

@@ -35,4 +35,17 @@ I found the third last. My trees had been at rest for minutes, and there my firs
 
 The last of the four changes was not measured by itself.
 
+**Timed** on fresh trees, with polling too, three runs each in turn on a quiet machine of 32 cores. The middle column is from an earlier set of runs.
+
+| | before | all but ending holds | all | goal |
+|---|---|---|---|--:|
+| small files a second: first | 613, 641, 620 | 657, 665, 652 | 1,232, 1,217, 1,021 | 1,500 |
+| again | 984, 1,094, 892 | 1,985, 1,750, 1,945 | 2,182, 2,079, 1,717 | 2,500 |
+| Python: first, s | 2.63, 2.71, 2.92 | 2.62, 2.81, 2.73 | 0.96, 1.03, 1.08 | 1 |
+| again, times local | 7.3, 6.7, 5.9 | 3.8, 4.3, 3.9 | 4.0, 4.7, 4.0 | 2.5 |
+| `ls -lR`: first, s | 2.65, 2.43, 3.23 | 1.18, 1.35, 1.11 | 1.60, 1.67, 1.61 | 1 |
+| again, times local | 119, 187, 165 | 61, 47, 63 | 77, 65, 77 | 50 |
+
+`ls -lR` is worse in the last set, and I have not found why. It follows Python, so it now begins before the holds have lapsed; and a poll's longest rest went from 1 s to 5 between the sets.
+
 **Left.** A path's first use costs a trip a step, and an answer is reusable only a trip later, when its callback has been granted. Python pays 16 trips so before its first file, and 5 more to connect to a store.

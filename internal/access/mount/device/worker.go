@@ -62,7 +62,7 @@ func (w *worker) await(buffer []byte) (n int, err error) {
 		w.bell.silence(w.fd)
 		for err == unix.EAGAIN && now.Sub(began) < pollFor {
 			before := time.Now()
-			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the caller may have been woken on this very processor
+			unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0) // the caller may have been woken on this very processor
 			now = time.Now()
 			w.polling.yielded(now, now.Sub(before))
 			n, err = w.read(buffer)

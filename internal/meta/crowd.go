@@ -27,7 +27,11 @@ const (
 // write lease waits in it several times. Behind the turnstile, streams wait without being in it.
 type turnstile struct {
 	streams atomic.Int64 // that use it
+	// Streams that are making changes have a queue of their own, or each save would wait behind every renewal.
+	readers, savers turnstileQueue
+}
 
+type turnstileQueue struct {
 	mu     sync.Mutex
 	opened time.Time
 }
@@ -43,16 +47,25 @@ func (t *turnstile) giveWay() {
 
 // pass lets one caller by at a time. Now and then one goes to the back of the run queue, and
 // the rest wait for it. So they pass no faster than the processors do their work.
-func (t *turnstile) pass() {
+func (t *turnstile) pass(saving bool) {
 	if !t.crowded() {
 		return
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if time.Since(t.opened) >= turnLasts {
-		runtime.Gosched()
-		t.opened = time.Now()
+	q := &t.readers
+	if saving {
+		q = &t.savers
 	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if time.Since(q.opened) >= turnLasts {
+		runtime.Gosched()
+		q.opened = time.Now()
+	}
+}
+
+// isSaving reports whether a stream has lately sent a change.
+func (f *frontend) isSaving(c *caller) bool {
+	return f.now() < time.Duration(c.savesUntil.Load())
 }
 
 // A keepAlivePacer holds the keep-alives of all streams to about the rate that crowdSize would need.

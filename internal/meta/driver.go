@@ -219,16 +219,20 @@ func (d *driver) stillCurrent(before *availability) bool {
 
 // describe is the availability as clients are told it.
 func (d *driver) describe(st *availability, l *metadb.DB) *wire.Availability {
-	epoch, seq := l.Last()
 	described := &wire.Availability{
 		Role: st.Role, Epoch: st.Epoch, Primary: d.holder.Names()[st.Primary], Sites: uint32(st.Sites),
-		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
+		Writable: st.Writable, LeftOut: st.LeftOut,
 		InlineLimit: d.inlineLimit(), Full: st.Full,
-		Lagging: st.Lagging, Checkpoints: l.Checkpoints.Ends(),
+		Lagging:         st.Lagging,
 		DiskHungSeconds: uint32(d.holder.Disk.Waited() / time.Second),
 	}
 	if st.Role > wire.Availability_STALE && !st.Current(d.holder.Now()) {
 		described.Role, described.Writable = wire.Availability_STALE, false
+	}
+	// Clients compare only stale servers by these. Both take the journal's lock, on which a crowd's pings would hold up the sequencer.
+	if described.Role <= wire.Availability_STALE {
+		epoch, seq := l.Last()
+		described.Position, described.Checkpoints = &wire.Position{Epoch: epoch, Seq: seq}, l.Checkpoints.Ends()
 	}
 	return described
 }

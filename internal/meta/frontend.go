@@ -95,6 +95,7 @@ type caller struct {
 	waiting    atomic.Int64 // requests without a reply
 	quiet      *time.Timer  // runs only while some are waiting
 	worksUntil atomic.Int64 // by holder.Now
+	savesUntil atomic.Int64 // likewise
 	toldStatus atomic.Int64 // likewise
 	heard      atomic.Int64 // likewise: when a batch last came, or part of one was noted
 
@@ -222,10 +223,13 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if err := stream.RecvMsg(&weighed); err != nil {
 			return err
 		}
-		if !c.Peer.Role.Server() {
-			f.readers.turnstile.pass()
-		}
 		batch := &weighed.Requests
+		if slices.ContainsFunc(batch.Requests, isChange) {
+			c.savesUntil.Store(int64(f.now() + wire.AtWorkFor))
+		}
+		if !c.Peer.Role.Server() {
+			f.readers.turnstile.pass(f.isSaving(c))
+		}
 		c.heard.Store(int64(f.now()))
 		f.retirement.hear(c.Peer, batch.OldestProtocol)
 		c.NoteAwaited(batch.Echo, batch.Withdrawn)
@@ -402,7 +406,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 	}
 	for {
 		if inCrowd {
-			f.readers.turnstile.pass()
+			f.readers.turnstile.pass(f.isSaving(c))
 		}
 		c.mu.Lock()
 		replies, provisional, cost, tell := c.replies, c.provisional, c.cost, c.pinged
@@ -415,6 +419,9 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
 			told, batch.Availability = now, f.driver.describe(now, f.database)
 			toldLimit = batch.Availability.InlineLimit
+		}
+		if batch.Lease != nil {
+			batch.Lease.Crowded = f.readers.turnstile.streams.Load() > crowdSize
 		}
 		batch.OldestProtocol = f.retirement.oldestForClients()
 		if now := f.successors(); now != toldSuccessors {

@@ -45,7 +45,7 @@ func (r *readers) start() {
 		r.tasks.start(func(ctx context.Context) { r.serve(ctx, r.queue, r.turnstile.giveWay) })
 		// Listings queue with the streams, and so get only the time that those leave. Otherwise pings would
 		// go unanswered, and the clients would take their listings to another server.
-		r.tasks.start(func(ctx context.Context) { r.serve(ctx, r.listings, r.turnstile.pass) })
+		r.tasks.start(func(ctx context.Context) { r.serve(ctx, r.listings, func() { r.turnstile.pass(false) }) })
 	}
 }
 

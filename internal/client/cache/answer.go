@@ -45,7 +45,7 @@ func (c *Cache) Answer(began, now time.Time, req *wire.Request) Result {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.use(now)
+	c.useToRead(now)
 	reply, listing := c.answer(now, k, req), c.noteWalk(k, req)
 	if reply != nil && began.Before(c.lease.end) {
 		c.stats.Hits++

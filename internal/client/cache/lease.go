@@ -12,6 +12,8 @@ const (
 	slowAfter = 100 * time.Millisecond
 	// maxUnanswered bounds the renewals whose answers would still count.
 	maxUnanswered = 64
+	// leastMargin is how long before the lease ends a renewal that was put off is asked for.
+	leastMargin = 100 * time.Millisecond
 )
 
 // A lease is the cache lease, and the requests for its renewal.
@@ -24,6 +26,9 @@ type lease struct {
 
 	took    time.Duration // for the last answer to come
 	refused bool          // by the last answer
+
+	useLater func(time.Duration) // nil unless the primary is crowded; see SparePrimary
+	putOff   bool                // it has been called for the next renewal
 }
 
 // use reports whether the lease holds, and asks for its renewal in good time. So a client
@@ -37,10 +42,32 @@ func (c *Cache) use(now time.Time) bool {
 			l.unanswered = l.unanswered[1:]
 		}
 		l.last++
+		l.putOff = false
 		l.unanswered, l.nextAsk, l.everAsked = append(l.unanswered, now), now.Add(wire.CacheLease), true
 		c.say().Renewal = l.last
 	}
 	return now.Before(l.end)
+}
+
+// SparePrimary has reads renew the lease as late as is safe, which halves what a crowd costs its primary.
+// The function must call Use after the given time, and not block. With nil, reads renew in good time again.
+func (c *Cache) SparePrimary(useLater func(time.Duration)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lease.useLater = useLater
+}
+
+// useToRead is use for a reader, who loses only a hit if the renewal is late. Nothing that has unsaved work relies on it.
+func (c *Cache) useToRead(now time.Time) {
+	l := &c.lease
+	spare := l.end.Add(-max(leastMargin, 4*l.took)).Sub(now)
+	switch {
+	case l.useLater == nil || c.claims > 0 || spare <= 0:
+		c.use(now)
+	case !l.putOff && !now.Before(l.nextAsk):
+		l.putOff = true
+		l.useLater(spare)
+	}
 }
 
 func (l *lease) answered(now time.Time, reply *wire.LeaseReply) {

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/cache"
@@ -76,9 +77,20 @@ func (c *leaseChannel) requests(out *outbox) (said []*wire.LeaseRequest) {
 
 func (c *leaseChannel) receive(out *outbox, reply *wire.LeaseReply) {
 	c.ranges.recall(reply.RecalledRanges)
-	if c.grantedOn(out) {
-		c.cache.Receive(leaseclock.Now(), reply)
+	if !c.grantedOn(out) {
+		return
 	}
+	var useLater func(time.Duration)
+	if reply.Crowded {
+		useLater = c.useLater
+	}
+	c.cache.SparePrimary(useLater)
+	c.cache.Receive(leaseclock.Now(), reply)
+}
+
+// useLater needs no owner: once the client has closed, the cache follows no primary, and asks for nothing.
+func (c *leaseChannel) useLater(after time.Duration) {
+	time.AfterFunc(after, func() { c.cache.Use(leaseclock.Now()) })
 }
 
 // renew keeps the cache lease, if there is one, while changes wait.

@@ -243,6 +243,7 @@ func (x *CallbackRequest) GetOn() *Dependencies {
 // the order of their fields. It has every recall that was made before its renewal.
 type LeaseReply struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
+	Crowded        bool                   `protobuf:"varint,250,opt,name=crowded,proto3" json:"crowded,omitempty"` // the primary has so many clients that they should renew as seldom as they can
 	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Verdicts       []*CallbackReply       `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	Recalled       []uint64               `protobuf:"fixed64,3,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`                          // to be released at once
@@ -283,6 +284,13 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
 	return file_leases_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaseReply) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 func (x *LeaseReply) GetEpoch() uint64 {
@@ -829,9 +837,10 @@ const file_leases_proto_rawDesc = "" +
 	"\arenewal\x18\x05 \x01(\x04R\arenewal\"J\n" +
 	"\x0fCallbackRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
-	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\xac\x02\n" +
+	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\xc7\x02\n" +
 	"\n" +
-	"LeaseReply\x12\x14\n" +
+	"LeaseReply\x12\x19\n" +
+	"\acrowded\x18\xfa\x01 \x01(\bR\acrowded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.twinfs.v1.CallbackReplyR\bverdicts\x12\x1a\n" +
 	"\brecalled\x18\x03 \x03(\x06R\brecalled\x12\x18\n" +

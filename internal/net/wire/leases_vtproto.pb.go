@@ -108,6 +108,7 @@ func (m *LeaseReply) CloneVT() *LeaseReply {
 		return (*LeaseReply)(nil)
 	}
 	r := new(LeaseReply)
+	r.Crowded = m.Crowded
 	r.Epoch = m.Epoch
 	r.Renewal = m.Renewal
 	r.Term = m.Term
@@ -508,6 +509,9 @@ func (this *LeaseReply) EqualVT(that *LeaseReply) bool {
 				return false
 			}
 		}
+	}
+	if this.Crowded != that.Crowded {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -962,6 +966,18 @@ func (m *LeaseReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Crowded {
+		i--
+		if m.Crowded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Given) > 0 {
 		for iNdEx := len(m.Given) - 1; iNdEx >= 0; iNdEx-- {
@@ -1607,6 +1623,9 @@ func (m *LeaseReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Crowded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2606,6 +2625,26 @@ func (m *LeaseReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,3 +34,21 @@ A block is whatever range the client's own cache asks for, cut at multiples of 1
 Rendezvous hashing gives each block to one of a centre's relays.
 
 **Checked** by `relay-fails` in the table of faults. The simulation allows it 5 s, gives that mount no route out, and puts relays under a third of the other seeds that have a centre.
+
+## Measured
+By `twinfs-test bench hot-file` and `bench python`, at 9 ms, with everything on one machine. Every byte of the file is compared.
+
+| case | cores | relays | seconds | MiB from the sites |
+|---|--:|--:|--:|--:|
+| 40 clients read 200 MiB | 4, busy | 0 | 12.2 | 8,042 |
+| | | 2 | 8.7 | 201 |
+| 200 clients read 100 MiB | 4, busy | 4 | 64 | 108 |
+| 1,000 clients read 200 MiB | 32 | 4 | 65, 62 | 1,062, 1,018 |
+| 8 mounts start Python | 4, busy | 0 | 3.9 | 252 |
+| | | 2 | 5.5 | 39 |
+| 100 mounts start Python | 32, contended | 0 | 14.9 | 3,198 |
+| | | 4 | 10.7 | 132 |
+| | 32 | 4 | 5.2, 5.4 | 134, 133 |
+
+**Missed.** The goal for 1,000 clients is 60 s and 250 MiB. The processors were nearly all busy, with every client in one process. Why each block was fetched five times was not found.
+Starved clients may have lost their connections to a relay, or met its limit of 10 s on sending a block, and gone to another relay or a store.

@@ -18,7 +18,10 @@
 |---|---|---|---|---|
 | 1,500 MiB | 143, 119 | 157, 155 | 192, 177 | 253, 303 |
 | 512 MiB | 144, 137 | **138, 79** | 162, 129 | 312, 183 |
+| 512 MiB at 9 ms, with the cores full | 172, 128, 177 | 149, 160, 166 | 248, 255, 308 | 255, 243, 304 |
 | 1,500 MiB on the lab at 9 ms, stripes alone, with the cores full | 245 | 258 | 447 | 464 |
+
+One writer's 2 MiB took 5.1, 4.4 and 5.5 trips before, near, far and at a centre, and 5.1, 5.4 and 6.1 after. That is one run each on busy cores, so hashing beside the write has yet to show a gain.
 
 **A short stream on cold connections may lose.** Its first two stripes took 16 round trips, and each later one may meet a new pair of stores. Keeping a stream to its warm pairs was not built.
 

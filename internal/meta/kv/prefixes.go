@@ -31,6 +31,7 @@ const (
 	SnapshotOwnerTable  Prefix = 'u'
 	ImageTable          Prefix = 'i'
 	ImageIndexTable     Prefix = 'x'
+	ImageCountTable     Prefix = 'm'
 	BirthTable          Prefix = 'b'
 	SweepTable          Prefix = 'w'
 	RestoreTable        Prefix = 'r'

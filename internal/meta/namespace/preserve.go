@@ -161,7 +161,7 @@ func (n *inode) keepImage(tx *quota.Txn, until uint64) {
 		image.Extra, _ = tx.Get(key(xattrTable, n.ino, nil))
 	}
 	image.Value = shown.encode()
-	image.Add(tx)
+	tx.Fail(image.Add(tx))
 }
 
 // restamp is for an inode that is being stored, and may be new to its project.
@@ -185,7 +185,8 @@ func deleteStamped(tx *quota.Txn, key []byte, keepers snapshots.Keepers) {
 		stamp, err := stampOf(key, value)
 		tx.Fail(err)
 		if showing := keepers.Showing(tx, stamp); len(showing) > 0 {
-			(&snapshots.Image{Key: key, Stamp: stamp, Until: keepers.Stamp(), Keepers: showing, Value: value}).Add(tx)
+			image := snapshots.Image{Key: key, Stamp: stamp, Until: keepers.Stamp(), Keepers: showing, Value: value}
+			tx.Fail(image.Add(tx))
 		}
 	}
 	tx.Delete(key)
@@ -213,10 +214,10 @@ func loadActivityToChange(tx kv.Txn, dir, dirStamp uint64, keepers snapshots.Kee
 		image.Stamp, image.Value = a.stamp, a.encode()
 	}
 	if image.Keepers = keepers.Showing(tx, image.Stamp); len(image.Keepers) > 0 {
-		image.Add(tx)
+		err = image.Add(tx)
 	}
 	a.stamp, a.births = image.Until, 0
-	return a, nil
+	return a, err
 }
 
 // entriesPerNote is how many entries a diff can list in the time that one change takes it.

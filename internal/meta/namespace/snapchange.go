@@ -128,28 +128,47 @@ func blankSnapshot(r kv.Reader, top *inode, p *snapshots.Policy) (*snapshots.Sna
 	if _, counting := firstAdoption(r, top.ino); counting {
 		return nil, errCounting
 	}
-	kept, allowance, err := keptAndAllowance(r, top, p)
-	if err == nil && allowance != 0 && kept > allowance {
-		return nil, wire.Errorf(wire.OverQuota, "the project's snapshots keep %d bytes, and their allowance is %d; delete some, or ask an administrator for more", kept, allowance)
+	kept, err := loadKeeping(r, top, p)
+	if err := cmp.Or(err, kept.checkAllowance()); err != nil {
+		return nil, err
 	}
-	account, damaged := quota.Load(r.Get, quota.Project(top.ino))
-	return &snapshots.Snapshot{Bytes: account.Bytes - account.DeletedBytes, Files: account.Files - account.DeletedFiles}, cmp.Or(err, damaged)
+	account, err := quota.Load(r.Get, quota.Project(top.ino))
+	return &snapshots.Snapshot{Bytes: account.Bytes - account.DeletedBytes, Files: account.Files - account.DeletedFiles}, err
 }
 
-// keptAndAllowance returns what a project's snapshots keep, and may keep. Unless an administrator has set the
-// allowance, it is the project's limit on bytes, or else its owner's, or else its group's. Zero is no limit.
-func keptAndAllowance(r kv.Reader, top *inode, p *snapshots.Policy) (kept, allowance int64, err error) {
+// imagesPerFile bounds the metadata that snapshots keep, by the limit on files. Replacing every
+// file on each day of the default schedule takes half of that.
+const imagesPerFile = 32
+
+// keeping is what a project's snapshots keep, and what they may. A limit of zero is none.
+type keeping struct {
+	bytes, maxBytes  int64
+	images, maxFiles int64
+}
+
+// loadKeeping takes each limit from the project, or else its owner, or else its group, unless an administrator has set an allowance.
+func loadKeeping(r kv.Reader, top *inode, p *snapshots.Policy) (keeping, error) {
 	bytes, err := catalog.KeptBytes(r, top.ino)
-	allowance = p.Allowance
+	images, uncounted := snapshots.Images(r, top.ino)
+	k := keeping{bytes: int64(bytes), maxBytes: p.Allowance, images: int64(images)}
 	for _, s := range []quota.Subject{quota.Project(top.ino), {Kind: wire.Quota_USER, ID: uint64(top.uid)}, {Kind: wire.Quota_GROUP, ID: uint64(top.gid)}} {
-		if allowance != 0 {
-			break
-		}
 		account, damaged := quota.Load(r.Peek, s)
 		limits, unknown := account.Limits(r.Peek, s)
-		allowance, err = cmp.Or(limits.Bytes.Hard, limits.Bytes.Soft), cmp.Or(err, damaged, unknown)
+		k.maxBytes, k.maxFiles = cmp.Or(k.maxBytes, limits.Bytes.Hard, limits.Bytes.Soft), cmp.Or(k.maxFiles, limits.Files.Hard, limits.Files.Soft)
+		err = cmp.Or(err, damaged, unknown)
 	}
-	return int64(bytes), allowance, err
+	return k, cmp.Or(err, uncounted)
+}
+
+// checkAllowance fails if the project is to take no more snapshots for now.
+func (k keeping) checkAllowance() error {
+	switch {
+	case k.maxBytes != 0 && k.bytes > k.maxBytes:
+		return wire.Errorf(wire.OverQuota, "the project's snapshots keep %d bytes, and their allowance is %d; delete some, or ask an administrator for more", k.bytes, k.maxBytes)
+	case k.maxFiles != 0 && k.images/imagesPerFile > k.maxFiles:
+		return wire.Errorf(wire.OverQuota, "the project's snapshots keep %d old names and files, over %d times its limit on files; delete some", k.images, imagesPerFile)
+	}
+	return nil
 }
 
 func (c *call) snapshotQuery(op *wire.SnapshotQuery) error {
@@ -184,7 +203,8 @@ func (c *call) showSnapshots(top *inode) error {
 	for _, r := range p.Schedule {
 		shown.Schedule = append(shown.Schedule, &wire.SnapshotRule{EveryNanos: r.Every, KeepNanos: r.Keep, Next: r.Next})
 	}
-	shown.KeptBytes, shown.Allowance, err = keptAndAllowance(c.r, top, p)
+	kept, err := loadKeeping(c.r, top, p)
+	shown.KeptBytes, shown.Allowance = kept.bytes, kept.maxBytes
 	c.reply.Snapshots = shown
 	return err
 }
@@ -320,11 +340,11 @@ func addToTotals(r kv.Reader, totals *wire.SnapshotTotals, project uint64) error
 	if err := cmp.Or(err, damaged); top == nil || err != nil {
 		return err
 	}
-	kept, allowance, err := keptAndAllowance(r, top, p)
+	kept, err := loadKeeping(r, top, p)
 	totals.Projects++
 	totals.Snapshots += p.Count
-	totals.KeptBytes += kept
+	totals.KeptBytes += kept.bytes
 	totals.Unprotected += flag(1, !p.Scratch && p.Count == 0 && len(p.Schedule) == 0)
-	totals.OverAllowance += flag(1, allowance != 0 && kept > allowance)
+	totals.OverAllowance += flag(1, kept.checkAllowance() != nil)
 	return err
 }

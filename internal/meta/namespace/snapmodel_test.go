@@ -412,7 +412,7 @@ func (g *grid) requireNothingKept() {
 	g.Helper()
 	tables := []kv.Prefix{
 		kv.SnapshotTable, kv.SnapshotNameTable, kv.SnapshotOwnerTable, kv.ImageTable, kv.ImageIndexTable,
-		kv.BirthTable, kv.SweepTable, kv.RestoreTable, kv.KeptBytesTable,
+		kv.ImageCountTable, kv.BirthTable, kv.SweepTable, kv.RestoreTable, kv.KeptBytesTable,
 	}
 	g.each('~', func(key, _ []byte) {
 		if slices.Contains(tables, kv.Prefix(key[1])) {

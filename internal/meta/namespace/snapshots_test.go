@@ -327,6 +327,19 @@ func TestASpentAllowanceStopsSnapshotsButNoWriteAndKeepsTheLast(t *testing.T) {
 	owner.snap("s")
 }
 
+func TestTheLimitOnFilesBoundsTheMetadataThatSnapshotsKeep(t *testing.T) {
+	root, owner, _ := snapProject(t)
+	root.ok(&wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: root.ref("p"), MaxFiles: new(int64(2))})
+	owner.create("p/empty", 0o644)
+	for i := range 3 * imagesPerFile {
+		owner.snap(fmt.Sprint(i))
+		owner.ok(owner.chmodOf("p/empty", uint32(i)))
+	}
+	owner.refused(wire.OverQuota, owner.snapOf(wire.SnapshotChange_CREATE, "s", 0))
+	owner.unsnap("7")
+	owner.snap("s")
+}
+
 func TestAfterARestoreNoNumberIsUsedAgainAndNothingExpiresForAWeek(t *testing.T) {
 	root, _, _ := snapProject(t)
 	root.passDays(3)

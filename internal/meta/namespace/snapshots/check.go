@@ -35,14 +35,22 @@ func Check(r kv.Reader, visit func(*Image), report func(fault string)) {
 			visit(image)
 		}
 	})
-	sweeping := map[uint64]bool{}
+	sweeping, indexed := map[uint64]bool{}, map[uint64]uint64{}
 	Sweeps(r, func(s Sweep) bool { sweeping[s.project] = true; return true })
 	each(kv.ImageIndexTable, func(key, value []byte) {
 		if e, err := decodeIndexed(key, value); require(err == nil, "%v", err) {
+			indexed[e.Project]++
 			require(has(keyIn(kv.ImageTable, e.Key, e.Until)), "the index has an image of %q that does not exist", e.Key)
 			require(sweeping[e.Project] || e.isNeeded(r), "an image of %q is kept for no snapshot", e.Key)
 		}
 	})
+	each(kv.ImageCountTable, func(key, _ []byte) {
+		project := numberIn(key, 0)
+		count, _ := Images(r, project)
+		require(count == indexed[project], "project %d counts %d images, and has %d", project, count, indexed[project])
+		delete(indexed, project)
+	})
+	require(len(indexed) == 0, "%d projects have images, and count none", len(indexed))
 	each(kv.BirthTable, func(key, _ []byte) {
 		require(len(key) > kv.PrefixLen+8 && has(append(kv.ImageTable.Key(), key[kv.PrefixLen:len(key)-8]...)), "the note %q has outlived its image", key)
 	})

@@ -97,11 +97,32 @@ func (i *Image) store(tx kv.Txn) {
 }
 
 // Add records a new image.
-func (i *Image) Add(tx kv.Txn) {
+func (i *Image) Add(tx kv.Txn) error {
 	i.store(tx)
 	for _, k := range i.Keepers {
 		tx.Put(indexKey(k, i.Key), codec.NewWriter(16).Uint(i.Stamp).Uint(i.Until))
+		if err := countImages(tx, k.Project, +1); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// Images returns how many a project keeps.
+func Images(r kv.Reader, project uint64) (uint64, error) {
+	return firstNumber(r, kv.ImageCountTable.Key(project))
+}
+
+func countImages(tx kv.Txn, project uint64, difference int) error {
+	return kv.Add(tx, func(tx kv.Txn) error {
+		count, err := Images(tx, project)
+		if count += uint64(difference); count == 0 {
+			tx.Delete(kv.ImageCountTable.Key(project))
+		} else {
+			tx.Put(kv.ImageCountTable.Key(project), codec.NewWriter(8).Uint(count))
+		}
+		return err
+	})
 }
 
 // decodeImage returns an image that shares the memory of key and value.

@@ -19,6 +19,7 @@
 //	~u number                   its project
 //	~i key 0 until              an Image
 //	~x project through key      the index: an image's stamp and until
+//	~m project                  how many entries it has in the index
 //	~b key 0 until ordinal      a note that lasts as long as that image
 //	~w project number           a sweep, after that snapshot's deletion
 //	~r project number ...       the progress of a restore, which that sweep also deletes

@@ -74,6 +74,9 @@ func (e Indexed) releaseIfUnneeded(tx kv.Txn, freed func(*Image) error) error {
 		return wire.Errorf(wire.Damaged, "the index has an image of %q that does not exist", e.Key)
 	}
 	tx.Delete(e.At)
+	if err := countImages(tx, e.Project, -1); err != nil {
+		return err
+	}
 	if image.Keepers = slices.DeleteFunc(image.Keepers, func(k Keeper) bool { return k == e.Keeper }); len(image.Keepers) > 0 {
 		image.store(tx)
 		return nil

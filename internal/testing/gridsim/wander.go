@@ -182,7 +182,9 @@ func useFile(t *kernel.Thread) {
 func (r *run) wanderWith(ctx context.Context, c *client.Client) {
 	for wait.Sleep(ctx, rand.N(2*r.world.WanderGap)) {
 		call, cancel := context.WithTimeout(context.Background(), rand.N(oneOf(20*time.Millisecond, time.Minute, time.Minute)))
-		r.inTime("a Go client", func() { oneOf(useLibrary, useLibrary, useEntries, useProjects, useVersions)(call, c, anyPath()) })
+		r.inTime("a Go client", func() {
+			oneOf(useLibrary, useLibrary, useEntries, useProjects, useVersions, useSnapshots)(call, c, anyPath())
+		})
 		cancel()
 	}
 }

@@ -43,7 +43,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/meta/rules"
-	"github.com/twinfs/twinfs/internal/meta/snapshot"
+	"github.com/twinfs/twinfs/internal/meta/transfer"
 	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -181,7 +181,7 @@ func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) 
 	}
 	h := &host{
 		driver: s.driver, holder: holder, database: s.database, clocks: s.rules.Clocks, link: s.link, tasks: s.tasks, openRoot: s.grid.Tuning.OpenRoot,
-		snapshots: &snapshots{holder: holder, database: s.database, relay: snapshot.New(), link: s.link, tasks: s.tasks},
+		snapshots: &snapshots{holder: holder, database: s.database, relay: transfer.New(), link: s.link, tasks: s.tasks},
 	}
 	wire.RegisterStateServer(holder.Server, h.snapshots)
 	c := replication.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: holder.Log, EndCacheLeases: s.driver.endCacheLeases}

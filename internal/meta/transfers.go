@@ -8,7 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
-	"github.com/twinfs/twinfs/internal/meta/snapshot"
+	"github.com/twinfs/twinfs/internal/meta/transfer"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -18,7 +18,7 @@ import (
 type snapshots struct {
 	holder   *voter.Process
 	database *metadb.DB
-	relay    *snapshot.Relay
+	relay    *transfer.Relay
 	link     *link
 	tasks    *tasks
 }
@@ -29,7 +29,7 @@ func (s *snapshots) restore(from membership.ID, since uint64, together bool) err
 	first := self < self.Neighbour()
 	if together && !first {
 		subscribe := &wire.SnapshotRequest{Since: since, From: uint32(from)}
-		err := s.importFrom(self.Neighbour(), wire.StateClient.Relay, subscribe, since, &snapshot.Transfer{})
+		err := s.importFrom(self.Neighbour(), wire.StateClient.Relay, subscribe, since, &transfer.Transfer{})
 		if err == nil || s.tasks.ctx.Err() != nil {
 			return err
 		}
@@ -42,19 +42,19 @@ func (s *snapshots) restore(from membership.ID, since uint64, together bool) err
 
 type stateCall func(wire.StateClient, context.Context, *wire.SnapshotRequest, ...grpc.CallOption) (wire.State_ExportClient, error)
 
-func (s *snapshots) importFrom(from membership.ID, call stateCall, req *wire.SnapshotRequest, since uint64, crossing *snapshot.Transfer) error {
+func (s *snapshots) importFrom(from membership.ID, call stateCall, req *wire.SnapshotRequest, since uint64, crossing *transfer.Transfer) error {
 	conn, err := s.holder.Dial(from, transport.State)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	ctx, watchdog := snapshot.NewWatchdog(s.tasks.ctx)
+	ctx, watchdog := transfer.NewWatchdog(s.tasks.ctx)
 	defer watchdog.Close()
 	stream, err := call(wire.NewStateClient(conn), ctx, req)
 	if err != nil {
 		return transport.FromError(err)
 	}
-	return s.database.Import(ctx, snapshot.Unpack(crossing.Share(ctx, watchdog.Watch(stream.Recv)), since))
+	return s.database.Import(ctx, transfer.Unpack(crossing.Share(ctx, watchdog.Watch(stream.Recv)), since))
 }
 
 // Export implements wire.StateServer.
@@ -65,7 +65,7 @@ func (s *snapshots) Export(req *wire.SnapshotRequest, stream wire.State_ExportSe
 	}
 	// An importer whose disk hangs would otherwise pin this server's snapshot for ever.
 	// Only the handler's return frees a blocked Send, so the snapshot runs beside it.
-	ctx, watchdog := snapshot.NewWatchdog(stream.Context())
+	ctx, watchdog := transfer.NewWatchdog(stream.Context())
 	defer watchdog.Close()
 	done := make(chan error, 1)
 	s.tasks.Go(func() {
@@ -89,7 +89,7 @@ func (s *snapshots) export(ctx context.Context, req *wire.SnapshotRequest, send 
 		return s.database.Export(ctx, req.Since, send)
 	}
 	if req.Packed {
-		return snapshot.Pack(ctx, export, send)
+		return transfer.Pack(ctx, export, send)
 	}
 	return export(ctx, send)
 }

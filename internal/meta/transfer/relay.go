@@ -1,4 +1,4 @@
-// Package snapshot carries a snapshot to a metadata server that the journal no
+// Package transfer carries a copy of the database, which the protocol calls a snapshot, to a server that the journal no
 // longer reaches. It compresses the chunks, and when both of a site's servers need the
 // state from the other site, it brings it across the link once: the site's first
 // server fetches it, and passes each chunk on to the second, which subscribes to it.
@@ -13,7 +13,7 @@
 //
 // Why it is built this way:
 //   - journal/058-snapshot-transfer.md
-package snapshot
+package transfer
 
 import (
 	"context"

@@ -59,7 +59,7 @@ func TestAHundredSnapshotsAddLittleButTheirStampsToASave(t *testing.T) {
 	}
 }
 
-var diffFiles = flag.Int("diff-files", 100_000, "how many files BenchmarkADiffOfAThousandChanges makes")
+var diffFiles = flag.Int("diff-files", 100_000, "how many files BenchmarkADiffOfAThousandChanges makes, up to two million")
 
 func BenchmarkADiffOfAThousandChanges(b *testing.B) {
 	c := newProjectCrowd(b)

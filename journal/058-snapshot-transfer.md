@@ -11,7 +11,7 @@ Three ways were considered. Only the last was built, so the first two are reason
    state, however little had changed. The site would also run on one server for twice as long.
 2. **The first keeps the snapshot on disk for the second.** That serves a latecomer too, but needs disk in proportion to
    the outage, and a rule for when to drop it.
-3. **The first passes each chunk on as it comes** (`meta/snapshot`). It asks for the changes since the older of the two.
+3. **The first passes each chunk on as it comes** (`meta/transfer`). It asks for the changes since the older of the two.
 
 The third keeps nothing, and the protocol does not know of it. The second server gets a snapshot that it could have
 fetched itself, with the same checksums and the same checks. If anything goes wrong it does fetch for itself, from the

@@ -231,3 +231,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [265. Reading through the page cache](265-reading-through-the-page-cache.md). Which opens may, and what keeps their answers right if the file then changes.
 - [266. Blanket locks](266-blanket-locks.md). A mount that locks a file again and again grants those locks by itself.
 - [246. Go, the commands and the gateways, from a centre](246-go-and-the-gateways-from-a-centre.md). A small put from Go falls from 10 trips to 3.4; HTTP/2 had too small a window.
+- [240. Snapshots](240-snapshots.md). Stamps and images, with no migration and no counter that every change reads.

@@ -36,13 +36,14 @@ Counts for one new file in a project, from `primary/snapshots_test.go`: 256 dire
 One of those reads is new: the project's newest snapshot. A save outside any project reads no more than before.
 The first change to an old file after a snapshot writes four more keys: an image, its entry in the index, a version and a count.
 
-DIFF
+A diff of 1,000 changes took 64 ms among 100,000 files and 36 ms among a million, on a busy machine, with the database on a disk in memory (`BenchmarkADiffOfAThousandChanges`).
+Ten million were not tried. A test holds a diff to the same count of keys in a directory ten times as large.
 
 ## The model
 
 `namespace/snapmodel_test.go` runs the real rules and encodings, with three users, holds, delegations, retries, splits, promotions and restores. Each snapshot must show each user
 what a full copy does, each diff must equal a comparison of copies, a run ahead must write what a run in turn does, and nothing may outlive the last snapshot.
-SEEDS seeds of 700 steps passed, and it catches ten planted faults. It found one mistake: a nested project's top showed its present times. Its contents are all inline;
+300 seeds of 700 steps passed, and it catches ten planted faults. It found one mistake: a nested project's top showed its present times. Its contents are all inline;
 the catalog's own model covers stored blobs and pages.
 
 ## Left

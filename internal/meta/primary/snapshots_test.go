@@ -59,7 +59,7 @@ func TestAHundredSnapshotsAddLittleButTheirStampsToASave(t *testing.T) {
 	}
 }
 
-var diffFiles = flag.Int("diff-files", 100_000, "how many files BenchmarkADiffOfAThousandChanges makes, up to two million")
+var diffFiles = flag.Int("diff-files", 100_000, "how many files BenchmarkADiffOfAThousandChanges makes, up to a million")
 
 func BenchmarkADiffOfAThousandChanges(b *testing.B) {
 	c := newProjectCrowd(b)
@@ -70,6 +70,7 @@ func BenchmarkADiffOfAThousandChanges(b *testing.B) {
 		for i := range 2 {
 			made = append(made, saves[(2*round+i)%len(saves)].GetCreate())
 		}
+		c.clock += time.Second // or the primary puts changes aside, having made too many too lately
 		c.send(saves)
 		c.sequence()
 	}

@@ -206,7 +206,7 @@ func (r *run) startSideWork(ctx context.Context) error {
 	err = errors.Join(err, r.library.Mkdir(ctx, sideDir, 0o755), r.library.Mkdir(ctx, wanderDir, 0o777),
 		r.library.Chmod(ctx, checkDir, 0o777), // some faults have every client make something there, behindUID too
 		// The project's count begins while its files are changing.
-		r.library.LimitProject(ctx, checkDir, client.Limits{Files: new(int64(math.MaxInt32))}), r.keepVersions(ctx))
+		r.library.LimitProject(ctx, checkDir, client.Limits{Files: new(int64(math.MaxInt32))}), r.keepVersions(ctx), r.prepareSnapshots(ctx))
 	if err != nil {
 		return err
 	}

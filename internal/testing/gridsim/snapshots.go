@@ -27,15 +27,18 @@ type frozenFile struct {
 
 func (f frozenFile) path() string { return path.Join(frozenDir, wire.SnapshotsDir, f.snapshot, f.name) }
 
-// freeze takes snapshots of files that it then overwrites, removes and restores. Where the
-// seed keeps versions, the whole load also runs under a schedule of a few seconds.
+// prepareSnapshots comes before any fault. Where the seed keeps versions, the whole load runs under a schedule of a few seconds.
+func (r *run) prepareSnapshots(ctx context.Context) (err error) {
+	if r.world.KeepVersions != 0 {
+		err = r.library.ScheduleSnapshots(ctx, checkDir, client.SnapshotRule{Every: 3 * time.Second, Keep: 10 * time.Second})
+	}
+	top := path.Join(sideDir, frozenDir)
+	return errors.Join(err, r.library.Mkdir(ctx, top, 0o755), r.library.LimitProject(ctx, top, client.Limits{Files: new(int64(1000))}))
+}
+
+// freeze takes snapshots of files that it then overwrites, removes and restores.
 func (r *run) freeze(ctx context.Context) {
 	top := path.Join(sideDir, frozenDir)
-	if r.world.KeepVersions != 0 {
-		_ = r.library.ScheduleSnapshots(ctx, checkDir, client.SnapshotRule{Every: 3 * time.Second, Keep: 10 * time.Second})
-	}
-	_ = r.library.Mkdir(ctx, top, 0o755)
-	_ = r.library.LimitProject(ctx, top, client.Limits{Files: new(int64(1000))})
 	var kept []frozenFile
 	// A call that fails may have any outcome, so its file is not used again.
 	for i, name := 0, "f"; wait.Sleep(ctx, rand.N(6*time.Second)); i++ {

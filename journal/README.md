@@ -232,3 +232,6 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [266. Blanket locks](266-blanket-locks.md). A mount that locks a file again and again grants those locks by itself.
 - [246. Go, the commands and the gateways, from a centre](246-go-and-the-gateways-from-a-centre.md). A small put from Go falls from 10 trips to 3.4; HTTP/2 had too small a window.
 - [240. Snapshots](240-snapshots.md). Stamps and images, with no migration and no counter that every change reads.
+- [269. The cost of a request](269-the-cost-of-a-request.md). It is two wakings, and polling spares one; why not io_uring.
+- [270. First reads](270-first-reads.md). A writer's lingering holds defeated fetching ahead; programs that list nothing.
+- [271. No name can be lent](271-no-name-can-be-lent.md). Any time-out above zero can outlast a pause.

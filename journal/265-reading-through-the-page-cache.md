@@ -37,3 +37,5 @@ We could not provoke the zeros with the look taken out (250 senders, on one core
 The kernel rounds reads to pages, and reads on after any read that is longer than its window. An unaligned 1 MiB is 257 pages, and took 1,084 ms and 5.8 times the bytes until the window was made one page wider. Only root can set that window.
 
 **The goal of 1.2 times is missed.** The open took 31 ms of about 90, in three trips. The reads alone took 1.3 to 1.4 times as long as on tmpfs, and twice as long as on ext4, with no request. Our guess is ext4's large folios, which FUSE lacks.
+
+**A writer elsewhere pays nothing new.** With 100 mounts on the same four cores holding the file open, an append and close took a median of 160 ms (76 to 412), against 172 (134 to 242) before. With none it took 33 and 46. The cost is the recall of their callbacks.

@@ -14,3 +14,20 @@ The run needs all of an idle machine of 32 cores.
 ## The question for separate machines
 Do the three failures pass at 1,005 nodes when each has enough processor, and when power is really cut? The smallest grid that can say has 25 machines:
 four metadata servers, eight with 50 stores each, twelve with 50 mounts each, all of 8 cores, and the witness.
+
+## On separate machines, at 7a3bd9de
+`test/scale/machine.sh` ran each machine's part. All 600 mounts were at a centre, 9 ms from each site, and half preferred each. The network was tunnels in user space, and the hosts stole up to 28% of a machine's time.
+A site was cut off, and lost power a second later. Each was run once, on one grid, in this order.
+
+| | saved | failed | longest save | calls judged | violations |
+|---|--:|--:|--:|--:|--:|
+| a burst at 10,000 a second, and the primary's site dies | 201,600 | 0 | 2.9 s | 17,890 | 0 |
+| that site returns under 2,000 saves a second, lacking 306,000 files | 158,400 | 0 | **21.8 s** | 29,372 | 0 |
+| a storm on 1 Gbit/s that queues each machine apart, and the primary's site dies | 600 of 4 to 32 MiB | 0 | a bystander's 2.0 s | 18,478 | 0 |
+
+Every confirmed file was then read back from the site that had returned, alone. There was no failover but the two that the faults caused.
+With one writer on each, 60 mounts saved 1,800 files a second and 600 saved 9,260, on the same 400 stores: 51% of linear. The primary's machine was 80% busy.
+
+**The return starved live saves for about 25 s.** Their p99 over the 80 s was 4.5 to 6.8 s by machine, against 0.18 before. Copying began at 350 files a second and reached 12,000, and 104 times a store fell silent.
+Afterwards each machine of stores had over 31,000 connections. Each batch of repair went to one store and came from all, so every store had dialled every far store. Now a batch is split into cohorts, and a store copies from about 24.
+That the handshakes caused the stall is inferred from those counts, and from its ending by itself.

@@ -218,20 +218,24 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [205. Lending directories' names to the kernel](205-lending-directories-names.md). Short terms that a recall waits out, and why a pause still defeats them.
 - [236. Auditing detours, limps and the quicker saves](236-auditing-detours-limps-and-speed.md). The promise check on new seeds, with a stricter judge.
 - [238. Speed beside 0.2.0](238-speed-beside-0.2.0.md). Every run, and the goals that are still missed.
+- [240. Snapshots](240-snapshots.md). Stamps and images, with no migration and no counter that every change reads.
+- [245. Snapshots through every way in](245-snapshots-through-every-way-in.md). The servers resolve the names; whatever goes by inode must tell then from now.
+- [246. Go, the commands and the gateways, from a centre](246-go-and-the-gateways-from-a-centre.md). A small put from Go falls from 10 trips to 3.4; HTTP/2 had too small a window.
+- [249. A relay that cannot read](249-a-relay-that-cannot-read.md). Forwarding for a centre, and a cache of blocks whose keys come from the layout's pass.
+- [250. Saves ahead of a crowd](250-saves-ahead-of-a-crowd.md).
 - [253. Where a save's processor time and its tail go](253-where-a-save-goes.md). The budget by process, and a site's death at the full rate.
 - [254. The servers' share of a save](254-the-servers-share-of-a-save.md). Later bundles, vacancies and a cheaper applier, with no new format.
 - [259. Filling a new store](259-filling-a-new-store.md). From its own site, through the deletion queue, and never past three quarters.
+- [260. Striping a stream, and reading further ahead](260-striping-a-stream.md). No spool; the goals for speed are not shown.
+- [261. Middling saves in the journal were built, and not kept](261-middling-saves-in-the-journal.md). They save a trip, but inline bytes are not cached.
+- [262. Repair watches its own batches](262-repair-watches-its-own-batches.md). And what still slows saves during a catch-up.
 - [264. No bytes beyond the kernel's size](264-no-bytes-beyond-the-kernels-size.md). A read raises the size while it has the page locked, so no write-back wipes them.
-- [245. Snapshots through every way in](245-snapshots-through-every-way-in.md). The servers resolve the names; whatever goes by inode must tell then from now.
-- [249. A relay that cannot read](249-a-relay-that-cannot-read.md). Forwarding for a centre, and a cache of blocks whose keys come from the layout's pass.
-- [280. The three failures at a thousand nodes](280-three-failures-at-a-thousand-nodes.md). They do not fit on one machine; what separate machines showed.
-- [274. Shared directories](274-shared-directories.md). A centre's mount hears of each name before it is given, and makes eight times the files there.
-- [275. What tools still wait for](275-what-tools-still-wait-for.md). Three needless waits, and where a commit's other 3 ms go.
-- [276. A mount's cost for a save](276-a-mounts-cost-for-a-save.md). A flat profile, and a guard.
 - [265. Reading through the page cache](265-reading-through-the-page-cache.md). Which opens may, and what keeps their answers right if the file then changes.
 - [266. Blanket locks](266-blanket-locks.md). A mount that locks a file again and again grants those locks by itself.
-- [246. Go, the commands and the gateways, from a centre](246-go-and-the-gateways-from-a-centre.md). A small put from Go falls from 10 trips to 3.4; HTTP/2 had too small a window.
-- [240. Snapshots](240-snapshots.md). Stamps and images, with no migration and no counter that every change reads.
 - [269. The cost of a request](269-the-cost-of-a-request.md). It is two wakings, and polling spares one; why not io_uring.
 - [270. First reads](270-first-reads.md). A writer's lingering holds defeated fetching ahead; programs that list nothing.
 - [271. No name can be lent](271-no-name-can-be-lent.md). Any time-out above zero can outlast a pause.
+- [274. Shared directories](274-shared-directories.md). A centre's mount hears of each name before it is given, and makes eight times the files there.
+- [275. What tools still wait for](275-what-tools-still-wait-for.md). Three needless waits, and where a commit's other 3 ms go.
+- [276. A mount's cost for a save](276-a-mounts-cost-for-a-save.md). A flat profile, and a guard.
+- [280. The three failures at a thousand nodes](280-three-failures-at-a-thousand-nodes.md). They do not fit on one machine; what separate machines showed.

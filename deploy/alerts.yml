@@ -1,5 +1,6 @@
 # Prometheus alert rules for one twinfs grid, whose nodes are scraped as the job
 # "twinfs". Each runbook is a heading in docs/runbook.md.
+# The severity is "page" if someone must act at once, and otherwise "ticket".
 groups:
   - name: twinfs
     rules:
@@ -46,13 +47,13 @@ groups:
       - alert: TwinfsDiskFault
         # A disk that fails again whenever its node comes back is at fault only part of the time.
         expr: max_over_time(twinfs_disk_fault[5m]) == 1
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is {{ $labels.kind }}, or has just been; `twinfs status` says more."
           runbook: docs/runbook.md#a-disk-fails-fills-or-turns-read-only
       - alert: TwinfsMetadataDamaged
         expr: twinfs_damaged_databases > 0
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has found its metadata damaged, and set it aside; check its disk."
           runbook: docs/runbook.md#a-disk-fails-fills-or-turns-read-only
@@ -61,86 +62,86 @@ groups:
           min_over_time(twinfs_underreplicated_files[30m]) >= twinfs_underreplicated_files offset 30m > 0
           and min_over_time(twinfs_sites_in_sync[30m]) == 2
           and twinfs_single_site_files > 0
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: The list of missing copies has not shrunk in half an hour.
           runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
       - alert: TwinfsNodeDown
         expr: up{job="twinfs"} == 0
         for: 2m
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           runbook: docs/runbook.md#first
       - alert: TwinfsNodeNotReady
         expr: twinfs_ready == 0
         for: 15m
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is running but not ready; its /readyz says why."
           runbook: docs/runbook.md#first
       - alert: TwinfsVoterUnheard
         expr: twinfs_voter_heard == 0
         for: 2m
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not hear {{ $labels.voter }}."
           runbook: docs/runbook.md#one-sites-path-to-the-witness-is-cut
       - alert: TwinfsBug
         expr: increase(twinfs_panics_total[15m]) > 0
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} met a bug, and failed some work or stepped aside; its log has the stack."
           runbook: docs/runbook.md#a-server-meets-a-bug
       - alert: TwinfsFailingOverOften
         expr: max(changes(twinfs_epoch[30m])) > 4
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: The primary has changed {{ $value }} times in half an hour.
           runbook: docs/runbook.md#loss-a-full-link-busy-processors-or-a-stepped-clock
       - alert: TwinfsJournalBehind
         expr: twinfs_journal_lag_max_seconds > 0.05
         for: 10m
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.follower }} keeps falling over 50 ms behind, and saves wait for it."
           runbook: docs/runbook.md#loss-a-full-link-busy-processors-or-a-stepped-clock
       - alert: TwinfsStoreFilling
         expr: twinfs_store_free_bytes / twinfs_store_capacity_bytes < 0.1
         for: 10m
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
           runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
       - alert: TwinfsDamagedCopies
         expr: increase(twinfs_store_damaged_copies_total[1h]) > 0
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has found damaged copies; check its disk."
           runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
       - alert: TwinfsQuarantine
         expr: twinfs_store_quarantined_files > 0
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has set aside files that it could not account for."
           runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged
       - alert: TwinfsScrubOverdue
         # The oldest check is from the start of the last pass, so it is up to two periods old.
         expr: twinfs_store_scrub_age_seconds > 2.5 * (twinfs_store_scrub_period_seconds > 0)
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has copies that have not been read for {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged
       - alert: TwinfsSnapshotsStopped
         expr: max(twinfs_projects_over_snapshot_allowance) > 0
         for: 10m
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: "Snapshots have stopped in {{ $value }} of the projects, whose allowance is spent."
           runbook: docs/runbook.md#a-projects-snapshots-have-stopped
       - alert: TwinfsCredentialExpiring
         expr: twinfs_credential_expiry_timestamp_seconds - time() < 14 * 86400
-        labels: {severity: handle signature}
+        labels: {severity: ticket}
         annotations:
           summary: The credential of {{ $labels.instance }} ends within two weeks.
           runbook: docs/runbook.md#a-credential-is-about-to-end

@@ -61,7 +61,7 @@ tests:
       - eval_time: 75m
         alertname: TwinfsCatchUpStuck
         exp_alerts:
-          - exp_labels: {severity: handle signature}
+          - exp_labels: {severity: ticket}
             exp_annotations:
               summary: The list of missing copies has not shrunk in half an hour.
               runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
@@ -76,7 +76,7 @@ tests:
       - eval_time: 3m
         alertname: TwinfsDiskFault
         exp_alerts:
-          - exp_labels: {severity: handle signature, instance: a, kind: failing}
+          - exp_labels: {severity: ticket, instance: a, kind: failing}
             exp_annotations:
               summary: "The disk of a is failing, or has just been; `twinfs status` says more."
               runbook: docs/runbook.md#a-disk-fails-fills-or-turns-read-only
@@ -92,7 +92,7 @@ tests:
       - eval_time: 1m
         alertname: TwinfsScrubOverdue
         exp_alerts:
-          - exp_labels: {severity: handle signature, instance: a}
+          - exp_labels: {severity: ticket, instance: a}
             exp_annotations:
               summary: "a has copies that have not been read for 3d 0h 0m 0s."
               runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged
@@ -107,7 +107,7 @@ tests:
       - eval_time: 10m
         alertname: TwinfsSnapshotsStopped
         exp_alerts:
-          - exp_labels: {severity: handle signature}
+          - exp_labels: {severity: ticket}
             exp_annotations:
               summary: "Snapshots have stopped in 2 of the projects, whose allowance is spent."
               runbook: docs/runbook.md#a-projects-snapshots-have-stopped

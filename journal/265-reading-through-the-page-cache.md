@@ -1,5 +1,7 @@
 # 265. Reading through the page cache
 
+**Undone** by [286](286-cached-reads-and-blankets-are-undone.md). The code is in [a patch](patches/265-cached-reads.patch).
+
 **Problem.** Reading a file again, 4 KiB at a time, took 60 to 90 times as long as on a local disk, since each `read` was a request. [191](191-pages-outlive-a-close.md) cured that, and was kept out because of two things that a cached descriptor can meet if its file changes.
 
 **Chosen.** `O_RDONLY` *elects* the page cache for a file of 1 MiB or more that nobody on the mount has open for writing. Opens, and the pages that they keep, go by the rules that old kernels have always used. No lease or time-out is involved, so a frozen mount blocks an open, and cannot give it old bytes.

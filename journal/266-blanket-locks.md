@@ -1,5 +1,7 @@
 # 266. Blanket locks
 
+**Undone** by [286](286-cached-reads-and-blankets-are-undone.md). The code is in [a patch](patches/266-blanket-locks.patch).
+
 **Problem.** Each lock and unlock was a commit. A read-only SQLite query makes four, and took 70 ms at a centre.
 
 | option | verdict |

@@ -10,5 +10,3 @@
 - **Not tried:** `POSIX_FADV_DONTNEED` spares a page that someone has, and so could reveal such a reader. It also spares one that is mapped or waits in a pipe, so waiting on it has no bound.
 
 **Attacked,** by reasoning only: filling the padding before the size rises, never caching a partial page, and refusing `splice`. The proof stood.
-
-**Since** [265](../265-reading-through-the-page-cache.md), a descriptor that could have bypassed the page cache is safe: the mount finds such a reader among the machine's runnable threads.

@@ -28,18 +28,14 @@ func hasFirstPage(t *testing.T, path string) bool {
 func TestPagesOutliveACloseButNotASave(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2")
-	pagesOutliveAClose(t, twins{g.AddMount(gridtest.South, "--old-kernel"), g.Mount(gridtest.North)}.fresh(t), 300_000)
-}
-
-func pagesOutliveAClose(t *testing.T, dir twins, size int) {
-	file := dir.join("f")
+	file := twins{g.AddMount(gridtest.South, "--old-kernel"), g.Mount(gridtest.North)}.fresh(t).join("f")
 	for _, letter := range []byte("abc") {
-		save(t, file.there, filled(letter, size))
+		save(t, file.there, filled(letter, 300_000))
 		must(t, expect(hasFirstPage(t, file.here), false))
 		for range 5 {
 			got, err := os.ReadFile(file.here)
 			must(t, err)
-			must(t, expect(string(got) == filled(letter, size), true))
+			must(t, expect(string(got) == filled(letter, 300_000), true))
 			must(t, expect(hasFirstPage(t, file.here), true))
 		}
 	}

@@ -11,15 +11,14 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-const cachedSize = 1_100_000
+const largeSize = 1_100_000
 
 func TestReadingAgain(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
 	runEach(t, twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}, []twinTest{
-		{"a large file stays in the page cache until it is saved", func(t *testing.T, dir twins) { pagesOutliveAClose(t, dir, 2<<20) }},
-		{"a cached reader follows only once it has found the end", cachedReaderFollows},
-		{"a cached reader sees its own mount's writes", cachedReaderSeesOwnWrites},
+		{"a large file's reader follows only once it has found the end", largeFilesReaderFollows},
+		{"a large file's reader sees its own mount's writes", largeFilesReaderSeesOwnWrites},
 		{"locks that are taken again and again exclude just what they name", repeatedLocksExclude},
 	})
 }
@@ -32,28 +31,28 @@ func wantRest(t *testing.T, f *os.File, want string) {
 	}
 }
 
-func cachedReaderFollows(t *testing.T, dir twins) {
+func largeFilesReaderFollows(t *testing.T, dir twins) {
 	file := dir.join("f")
-	save(t, file.there, filled('a', cachedSize))
+	save(t, file.there, filled('a', largeSize))
 	f, appender := open(t, file.here, os.O_RDONLY), open(t, file.there, os.O_WRONLY|os.O_APPEND|os.O_SYNC)
 	write(t, appender, "one")
-	wantRest(t, f, filled('a', cachedSize))
+	wantRest(t, f, filled('a', largeSize))
 	wantRest(t, f, "one")
 	write(t, appender, "two")
 	wantRest(t, f, "two")
 }
 
-func cachedReaderSeesOwnWrites(t *testing.T, dir twins) {
+func largeFilesReaderSeesOwnWrites(t *testing.T, dir twins) {
 	file := dir.join("f")
-	save(t, file.there, filled('a', cachedSize))
+	save(t, file.there, filled('a', largeSize))
 	f := open(t, file.here, os.O_RDONLY)
-	wantRest(t, f, filled('a', cachedSize))
+	wantRest(t, f, filled('a', largeSize))
 	write(t, open(t, file.here, os.O_WRONLY|os.O_APPEND), "more")
 	wantRest(t, f, "more")
 	write(t, open(t, file.here, os.O_WRONLY), "b")
 	_, err := f.Seek(0, io.SeekStart)
 	must(t, err)
-	wantRest(t, f, "b"+filled('a', cachedSize-1)+"more")
+	wantRest(t, f, "b"+filled('a', largeSize-1)+"more")
 }
 
 func repeatedLocksExclude(t *testing.T, dir twins) {

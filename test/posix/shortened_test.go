@@ -21,9 +21,14 @@ import (
 // besideATruncator has readers and a writer use a file on one mount, while another mount empties it and appends.
 // Nobody writes a zero or leaves a hole, so no read may give a zero. A read of the page cache may give way with EINTR, but few do.
 func besideATruncator(t *testing.T, flags int, sizes []int, mountFlags ...string) {
+	besideATruncatorOf(t, "", flags, sizes, mountFlags...)
+}
+
+// besideATruncatorOf is given what the file has when the readers open it, which is before the writers do.
+func besideATruncatorOf(t *testing.T, contents string, flags int, sizes []int, mountFlags ...string) {
 	g := gridtest.Start(t, "--stores=2")
 	file := twins{g.AddMount(gridtest.North, mountFlags...), g.Mount(gridtest.South)}.fresh(t).join("f")
-	save(t, file.here, "")
+	save(t, file.there, contents)
 	var busy sync.WaitGroup
 	var bytesRead, reads, gaveWay atomic.Int64
 	until := time.Now().Add(12 * time.Second)
@@ -39,14 +44,6 @@ func besideATruncator(t *testing.T, flags int, sizes []int, mountFlags ...string
 			}
 		})
 	}
-	write := func(fd int) error {
-		_, err := unix.Pwrite(fd, bytes.Repeat([]byte("x"), sizes[rand.N(len(sizes))]), 0)
-		return err
-	}
-	repeat(file.here, flags, 2*time.Millisecond, write)
-	repeat(file.there, os.O_WRONLY|os.O_APPEND, 2*time.Millisecond, func(fd int) error {
-		return []func(int) error{write, write, unix.Fsync, func(fd int) error { return unix.Ftruncate(fd, 0) }}[rand.N(4)](fd)
-	})
 	for range 3 {
 		buf := make([]byte, 128<<10)
 		repeat(file.here, os.O_RDONLY, 0, func(fd int) error {
@@ -63,6 +60,14 @@ func besideATruncator(t *testing.T, flags int, sizes []int, mountFlags ...string
 			return nil
 		})
 	}
+	write := func(fd int) error {
+		_, err := unix.Pwrite(fd, bytes.Repeat([]byte("x"), sizes[rand.N(len(sizes))]), 0)
+		return err
+	}
+	repeat(file.here, flags, 2*time.Millisecond, write)
+	repeat(file.there, os.O_WRONLY|os.O_APPEND, 2*time.Millisecond, func(fd int) error {
+		return []func(int) error{write, write, unix.Fsync, func(fd int) error { return unix.Ftruncate(fd, 0) }}[rand.N(4)](fd)
+	})
 	ended := make(chan struct{})
 	go func() { busy.Wait(); close(ended) }()
 	select {
@@ -102,6 +107,12 @@ func TestX1800NoSizeCutsAWriteThroughThePageCache(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	besideATruncator(t, os.O_RDWR, []int{10, 4096, 20000}, "--old-kernel")
+}
+
+func TestX2250AReadOfALargeFileIsNotInterrupted(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	besideATruncatorOf(t, filled('x', 2<<20), os.O_WRONLY|os.O_APPEND, []int{10, 5000})
 }
 
 func oneWriteIsOneSave(t *testing.T, mountFlags ...string) {

@@ -52,9 +52,6 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 	}
 	question := files.SizeAndTimes
 	if kernelAsks {
-		if a := k.sizeForRead(); a != nil {
-			return a, nil
-		}
 		question = files.SizeOnly
 	}
 	if expected := fs.engine.Unseen(n.Ino); expected != nil {

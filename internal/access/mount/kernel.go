@@ -42,11 +42,7 @@ func ServeKernel(o Options, machine Machine, attach func(fuse.RawFileSystem) Ker
 
 // serve answers the kernel until it ends the connection.
 func (fs *fileSystem) serve() {
-	fs.router.OnLockQuestion(func(ctx context.Context) {
-		fs.releaseClosed(ctx)
-		fs.engine.Blankets().Lift(ctx)
-	})
-	fs.engine.Blankets().Enable()
+	fs.router.OnLockQuestion(fs.releaseClosed)
 	defer fs.router.OnLockQuestion(nil)
 	var pruner sync.WaitGroup
 	pruner.Go(fs.prune)

@@ -67,11 +67,6 @@ func (m *fakeMachine) DropPages(node uint64, r ranges.Range) {
 	})
 }
 
-func (m *fakeMachine) Runnable() []uint32 {
-	m.with(func() { m.notes = append(m.notes, "wait for the runnable threads that have the file open") })
-	return nil
-}
-
 func (m *fakeMachine) Grow(node, size uint64) {
 	m.with(func() {
 		m.sizes[node], m.notes = max(m.sizes[node], size), append(m.notes, fmt.Sprint("grow to ", size))

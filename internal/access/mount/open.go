@@ -30,7 +30,6 @@ type openFile struct {
 	losses   leases.Mark
 
 	direct     atomic.Bool // its reads and writes bypass the page cache
-	elected    atomic.Bool // they could, but use it: see cachedreads.go
 	atEnd      atomic.Bool // the last read found nothing
 	refused    pagecache.Refusal
 	emptying   atomic.Bool              // its open truncates, and may not have returned
@@ -102,10 +101,7 @@ func (l *live) open(c *call, flags uint32) (_ file, _ caching, err error) {
 	if err != nil {
 		return nil, caching{}, err
 	}
-	mayBypass := f.bypassesCache(c, flags)
-	f.elected.Store(mayBypass && f.mayElect(flags))
-	f.direct.Store(mayBypass && !f.elected.Load())
-	f.node.readers.foundEnd.Store(0)
+	f.direct.Store(f.bypassesCache(c, flags))
 	if f.writable && !f.direct.Load() {
 		f.node.cache.AwaitCuts(c.inKernel(f.node))
 	}

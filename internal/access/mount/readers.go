@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
@@ -19,10 +18,6 @@ type pageReaders struct {
 	mu    sync.Mutex
 	asked map[thread]time.Time
 	kept  int // by the last sweep
-
-	// These are for cachedreads.go.
-	overtaken atomic.Bool   // the file has grown under a descriptor that had elected the page cache
-	foundEnd  atomic.Uint64 // one more than the size at which a read has found nothing, since the last open
 }
 
 // noteReader comes before a reply after which the caller may read pages.
@@ -48,16 +43,11 @@ func (k kernelInode) AwaitReaders() {
 	r.mu.Lock()
 	threads := slices.Sorted(maps.Keys(r.asked))
 	r.mu.Unlock()
-	threads = append(threads, k.silentReaders()...)
-	slices.Sort(threads)
-	var waits sync.WaitGroup // together, as a busy thread takes 30 ms
-	for _, id := range slices.Compact(threads) {
+	for _, id := range threads {
 		if id == 0 || id != k.Thread() {
-			k.c.stepAside()
-			waits.Go(func() { k.AwaitRun(id) })
+			k.AwaitRun(id)
 		}
 	}
-	waits.Wait()
 }
 
 // forgetCallers follows a release. With no descriptor left, no read or write is under way.

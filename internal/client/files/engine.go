@@ -101,7 +101,6 @@ type Engine struct {
 	losses *leases.Losses
 
 	standIns locks.StandIns
-	blankets *locks.Blankets
 
 	// unawaited has the dirty sets whose saves go on without their callers, each with its caller's uid.
 	unawaited sync.Map
@@ -138,7 +137,6 @@ func New(o Options) *Engine {
 	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits, retired: o.Dialer.Retired, moves: make(chan struct{}, movesAtOnce)}
 	e.contents = fetch.NewReader(o.Router, blobs, cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), o.Dialer.Grid.ID, e.workers)
 	e.mappings = mmap.New(o.Router, e.workers, o.Spool)
-	e.blankets = locks.NewBlankets(lockPrimary{e}, e.workers)
 	o.Router.SetOpenFiles(func() []*wire.Hold {
 		if o.RootIsOpen {
 			return append(e.vnodes.openFiles(), &wire.Hold{Ino: wire.RootIno})

@@ -81,7 +81,7 @@ type writer struct {
 func (v *vnode) newHandle(access *access, f Flags) *Handle {
 	h := new(Handle)
 	h.vnode, h.access, h.flags = v, access, f
-	h.locks = locks.NewHolder(v.engine.router, v.engine.workers, &v.locks, &v.engine.standIns, v.engine.blankets, v.ino, lockedFile{h})
+	h.locks = locks.NewHolder(v.engine.router, v.engine.workers, &v.locks, &v.engine.standIns, v.ino, lockedFile{h})
 	return h
 }
 

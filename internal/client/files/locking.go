@@ -33,24 +33,6 @@ func (h *Handle) Unlock(ctx context.Context, owner uint64, flock bool) error {
 // Guard is locks.Holder's.
 func (h *Handle) Guard(owner uint64, flock bool) *Guard { return h.locks.Guard(owner, flock) }
 
-// Blankets returns the client's, for a mount to enable and to lift.
-func (e *Engine) Blankets() *locks.Blankets { return e.blankets }
-
-// lockPrimary is an Engine's locks.Primary.
-type lockPrimary struct{ *Engine }
-
-func (p lockPrimary) Start(ctx context.Context, req *wire.Request) func() (*wire.Reply, error) {
-	call := p.router.Start(ctx, req)
-	return func() (*wire.Reply, error) { return call.Wait(ctx) }
-}
-
-func (p lockPrimary) Order(ctx context.Context, req *wire.Request) error {
-	_, err := p.router.Leases().BeforeLock(ctx, req)
-	return err
-}
-
-func (p lockPrimary) TakesBlankets() bool { return p.retired() && p.router.Writable() == nil }
-
 // lockedFile is a handle as a locks.File. Its Publish is in publish.go.
 type lockedFile struct{ *Handle }
 
@@ -86,19 +68,6 @@ func (f lockedFile) Asking() (granted func(context.Context, *wire.Reply) error) 
 	return func(ctx context.Context, reply *wire.Reply) error {
 		return f.moveTo(ctx, f.access.amend(reply).askedAt(asked))
 	}
-}
-
-func (f lockedFile) MakeCurrent(ctx context.Context) bool {
-	get := &wire.GetAttr{File: f.access.ref()} // which the cache can answer, unlike a reopening
-	reply, err := f.access.router.Do(ctx, &wire.Request{Caller: f.access.caller, Op: &wire.Request_GetAttr{GetAttr: get}})
-	if err != nil || reply.Stale || f.Stale() {
-		return false
-	}
-	if !f.MayBeGivenUp() && reply.Attr.GetGeneration() == f.State().Generation {
-		return true
-	}
-	s, err := f.access.reopen(ctx, 0)
-	return err == nil && !s.stale && f.moveTo(ctx, s) == nil
 }
 
 func (f lockedFile) AwaitSaves(ctx context.Context) {

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -227,11 +226,5 @@ func (c *call) setLock(op *wire.SetLock) (result, error) {
 	if n.kind() == typeFile {
 		res.show |= showLayout
 	}
-	err = locks.Set(c.tx, n.ino, c.session, c.who.UID, lock)
-	if errors.Is(err, wire.Locked) {
-		if held, _ := locks.Test(c.tx, n.ino, c.session, lock); len(held.GetBlankets()) > 0 {
-			c.reply.Lock = held
-		}
-	}
-	return res, err
+	return res, locks.Set(c.tx, n.ino, c.session, c.who.UID, lock)
 }

@@ -166,7 +166,7 @@ func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 func (c *call) finish(req *wire.Request, err error) *wire.Reply {
 	reply := c.reply
 	if err != nil {
-		reply = &wire.Reply{Failure: wire.FailureOf(err), LockEpoch: c.reply.LockEpoch, Lock: c.reply.Lock}
+		reply = &wire.Reply{Failure: wire.FailureOf(err), LockEpoch: c.reply.LockEpoch}
 		if kind := wire.KindOf(err); kind == wire.NeedsRepair || kind == wire.Held {
 			reply.Attr, reply.Recall = c.reply.Attr, c.reply.Recall
 		}

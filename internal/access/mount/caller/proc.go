@@ -30,7 +30,6 @@ type Proc struct {
 
 	finders, statters, askers children
 	flusher                   flusher
-	census                    census
 }
 
 // MountedOn must come before the first request is served. It sends no request itself, as it asks for no attribute.

@@ -34,8 +34,6 @@ type Threads interface {
 	Mappings(tid uint32, limit uint64) []Mapping
 	// OpenInodes returns the st_ino of each of the mount's files for which a thread has a descriptor.
 	OpenInodes(tid uint32) map[uint64]bool
-	// Runnable returns every thread that wants a processor throughout the call, and maybe others.
-	Runnable() []uint32
 	// ShowsDescriptors reports whether OpenInodes can be believed.
 	ShowsDescriptors(tid uint32) bool
 	// MayWriteTo reports whether a size is within a thread's limit for files, at which the kernel cuts a write for good.

@@ -34,7 +34,7 @@ func Attach(dir string, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.L
 	if err != nil {
 		return nil, errors.Join(err, Detach(dir))
 	}
-	widenReadAhead(dir, o.MaxWrite+os.Getpagesize()) // the kernel takes a read of more pages than this for the start of a stream
+	widenReadAhead(dir, o.MaxWrite)
 	return d, nil
 }
 

@@ -42,9 +42,6 @@ func (b Bounds) or(other Bounds) Bounds {
 	return Bounds{min(b.Floor, other.Floor), max(b.Ceiling, other.Ceiling)}
 }
 
-// Are reports whether the kernel's size is surely the given one.
-func (b Bounds) Are(size uint64) bool { return b == Bounds{size, size} }
-
 func (b Bounds) has(size uint64) bool { return b.Floor <= size && size <= b.Ceiling }
 
 // A Cache is what the kernel may have of one file. The zero value is for a file of which the kernel has nothing.

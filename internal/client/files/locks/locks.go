@@ -1,7 +1,7 @@
 // Package locks takes and releases a client's flock and fcntl locks, and knows when they have been lost.
 //
 // A Table has all that the client may hold on one file. A Holder is one opening of the file, through which locks
-// are asked for. The primary decides who has a lock, unless the client has a blanket. This package keeps each owner's requests in order, has the
+// are asked for. The primary decides who has a lock. This package keeps each owner's requests in order, has the
 // file's bytes saved before a lock lets others in, and goes on releasing a lock after its caller has left.
 package locks
 
@@ -11,8 +11,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files/work"
@@ -44,8 +42,6 @@ type File interface {
 	CommitCreation(context.Context) error
 	// Asking comes just before a lock is asked for. Granted brings the file up to the reply that gives it.
 	Asking() (granted func(context.Context, *wire.Reply) error)
-	// MakeCurrent is for a lock that comes with no reply. It brings the file up to date, and reports whether it could.
-	MakeCurrent(context.Context) bool
 	// Publish saves all that must be saved before a lock lets others in, with the work of the given Guards. Kept is
 	// set if some of that could not be saved, and is kept to be tried again.
 	Publish(context.Context, Guards) (kept, err error)
@@ -68,14 +64,13 @@ type Holder struct {
 	workers  *wait.Workers
 	table    *Table
 	standIns *StandIns
-	blankets *Blankets
 	ino      uint64
 	file     File
 }
 
 // NewHolder returns the Holder of an opening. It must not be copied once it has been used.
-func NewHolder(router *metaclient.Router, workers *wait.Workers, table *Table, standIns *StandIns, blankets *Blankets, ino uint64, file File) Holder {
-	return Holder{router, workers, table, standIns, blankets, ino, file}
+func NewHolder(router *metaclient.Router, workers *wait.Workers, table *Table, standIns *StandIns, ino uint64, file File) Holder {
+	return Holder{router, workers, table, standIns, ino, file}
 }
 
 // current returns the table, once the locks that have been lost are marked in it.
@@ -252,14 +247,13 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock) error {
 	if t.byOwner == nil {
 		t.byOwner = map[lockOwner]*heldLock{}
 	}
-	alone := len(t.byOwner) == 0
 	t.byOwner[owner] = &held
 	t.mu.Unlock()
 	granted := h.file.Asking()
-	outcome := h.blankets.start(patient, setting{h.lockRequest(epoch, l), epoch.Ended, alone, h.file.MakeCurrent})
+	call := h.router.Start(patient, h.lockRequest(epoch, l))
 	t.ordering.Unlock()
 
-	reply, err := outcome()
+	reply, err := call.Wait(patient)
 	t.mu.Lock()
 	if now := t.byOwner[owner]; err == nil && now != nil {
 		now.state = max(now.state, lockGranted)
@@ -270,17 +264,11 @@ func (h *Holder) tryLock(ctx context.Context, l *wire.Lock) error {
 	if errors.Is(err, wire.Held) {
 		return cmp.Or(h.router.MakeWay(ctx, h.lockRequest(epoch, l), reply), err)
 	}
-	if holders := reply.GetLock().GetBlankets(); len(holders) > 0 {
-		return cmp.Or[error](h.askHolders(ctx, holders), wire.Held)
-	}
 	if err != nil {
 		return err
 	}
 	if epoch.Ended() {
 		return ErrLost
-	}
-	if reply == nil {
-		return nil
 	}
 	return granted(context.WithoutCancel(ctx), reply)
 }
@@ -296,40 +284,16 @@ func (h *Holder) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error)
 	if held := h.standInAgainst(l); held != nil {
 		return held, nil
 	}
-	if held, decided, err := h.blankets.test(ctx, h.ino, l); decided || err != nil {
-		return held, err
-	}
 	_, file, _ := h.file.Identify()
 	test := &wire.TestLock{File: file, Lock: l}
-	for {
-		reply, err := h.router.Do(ctx, &wire.Request{Caller: h.caller(), Op: &wire.Request_TestLock{TestLock: test}})
-		holders := reply.GetLock().GetBlankets()
-		if len(holders) == 0 || reply.Stale {
-			return reply.GetLock(), err
-		}
-		if err := h.askHolders(ctx, holders); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// askHolders returns once some other clients have lifted their blankets, or have had the time to. A blanket does not say whether any
-// program has a lock, so the caller goes on asking. A silent client's goes with its lock epoch.
-func (h *Holder) askHolders(ctx context.Context, sessions []uint64) error {
-	var asking errgroup.Group
-	for _, session := range sessions {
-		asking.Go(func() error { return h.router.AskHolder(ctx, session) })
-	}
-	return asking.Wait()
+	reply, err := h.router.Do(ctx, &wire.Request{Caller: h.caller(), Op: &wire.Request_TestLock{TestLock: test}})
+	return reply.GetLock(), err
 }
 
 // Unlock releases all of an owner's locks of one family. If it has none, that is free.
 func (h *Holder) Unlock(ctx context.Context, owner uint64, flock bool) error {
 	l := lockOwner{owner, flock}.everything()
 	h.dropStandIns(l)
-	if !flock {
-		defer h.blankets.closed(ctx, h.ino)
-	}
 	return h.unlock(ctx, h.current().toUnlock(l), l)
 }
 
@@ -412,10 +376,6 @@ func retryable(err error) bool {
 	return errors.Is(err, wire.ReadOnly) || errors.Is(err, wire.Unknown) || errors.Is(err, wire.Unreachable)
 }
 
-func isUserGone(err error) bool {
-	return errors.Is(err, wire.Unauthorized) || errors.Is(err, wire.AccessDenied)
-}
-
 func isLockGone(err error) bool {
 	return errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired) || errors.Is(err, wire.Gone)
 }
@@ -426,7 +386,7 @@ func (h *Holder) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
 	// It goes as its user, to stay behind that user's other changes. If they are no longer
 	// admitted it goes as nobody, since it can touch only the session's own locks.
 	err := h.sendUnlockAs(h.caller(), held, l, late)
-	if isUserGone(err) {
+	if errors.Is(err, wire.Unauthorized) || errors.Is(err, wire.AccessDenied) {
 		return h.sendUnlockAs(nil, held, l, true)
 	}
 	return err
@@ -448,10 +408,10 @@ func (h *Holder) sendUnlockAs(caller *wire.Caller, held *heldLock, l *wire.Lock,
 	}
 	req := h.lockRequest(now.epoch, l)
 	req.Caller = caller
-	outcome := h.blankets.start(h.workers.Context(), setting{Request: req, ended: now.epoch.Ended})
+	call := h.router.Start(h.workers.Context(), req)
 	t.ordering.Unlock()
 
-	_, err := outcome()
+	_, err := call.Wait(h.workers.Context())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if isLockGone(err) {

@@ -29,9 +29,6 @@ const (
 	MaxPerUser = 16384
 )
 
-// maxBlankets leaves room in a file's table for the locks that they cover, and bounds the clients that a writer must ask.
-const maxBlankets = 112
-
 // releaseBytes bounds how much of the files' tables one ReleaseSession handles.
 const releaseBytes = 32 << 10
 
@@ -59,8 +56,6 @@ func parse(session uint64, l *wire.Lock) (lock, error) {
 	return parsed, nil
 }
 
-func (l lock) isBlanket() bool { return l.owner == wire.BlanketOwner }
-
 func (l lock) overlaps(m lock) bool { return l.start <= m.end && m.start <= l.end }
 
 func (l lock) sameOwner(m lock) bool {
@@ -70,9 +65,6 @@ func (l lock) sameOwner(m lock) bool {
 func (l lock) conflicts(m lock) bool {
 	if l.kind == wire.Lock_UNLOCK || l.flock != m.flock || l.sameOwner(m) {
 		return false
-	}
-	if l.session == m.session && (l.isBlanket() || m.isBlanket()) {
-		return l.isBlanket() // the client could not know of m when it grants locks
 	}
 	return l.overlaps(m) && (l.kind == wire.Lock_EXCLUSIVE || m.kind == wire.Lock_EXCLUSIVE)
 }
@@ -148,38 +140,24 @@ func load(r kv.Reader, ino uint64) (table, error) {
 	return decode(value)
 }
 
-// Test returns a lock that stands in the way of l, or nil. It is a blanket only if nothing else does.
+// Test returns a lock that stands in the way of l, or nil.
 func Test(r kv.Reader, ino, session uint64, l *wire.Lock) (*wire.Lock, error) {
-	t, err := load(r, ino)
-	if err != nil {
-		return nil, err
-	}
-	return t.test(session, l)
-}
-
-func (t table) test(session uint64, l *wire.Lock) (blanket *wire.Lock, _ error) {
 	wanted, err := parse(session, l)
 	if err != nil {
 		return nil, err
 	}
-	for _, held := range t {
-		if !wanted.conflicts(held) {
-			continue
-		}
-		if !held.isBlanket() {
-			return held.shown(), nil
-		}
-		if blanket == nil {
-			blanket = held.shown()
-		}
-		blanket.Blankets = append(blanket.Blankets, held.session)
+	t, err := load(r, ino)
+	if err != nil {
+		return nil, err
 	}
-	return blanket, nil
-}
-
-// shown leaves out the owner, which is the holder's own affair.
-func (l lock) shown() *wire.Lock {
-	return &wire.Lock{Kind: l.kind, Flock: l.flock, Start: l.start, End: l.end, Session: l.session, Pid: l.pid}
+	i := slices.IndexFunc(t, wanted.conflicts)
+	if i < 0 {
+		return nil, nil
+	}
+	// The owner is left out: it is the holder's own affair.
+	return &wire.Lock{
+		Kind: t[i].kind, Flock: t[i].flock, Start: t[i].start, End: t[i].end, Session: t[i].session, Pid: t[i].pid,
+	}, nil
 }
 
 // Set takes, converts or releases a lock, which counts against uid. On an error the owner keeps what it had.
@@ -196,11 +174,7 @@ func Set(tx kv.Txn, ino, session uint64, uid uint32, l *wire.Lock) error {
 	if slices.ContainsFunc(before, wanted.conflicts) {
 		return wire.Locked
 	}
-	after := before.with(wanted)
-	if wanted.isBlanket() && len(after) > max(len(before), maxBlankets) {
-		return wire.Errorf(wire.OverLimit, "a file with %d locks gets no blanket", maxBlankets)
-	}
-	return replace(tx, ino, session, before, after)
+	return replace(tx, ino, session, before, before.with(wanted))
 }
 
 // replace stores a table in which only one session's locks have changed.

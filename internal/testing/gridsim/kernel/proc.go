@@ -50,9 +50,6 @@ func (k *Kernel) OpenInodes(uint32) map[uint64]bool { return nil }
 // ShowsDescriptors implements caller.Threads.
 func (k *Kernel) ShowsDescriptors(uint32) bool { return true }
 
-// Runnable returns no thread, as none is ever kept from a processor.
-func (k *Kernel) Runnable() []uint32 { return nil }
-
 // MayWriteTo implements caller.Threads.
 func (k *Kernel) MayWriteTo(uint32, uint64) bool { return true }
 

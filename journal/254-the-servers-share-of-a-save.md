@@ -43,3 +43,16 @@ A follower makes 1.3 allocations for a save, down from 8.6. Side by side in `Ben
 - *Contents out of the primary everywhere.* `inline_bytes=0` is that design. It writes 2.3 times a file's size, for the same processor time in all. At the primary's site it takes two trips, so it cannot go with a p99 of 27 ms.
 - *Folding `H` into `F`, and fewer tombstones.* All of a save's eight keys cost a follower about 10 µs, so one key is about 5 µs of the grid's 1,630. That does not pay for a new format.
 - *The journal crossing the link once, and bare frames for thin clients.* Both are new protocols, and there was no time to simulate them.
+
+## All together
+
+5784bb3e and 05715ba7, which also has changes to the mount, ran in turn on 32 cores. **Flat out did not measurably change.** Only p99 in shared directories fell, which may be the mount's doing.
+
+| | processors waited, s | p99 at 8,000 a second, ms: own; shared | flat out: own; shared |
+|---|--:|---|---|
+| before | 569 | 2,994; 5,389 | timed out |
+| after | 96 | 79; 81 | 12,951; 8,918 |
+| before | 99 | 53; 103 | 12,659; 9,543 |
+| after | 2 | 46; 51 | 14,584; 11,741 |
+| before | 1 | 42; 69 | 14,781; 11,519 |
+| after | 1 | 43; 51 | 15,187; 12,159 |

@@ -31,3 +31,6 @@ With one writer on each, 60 mounts saved 1,800 files a second and 600 saved 9,26
 **The return starved live saves for about 25 s.** Their p99 over the 80 s was 4.5 to 6.8 s by machine, against 0.18 before. Copying began at 350 files a second and reached 12,000, and 104 times a store fell silent.
 Afterwards each machine of stores had over 31,000 connections. Each batch of repair went to one store and came from all, so every store had dialled every far store. Now a batch is split into cohorts, and a store copies from about 24.
 That the handshakes caused the stall is inferred from those counts, and from its ending by itself.
+
+## The return again, at d809229b
+The question: do cohorts, and [a throttle that watches repair's own batches](262-repair-watches-its-own-batches.md), end that stall? It does not show at 205 nodes, so the same machines are needed.

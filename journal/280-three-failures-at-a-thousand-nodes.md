@@ -34,3 +34,14 @@ That the handshakes caused the stall is inferred from those counts, and from its
 
 ## The return again, at d809229b
 The question: do cohorts, and [a throttle that watches repair's own batches](262-repair-watches-its-own-batches.md), end that stall? It does not show at 205 nodes, so the same machines are needed.
+
+| one run each | before | after |
+|---|--:|--:|
+| files to copy | 306,000 | 274,000 |
+| from the site's start until they were copied, s | over 76 | 34 at most |
+| live saves: p99 over 80 s, by machine, ms | 4,500 to 6,800 | 254 to 273 |
+| ... the longest, s | 21.8 | 0.9 |
+| connections on a machine of 50 stores | 34,700 | 5,400, but a minute later, when idle ones were closing |
+
+With no fault, the same load had a p99 of 135 to 201 ms, over its first 15 s. Copying took only a third of the 80 s, so its own p99 is higher than the table's. None of 158,400 saves failed, and 41,318 calls had no violation.
+The burst was repeated too: no failure, and 2.7 s at most. This time the job's files were not read back. The two changes were not timed apart.

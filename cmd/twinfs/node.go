@@ -72,7 +72,7 @@ func (r *registry) upkeep(req *wire.Upkeep) (*wire.UpkeepReply, error) {
 
 func (r *registry) changeStore(change *wire.ChangeStore) (*wire.StoreReport, error) {
 	if node, ok := r.grid.Node(change.Name); ok && node.Role != config.RoleStore {
-		return nil, fmt.Errorf("%s is not a store, and a grid always has five voters; `twinfs node replace %[1]s` gives its member to another machine", node.Name)
+		return nil, fmt.Errorf("%s is not a store, and a grid always has five voters; `twinfs node replace %[1]s` gives its place to another machine", node.Name)
 	}
 	reply, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: change}})
 	if err != nil {

@@ -1,0 +1,8 @@
+# 281. CI's steps cannot start sooner
+
+*2027-01-08.* `.ci/run` takes 2,000 to 2,300 s, and the goal is 900. For its first 200 s it mostly compiles.
+
+**Tried:** running `go test ./...` and both simulations from the start, beside the builds for fuzzing, packages and the race detector.
+Other work shared the machine, and the load reached 725. A checkpoint took 11 s, and over ten tests failed, most because their grids did not start in a minute. The run cannot say whose load did that, but the gain was at most 200 s, so it was undone.
+
+**Kept:** the bugs' test programs are built side by side, and the tests of leases, one of which takes 189 s, start first.

@@ -136,3 +136,29 @@ func besideBusyWriter(t *testing.T, dir twins, flags []string) {
 		as(t, uint32(user), nil, fmt.Sprint("O_NOATIME beside a busy writer, with ", flags), func() error { return openAsOwner(within(in, "file")) })
 	}
 }
+
+// The file has been mapped and closed, so no program has a descriptor by which the mount could reach its inode.
+func TestX2230ANewModeFailsNoCallThatHasTheRootLocked(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	root := twins{mountAgain(t, g).dir, g.Mount(gridtest.North)}
+	mappedHereAndChangedThere := func(dir twins) twins {
+		file := dir.join("file")
+		must(t, os.WriteFile(file.there, make([]byte, 5000), 0o644))
+		f := open(t, file.here, os.O_RDONLY)
+		pages, err := unix.Mmap(int(f.Fd()), 0, 5000, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_POPULATE)
+		must(t, err)
+		must(t, errors.Join(unix.Munmap(pages), f.Close()))
+		must(t, os.Truncate(file.there, 100))
+		must(t, os.Chmod(file.there, 0o755))
+		return file
+	}
+	must(t, unix.Rename(mappedHereAndChangedThere(root.fresh(t)).here, root.join("moved").here))
+
+	for i, dir := range []twins{root, root.fresh(t)} {
+		renamed := root.join(fmt.Sprint("renamed", i))
+		must(t, os.Rename(mappedHereAndChangedThere(dir).there, renamed.there))
+		must(t, os.WriteFile(renamed.here, nil, 0o644))
+	}
+}

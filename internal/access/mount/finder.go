@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,7 +30,7 @@ type leavingName struct {
 
 // findLeaving has a finder reach the node by such a name. To look up a new name, the kernel would wait for
 // the root's lock. The names that lead to this one it has at hand, and only asks whether they are still right.
-func (fs *fileSystem) findLeaving(wanted caller.Wanted, dir *node, name string) caller.Inode {
+func (fs *fileSystem) findLeaving(wanted caller.Wanted, dir *node, name string, killAfter time.Duration) caller.Inode {
 	above, ok := fs.nodes.PathTo(&dir.Node)
 	if !ok {
 		return nil
@@ -37,16 +38,64 @@ func (fs *fileSystem) findLeaving(wanted caller.Wanted, dir *node, name string) 
 	leaving := &leavingName{dir.ID, wanted.Node, name}
 	fs.leaving.Store(leaving, nil)
 	defer fs.leaving.Delete(leaving)
-	return fs.inodes.Find(filepath.Join(above, name), wanted, findWithin)
+	return fs.inodes.Find(filepath.Join(above, name), wanted, killAfter)
 }
 
-// foundAt is for a look-up, whose caller may have the directory locked.
+// foundAt is for a look-up. The mount cannot tell which directories its caller has locked, and no one way will always do:
+//
+//  1. A program renames sub/file into the mount's root. The kernel locks both directories, and looks the file up.
+//  2. That look-up waits for a finder.
+//  3. The finder's own name is new, so it waits for the root's lock.
+//
+// A name that the kernel has at hand needs no lock. That is the one which is being looked up, unless another machine has just given it.
 func (k kernelInode) foundAt(dir *node, name string) kernelInode {
-	if known := k.n.name.Load(); dir.ID == wire.RootIno && known != nil && *known == name {
-		fs, wanted := k.c.fs, k.wanted()
-		k.reach = func() caller.Inode { return fs.findLeaving(wanted, dir, name) }
+	if !k.n.mayVoidReplies() {
+		return k
+	}
+	fs, wanted, lastDir, lastName := k.c.fs, k.wanted(), k.n.nameIn.Load(), k.n.name.Load()
+	named := func(dir *node, name string) func() caller.Inode {
+		return func() caller.Inode { return fs.findLeaving(wanted, dir, name, findForPagesWithin) }
+	}
+	k.reach = func() caller.Inode {
+		numbered := func() caller.Inode { return fs.inodes.Find(findersName(wanted.Node), wanted, findForPagesWithin) }
+		switch {
+		case lastDir != nil && lastName != nil && (lastDir != dir || *lastName != name):
+			return firstFound(numbered, named(dir, name), named(lastDir, *lastName))
+		case dir.ID == wire.RootIno:
+			return firstFound(named(dir, name), numbered)
+		}
+		return firstFound(numbered, named(dir, name))
 	}
 	return k
+}
+
+// nextWayAfter is far longer than a finder needs, unless it is waiting for a lock.
+const nextWayAfter = 250 * time.Millisecond
+
+// firstFound returns the inode from whichever way has it first, or nil. Each way begins once the one before has failed or is slow.
+func firstFound(ways ...func() caller.Inode) (inode caller.Inode) {
+	results, running := make(chan caller.Inode, len(ways)), 0
+	for inode == nil && running+len(ways) > 0 {
+		var slow <-chan time.Time
+		if len(ways) > 0 {
+			way := ways[0]
+			go func() { results <- way() }()
+			ways, running, slow = ways[1:], running+1, time.After(nextWayAfter)
+		}
+		select {
+		case inode = <-results:
+			running--
+		case <-slow:
+		}
+	}
+	go func() {
+		for range running {
+			if late := <-results; late != nil {
+				late.Close() // it would keep the mount busy
+			}
+		}
+	}()
+	return inode
 }
 
 func (fs *fileSystem) leavingAt(dir uint64, name string) *leavingName {

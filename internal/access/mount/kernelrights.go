@@ -47,11 +47,13 @@ func (k kernelInode) noteRights(shown *wire.Attr, sure bool) {
 	}
 }
 
+func (n *node) mayVoidReplies() bool { return !n.open.empty() || n.cache.Paged() }
+
 // settleRights is for a look-up or a program's stat. It has children make stats until one has taken effect.
 // It must come before show, after which those stats could wait for this call's reply.
 func (k kernelInode) settleRights(a *wire.Attr) error {
 	c, n, fs := k.c, k.n, k.c.fs
-	if n.open.empty() && !n.cache.Paged() {
+	if !n.mayVoidReplies() {
 		return nil
 	}
 	a = fs.engine.Overlay(a)

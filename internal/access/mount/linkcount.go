@@ -54,7 +54,7 @@ func (l liveChanges) countLinks(c *call, dir *node, name string, locked ...*node
 		case inode != nil:
 			return inode
 		case rootLocked:
-			return c.fs.findLeaving(wanted, dir, name)
+			return c.fs.findLeaving(wanted, dir, name, findWithin)
 		}
 		return c.fs.inodes.Find(findersName(n.ID), wanted, findWithin)
 	}

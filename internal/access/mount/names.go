@@ -62,7 +62,7 @@ func (l *live) find(c *call, dir *node, name string) (stat, error) {
 	}
 	n.plantedFor.set(c.from.Uid, planted)
 	if attr.Mode&unix.S_IFMT == unix.S_IFREG {
-		n.foundBy(name)
+		n.foundBy(dir, name)
 		dir.linked.note(name, n, attr)
 	}
 	if stale {

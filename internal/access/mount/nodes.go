@@ -15,6 +15,7 @@ import (
 type node struct {
 	nodes.Node
 	name       atomic.Pointer[string] // by which a regular file was last found
+	nameIn     atomic.Pointer[node]   // that name's directory, which stays until the next look-up has ended
 	stalePaths stalePaths
 	made       atomic.Pointer[newFile] // between the two halves of the open that created it
 	plantedFor userSet                 // those whose last look-up found it as a third party's, in a sticky directory
@@ -99,7 +100,8 @@ func (n *node) anyOpen() *openFile {
 	return nil
 }
 
-func (n *node) foundBy(name string) {
+func (n *node) foundBy(dir *node, name string) {
+	n.nameIn.Store(dir)
 	if known := n.name.Load(); known == nil || *known != name {
 		n.name.Store(new(name))
 	}

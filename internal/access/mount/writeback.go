@@ -62,7 +62,7 @@ func (p nodePages) reach(thread uint32) caller.Inode {
 		ways = append(ways, func() caller.Inode { return fs.inodes.Among(thread, wanted) })
 	}
 	if dir, name := n.parent(), n.name.Load(); dir != nil && name != nil {
-		ways = append(ways, func() caller.Inode { return fs.findLeaving(wanted, dir, *name) })
+		ways = append(ways, func() caller.Inode { return fs.findLeaving(wanted, dir, *name, findWithin) })
 	}
 	ways = append(ways, func() caller.Inode { return fs.inodes.Find(findersName(n.ID), wanted, findWithin) })
 	for _, way := range ways {

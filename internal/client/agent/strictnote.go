@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -28,30 +27,36 @@ func (m Mount) notePath() string {
 }
 
 // NoteStrict records that this process's mount on dir has written nothing behind. Nothing may be
-// written behind until retract has succeeded. If there is an error there is no note, and retract does nothing.
+// written behind until retract has succeeded, even if there is an error.
 func NoteStrict(dir string) (retract func() error, err error) {
-	retract = func() error { return nil }
 	m, found := MountedOn(dir)
 	if !found {
-		return retract, fmt.Errorf("%s is not in the table of mounts", dir)
+		return func() error { return nil }, fmt.Errorf("%s is not in the table of mounts", dir)
 	}
-	// If either fails and that matters, so does the open.
+	// If either fails and that matters, so does writeNote.
 	_, _ = os.Mkdir(filepath.Dir(m.notePath()), 0o755), os.Remove(m.notePath())
-	note, err := os.OpenFile(m.notePath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	return m.writeNote(m.notePath())
+}
+
+func (m Mount) writeNote(path string) (retract func() error, err error) {
+	note, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
-		return retract, err
+		return func() error {
+			if m.hasNote(path) { // a killed mount had the same device and directory
+				return fmt.Errorf("an earlier mount's note cannot be replaced: %w; remove it, and mount again", err)
+			}
+			return nil
+		}, err
 	}
-	if _, err := note.WriteString(m.Dir); err != nil {
-		return retract, errors.Join(err, note.Close())
-	}
-	return func() error { return note.Truncate(0) }, nil
+	_, err = note.WriteString(m.Dir)
+	return func() error { return note.Truncate(0) }, err
 }
 
 // WritesBehind reports whether the mount may have answered changes that are not yet safe.
-func (m Mount) WritesBehind() bool { return !m.Strict || !m.hasNote() }
+func (m Mount) WritesBehind() bool { return !m.Strict || !m.hasNote(m.notePath()) }
 
-func (m Mount) hasNote() bool {
-	note, err := os.OpenFile(m.notePath(), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+func (m Mount) hasNote(path string) bool {
+	note, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return false
 	}

@@ -58,7 +58,7 @@ func TestADeploymentIsClosedAndItsUsersNeedNoCredential(t *testing.T) {
 		"user add ada --home /home/ada", "user add bob --home /home/bob", "centre add harwell",
 		fmt.Sprint("centre map harwell ada ", localAda), fmt.Sprint("centre map harwell bob ", localBob),
 		"credential issue centre/harwell", "credential issue user/ada",
-		"quota set user ada --bytes 3GiB", "quota set user bob --bytes 5GiB", "trash on -r /home",
+		"quota set user ada --bytes 3GiB", "quota set user bob --bytes 5GiB", "trash on /home",
 	} {
 		g.Run(strings.Fields(line)...)
 	}

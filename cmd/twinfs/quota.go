@@ -311,6 +311,9 @@ func quotaSetCommand(a *app) *cobra.Command {
 			if err := c.LimitProject(ctx, gridPath(name), limits); err != nil {
 				return err
 			}
+			if err := warnOfUnlimited(cmd, c, gridPath(name)); err != nil {
+				return err
+			}
 			return awaitCount(cmd, c, gridPath(name))
 		case limit == nil:
 			return fmt.Errorf("%q has no quota; say user, group or project", kind)
@@ -327,6 +330,22 @@ func quotaSetCommand(a *app) *cobra.Command {
 		}
 		return limit(ctx, id, limits)
 	})
+}
+
+func hasLimit(q client.Quota) bool { return max(q.MaxBytes, q.MaxFiles, q.SoftBytes, q.SoftFiles) > 0 }
+
+// warnOfUnlimited tells of the projects below a limited one, such as homes, that no project's limit covers.
+func warnOfUnlimited(cmd *cobra.Command, c *client.Client, dir string) error {
+	top, err := c.ProjectOf(cmd.Context(), dir)
+	if err != nil || top == nil || !hasLimit(*top) {
+		return err
+	}
+	projects, err := c.Projects(cmd.Context(), dir)
+	if free := slices.DeleteFunc(projects, hasLimit); len(free) > 0 {
+		cmd.PrintErrf("%s: warning: the limit does not cover %s below, such as %s; give each a limit, or use twinfs quota dissolve\n",
+			cmd.CommandPath(), human.Count(len(free), "project"), human.Printable(free[0].Path))
+	}
+	return err
 }
 
 func parseLimit(flag, text string) (*int64, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -97,7 +98,7 @@ func trashOnCommand(a *app) *cobra.Command {
 func (a *app) turnOnCommand(cmd *cobra.Command, versions bool) *cobra.Command {
 	keep := cmd.Flags().String("keep", "", "for how long, in the trash and as versions, even what is kept already (otherwise as before, or at first 7d)")
 	var recursive bool
-	recursiveFlag(cmd, &recursive, "do the same in the projects below it, such as homes")
+	recursiveFlag(cmd, &recursive, "do the same in all projects below it, even those with a limit or with no schedule of snapshots")
 	turnOn := func(ctx context.Context, c *client.Client, dir string) error {
 		age, err := parseAge("keep", *keep)
 		switch {
@@ -115,27 +116,52 @@ func (a *app) turnOnCommand(cmd *cobra.Command, versions bool) *cobra.Command {
 		if err := turnOn(ctx, c, dir); err != nil {
 			return err
 		}
-		projects, err := c.Projects(ctx, dir)
+		lacking, err := turnOnBelow(ctx, c, dir, recursive, versions, turnOn)
 		if err != nil {
-			return err
-		}
-		changes, ctx := errgroup.WithContext(ctx)
-		changes.SetLimit(64)
-		lacking := 0
-		for _, p := range projects {
-			if recursive && p.Path != "" {
-				changes.Go(func() error { return turnOn(ctx, c, p.Path) })
-			} else if p.Trash == 0 || versions && !p.Versions {
-				lacking++
-			}
-		}
-		if err := changes.Wait(); err != nil {
 			return err
 		} else if lacking > 0 {
 			cmd.PrintErrf("%s: warning: it is still off in %s below; -r turns it on there too\n", cmd.CommandPath(), human.Count(lacking, "project"))
 		}
 		return awaitCount(cmd, c, dir)
 	})
+}
+
+// turnOnBelow passes a new setting on to the projects below a directory, and counts those in which it is still off.
+// Unless it is for all, it reaches only those like homes, which are projects only to have snapshots, and never shortens their time.
+func turnOnBelow(ctx context.Context, c *client.Client, dir string, all, versions bool,
+	turnOn func(context.Context, *client.Client, string) error,
+) (int64, error) {
+	top, err := c.ProjectOf(ctx, dir)
+	if err != nil || top == nil {
+		return 0, err
+	}
+	projects, err := c.Projects(ctx, dir)
+	if err != nil {
+		return 0, err
+	}
+	changes, ctx := errgroup.WithContext(ctx)
+	changes.SetLimit(64)
+	var lacking atomic.Int64
+	for _, p := range projects {
+		changes.Go(func() error {
+			off, follows := p.Trash == 0 || versions && !p.Versions, all
+			if !all && p.Path != "" && !hasLimit(p) && (p.Trash < top.Trash || off && p.Trash == top.Trash) {
+				own, err := c.Snapshots(ctx, p.Path)
+				if err != nil {
+					return err
+				}
+				follows = own != nil && len(own.Schedule) > 0
+			}
+			if follows && p.Path != "" {
+				return turnOn(ctx, c, p.Path)
+			} else if off {
+				lacking.Add(1)
+			}
+			return nil
+		})
+	}
+	err = changes.Wait()
+	return lacking.Load(), err
 }
 
 type trashRow struct {

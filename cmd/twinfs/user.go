@@ -86,12 +86,33 @@ func makeHome(r *registry, home string, user *wire.User, scratch bool) (err erro
 		}
 		dir = reply.Attr.Ref()
 	}
-	project := &wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: dir, Scratch: scratch}
-	if _, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: project}}); err != nil {
+	if err := makeHomeAProject(r, dir, scratch); err != nil {
 		return err
 	}
 	chown := &wire.SetAttr{File: dir, Change: &wire.AttrChange{Uid: &user.Uid, Gid: &user.Gid}}
 	_, err = r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_SetAttr{SetAttr: chown}})
+	return err
+}
+
+// makeHomeAProject leaves a home in the project around it if that has a limit, which a project of its own would escape.
+func makeHomeAProject(r *registry, home *wire.Ref, scratch bool) error {
+	query := &wire.QuotaQuery{Question: wire.QuotaQuery_PROJECT_OF, File: home}
+	reply, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_QuotaQuery{QuotaQuery: query}})
+	if err != nil {
+		return err
+	}
+	for _, around := range reply.GetQuotas().GetQuotas() {
+		switch {
+		case max(around.MaxBytes, around.MaxFiles, around.SoftBytes, around.SoftFiles) == 0:
+		case scratch:
+			fmt.Fprintln(r.out, "a scratch home is a project of its own, so the limit of the project around it does not cover it")
+		default:
+			fmt.Fprintln(r.out, "the home stays under the limit of the project around it, and so has only that project's snapshots")
+			return nil
+		}
+	}
+	project := &wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: home, Scratch: scratch}
+	_, err = r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: project}})
 	return err
 }
 

@@ -59,7 +59,7 @@ type ProjectSnapshots struct {
 	Schedule  []SnapshotRule
 	Scratch   bool  // it was made to have no schedule
 	KeptBytes int64 // that only its snapshots hold
-	Allowance int64 // no snapshot is taken while KeptBytes is above this; zero is no limit
+	Allowance int64 // no snapshot is taken while KeptBytes is above this
 }
 
 // Snapshots describes the project that holds a directory, or returns nil if there is none.
@@ -129,7 +129,7 @@ func (d *Dir) ScheduleSnapshots(ctx context.Context, top string, rules ...Snapsh
 	return d.changeSnapshots(ctx, top, change)
 }
 
-// AllowSnapshots sets [ProjectSnapshots.Allowance]. Zero stands for the project's limit on bytes. It is for administrators.
+// AllowSnapshots sets [ProjectSnapshots.Allowance]. Zero stands for the default. It is for administrators.
 func (d *Dir) AllowSnapshots(ctx context.Context, top string, bytes int64) error {
 	return d.changeSnapshots(ctx, top, &wire.SnapshotChange{Action: wire.SnapshotChange_ALLOW, Allowance: bytes})
 }

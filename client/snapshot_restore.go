@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -106,6 +107,7 @@ var ErrPartlyRestored = errors.New("some files could not be put back")
 
 // RestoreSnapshot puts a file or a tree back as a snapshot has it, and copies no bytes. Names that the snapshot lacks
 // are left alone, and what is replaced goes to the trash or the safety net. A project's owner can restore anything in it.
+// A file that has been moved out of the tree stays where it is, and is copied back with the caller's own rights.
 // If the path leads through a snapshot, that one need not be named again. If the call is interrupted, call it again.
 func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done SnapshotRestored, err error) {
 	defer d.describe(ctx, &err, "restore", name)
@@ -126,8 +128,26 @@ func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done 
 	if err != nil {
 		return done, err
 	}
-	var names [][]byte
-	for one := range strings.SplitSeq(p.Below, "/") {
+	r := snapshotRestore{top: top.WithoutSymlinks().Recoverable(), snapshot: snapshot}
+	if err = r.restore(ctx, p.Below); err == nil && r.done.Left > 0 {
+		err = ErrPartlyRestored
+	}
+	return r.done, err
+}
+
+// A snapshotRestore is one call of RestoreSnapshot. Its paths are from the project's top.
+type snapshotRestore struct {
+	top      *Dir
+	snapshot string
+
+	mu   sync.Mutex // guards done while files are being copied
+	done SnapshotRestored
+}
+
+// restore has the primary put back what it can at a path, and then copies the rest.
+func (r *snapshotRestore) restore(ctx context.Context, below string) (err error) {
+	var names, moved [][]byte
+	for one := range strings.SplitSeq(below, "/") {
 		if one != "." {
 			names = append(names, []byte(one))
 		}
@@ -135,18 +155,28 @@ func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done 
 	var sum *wire.Restored
 	for more, continues := true, false; more && err == nil; continues = true {
 		var reply *wire.Reply
-		step := &wire.SnapshotRestore{Dir: top.ref, Snapshot: []byte(snapshot), Names: names, Continues: continues}
-		reply, err = d.client.do(ctx, &wire.Request{Op: &wire.Request_SnapshotRestore{SnapshotRestore: step}})
+		step := &wire.SnapshotRestore{Dir: r.top.ref, Snapshot: []byte(r.snapshot), Names: names, Continues: continues}
+		reply, err = r.top.client.do(ctx, &wire.Request{Op: &wire.Request_SnapshotRestore{SnapshotRestore: step}})
 		if more = reply.GetMore(); reply.GetRestored() != nil {
-			sum = reply.Restored
+			sum, moved = reply.Restored, append(moved, reply.Restored.Moved...)
 		}
 	}
-	done.Changed, done.Left = int64(sum.GetChanged()), int64(sum.GetLeft())
+	r.done.Changed += int64(sum.GetChanged())
+	r.done.Left += int64(sum.GetLeft())
 	for _, left := range sum.GetFirstLeft() {
-		done.FirstLeft = append(done.FirstLeft, &fs.PathError{Op: "restore", Path: path.Join(p.Project.Path, string(left.Path)), Err: left.Why.Err()})
+		r.explain(string(left.Path), left.Why.Err())
 	}
-	if err == nil && done.Left > 0 {
-		err = ErrPartlyRestored
+	if err != nil {
+		return err
 	}
-	return done, err
+	return r.copyAll(ctx, moved, below)
+}
+
+// maxExplained bounds SnapshotRestored.FirstLeft.
+const maxExplained = 32
+
+func (r *snapshotRestore) explain(below string, why error) {
+	if len(r.done.FirstLeft) < maxExplained {
+		r.done.FirstLeft = append(r.done.FirstLeft, &fs.PathError{Op: "restore", Path: path.Join(r.top.Path(), below), Err: why})
+	}
 }

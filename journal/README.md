@@ -239,5 +239,6 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [275. What tools still wait for](275-what-tools-still-wait-for.md). Three needless waits, and where a commit's other 3 ms go.
 - [276. A mount's cost for a save](276-a-mounts-cost-for-a-save.md). A flat profile, and a guard.
 - [280. The three failures at a thousand nodes](280-three-failures-at-a-thousand-nodes.md). They do not fit on one machine; what separate machines showed.
+- [287. Checking snapshots](287-checking-snapshots.md). Two leaks through restores, and three gaps closed.
 - [288. A shorter manual](288-a-shorter-manual.md). What was cut, and what was only moved.
 - [281. CI's steps cannot start sooner](281-ci-steps-cannot-start-sooner.md). Builds beside grids starved them.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/fsck"
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -61,4 +62,27 @@ func (g *copyGrid) awaitAudit(file, text string) {
 		}
 		return fmt.Errorf("no line has %q", text)
 	})
+}
+
+func TestX2275ATreeIsRestoredFromASnapshotWhileASiteIsDown(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.must(g.north.Mkdir(g.ctx, "p", 0o755))
+	g.must(g.north.LimitProject(g.ctx, "p", client.Limits{}))
+	const files = 7 // more than one change may wait for
+	for i := range files {
+		name := fmt.Sprint("p/", i)
+		g.files[name] = noise(1 << 20)
+		g.must(writeInPlace(g.ctx, g.north, name, g.files[name], 0o644))
+	}
+	g.must(g.north.CreateSnapshot(g.ctx, "p", "s", 0))
+	for name := range g.files {
+		g.must(writeInPlace(g.ctx, g.north, name, noise(1<<20), 0o644))
+	}
+	g.Kill(gridtest.South)
+	g.WaitFor("one site to go on alone", inMode(status.SingleSite))
+	if done, err := g.north.RestoreSnapshot(g.ctx, "p", "s"); err != nil || done.Changed != files {
+		t.Fatalf("the restore says %v: %v", done, err)
+	}
+	g.readAll(gridtest.North)
 }

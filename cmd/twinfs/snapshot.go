@@ -18,14 +18,6 @@ import (
 func init() { register(groupFiles, snapshotCommand) }
 
 func snapshotCommand(a *app) *cobra.Command {
-	remove := a.commandOnProject(&cobra.Command{
-		Use:     "delete DIR NAME",
-		Short:   "Delete a snapshot; only an administrator can while it is locked",
-		Example: "  twinfs snapshot delete /projects/lhc before-cleanup",
-		Args:    argCount(2, 2),
-	}, func(ctx context.Context, c *client.Client, top string, rest []string) error {
-		return c.DeleteSnapshot(ctx, top, rest[0])
-	})
 	unlock := a.commandOnProject(&cobra.Command{
 		Use:     "unlock DIR NAME",
 		Short:   "End a snapshot's lock, as an administrator; a scheduled one is then deleted",
@@ -53,7 +45,7 @@ func snapshotCommand(a *app) *cobra.Command {
 		"  twinfs snapshot create /projects/lhc paper --keep 365d\n  twinfs snapshot diff /projects/lhc paper\n"+
 			"  twinfs snapshot restore /projects/lhc/run7 --from paper",
 		snapshotCreateCommand(a), snapshotListCommand(a), snapshotDiffCommand(a), snapshotRestoreCommand(a),
-		remove, snapshotLockCommand(a), unlock, snapshotScheduleCommand(a), allow)
+		snapshotDeleteCommand(a), snapshotLockCommand(a), unlock, snapshotScheduleCommand(a), allow)
 	cmd.Long = "A snapshot is a project as it was at one moment. DIR is the project's top, whose owner can take and delete them.\n" +
 		"Read one in DIR/" + client.SnapshotsDir + "/NAME, with any program or command. No listing shows that directory.\n" +
 		"Paths are the grid's, or those on a mount, whose users need no credential."
@@ -109,6 +101,34 @@ func snapshotCreateCommand(a *app) *cobra.Command {
 			return err
 		}
 		return c.CreateSnapshot(ctx, top, rest[0], keep)
+	})
+}
+
+func snapshotDeleteCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "delete DIR NAME|--all",
+		Short:   "Delete a snapshot; only an administrator can while it is locked",
+		Example: "  twinfs snapshot delete /projects/lhc before-cleanup",
+		Args:    argCount(1, 2),
+	}
+	all := cmd.Flags().Bool("all", false, "delete every snapshot of the project, so that it can be removed or dissolved")
+	return a.commandOnProject(cmd, func(ctx context.Context, c *client.Client, top string, rest []string) error {
+		switch {
+		case *all == (len(rest) > 0):
+			return errors.New("it is not clear which to delete; give either a snapshot's name or --all")
+		case !*all:
+			return c.DeleteSnapshot(ctx, top, rest[0])
+		}
+		project, err := c.Snapshots(ctx, top)
+		if err != nil {
+			return err
+		} else if project == nil {
+			return errors.New("that is in no project, so it has no snapshots; give a project's top")
+		}
+		for i := 0; err == nil && i < len(project.Snapshots); i++ {
+			err = c.DeleteSnapshot(ctx, top, project.Snapshots[i].Name)
+		}
+		return err
 	})
 }
 
@@ -187,9 +207,9 @@ func snapshotRestoreCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore PATH --from NAME",
 		Short: "Put a file or a tree back as a snapshot has it",
-		Long: "Put a file or a tree back as a snapshot has it. No bytes are copied. Names that the snapshot lacks are left alone,\n" +
+		Long: "Put a file or a tree back as a snapshot has it. Names that the snapshot lacks are left alone,\n" +
 			"and what is replaced goes to the trash or the safety net. A project's owner can restore anyone's files in it.\n" +
-			"If it is interrupted, run it again.",
+			"Only what has been moved out of the tree comes back as a copy. If it is interrupted, run it again.",
 		Example: "  twinfs snapshot restore /projects/lhc/run7 --from paper\n  twinfs snapshot restore /projects/lhc/" + client.SnapshotsDir + "/paper/run7",
 		Args:    argCount(1, 1),
 	}

@@ -218,6 +218,19 @@ twinfs snapshot restore gone/below/f --from paper; twinfs snapshot restore $S/pa
 diff -r $TMPDIR/then/gone gone; diff -r --no-dereference $TMPDIR/then/run run; grep later notes
 fails 'no such' twinfs snapshot restore never --from paper; twinfs snapshot restore group --from all; twinfs snapshot delete . all`)
 	n.run(t, localBob, `grep his group/his/work`)
+
+	// What has been moved out of the tree stays where it is, and comes back as a copy.
+	n.run(t, localAda, `
+mkdir -p tree/sub/deep out; cd tree; echo one >f; setfattr -n user.tag -v then f; chmod 640 f; ln -s f link; mkfifo pipe; touch sub/{1..40}
+echo two >sub/deep/g; echo three >sub/deleted; truncate -s 1G sparse; echo end >>sparse; truncate -s 2G sparse; chmod 555 sub/deep; cd ..
+twinfs snapshot create . moves; mv tree/* out; echo edited >out/f; echo newer >tree/f; rm out/sub/deleted
+twinfs snapshot restore tree --from moves; test $(du -k tree/sparse | cut -f1) -lt 99; test $(tail -c 1G tree/sparse | head -c 3) = end
+list() (cd $1; find . -printf '%p %M %U %G %l\n' -type f -printf '%p %T@ %s\n' | sort)
+diff <(list $S/moves/tree) <(list tree); diff -r $S/moves/tree/sub tree/sub; grep one tree/f; grep edited out/f
+test "$(getfattr --only-values -n user.tag tree/f)" = then; twinfs trash list tree | grep tree/f
+for again in f link sub; do twinfs snapshot restore tree/$again --from moves --json | grep '"restored":0'; done
+chmod -R u+w tree out; rm -r tree/sub; twinfs snapshot restore tree/sub/deep/g --from moves; grep two tree/sub/deep/g; test "$(ls tree/sub)" = deep
+chmod -R u+w tree; rm -r tree out; twinfs snapshot delete . moves`)
 }
 
 func (n loginNode) testBrowser(t *testing.T) {
@@ -281,4 +294,18 @@ func (n loginNode) testOperators(t *testing.T) {
 		}
 	}
 	n.Run("snapshot", "delete", "/ada", "paper")
+	n.Run("trash", "on", "/home")
+	n.Run("quota", "set", "project", "/home", "--bytes", "1GiB")
+	n.Run("user", "add", "eve", "--home", "/home/eve")
+	for home, top := range map[string]string{"/home/cleo": "/home/cleo", "/home/eve": "/home"} {
+		if p, err := n.Client(gridtest.North).ProjectOf(t.Context(), home); err != nil || p.Path != top || p.Trash == 0 {
+			t.Errorf("the project of %s is %+v: %v", home, p, err)
+		}
+	}
+	n.Run("snapshot", "create", "/home/cleo", "locked", "--keep", "1d")
+	if out, err := n.Try("rm", "-r", "/home/cleo"); !strings.Contains(fmt.Sprint(out, err), "snapshot delete --all") {
+		t.Errorf("removing a project that has a snapshot gave %v: %s", err, out)
+	}
+	n.Run("snapshot", "delete", "/home/cleo", "--all")
+	n.Run("rm", "-r", "/home/cleo")
 }

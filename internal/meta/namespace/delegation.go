@@ -214,6 +214,10 @@ func (c *call) delegate(op *wire.Delegate) error {
 	c.rests.on(wire.HoldSubject(op.Id))
 	c.rests.on(limitsSubject)
 	c.rests.on(wire.ProjectsSubject)
+	c.rests.on(wire.BehindSubject(op.Id)) // see awaitWrittenBehind
+	if len(projects) > 0 {
+		c.rests.on(wire.BehindSubject(projects[0]))
+	}
 	if op.OnlyChosen {
 		c.rests.on(choicesSubject(c.who.UID))
 	}

@@ -48,6 +48,8 @@ type Env struct {
 	Early bool
 	// Waited says that Callbacks has put the change aside before.
 	Waited bool
+	// RepairsFirst says that a change which fails with NeedsRepair will be run again once the copies have been made.
+	RepairsFirst bool
 	// StoresSaved has the mapping leases whose holders have saved all their stores at this change's request.
 	StoresSaved map[uint64]bool
 

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -17,7 +18,7 @@ import (
 // This file takes, lists and ends snapshots, for clients and for the schedule.
 
 var (
-	errHasSnapshots = wire.Errorf(wire.NotEmpty, "the project has snapshots; delete them first")
+	errHasSnapshots = wire.Errorf(wire.NotEmpty, "the project has snapshots; delete them first with twinfs snapshot delete --all, as an administrator if they are locked")
 	errNotUpgraded  = wire.Errorf(wire.NotSupported, "snapshots need an upgrade that is finished; ask an administrator to run twinfs finish-upgrade")
 	errCounting     = wire.Errorf(wire.Busy, "the project's files are still being counted; try again shortly")
 )
@@ -91,9 +92,7 @@ func (c *call) takeSnapshot(top *inode, p *snapshots.Policy, op *wire.SnapshotCh
 	if err != nil {
 		return err
 	}
-	if c.hasDelegationsIn(top.ino) {
-		c.alsoTouched = append(c.alsoTouched, wire.ProjectsSubject)
-	}
+	c.awaitWrittenBehind(top.ino)
 	s.Name = string(op.Name)
 	return p.Take(c.tx, c.actor(), s, op.KeepNanos)
 }
@@ -114,12 +113,16 @@ func (c *call) hurryAdoption(project uint64) error {
 	return nil
 }
 
-func (c *call) hasDelegationsIn(project uint64) (has bool) {
+// awaitWrittenBehind has the change wait for the delegations that have a directory in a project, and for no others.
+// A holder takes its callbacks only when its delegation begins, perhaps in another project, so each has a subject
+// of its own. The project's subject keeps new ones from beginning there, or a busy holder would be chased for ever.
+func (c *call) awaitWrittenBehind(project uint64) {
 	c.r.Scan([]byte{delegationTable}, []byte{delegationTable + 1}, func(key, value []byte) bool {
-		has = len(key) == keyHead+8 && slices.Contains(decodeDelegatedProjects(value), project)
-		return !has
+		if len(key) == keyHead+8 && slices.Contains(decodeDelegatedProjects(value), project) {
+			c.alsoTouched = append(c.alsoTouched, wire.BehindSubject(project), wire.BehindSubject(binary.BigEndian.Uint64(key[keyHead:])))
+		}
+		return true
 	})
-	return has
 }
 
 // blankSnapshot returns one with only its sizes, unless the project can have no more just now.
@@ -140,32 +143,53 @@ func blankSnapshot(r kv.Reader, top *inode, p *snapshots.Policy) (*snapshots.Sna
 // file on each day of the default schedule takes half of that.
 const imagesPerFile = 32
 
-// keeping is what a project's snapshots keep, and what they may. A limit of zero is none.
+// These stand in for the limits of a small project that has no quota of any kind.
+const (
+	leastAllowance = 10 << 30
+	leastFiles     = 100_000
+)
+
+// keeping is what a project's snapshots keep, and what they may.
 type keeping struct {
 	bytes, maxBytes  int64
 	images, maxFiles int64
 }
 
-// loadKeeping takes each limit from the project, or else its owner, or else its group, unless an administrator has set an allowance.
+// loadKeeping takes each limit from the project, unless an administrator has set an allowance. Failing that, it takes the
+// limit of the top's owner or group, but no less than the project's size, since a chown or a chgrp could choose a tiny one.
 func loadKeeping(r kv.Reader, top *inode, p *snapshots.Policy) (keeping, error) {
 	bytes, err := catalog.KeptBytes(r, top.ino)
 	images, uncounted := snapshots.Images(r, top.ino)
-	k := keeping{bytes: int64(bytes), maxBytes: p.Allowance, images: int64(images)}
-	for _, s := range []quota.Subject{quota.Project(top.ino), {Kind: wire.Quota_USER, ID: uint64(top.uid)}, {Kind: wire.Quota_GROUP, ID: uint64(top.gid)}} {
+	size, unmeasured := largestSize(r, top.ino)
+	limitOf := func(s quota.Subject) quota.Usage {
 		account, damaged := quota.Load(r.Peek, s)
 		limits, unknown := account.Limits(r.Peek, s)
-		k.maxBytes, k.maxFiles = cmp.Or(k.maxBytes, limits.Bytes.Hard, limits.Bytes.Soft), cmp.Or(k.maxFiles, limits.Files.Hard, limits.Files.Soft)
 		err = cmp.Or(err, damaged, unknown)
+		return quota.Usage{Bytes: cmp.Or(limits.Bytes.Hard, limits.Bytes.Soft), Files: cmp.Or(limits.Files.Hard, limits.Files.Soft)}
 	}
-	return k, cmp.Or(err, uncounted)
+	own := limitOf(quota.Project(top.ino))
+	user, group := limitOf(quota.Subject{Kind: wire.Quota_USER, ID: uint64(top.uid)}), limitOf(quota.Subject{Kind: wire.Quota_GROUP, ID: uint64(top.gid)})
+	return keeping{
+		bytes: int64(bytes), maxBytes: cmp.Or(p.Allowance, own.Bytes, max(size.Bytes, cmp.Or(user.Bytes, group.Bytes, leastAllowance))),
+		images: int64(images), maxFiles: cmp.Or(own.Files, max(size.Files, cmp.Or(user.Files, group.Files, leastFiles))),
+	}, cmp.Or(err, uncounted, unmeasured)
+}
+
+// largestSize returns the most bytes and files that any of a project's snapshots shows.
+func largestSize(r kv.Reader, project uint64) (size quota.Usage, err error) {
+	all, err := snapshots.All(r, project)
+	for _, s := range all {
+		size.Bytes, size.Files = max(size.Bytes, s.Bytes), max(size.Files, s.Files)
+	}
+	return size, err
 }
 
 // checkAllowance fails if the project is to take no more snapshots for now.
 func (k keeping) checkAllowance() error {
 	switch {
-	case k.maxBytes != 0 && k.bytes > k.maxBytes:
+	case k.bytes > k.maxBytes:
 		return wire.Errorf(wire.OverQuota, "the project's snapshots keep %d bytes, and their allowance is %d; delete some, or ask an administrator for more", k.bytes, k.maxBytes)
-	case k.maxFiles != 0 && k.images/imagesPerFile > k.maxFiles:
+	case k.images/imagesPerFile > k.maxFiles:
 		return wire.Errorf(wire.OverQuota, "the project's snapshots keep %d old names and files, over %d times its limit on files; delete some", k.images, imagesPerFile)
 	}
 	return nil

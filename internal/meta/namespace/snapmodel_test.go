@@ -335,6 +335,7 @@ func (m *snapModel) restore(c *client) {
 	for path, was := range s.trees[0] {
 		isBelow := func(dir string) bool { return dir == "." || dir == lostPath || strings.HasPrefix(path+"/", dir+"/") }
 		left := slices.ContainsFunc(reply.Restored.GetFirstLeft(), func(l *wire.Restored_LeftOut) bool { return isBelow(string(l.Path)) })
+		left = left || slices.ContainsFunc(reply.Restored.GetMoved(), func(moved []byte) bool { return isBelow(string(moved)) })
 		inside := path != "." && isBelow(root) && !left
 		if is := now[path]; inside && (is.kind != was.kind || was.kind != typeDir && (is.ino != was.ino || c == m.root && is.lasting != was.lasting)) {
 			m.Fatalf("%s has been restored from %s as %v, and was %v", path, s.name, is, was)

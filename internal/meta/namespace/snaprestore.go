@@ -30,6 +30,12 @@ import (
 //  3. The restore fails, since the directory does not guard the file as the old one did.
 //
 // Nor is any inode ever given the attributes of another, which could hand a member's directory to the owner.
+//
+// A directory keeps the names that the snapshot lacks, which opens a second way:
+//
+//  1. A member closes a directory that was open, or moves it into a private one, and then puts a secret in it.
+//  2. The owner restores the project, which would give the directory its old mode or its old place.
+//  3. The directory stays as it is: see wouldOpen and wouldUncover.
 
 const (
 	visitsPerRestore = 512
@@ -39,11 +45,14 @@ const (
 )
 
 var (
-	errMovedAway = wire.Errorf(wire.CrossProject, "it has since been given another name; move it back, or copy it from the snapshot")
+	errMovedAway = wire.Errorf(wire.CrossProject, "it has since been given another name, and you may not copy it; ask its owner to restore it")
+	errClosed    = wire.Errorf(wire.NotPermitted, "it has since been closed to you, and may hold newer files; only its owner or root may open it again")
 	errNotOwn    = wire.Errorf(wire.NotPermitted, "only its owner or the project's may restore it; copy it from the snapshot")
 	errUnguarded = wire.Errorf(wire.NotPermitted, "a directory on the way is more open than it was; restore that directory instead")
 	errIsProject = wire.Errorf(wire.NotSupported, "it is or was a project of its own, which a restore of this one leaves alone")
 )
+
+func isMovedAway(err error) bool { return errors.Is(err, wire.CrossProject) }
 
 // A restoration is one step of a restore.
 type restoration struct {
@@ -53,6 +62,8 @@ type restoration struct {
 	forAll bool   // the caller may restore anyone's files
 	root   uint64 // the directory that is being restored, as it is now; zero for a file
 	totals *wire.Restored
+	short  *wire.Attr // the last file whose old contents were short of a copy
+	before uint64     // how many paths the earlier steps have changed or left
 }
 
 // A site is one directory of a restore.
@@ -109,6 +120,7 @@ func (c *call) snapshotRestore(op *wire.SnapshotRestore) error {
 		if r.totals, finished, r.resume, err = decodeProgress(value); err != nil {
 			return err
 		}
+		r.totals.Moved, r.before = nil, r.totals.Changed+r.totals.Left
 	}
 	if !finished {
 		err = r.run(op.Names)
@@ -116,7 +128,7 @@ func (c *call) snapshotRestore(op *wire.SnapshotRestore) error {
 			return err
 		}
 		// A reply may be lost, so word of what was left is kept for one more step.
-		c.reply.More = err != nil || r.totals.Left > 0
+		c.reply.More = err != nil || r.passedOver() > 0
 	}
 	if c.reply.Restored = r.totals; c.reply.More {
 		totals, _ := r.totals.MarshalVT() // it has nothing that could fail
@@ -126,6 +138,9 @@ func (c *call) snapshotRestore(op *wire.SnapshotRestore) error {
 	}
 	return nil
 }
+
+// passedOver counts the paths that have been left, or that this step has listed for copying.
+func (r *restoration) passedOver() uint64 { return r.totals.Left + uint64(len(r.totals.Moved)) }
 
 // run goes down to what is to be restored, and walks that.
 func (r *restoration) run(names [][]byte) error {
@@ -155,7 +170,9 @@ func (r *restoration) run(names [][]byte) error {
 			return r.restoreTree(at, name, then)
 		}
 		dir, err := r.passThrough(at, name, then)
-		if err != nil {
+		if isMovedAway(err) {
+			return r.attemptAt(joinPath(at.path, name), true, func() error { return err })
+		} else if err != nil {
 			return err
 		}
 		at = r.siteBelow(at, name, then, dir)
@@ -198,9 +215,48 @@ func (r *restoration) dirNow(at site, name []byte, then *inode) (*inode, error) 
 // standsIn reports whether a directory may take the files of another, or of itself as it was. Either it lets in
 // nobody new, or it is the caller's own and the caller could have copied the files there by hand.
 func (r *restoration) standsIn(at site, now, then *inode) bool {
-	guards := now.uid == then.uid && now.gid == then.gid && now.mode&^then.mode&0o777 == 0 && slices.Equal(now.access, then.access)
 	byHand := at.searched && r.permits(then, mayRead|mayExec)
-	return !now.isTop() && (guards || byHand && (now.ino == then.ino || now.uid == r.who.UID))
+	return !now.isTop() && (now.guardsLike(then) || byHand && (now.ino == then.ino || now.uid == r.who.UID))
+}
+
+// guardsLike reports whether a directory surely lets in nobody whom another keeps out.
+func (n *inode) guardsLike(other *inode) bool {
+	return n.uid == other.uid && n.gid == other.gid && n.mode&^other.mode&0o777 == 0 && slices.Equal(n.access, other.access)
+}
+
+// wouldOpen reports whether a directory's old attributes could show anyone entries that the caller cannot see now.
+func (r *restoration) wouldOpen(n, then *inode) bool {
+	if !n.isDir() || r.owns(n) || r.permits(n, mayRead|mayExec) || then.guardsLike(n) {
+		return false
+	}
+	a, err := loadActivity(r.r.Get, n.ino)
+	return err != nil || a.entries > 0
+}
+
+// wouldUncover reports whether a move would take a directory out from behind one that the caller cannot search.
+func (r *restoration) wouldUncover(n, to *inode) bool {
+	if !n.isDir() {
+		return false
+	}
+	barrier := r.barrierAbove(n.parent)
+	return barrier != 0 && barrier != r.barrierAbove(to.ino)
+}
+
+// barrierAbove returns the nearest directory, from one upwards, that the caller is not known to be able to search, or zero.
+func (r *restoration) barrierAbove(ino uint64) uint64 {
+	for range maxClimbed {
+		if ino == r.from.project || r.who.Root() {
+			return 0
+		}
+		dir, err := loadInode(r.r, ino)
+		if err != nil || !r.permits(dir, mayExec) {
+			break
+		} else if ino == wire.RootIno {
+			return 0
+		}
+		ino = dir.parent
+	}
+	return ino
 }
 
 func (r *restoration) restoreTree(at site, name []byte, then *inode) error {
@@ -208,7 +264,7 @@ func (r *restoration) restoreTree(at site, name []byte, then *inode) error {
 	if err != nil || then == nil {
 		return err
 	}
-	path, listed, left := joinPath(at.path, name), at.searched && r.permits(at.then, mayRead), r.totals.Left
+	path, listed, left := joinPath(at.path, name), at.searched && r.permits(at.then, mayRead), r.passedOver()
 	if fresh {
 		err = r.attemptAt(path, listed, func() error { return r.restoreOne(at, name, then) })
 	}
@@ -217,7 +273,7 @@ func (r *restoration) restoreTree(at site, name []byte, then *inode) error {
 	}
 	// A directory that could not be restored may still take the caller's own files.
 	now, err := r.dirNow(at, name, then)
-	if err != nil && r.totals.Left > left {
+	if err != nil && r.passedOver() > left {
 		return nil
 	} else if err != nil {
 		return r.attemptAt(path, listed, func() error { return err })
@@ -246,6 +302,20 @@ func (r *restoration) attemptAt(path string, mayName bool, change func() error) 
 	}
 	if err == nil || errors.Is(err, wire.Held) || errors.Is(err, wire.Reserved) {
 		return err
+	}
+	// Contents that are short of a copy begin a step of their own, so each such file gets its turn at repair.
+	if errors.Is(err, wire.NeedsRepair) {
+		if r.totals.Changed = before; before+r.passedOver() > r.before {
+			return errPaused
+		} else if r.env.RepairsFirst {
+			r.reply.Attr = r.short
+			return err
+		}
+	}
+	if isMovedAway(err) && mayName {
+		r.totals.Moved = append(r.totals.Moved, []byte(path))
+		r.budget -= len(path) / pathBytesPerVisit
+		return nil
 	}
 	if r.totals.Changed, r.totals.Left = before, r.totals.Left+1; len(r.totals.FirstLeft) < maxLeftShown {
 		if !mayName {
@@ -316,7 +386,7 @@ func (r *restoration) mayRestore(n, then *inode) bool { return r.forAll || r.own
 func (r *restoration) bringBack(p place, n, then *inode, movable bool) error {
 	moves := n.links > 0 && then.links == 1
 	switch {
-	case moves && !movable, n.links > 0 && n.misplacedIn(p.dir):
+	case moves && (!movable || r.wouldUncover(n, p.dir) || r.wouldOpen(n, then)), n.links > 0 && n.misplacedIn(p.dir):
 		return errMovedAway
 	case !r.mayRestore(n, then):
 		return errNotOwn
@@ -328,6 +398,7 @@ func (r *restoration) bringBack(p place, n, then *inode, movable bool) error {
 	if err := r.checkNotDelegated(n); err != nil {
 		return err
 	}
+	hidden := r.isHidden(n, then)
 	if moves {
 		if err := r.takeName(n, p.dir); err != nil {
 			return err
@@ -341,7 +412,12 @@ func (r *restoration) bringBack(p place, n, then *inode, movable bool) error {
 	if err := cmp.Or(r.dropLinks(n), r.reattach(n, p.dir, p.name)); err != nil {
 		return err
 	}
-	return r.makeAsItWas(n, then, true)
+	return r.makeAsItWas(n, then, true, hidden)
+}
+
+// isHidden reports whether another's file has newer contents, and no name that the caller is known to reach.
+func (r *restoration) isHidden(n, then *inode) bool {
+	return n.contents != then.contents && !r.owns(n) && (n.links == 0 || r.barrierAbove(n.parent) != 0)
 }
 
 // takeName detaches an inode from the name that it has now, for a move to another directory.
@@ -403,22 +479,27 @@ func (r *restoration) restoreInPlace(n, then *inode) error {
 	switch {
 	case sameContents && sameAttrs(n, then) && bytes.Equal(lasting.encode(), r.from.xattrsOf(then).encode()):
 		return nil
+	case r.wouldOpen(n, then):
+		return errClosed
 	case r.mayRestore(n, then):
-		return r.makeAsItWas(n, then, true)
+		return r.makeAsItWas(n, then, true, r.isHidden(n, then))
 	case !sameContents && r.permits(then, mayRead) && r.permits(n, mayWrite):
-		return r.makeAsItWas(n, then, false)
+		return r.makeAsItWas(n, then, false, false)
 	}
 	return errNotOwn
 }
 
 // makeAsItWas restores an inode's contents, and perhaps its attributes, and stores it.
-func (r *restoration) makeAsItWas(n, then *inode, withAttrs bool) error {
+func (r *restoration) makeAsItWas(n, then *inode, withAttrs, hidden bool) error {
 	r.totals.Changed++
 	r.budget -= visitsPerChange
 	if err := r.touch(n); err != nil {
 		return err
 	}
 	if n.contents != then.contents {
+		if hidden { // a version is open to whoever replaced it, as far as its mode allows; withAttrs then sets the file's own
+			n.mode, n.access = n.mode&^0o077, nil
+		}
 		if err := r.restoreContents(n, then); err != nil {
 			return err
 		}
@@ -460,6 +541,9 @@ func (r *restoration) restoreContents(n, then *inode) error {
 		}
 		return catalog.Revert(r.tx, env, n.ino, then.imaging.pinned, then.contents, &n.contents)
 	})
+	if errors.Is(err, wire.NeedsRepair) { // the primary takes the generation for the number of the version to repair
+		r.short = &wire.Attr{Ino: n.ino, Generation: then.imaging.pinned}
+	}
 	if err != nil {
 		return err
 	}

@@ -390,14 +390,27 @@ func TestWhatWasWrittenBehindComesBeforeANamedSnapshotOrADiffToThePresent(t *tes
 	log := new(recallLog)
 	root.callbacks = log
 	owner.snap("s")
-	equal(t, "that it recalls with no delegation", slices.Contains(log.touched, wire.ProjectsSubject), false)
-	owner.ok(&wire.Delegate{Id: owner.session<<32 | owner.next(), First: true, Dirs: []*wire.Ref{owner.create("p/d", typeDir|0o755).Attr.Ref()}})
+	equal(t, "that it recalls with no delegation", slices.ContainsFunc(log.touched, wire.Subject.Drains), false)
+	delegate := func(dirs ...string) (restsOn []uint64) {
+		op := &wire.Delegate{Id: owner.session<<32 | owner.next(), First: true}
+		for _, dir := range dirs {
+			op.Dirs = []*wire.Ref{owner.create(dir, typeDir|0o755).Attr.Ref()}
+			if given := owner.ok(op); op.First {
+				restsOn, op.First = given.Dependencies.Subjects, false
+			}
+		}
+		return restsOn
+	}
+	awaits := func(s uint64) bool { return wire.Subject(s).Drains() && slices.Contains(log.touched, wire.Subject(s)) }
+	inside, outside, joined := delegate("p/d"), delegate("other"), delegate("first", "p/e")
 	owner.snap("t")
-	equal(t, "that it recalls with one", slices.Contains(log.touched, wire.ProjectsSubject), true)
+	equal(t, "that it recalls one in the project", slices.ContainsFunc(inside, awaits), true)
+	equal(t, "that it recalls one that began elsewhere", slices.ContainsFunc(joined, awaits), true)
+	equal(t, "that it recalls one outside", slices.ContainsFunc(outside, awaits), false)
 	toPresent := &wire.SnapshotDiff{Dir: owner.ref("p"), Older: []byte("s")}
 	toPresent.From = owner.ok(toPresent).Differences.Next
 	owner.refused(wire.Held, toPresent)
-	equal(t, "the diff of the snapshots", owner.diffOf("s", "t"), "ADDED d")
+	equal(t, "the diff of the snapshots", owner.diffOf("s", "t"), "ADDED d, ADDED e")
 }
 
 func TestACutOffSiteNeverPutsAnOlderGenerationInASnapshot(t *testing.T) {

@@ -28,6 +28,7 @@ func (c *client) diffOf(older, newer string) string {
 // restoreFromS sends each step twice, and believes the second answer, as after a failover.
 func (c *client) restoreFromS(p string) (totals *wire.Restored) {
 	c.Helper()
+	var moved [][]byte
 	for op := c.restoreFromSOf(p); ; op.Continues = true {
 		req := c.request(op)
 		first, err := c.send(req)
@@ -40,9 +41,11 @@ func (c *client) restoreFromS(p string) (totals *wire.Restored) {
 		}
 		if !first.More {
 			equal(c.TB, "what is known to be left if the last answer is lost", totals.GetLeft(), first.Restored.Left)
+			equal(c.TB, "the moved files that only the last answer lists", len(first.Restored.Moved), 0)
+			first.Restored.Moved = moved
 			return first.Restored
 		}
-		totals = first.Restored
+		totals, moved = first.Restored, append(moved, first.Restored.Moved...)
 	}
 }
 
@@ -105,7 +108,7 @@ func TestARestoreKeepsWhatItReplacesAndSaysWhatItLeaves(t *testing.T) {
 	root.freeAll()
 
 	totals := owner.restoreFromS("d")
-	if totals.Left != 1 || string(totals.FirstLeft[0].Path) != "d/moved" || wire.KindOf(totals.FirstLeft[0].Why.Err()) != wire.CrossProject {
+	if totals.Left != 0 || len(totals.Moved) != 1 || string(totals.Moved[0]) != "d/moved" {
 		t.Errorf("the restore says %v", totals)
 	}
 	equal(t, "the names", owner.namesIn("p/d"), "edited later now-a-directory "+aside+" replaced")

@@ -126,7 +126,7 @@ func (c *change) submit() {
 
 func (c *change) runRules(tx kv.Txn, env namespace.Env) {
 	p := c.primary
-	env.Peer = c.From.Peer
+	env.Peer, env.RepairsFirst = c.From.Peer, c.repairs > 0
 	if c.From.hasWithdrawn(c.Id) {
 		lockEpoch := p.rules.Change(tx, env, wire.InPlaceOf(c.Request)).LockEpoch
 		c.reply = &wire.Reply{Failure: wire.FailureOf(wire.ErrWithdrawn), LockEpoch: lockEpoch}
@@ -208,6 +208,8 @@ func (c *change) repairFirst() {
 	file, version, reverts := c.PutsBack()
 	if reverts {
 		ino = file
+	} else if c.GetSnapshotRestore() != nil {
+		version = int64(c.reply.Attr.GetGeneration())
 	}
 	c.repairs--
 	if c.unrepaired = p.repairer.ExpediteVersion(ctx, ino, uint64(version)); c.unrepaired != nil {

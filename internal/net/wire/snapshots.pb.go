@@ -29,7 +29,7 @@ const (
 	SnapshotChange_DELETE   SnapshotChange_Action = 2 // name
 	SnapshotChange_LOCK     SnapshotChange_Action = 3 // name, and keep_nanos, which an administrator may make zero
 	SnapshotChange_SCHEDULE SnapshotChange_Action = 4 // schedule, which replaces the whole of the old one
-	SnapshotChange_ALLOW    SnapshotChange_Action = 5 // allowance; zero stands for the project's limit on bytes
+	SnapshotChange_ALLOW    SnapshotChange_Action = 5 // allowance; zero stands for the default
 )
 
 // Enum value maps for SnapshotChange_Action.
@@ -343,7 +343,7 @@ type ProjectSnapshots struct {
 	Schedule      []*SnapshotRule        `protobuf:"bytes,4,rep,name=schedule,proto3" json:"schedule,omitempty"`
 	Scratch       bool                   `protobuf:"varint,5,opt,name=scratch,proto3" json:"scratch,omitempty"`
 	KeptBytes     int64                  `protobuf:"varint,6,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"` // that the project's files have given up, and its snapshots still hold
-	Allowance     int64                  `protobuf:"varint,7,opt,name=allowance,proto3" json:"allowance,omitempty"`                  // no snapshot is taken while kept_bytes is above this; zero is no limit
+	Allowance     int64                  `protobuf:"varint,7,opt,name=allowance,proto3" json:"allowance,omitempty"`                  // no snapshot is taken while kept_bytes is above this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,10 +847,13 @@ func (x *SnapshotRestore) GetContinues() bool {
 
 // Restored is the sum of a restore's steps so far. A reply may lack it, and then the last one stands.
 type Restored struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changed       uint64                 `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"` // files and directories
-	Left          uint64                 `protobuf:"varint,2,opt,name=left,proto3" json:"left,omitempty"`       // those that could not be put back
-	FirstLeft     []*Restored_LeftOut    `protobuf:"bytes,3,rep,name=first_left,json=firstLeft,proto3" json:"first_left,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Changed   uint64                 `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"` // files and directories
+	Left      uint64                 `protobuf:"varint,2,opt,name=left,proto3" json:"left,omitempty"`       // those that could not be put back
+	FirstLeft []*Restored_LeftOut    `protobuf:"bytes,3,rep,name=first_left,json=firstLeft,proto3" json:"first_left,omitempty"`
+	// Paths from the top, met in this step alone, whose files now have another name that they must keep.
+	// Only a copy can put those back. They count as neither changed nor left.
+	Moved         [][]byte `protobuf:"bytes,4,rep,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +905,13 @@ func (x *Restored) GetLeft() uint64 {
 func (x *Restored) GetFirstLeft() []*Restored_LeftOut {
 	if x != nil {
 		return x.FirstLeft
+	}
+	return nil
+}
+
+func (x *Restored) GetMoved() [][]byte {
+	if x != nil {
+		return x.Moved
 	}
 	return nil
 }
@@ -1034,12 +1044,13 @@ const file_snapshots_proto_rawDesc = "" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\fR\x05names\x12\x1c\n" +
-	"\tcontinues\x18\x04 \x01(\bR\tcontinues\"\xb9\x01\n" +
+	"\tcontinues\x18\x04 \x01(\bR\tcontinues\"\xcf\x01\n" +
 	"\bRestored\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\x04R\achanged\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x04R\x04left\x12:\n" +
 	"\n" +
-	"first_left\x18\x03 \x03(\v2\x1b.twinfs.v1.Restored.LeftOutR\tfirstLeft\x1aC\n" +
+	"first_left\x18\x03 \x03(\v2\x1b.twinfs.v1.Restored.LeftOutR\tfirstLeft\x12\x14\n" +
+	"\x05moved\x18\x04 \x03(\fR\x05moved\x1aC\n" +
 	"\aLeftOut\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12$\n" +
 	"\x03why\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\x03whyB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"hash/fnv"
 	"math"
 	"time"
@@ -53,16 +54,26 @@ func AccountSubject(key []byte) Subject {
 	return InodeSubject(uint64(max(h.Sum32(), RootIno+1)))
 }
 
-// IsAccount reports whether the subject is an AccountSubject.
+// BehindSubject covers the changes that are being written behind in one project, or under one delegation.
+// It too borrows a number that no inode has, but is of another kind, so that no account's record can share it.
+func BehindSubject(projectOrDelegation uint64) Subject {
+	return AccountSubject(binary.BigEndian.AppendUint64(nil, projectOrDelegation)) | writersSubject
+}
+
+func (s Subject) isBehind() bool {
+	return s&(1<<kindBits-1) == writersSubject && s > WritersSubject(RootIno) && s <= WritersSubject(math.MaxUint32)
+}
+
+// IsAccount reports whether the subject is an AccountSubject or a BehindSubject, which leases treat alike.
 func (s Subject) IsAccount() bool {
-	return s&(1<<kindBits-1) == inodeSubject && s > InodeSubject(RootIno) && s <= InodeSubject(math.MaxUint32)
+	return s.isBehind() || s&(1<<kindBits-1) == inodeSubject && s > InodeSubject(RootIno) && s <= InodeSubject(math.MaxUint32)
 }
 
 // ProjectsSubject covers where projects begin. A rename that has been answered rests on that.
 var ProjectsSubject = AccountSubject([]byte("projects"))
 
 // Drains reports whether the work that was answered under a callback must be committed before the subject changes.
-func (s Subject) Drains() bool { return s.IsHold() || s == ProjectsSubject }
+func (s Subject) Drains() bool { return s.IsHold() || s == ProjectsSubject || s.isBehind() }
 
 // IsHold reports whether the subject is a HoldSubject.
 func (s Subject) IsHold() bool { return s&(1<<kindBits-1) == holdSubject }

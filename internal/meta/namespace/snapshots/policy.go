@@ -199,6 +199,9 @@ func (p *Policy) Lock(tx kv.Txn, a Actor, name []byte, keep int64) error {
 	if until < s.LockedUntil && !a.Admin {
 		return s.refuseAsLocked("shorten that")
 	}
+	if s.Scheduled && !a.Admin && p.Count > MaxNamed+MaxScheduled { // or locking each as it is taken would pile them up without end
+		return wire.Errorf(wire.OverQuota, "the project has %d snapshots, so only an administrator may keep a scheduled one for longer", p.Count)
+	}
 	s.LockedUntil = until
 	tx.Put(s.key(), s.encode())
 	return nil

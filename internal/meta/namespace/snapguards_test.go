@@ -1,0 +1,101 @@
+package namespace
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func TestX2270ARestoreDoesNotOpenWhatAMemberHasSinceMadePrivate(t *testing.T) {
+	for _, dir := range []string{"p/d", "p/private/d"} {
+		root, owner, member := snapProject(t)
+		member.create("p/private", typeDir|0o700)
+		member.create("p/d", typeDir|0o755)
+		member.setText("p/d/f", "old")
+		owner.snap("s")
+		if dir == "p/d" {
+			member.ok(member.chmodOf(dir, 0o700))
+		} else {
+			member.ok(member.renameOf("p/d", dir))
+		}
+		member.setText(dir+"/secret", "secret")
+
+		totals := owner.restoreFromS("")
+		owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
+		equal(t, "the paths that are reported", int(totals.Left)+len(totals.Moved), 1)
+		member.wantText(dir+"/secret", "secret")
+		equal(t, "what the member leaves", member.restoreFromS("").Left, 0)
+		equal(t, "the mode", root.stat("p/d").Mode, typeDir|0o755)
+	}
+}
+
+func TestX2271WhatARestoreReplacesStaysAsPrivateAsItWas(t *testing.T) {
+	_, owner, member := snapProject(t)
+	member.create("p/private", typeDir|0o700)
+	member.setText("p/f", "old")
+	owner.snap("s")
+	member.ok(member.renameOf("p/f", "p/private/f"))
+	member.setText("p/private/f", "secret")
+
+	owner.restoreFromS("")
+	owner.wantText("p/f", "old")
+	replaced := member.ok(&wire.HistoryQuery{Dir: member.ref("p"), Name: []byte("f")}).History.Entries[0].Versions[0]
+	open := &wire.OpenVersion{File: owner.ref("p/f"), Version: replaced.Until}
+	owner.refused(wire.AccessDenied, open)
+	equal(t, "the replaced contents", inlineContents(member.ok(open)), "secret")
+}
+
+func TestX2272SnapshotsAreBoundedWhereThereIsNoQuota(t *testing.T) {
+	root, owner, _ := snapProject(t)
+	equal(t, "the allowance of an empty project", owner.snapsOf("p").Allowance, leastAllowance)
+	root.update(func(tx kv.Txn) error { // as if a large project had since been emptied
+		p, err := snapshots.LoadPolicy(tx, root.ref("p").Ino)
+		root.must(err)
+		root.must(p.Take(tx, snapshots.Actor{}, &snapshots.Snapshot{Name: "s", Bytes: 1 << 40}, 0))
+		return p.Store(tx)
+	})
+	equal(t, "the allowance of a large one", owner.snapsOf("p").Allowance, 1<<40)
+	owner.unsnap("s")
+	equal(t, "the allowance afterwards", owner.snapsOf("p").Allowance, leastAllowance)
+}
+
+func TestX2273GivingTheTopToAnotherGroupStopsNoSnapshot(t *testing.T) {
+	root, _, _ := snapProject(t)
+	owner := root.as(1000, 200)
+	root.ok(&wire.QuotaChange{Kind: wire.Quota_GROUP, Id: 200, MaxBytes: new(int64(1))})
+	root.setText("p/f", "a result")
+	root.passDays(1)
+	root.setText("p/f", "another")
+	owner.ok(&wire.SetAttr{File: owner.ref("p"), Change: &wire.AttrChange{Gid: new(uint32(200))}})
+	root.passDays(1)
+	equal(t, "the snapshots", len(owner.snapsOf("p").Snapshots), 2)
+}
+
+func TestX2274LockingEachScheduledSnapshotCannotPileThemUp(t *testing.T) {
+	root, owner, _ := snapProject(t)
+	root.passDays(1)
+	name := owner.snapsOf("p").Snapshots[0].Name
+	root.update(func(tx kv.Txn) error {
+		p := &snapshots.Policy{Project: root.ref("p").Ino, Count: snapshots.MaxNamed + snapshots.MaxScheduled + 1}
+		failsWith(t, p.Lock(tx, snapshots.Actor{Later: root.env.Now}, name, 99*fullDay), wire.OverQuota)
+		return p.Lock(tx, snapshots.Actor{Admin: true, Later: root.env.Now}, name, int64(time.Hour))
+	})
+}
+
+func TestARestoreListsEveryFileThatWasMovedOut(t *testing.T) {
+	_, owner, _ := snapProject(t)
+	owner.create("p/d", typeDir|0o755)
+	const files = visitsPerRestore + 50
+	for i := range files {
+		owner.create(fmt.Sprint("p/d/", i), 0o644)
+	}
+	owner.snap("s")
+	for i := range files {
+		owner.ok(owner.renameOf(fmt.Sprint("p/d/", i), fmt.Sprint("p/", i)))
+	}
+	equal(t, "the paths to copy", len(owner.restoreFromS("d").Moved), files)
+}

@@ -146,10 +146,7 @@ func turnOnBelow(ctx context.Context, c *client.Client, dir string, all, version
 		changes.Go(func() error {
 			off, follows := p.Trash == 0 || versions && !p.Versions, all
 			if !all && p.Path != "" && !hasLimit(p) && (p.Trash < top.Trash || off && p.Trash == top.Trash) {
-				own, err := c.Snapshots(ctx, p.Path)
-				if err != nil {
-					return err
-				}
+				own, _ := c.Snapshots(ctx, p.Path) // without an answer, as from a primary of 0.2.0, the project is left as it is
 				follows = own != nil && len(own.Schedule) > 0
 			}
 			if follows && p.Path != "" {

@@ -78,6 +78,46 @@ func TestAListingThatWasStaleStaysFlagged(t *testing.T) {
 	}
 }
 
+// An fstat brings a reader up to date. If a stale server has answered it, the descriptor must say so.
+func TestX2190AStaleFstatFlagsItsDescriptor(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, mount := g.Client(gridtest.North), g.Mount(gridtest.South)
+	flagOf := func(f *os.File) string {
+		flag := make([]byte, 1)
+		_, err := unix.Fgetxattr(int(f.Fd()), "user.twinfs.stale", flag)
+		succeed(t, err)
+		return string(flag)
+	}
+	succeed(t, north.WriteFile(ctx, "f", []byte("old"), 0o644))
+	held, err := os.Open(mount + "/f")
+	succeed(t, err)
+	defer held.Close()
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	gridtest.Eventually(t, "a save in the north", func() error { return writeInPlace(ctx, north, "f", []byte("newer"), 0o644) })
+	var seen os.FileInfo
+	gridtest.Eventually(t, "an fstat in the south", func() (err error) { seen, err = held.Stat(); return err })
+	g.Heal()
+	for _, path := range []string{mount, mount + "/f"} { // in this order, as a stale open of the file would itself flag held
+		gridtest.Eventually(t, "a later open to have no flag", func() error {
+			later, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer later.Close()
+			if flagOf(later) != "0" {
+				return fmt.Errorf("%s is flagged", path)
+			}
+			return nil
+		})
+	}
+	if flag := flagOf(held); seen.Size() != 3 || flag != "1" {
+		t.Errorf("in the cut fstat gave %d bytes, and the descriptor's flag is %s; want 3 and 1", seen.Size(), flag)
+	}
+}
+
 func TestAStaleVersionMatchesNoLaterSave(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()

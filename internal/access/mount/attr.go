@@ -65,6 +65,9 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 	if err := fs.paths.revalidateToShow(c, n); err != nil {
 		return nil, err
 	}
+	if reply.GetStale() {
+		n.noteStaleStat()
+	}
 	var answer *wire.Attr
 	if err == nil {
 		answer, err = fs.engine.Stat(c, reply.Attr, question)

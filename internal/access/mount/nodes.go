@@ -71,7 +71,7 @@ func (n *node) lineage() (dirs files.Lineage) {
 
 // Outgrown implements nodes.Owner. Two nodes' mappings would be as if on two
 // machines, so a node that could have any that are stored to is kept.
-func (n *node) Outgrown() bool { return n.flagged() && n.pages.Load() == nil }
+func (n *node) Outgrown() bool { return (n.flagged() || n.hadStaleStat()) && n.pages.Load() == nil }
 
 // flagged reports whether some open of the node has had a possibly stale answer.
 func (n *node) flagged() bool {

@@ -31,6 +31,7 @@ type openFile struct {
 
 	direct     atomic.Bool // its reads and writes bypass the page cache
 	atEnd      atomic.Bool // the last read found nothing
+	staleStat  atomic.Bool // a stat of the file has had a possibly stale answer since this open
 	refused    pagecache.Refusal
 	emptying   atomic.Bool              // its open truncates, and may not have returned
 	locked     atomic.Bool              // a lock has been asked for through it

@@ -69,7 +69,7 @@ func getState(c *call, n *node, name string) ([]byte, error) {
 	flagged := n.flagged() && !(in.GetsXattrOfPath() && n.Attr.Load().Mode&unix.S_IFMT == unix.S_IFDIR)
 	untold := name == staleXattr && c.fs.untold.takeUntoldFlag(c, in, n.Attr.Load())
 	// It is flagged even if the file has since turned out not to exist.
-	if name == staleXattr && (flagged || untold || c.fs.paths.cameByStalePath(c, in, n)) {
+	if name == staleXattr && (flagged || untold || !in.GetsXattrOfPath() && n.hadStaleStat() || c.fs.paths.cameByStalePath(c, in, n)) {
 		return []byte("1"), nil
 	}
 	reply, err := c.getAttr(n, name == sitesXattr)

@@ -31,6 +31,9 @@ const (
 
 	// replyBatchBytes is where a batch of replies is split.
 	replyBatchBytes = 1 << 20
+
+	// unheardAfter is the silence of a waiting client that the primary tells it of.
+	unheardAfter = 2 * keepAlive
 )
 
 // The frontend serves the clients' streams. It charges for each request, and passes it to whoever answers it.
@@ -98,6 +101,7 @@ type caller struct {
 	savesUntil atomic.Int64 // likewise
 	toldStatus atomic.Int64 // likewise
 	heard      atomic.Int64 // likewise: when a batch last came, or part of one was noted
+	listening  atomic.Int64 // likewise: since when a batch has been awaited; zero while one is being dealt with
 
 	// Only receive uses these. primary is the only one that runs this stream's changes, so that they
 	// stay in order. parked are the changes that came with an old echo, and wait for a fresh one.
@@ -175,6 +179,12 @@ func (c *caller) answered(replies int) {
 	}
 }
 
+// isUnheard reports whether a client that awaits replies has been silent while the server was listening.
+func (c *caller) isUnheard(now int64) bool {
+	since := c.listening.Load()
+	return since != 0 && c.waiting.Load() > 0 && time.Duration(now-max(since, c.heard.Load())) >= unheardAfter
+}
+
 // Calls implements wire.MetaServer.
 func (f *frontend) Calls(stream wire.Meta_CallsServer) error {
 	ctx, hangUp := context.WithCancelCause(stream.Context())
@@ -220,9 +230,11 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 	defer transport.OnFlow(c.Ctx, func() { f.noteFlow(c) })()
 	for {
 		var weighed weighedRequests
+		c.listening.Store(int64(f.now()))
 		if err := stream.RecvMsg(&weighed); err != nil {
 			return err
 		}
+		c.listening.Store(0)
 		batch := &weighed.Requests
 		if slices.ContainsFunc(batch.Requests, isChange) {
 			c.savesUntil.Store(int64(f.now() + wire.AtWorkFor))
@@ -416,6 +428,8 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), LockQuestion: c.lockQuestion.Swap(0), EchoWanted: c.TakeEchoWanted()}
 		batch.Stamp = int64(f.now()) // after that, so that it is late enough
 		batch.LastSync, batch.KeepAliveStretch = int64(f.database.LastSync()), int64(f.keepAlives.stretch(time.Duration(batch.Stamp)))
+		// A crowd is not told, as it would answer with pings.
+		batch.Unheard = batch.KeepAliveStretch == 0 && f.driver.primary.Load() != nil && c.isUnheard(batch.Stamp)
 		if now := f.driver.availability.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
 			told, batch.Availability = now, f.driver.describe(now, f.database)
 			toldLimit = batch.Availability.InlineLimit
@@ -458,7 +472,7 @@ func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, r
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
-		batch = &wire.Replies{Stamp: batch.Stamp, LastSync: batch.LastSync, KeepAliveStretch: batch.KeepAliveStretch}
+		batch = &wire.Replies{Stamp: batch.Stamp, LastSync: batch.LastSync, KeepAliveStretch: batch.KeepAliveStretch, Unheard: batch.Unheard}
 	}
 	return nil
 }

@@ -40,7 +40,8 @@ func (f *frontend) passOn(c call) (*wire.Reply, error) {
 		return nil, wire.WrongServer
 	}
 	holds = slices.DeleteFunc(holds, func(h *wire.Hold) bool { return h == nil })
-	if f.reports.send(c.from.Ctx, now.Primary, &wire.PassedReport{Session: c.Session, Holder: c.from.Peer.Holder(), Holds: holds}) != nil {
+	report := &wire.PassedReport{Session: c.Session, Holder: c.from.Peer.Holder(), Holds: holds, GoingRound: c.GetKeepAlive().GetGoingRound()}
+	if f.reports.send(c.from.Ctx, now.Primary, report) != nil {
 		return nil, wire.WrongServer
 	}
 	return &wire.Reply{}, nil
@@ -104,7 +105,9 @@ func (r *reports) Pass(ctx context.Context, report *wire.PassedReport) (*wire.Re
 	if p == nil {
 		return nil, transport.Error(wire.WrongServer)
 	}
-	if err := p.KeepPassed(limits.Of(report.Holder), report.Session, report.Holds); err != nil {
+	if report.GoingRound {
+		p.AwaitDetour(report.Session)
+	} else if err := p.KeepPassed(limits.Of(report.Holder), report.Session, report.Holds); err != nil {
 		return nil, transport.Error(err)
 	}
 	return &wire.ReportTaken{}, nil

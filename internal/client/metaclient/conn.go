@@ -51,6 +51,7 @@ type conn struct {
 	heard         time.Time // when it last spoke
 	trusted       time.Time // when it was last taken to be live, which an idle client does on an old word
 	asked         time.Time // when the unanswered ping, or connecting, began
+	announced     time.Time // what asked was when a detour was last announced
 	declared      time.Time // when this stream last said that the client is at work
 	echoed        time.Time // when a ping last put off the deadline of the changes in flight
 	probationEnds time.Time // from when a word from it ends its probation; zero if it is on none

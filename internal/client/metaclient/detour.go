@@ -21,6 +21,8 @@ const (
 	// machineDetourAfter is the silence that it takes while the primary's neighbour answers. By then the followers of a primary
 	// that has died or hung have lost their leases, and name it no more.
 	machineDetourAfter = 2 * time.Second
+	// announceAfter is how long a ping goes unanswered before the primary is sent word through a follower.
+	announceAfter = suspectAfter / 2
 	// detourStep is the time between a pathFinder's looks, and detourPause that between its pings.
 	detourStep, detourPause = 2 * tick, time.Second
 	// detourLimit covers two connections, one inside the other.
@@ -84,6 +86,23 @@ func (s *serverSet) needsPathFinder() *conn {
 		return l
 	}
 	return nil
+}
+
+// announceDetour asks a primary that is falling silent, once, to keep the client's range leases until a detour is open.
+// A follower of protocol 5 would take that word for a report of no open files.
+func (w watcher) announceDetour(ctx context.Context, now time.Time) {
+	primary, session := w.d.servers.primary(), w.d.sessions.live()
+	if primary == nil || session == nil || primary.asked.IsZero() || now.Sub(primary.asked) < announceAfter ||
+		primary.announced.Equal(primary.asked) || primary.stretch > 0 || primary.out.told == nil || !w.d.leases.ranges.hasAny() {
+		return
+	}
+	follower := w.d.servers.choose(func(l *conn) bool { return l.follows(primary) && l.asked.IsZero() })
+	if follower == nil {
+		return
+	}
+	primary.announced = primary.asked
+	word := &wire.Request{Session: session.id, Op: &wire.Request_KeepAlive{KeepAlive: &wire.KeepAlive{PassOn: true, GoingRound: true}}}
+	w.d.workers.Go(func() { _, _ = w.d.askServer(ctx, follower.name, word) }) // at worst the leases lapse
 }
 
 // A pathFinder is the goroutine that moves one server's stream onto a detour, and back.

@@ -70,3 +70,58 @@ func TestX2042NewsFromAServerThatCannotHearDoesNotReviveIt(t *testing.T) {
 		}
 	})
 }
+
+// cutOffPrimary leaves a change waiting at a primary that hears nothing more. The function speaks for that primary.
+func (g *grid) cutOffPrimary(t *testing.T, r *Router) (say func(*wire.Replies)) {
+	t.Helper()
+	g.warmUp(t, r)
+	deaf := streamer{r.dispatcher, r.dispatcher.servers.conns[north1]}
+	var out *outbox
+	r.dispatcher.withServers(func(*serverSet) { out = deaf.l.out })
+	g.pause(north1)
+	r.Start(t.Context(), change("waiting"))
+	return func(batch *wire.Replies) { deaf.receive(out, batch) }
+}
+
+func TestX2210APrimaryThatSpeaksButCannotHearIsSuspected(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		say := g.cutOffPrimary(t, r)
+		for began := time.Now(); time.Since(began) < 3*suspectAfter; time.Sleep(pingAfter / 2) {
+			say(&wire.Replies{Unheard: true, Availability: primary(1), Replies: []*wire.Reply{{Id: 99}}})
+			r.dispatcher.withServers(func(s *serverSet) {
+				if waited := time.Since(began); waited > pingAfter+suspectAfter+2*tick && !s.conns[north1].silent() {
+					t.Errorf("after %v the primary is still believed", waited)
+				}
+			})
+		}
+		g.resume(north1)
+		if _, err := r.Do(t.Context(), change("later")); err != nil {
+			t.Error(err)
+		}
+		g.wantApplied(t, "waiting", "later")
+	})
+}
+
+func TestX2211OnlyAHolderOfRangeLeasesAnnouncesItsDetour(t *testing.T) {
+	for _, c := range []struct {
+		leased   bool
+		protocol uint32
+		words    int
+	}{{true, wire.OldestProtocol + 1, 1}, {false, wire.OldestProtocol + 1, 0}, {true, wire.OldestProtocol, 0}} {
+		scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+			g.stand(&wire.Availability{Role: wire.Availability_FOLLOWER, Primary: "north1"}, north2, south1, south2)
+			g.cutOffPrimary(t, r)(&wire.Replies{OldestProtocol: c.protocol})
+			if c.leased {
+				defer r.NewRangeLease(7, false, func() {}).Forget()
+			}
+			for range 3 {
+				time.Sleep(wire.CacheLease)
+				g.set(func() {
+					if g.keepAlives != c.words {
+						t.Errorf("%+v: the followers were told %d times", c, g.keepAlives)
+					}
+				})
+			}
+		})
+	}
+}

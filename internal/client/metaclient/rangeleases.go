@@ -271,6 +271,12 @@ func (t *rangeLeases) speakWhileSaving(ctx context.Context) {
 	}
 }
 
+func (t *rangeLeases) hasAny() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.byFile) > 0
+}
+
 func (t *rangeLeases) isSaving() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

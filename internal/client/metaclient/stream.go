@@ -207,8 +207,10 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	case !r.l.probationEnds.IsZero() && !now.Before(r.l.probationEnds):
 		r.l.probationEnds, news = time.Time{}, true
 	}
-	if !unprompted(batch) {
+	if r.l.availability == nil || !unprompted(batch) {
 		r.l.hear(batch.Availability, now)
+	} else if batch.Availability != nil {
+		r.l.availability = batch.Availability
 	}
 	if batch.OldestProtocol > wire.OldestProtocol && out.told == nil {
 		out.told = toldLinks{}
@@ -257,9 +259,12 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 //  1. The path to a follower is cut one way, so the client suspects the follower and takes its reads back.
 //  2. The client saves through the primary, and the follower tells of that commit.
 //  3. The follower counts as live, and is sent the next read, which waits another second.
+//
+// Nor is a batch that the primary has marked Unheard. Its keep-alives and late answers for changes that arrived
+// before such a cut would put the detour off for as long as any of those changes waits.
 func unprompted(batch *wire.Replies) bool {
 	answers := len(batch.Replies) + len(batch.Provisional) + len(batch.Lease.GetVerdicts())
-	return answers == 0 && batch.Availability == nil && batch.Lease.GetRenewal() == 0
+	return batch.Unheard || answers == 0 && batch.Availability == nil && batch.Lease.GetRenewal() == 0
 }
 
 // closeStream ends the connection's stream and takes back its calls. With a nil cause the

@@ -46,6 +46,7 @@ func (w watcher) watch(ctx context.Context) {
 		now := time.Now()
 		w.d.mu.Lock()
 		w.listen(now)
+		w.announceDetour(ctx, now)
 		w.leaveHungDisks(now)
 		if len(w.d.changes.pending) > 0 {
 			w.d.leases.renew()

@@ -148,7 +148,7 @@ func (t *Table[C]) clearDeparted(now time.Duration) {
 	budget := clearedInTick
 	for len(t.departed) > 0 {
 		h := t.departed[0]
-		if now < h.lastLeaseEnd+holdGrace || now < h.silence.since+silentFor {
+		if now < h.lastLeaseEnd+holdGrace || now < max(h.silence.since+silentFor, h.silence.excused) {
 			return
 		}
 		for s := range h.subjects {

@@ -17,6 +17,8 @@ import (
 const (
 	// silentFor is how long a holder may say nothing before its range leases can be made to lapse.
 	silentFor = wire.CacheLease + holdGrace
+	// detourTime takes the place of silentFor once a holder has said that it is going round a cut path.
+	detourTime = 2200 * time.Millisecond
 	// longestSave is how long a holder that keeps speaking can hold up the file's other writers.
 	longestSave = time.Minute
 	// repeatAfter is when a recall is sent again, as a client does not repeat an answer that failed.
@@ -79,6 +81,7 @@ func (w *Wait) begin(now time.Duration, session uint64) time.Duration {
 type silence struct {
 	expected bool
 	since    time.Duration
+	excused  time.Duration // until when
 }
 
 func (s *silence) expect(now time.Duration) {
@@ -89,7 +92,19 @@ func (s *silence) expect(now time.Duration) {
 
 // heard ends a holder's silence. One that has left can say no more, so its next begins at once.
 func (h *Holder) heard(now time.Duration) {
-	h.silence = silence{expected: h.state == departed, since: now}
+	h.silence = silence{expected: h.state == departed, since: now, excused: h.silence.excused}
+}
+
+// AwaitDetour keeps a session's range leases from lapsing while its client goes round a cut path. Otherwise:
+//  1. A mount has buffered a write when its path to the primary is cut, and another writes the same bytes.
+//  2. The recall goes unanswered for silentFor, and the other write goes ahead.
+//  3. A moment later the mount is back by a detour, and its close fails.
+func (t *Table[C]) AwaitDetour(now time.Duration, session uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h := t.sessions[session]; h != nil {
+		h.silence.excused = now + detourTime
+	}
 }
 
 // Bind says that a session has proved to be a client's, in a change about a range lease. Its
@@ -216,7 +231,7 @@ func (t *Table[C]) lapsesAt(r *rangeRecall) time.Duration {
 	case h == nil: // it has left, or has not come since the last primary's time
 		return t.began + silentFor
 	case h.silence.expected:
-		return min(max(h.silence.since+silentFor, h.backlogEnds()), r.sent+longestSave)
+		return min(max(h.silence.since+silentFor, h.silence.excused, h.backlogEnds()), r.sent+longestSave)
 	}
 	return r.sent + longestSave
 }

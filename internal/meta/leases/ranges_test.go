@@ -216,3 +216,15 @@ func TestX30OnlyTheAnswerToItsOwnRecallShowsAChangeThatStoresAreSaved(t *testing
 	s.resumes("touch")
 	s.want("saved", wait.StoresSaved()[mapping.Lease], true)
 }
+
+func TestX2211AHolderIsWaitedForWhileItGoesRound(t *testing.T) {
+	s := newStory(t)
+	s.writer(7, 1)
+	s.writes("write", file, adasLease)
+	s.wait(wire.CacheLease)
+	s.table.AwaitDetour(s.now, 7)
+	s.wait(detourTime - holdGrace)
+	s.resumes()
+	s.wait(holdGrace)
+	s.resumes("write")
+}

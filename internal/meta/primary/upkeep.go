@@ -78,6 +78,9 @@ func (p *Primary) KeepPassed(who limits.Person, session uint64, holds []*wire.Ho
 	return p.sessions.Durably(p.ctx, session, func() error { return p.sessions.KeepPassed(who, session, holds) })
 }
 
+// AwaitDetour gives a session, which has spoken to a follower, the time to reach the primary through one.
+func (p *Primary) AwaitDetour(session uint64) { p.leases.AwaitDetour(p.clocks.Now(), session) }
+
 // Upkeep answers a store, or an administrator's request about stores.
 func (p *Primary) Upkeep(c Call) (*wire.Reply, error) {
 	ctx, cancel := p.during(c.From.Ctx)

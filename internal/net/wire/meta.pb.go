@@ -355,6 +355,7 @@ type Replies struct {
 	// The nanoseconds by which the server has lengthened the gap between its words to a waiting client,
 	// as it does while a crowd is waiting. Pings would only add to its work.
 	KeepAliveStretch int64    `protobuf:"varint,21,opt,name=keep_alive_stretch,json=keepAliveStretch,proto3" json:"keep_alive_stretch,omitempty"`
+	Unheard          bool     `protobuf:"varint,39,opt,name=unheard,proto3" json:"unheard,omitempty"`                                      // the primary has lately had nothing from the client, so this batch does not show that it could
 	Successors       [][]byte `protobuf:"bytes,36,rep,name=successors,proto3" json:"successors,omitempty"`                                 // the certificates of machines that have replaced others: first, and on a change
 	OldestProtocol   uint32   `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that the server still speaks; see package gate
 	unknownFields    protoimpl.UnknownFields
@@ -459,6 +460,13 @@ func (x *Replies) GetKeepAliveStretch() int64 {
 		return x.KeepAliveStretch
 	}
 	return 0
+}
+
+func (x *Replies) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 func (x *Replies) GetSuccessors() [][]byte {
@@ -3163,7 +3171,9 @@ type KeepAlive struct {
 	Holds []*Hold       `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
 	Lost  []*LostChange `protobuf:"bytes,160,rep,name=lost,proto3" json:"lost,omitempty"` // the latest, for the status
 	// The client cannot reach the primary, so a follower is to pass the holds on. That renews nothing.
-	PassOn        bool `protobuf:"varint,860,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
+	PassOn bool `protobuf:"varint,860,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
+	// With pass_on, and in place of holds: the client has range leases, and is about to take a detour.
+	GoingRound    bool `protobuf:"varint,861,opt,name=going_round,json=goingRound,proto3" json:"going_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3219,12 +3229,20 @@ func (x *KeepAlive) GetPassOn() bool {
 	return false
 }
 
+func (x *KeepAlive) GetGoingRound() bool {
+	if x != nil {
+		return x.GoingRound
+	}
+	return false
+}
+
 // PassedReport has holds that the follower has checked.
 type PassedReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // of the client's credential
 	Holds         []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	GoingRound    bool                   `protobuf:"varint,4,opt,name=going_round,json=goingRound,proto3" json:"going_round,omitempty"` // as in KeepAlive
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3278,6 +3296,13 @@ func (x *PassedReport) GetHolds() []*Hold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *PassedReport) GetGoingRound() bool {
+	if x != nil {
+		return x.GoingRound
+	}
+	return false
 }
 
 type ReportTaken struct {
@@ -5574,7 +5599,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
 	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x1c\n" +
 	"\twithdrawn\x18P \x03(\x04R\twithdrawn\x12(\n" +
-	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x02\x10\x03\"\xfd\x03\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x02\x10\x03\"\x97\x04\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
@@ -5586,7 +5611,8 @@ const file_meta_proto_rawDesc = "" +
 	"echoWanted\x12\x1b\n" +
 	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
 	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\x12,\n" +
-	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretch\x12\x1e\n" +
+	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretch\x12\x18\n" +
+	"\aunheard\x18' \x01(\bR\aunheard\x12\x1e\n" +
 	"\n" +
 	"successors\x18$ \x03(\fR\n" +
 	"successors\x12(\n" +
@@ -5828,15 +5854,19 @@ const file_meta_proto_rawDesc = "" +
 	"\vOpenSession\"\f\n" +
 	"\n" +
 	"TakeInodes\"\x0e\n" +
-	"\fCloseSession\"x\n" +
+	"\fCloseSession\"\x9a\x01\n" +
 	"\tKeepAlive\x12%\n" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\x12*\n" +
 	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\x12\x18\n" +
-	"\apass_on\x18\xdc\x06 \x01(\bR\x06passOn\"g\n" +
+	"\apass_on\x18\xdc\x06 \x01(\bR\x06passOn\x12 \n" +
+	"\vgoing_round\x18\xdd\x06 \x01(\bR\n" +
+	"goingRound\"\x88\x01\n" +
 	"\fPassedReport\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
-	"\x05holds\x18\x03 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"\r\n" +
+	"\x05holds\x18\x03 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\x12\x1f\n" +
+	"\vgoing_round\x18\x04 \x01(\bR\n" +
+	"goingRound\"\r\n" +
 	"\vReportTaken\"\x9d\x02\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +

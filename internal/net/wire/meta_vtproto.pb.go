@@ -79,6 +79,7 @@ func (m *Replies) CloneVT() *Replies {
 	r.LastSync = m.LastSync
 	r.LockQuestion = m.LockQuestion
 	r.KeepAliveStretch = m.KeepAliveStretch
+	r.Unheard = m.Unheard
 	r.OldestProtocol = m.OldestProtocol
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
@@ -1183,6 +1184,7 @@ func (m *KeepAlive) CloneVT() *KeepAlive {
 	}
 	r := new(KeepAlive)
 	r.PassOn = m.PassOn
+	r.GoingRound = m.GoingRound
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([]*Hold, len(rhs))
 		for k, v := range rhs {
@@ -1215,6 +1217,7 @@ func (m *PassedReport) CloneVT() *PassedReport {
 	r := new(PassedReport)
 	r.Session = m.Session
 	r.Holder = m.Holder
+	r.GoingRound = m.GoingRound
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([]*Hold, len(rhs))
 		for k, v := range rhs {
@@ -2157,6 +2160,9 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		}
 	}
 	if this.EchoWanted != that.EchoWanted {
+		return false
+	}
+	if this.Unheard != that.Unheard {
 		return false
 	}
 	if this.OldestProtocol != that.OldestProtocol {
@@ -4423,6 +4429,9 @@ func (this *KeepAlive) EqualVT(that *KeepAlive) bool {
 	if this.PassOn != that.PassOn {
 		return false
 	}
+	if this.GoingRound != that.GoingRound {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4461,6 +4470,9 @@ func (this *PassedReport) EqualVT(that *PassedReport) bool {
 				return false
 			}
 		}
+	}
+	if this.GoingRound != that.GoingRound {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5659,6 +5671,18 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Unheard {
+		i--
+		if m.Unheard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.EchoWanted {
 		i--
@@ -9153,6 +9177,18 @@ func (m *KeepAlive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GoingRound {
+		i--
+		if m.GoingRound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.PassOn {
 		i--
 		if m.PassOn {
@@ -9223,6 +9259,16 @@ func (m *PassedReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GoingRound {
+		i--
+		if m.GoingRound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
@@ -11550,6 +11596,9 @@ func (m *Replies) SizeVT() (n int) {
 	if m.EchoWanted {
 		n += 3
 	}
+	if m.Unheard {
+		n += 3
+	}
 	if m.OldestProtocol != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestProtocol))
 	}
@@ -13016,6 +13065,9 @@ func (m *KeepAlive) SizeVT() (n int) {
 	if m.PassOn {
 		n += 3
 	}
+	if m.GoingRound {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13038,6 +13090,9 @@ func (m *PassedReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.GoingRound {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14497,6 +14552,26 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EchoWanted = bool(v != 0)
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unheard = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestProtocol", wireType)
@@ -21509,6 +21584,26 @@ func (m *KeepAlive) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassOn = bool(v != 0)
+		case 861:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoingRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GoingRound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21645,6 +21740,26 @@ func (m *PassedReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoingRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GoingRound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

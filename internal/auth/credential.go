@@ -26,8 +26,9 @@ type Credential struct {
 	held   atomic.Pointer[held]
 	screen func(Identity) error // nil if all of the grid's certificates are accepted
 
-	successors successorTable
-	gate       gate.Latch
+	successors   successorTable
+	gate         gate.Latch
+	blockSigners sync.Map // of *blockSigner, by certificate
 
 	clocks  atomic.Pointer[Clocks] // nil unless it is a server's
 	renewal *renewal               // nil unless it is a short-lived certificate

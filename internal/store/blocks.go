@@ -70,8 +70,11 @@ func (s blockServer) Fetch(req *wire.BlockRequest, stream wire.Blocks_FetchServe
 func (s blockServer) encrypt(req *wire.BlockRequest) ([]byte, error) {
 	pass := s.seal.Pass(req.Ino, req.Blob, req.Bounds)
 	key := netrelay.KeyOf(pass, req)
-	if len(req.Copies) != 1 || !hmac.Equal(key.Name[:], req.Name) || !pass.Covers(req.Offset, req.Length) {
+	if len(req.Copies) == 0 || !hmac.Equal(key.Name[:], req.Name) || !pass.Covers(req.Offset, req.Length) {
 		return nil, wire.ErrHidden
+	}
+	if self := s.identity.Load(); self == nil || self.store != req.Copies[0].GetStore() {
+		return nil, wire.Errorf(wire.Unauthorized, "the copy is not known to be this store's")
 	}
 	r, err := s.disk.Reader(nameOf(&wire.CopyName{Ino: req.Ino, Blob: req.Blob, Serial: req.Copies[0].GetSerial()}))
 	if err != nil {
@@ -89,5 +92,5 @@ func (s blockServer) encrypt(req *wire.BlockRequest) ([]byte, error) {
 	if err := r.Fill(contents, int64(req.Offset)); err != nil {
 		return nil, err
 	}
-	return key.Encrypt(contents), nil
+	return key.Encrypt(s.Dialer.Cred, contents), nil
 }

@@ -16,6 +16,7 @@ func TestARelayGetsOnlyWhatItsClientMayReadAndCannotReadThat(t *testing.T) {
 	contents := bytes.Repeat([]byte("a secret. "), 100)
 	blob := blobIn(r.save(contents).Receipts[0])
 	r.grid.Issue(auth.RoleRelay, "relay1")
+	reader := r.grid.Issue(auth.RoleCentre, "harwell")
 	channel := r.connect(r.grid.Dialer("relay1"), 0)
 	grant := func(change func(*wire.Grant)) *wire.Grant {
 		return r.grant(func(g *wire.Grant) { g.Holder, g.Ino, g.Read = "centre/harwell", ino, true; change(g) })
@@ -32,6 +33,7 @@ func TestARelayGetsOnlyWhatItsClientMayReadAndCannotReadThat(t *testing.T) {
 		"bytes beyond the pass": func(q *wire.BlockRequest) { q.Length++ },
 		"wider bounds":          func(q *wire.BlockRequest) { q.Bounds = []uint64{0, 600} },
 		"a guess at the sum":    func(q *wire.BlockRequest) { q.Checksum = blob.Checksum },
+		"another store's copy":  func(q *wire.BlockRequest) { q.Copies = []*wire.Copy{{Store: 9, Serial: blob.Copies[0].Serial}} },
 	} {
 		req := &wire.BlockRequest{
 			Ino: ino, Blob: blob.Id, Bounds: pass.Bounds, Checksum: r.seal.Disguise(ino, blob.Id, blob.Checksum), Offset: 100, Length: 400,
@@ -47,7 +49,7 @@ func TestARelayGetsOnlyWhatItsClientMayReadAndCannotReadThat(t *testing.T) {
 		switch {
 		case name != "" && !errors.Is(transport.FromError(err), wire.Unauthorized):
 			t.Errorf("with %s, the answer was %v", name, err)
-		case name == "" && (!key.Decrypt(got, chunk.GetData()) || !bytes.Equal(got, contents[100:500]) || bytes.Contains(chunk.Data, contents[:10])):
+		case name == "" && (!key.Decrypt(reader, got, chunk.GetData()) || !bytes.Equal(got, contents[100:500]) || bytes.Contains(chunk.Data, contents[:10])):
 			t.Errorf("a good request got a block that is wrong, or plain: %v", err)
 		}
 	}

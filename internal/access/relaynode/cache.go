@@ -117,7 +117,7 @@ func (c *cache) fetch(ctx context.Context, e *entry, req *wire.BlockRequest) ([]
 		return nil, err
 	}
 	e.block, e.element = block, c.order.PushFront(e)
-	for c.bytes += int64(len(block)) + entryBytes; c.bytes > c.limit; {
+	for c.bytes += int64(cap(block)) + entryBytes; c.bytes > c.limit; {
 		c.removeLocked(c.order.Back().Value.(*entry))
 	}
 	return block, nil
@@ -126,7 +126,7 @@ func (c *cache) fetch(ctx context.Context, e *entry, req *wire.BlockRequest) ([]
 func (c *cache) removeLocked(e *entry) {
 	c.order.Remove(e.element)
 	delete(c.entries, e.key)
-	c.bytes -= int64(len(e.block)) + entryBytes
+	c.bytes -= int64(cap(e.block)) + entryBytes
 }
 
 // admit has a store judge a request's grant, unless one lately has.

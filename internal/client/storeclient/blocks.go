@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -32,7 +33,7 @@ func (c *Client) FetchBlock(ctx context.Context, req *wire.BlockRequest) (block 
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
-		} else if len(block) != size {
+		} else if len(block) <= int(req.Length) || len(block) > size {
 			return wire.Errorf(wire.Internal, "a block of the wrong length")
 		}
 		return nil
@@ -57,7 +58,8 @@ func (c *Client) askHolders(ctx context.Context, req *wire.BlockRequest, ask fun
 	err = wire.Errorf(wire.Unreachable, "no known store holds the contents of inode %d", req.Ino)
 	for i := 0; i < len(holders) && errors.Is(err, wire.Unreachable); i++ {
 		one := req.CloneVT()
-		one.Copies, one.Far = []*wire.Copy{holders[i].copy}, int(holders[i].store.Site) != c.site
+		own := slices.IndexFunc(one.Copies, holders[i].copy.EqualVT)
+		one.Copies[0], one.Copies[own], one.Far = one.Copies[own], one.Copies[0], int(holders[i].store.Site) != c.site
 		err = c.askHolder(ctx, holders[i].store, i < len(holders)-1, func(op *operation) error { return ask(op, one) })
 	}
 	return err

@@ -1,20 +1,24 @@
 package relay
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
 	// MaxBlock is the most contents that one block may have.
 	MaxBlock = 1 << 20
-	// BlockOverhead is what encryption adds: a nonce and a tag.
-	BlockOverhead = 12 + 16
+	// BlockOverhead is the most that a store adds to them.
+	BlockOverhead = nonceAndTag + auth.MaxBlockSignature
+	nonceAndTag   = 12 + 16
 )
 
 // A Name stands for a block in a relay's cache. It tells nothing of the block's key.
@@ -24,6 +28,7 @@ type Name [16]byte
 //
 // The key comes from the seal of a wire.Pass. A metadata server gives that same seal to everyone who may read
 // those bytes, a store can work it out, and no relay sees it. So readers share a block without asking anyone for its key.
+// Any of those readers could encrypt other bytes under the key, so the store also signs the block.
 type BlockKey struct {
 	Name Name
 	aead cipher.AEAD
@@ -31,10 +36,14 @@ type BlockKey struct {
 
 // KeyOf returns the key of the block that a request asks for. The pass covers the inode, the blob and the bounds.
 // The checksum is added because a history that was given up may have used the same numbers for other bytes.
+// The copies are added because a blob's uploader can leave a store another copy, with other bytes and the same checksum.
 func KeyOf(pass *wire.Pass, req *wire.BlockRequest) BlockKey {
 	text := []byte("twinfs relay block")
 	for _, n := range []uint64{uint64(req.Checksum), req.Offset, req.Length} {
 		text = binary.BigEndian.AppendUint64(text, n)
+	}
+	for _, c := range slices.SortedFunc(slices.Values(req.Copies), compareCopies) {
+		text = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(text, c.GetStore()), c.GetSerial())
 	}
 	mac := hmac.New(sha256.New, pass.Seal)
 	mac.Write(text)
@@ -44,16 +53,29 @@ func KeyOf(pass *wire.Pass, req *wire.BlockRequest) BlockKey {
 	return BlockKey{Name(sum), aead}
 }
 
-// Encrypt returns the block for some contents.
-func (k BlockKey) Encrypt(contents []byte) []byte { return k.aead.Seal(nil, nil, contents, nil) }
+func compareCopies(a, b *wire.Copy) int {
+	return cmp.Or(cmp.Compare(a.GetStore(), b.GetStore()), cmp.Compare(a.GetSerial(), b.GetSerial()))
+}
 
-// Decrypt fills contents from a block, and reports whether a store made the block as it stands.
-func (k BlockKey) Decrypt(contents, block []byte) bool {
-	if len(block) != len(contents)+BlockOverhead {
+// Encrypt returns the block for some contents, signed by a store.
+func (k BlockKey) Encrypt(store *auth.Credential, contents []byte) []byte {
+	block := k.aead.Seal(make([]byte, 0, len(contents)+BlockOverhead), nil, contents, nil)
+	return append(block, store.SignBlock(k.digest(block))...)
+}
+
+// Decrypt fills contents from a block, and reports whether a store of the reader's grid made the block as it stands.
+func (k BlockKey) Decrypt(reader *auth.Credential, contents, block []byte) bool {
+	end := len(contents) + nonceAndTag
+	if len(block) < end || reader.CheckBlock(k.digest(block[:end]), block[end:]) != nil {
 		return false
 	}
-	_, err := k.aead.Open(contents[:0], nil, block, nil)
+	_, err := k.aead.Open(contents[:0], nil, block[:end], nil)
 	return err == nil
+}
+
+func (k BlockKey) digest(encrypted []byte) []byte {
+	sum := sha256.Sum256(encrypted)
+	return append(k.Name[:], sum[:]...)
 }
 
 // CheckRequest refuses a request that is malformed, or out of all proportion.

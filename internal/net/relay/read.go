@@ -89,7 +89,7 @@ func (p *Pool) readFrom(ctx context.Context, w *way, key BlockKey, req *wire.Blo
 	buffer := blockBuffers.Get().(*[MaxBlock + BlockOverhead]byte)
 	defer blockBuffers.Put(buffer)
 	block, err := w.receive(ctx, req, buffer[:0:len(contents)+BlockOverhead])
-	if err != nil || key.Decrypt(contents, block) {
+	if err != nil || key.Decrypt(p.direct.Cred, contents, block) {
 		return err == nil, err
 	}
 	badBlocks.Inc()

@@ -46,9 +46,15 @@ func TestOnlyTheBlockThatAStoreMadeIsUsed(t *testing.T) {
 	seal := auth.NewSeal([]byte("key"))
 	blob := &wire.Blob{Id: &wire.BlobID{Number: 1}, Size: uint64(len(contents)), Checksum: 5}
 	blob.Passes = []*wire.Pass{seal.Pass(ino, blob.Id, []uint64{0, blob.Size})}
+	var store, reader, forwarder *auth.Credential
 	made := func(req *wire.BlockRequest) []byte {
-		return relay.KeyOf(seal.Pass(req.Ino, req.Blob, req.Bounds), req).Encrypt(contents[req.Offset:][:req.Length])
+		return relay.KeyOf(seal.Pass(req.Ino, req.Blob, req.Bounds), req).Encrypt(store, contents[req.Offset:][:req.Length])
 	}
+	// Every reader has the key (X2212).
+	forged := func(req *wire.BlockRequest, signer *auth.Credential) []byte {
+		return relay.KeyOf(blob.Passes[0], req).Encrypt(signer, make([]byte, req.Length))
+	}
+	foreign := testgrid.New(t)
 	for name, answer := range map[string]func(*wire.BlockRequest) []byte{
 		"good":            made,
 		"a bit flipped":   func(r *wire.BlockRequest) []byte { b := made(r); b[len(b)/2] ^= 1; return b },
@@ -58,20 +64,29 @@ func TestOnlyTheBlockThatAStoreMadeIsUsed(t *testing.T) {
 		"another offset":  func(r *wire.BlockRequest) []byte { r.Offset++; return made(r) },
 		"another file":    func(r *wire.BlockRequest) []byte { r.Ino++; return made(r) },
 		"another history": func(r *wire.BlockRequest) []byte { r.Checksum++; return made(r) },
+		"a stray copy":    func(r *wire.BlockRequest) []byte { r.Copies = []*wire.Copy{{Serial: 9}}; return made(r) },
+		"a reader's":      func(r *wire.BlockRequest) []byte { return forged(r, reader) },
+		"the relay's":     func(r *wire.BlockRequest) []byte { return forged(r, forwarder) },
+		"another grid's":  func(r *wire.BlockRequest) []byte { return forged(r, foreign.Dialer(foreign.Stores()[0].Name).Cred) },
+		"another's signature": func(r *wire.BlockRequest) []byte {
+			end := r.Length + relay.BlockOverhead - auth.MaxBlockSignature
+			return append(forged(r, reader)[:end], made(r)[end:]...)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := testgrid.New(t)
 			g.Relays = []config.Relay{{Name: "relay1", Centre: "harwell", Address: g.Witness().Address}}
+			store, reader, forwarder = g.Dialer(g.Stores()[0].Name).Cred, g.Issue(auth.RoleCentre, "harwell"), g.Issue(auth.RoleRelay, "relay1")
 			faulty := &faultyRelay{answer: func(req *wire.BlockRequest) []byte {
 				if bytes.Contains(must(req.MarshalVT()), blob.Passes[0].Seal) {
 					t.Error("the relay was sent the secret that keys come from")
 				}
 				return answer(req)
 			}}
-			server := transport.NewServer(g.Issue(auth.RoleRelay, "relay1"))
+			server := transport.NewServer(forwarder)
 			wire.RegisterCentreRelayServer(server, faulty)
 			(&rig{T: t}).serve(server, g.Relays[0].Node())
-			pool := relay.NewPool(&transport.Dialer{Grid: g.Grid, Cred: g.Issue(auth.RoleCentre, "harwell")}, nil)
+			pool := relay.NewPool(&transport.Dialer{Grid: g.Grid, Cred: reader}, nil)
 			defer pool.Close()
 
 			got := make([]byte, len(contents)-10)

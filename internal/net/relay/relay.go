@@ -8,7 +8,7 @@
 //     a node and never an address, so no relay is a way to any other machine.
 //   - A connection is open only once the server has taken it, and ends when either end does.
 //     So a client judges a server through a relay as it would without one.
-//   - No byte from a relay's cache is used unless it passes a check whose key the relay lacks.
+//   - No byte from a relay's cache is used unless a store has signed it.
 //
 // Why it is built this way:
 //   - journal/229-a-way-round-a-cut-path.md

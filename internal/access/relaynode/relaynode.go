@@ -13,6 +13,7 @@ package relaynode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -21,6 +22,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -40,7 +43,7 @@ const (
 	// busyRequests bounds their number. It is under the number of calls that a store allows one relay.
 	busyRequests = 2048
 	partBytes    = 128 << 10
-	// sendLimit keeps a client that hangs from holding the room of others. One that is only slow then asks a store.
+	// sendLimit is for each part of a block. It keeps a client that hangs from holding the room of others.
 	sendLimit = 10 * time.Second
 )
 
@@ -144,7 +147,11 @@ func (s *server) Check(ctx context.Context, req *wire.RelayCheck) (*wire.RelayCh
 
 // Block implements wire.CentreRelayServer.
 func (s *server) Block(req *wire.BlockRequest, stream wire.CentreRelay_BlockServer) error {
-	return transport.Error(s.block(req, stream))
+	err := s.block(req, stream)
+	if errors.Is(err, errNotTaken) {
+		return err
+	}
+	return transport.Error(err)
 }
 
 func (s *server) block(req *wire.BlockRequest, stream wire.CentreRelay_BlockServer) error {
@@ -167,23 +174,31 @@ func (s *server) block(req *wire.BlockRequest, stream wire.CentreRelay_BlockServ
 	if err != nil {
 		return err
 	}
-	// Only the handler's return can interrupt a Send, so the sending has a goroutine of its own.
-	sent := make(chan error, 1)
-	s.tasks.Go(func() { sent <- send(block, stream) })
+	return s.send(block, stream.Send)
+}
+
+// errNotTaken is no refusal, which would send the client to a store. A client that was only starved asks again.
+var errNotTaken = status.Errorf(codes.DeadlineExceeded, "the client took nothing for %v", sendLimit)
+
+// send needs a goroutine, since only the handler's return can interrupt a stream's Send.
+func (s *server) send(block []byte, sendPart func(*wire.Segment) error) error {
+	sent, stuck := make(chan error, 1), time.NewTimer(sendLimit)
+	defer stuck.Stop()
+	s.tasks.Go(func() {
+		defer close(sent)
+		for part := range slices.Chunk(block, partBytes+relay.BlockOverhead) {
+			if err := sendPart(&wire.Segment{Data: part}); err != nil {
+				sent <- err
+				return
+			}
+			stuck.Reset(sendLimit)
+			servedBytes.Add(float64(len(part)))
+		}
+	})
 	select {
 	case err := <-sent:
 		return err
-	case <-time.After(sendLimit):
-		return wire.Errorf(wire.Unreachable, "the client took no block for %v", sendLimit)
+	case <-stuck.C:
+		return errNotTaken
 	}
-}
-
-func send(block []byte, stream wire.CentreRelay_BlockServer) error {
-	for part := range slices.Chunk(block, partBytes+relay.BlockOverhead) {
-		if err := stream.Send(&wire.Segment{Data: part}); err != nil {
-			return err
-		}
-		servedBytes.Add(float64(len(part)))
-	}
-	return nil
 }

@@ -39,6 +39,7 @@ type way struct {
 
 	name    string
 	channel *grpc.ClientConn
+	pulse   transport.Pulse
 	blocks  chan struct{} // an element for each block that is being asked for
 	owes    atomic.Bool   // it has been sent something since it was last heard
 	calls   atomic.Int32  // that are waiting for it
@@ -60,7 +61,7 @@ func NewPool(d *transport.Dialer, log *slog.Logger) *Pool {
 	for _, r := range listed {
 		w := &way{name: r.Name, blocks: make(chan struct{}, blocksAtOnce)}
 		// Dial fails only for another grid's credential, which the servers' dials report.
-		if channel, err := d.Resting(func() bool { return !w.awaited() && !w.checking.Load() }).Dial(r.Node()); err == nil {
+		if channel, err := d.Resting(func() bool { return !w.awaited() && !w.checking.Load() }).Feeling(&w.pulse).Dial(r.Node()); err == nil {
 			w.channel = channel
 			w.inUse, w.leave = context.WithCancel(context.Background())
 			p.relays = append(p.relays, w)

@@ -13,12 +13,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // blocksAtOnce is how many blocks one client asks one relay for. So many fill 1 GB/s at 16 ms.
 const blocksAtOnce = 16
+
+// keeperTicks is for how long a block is asked for again. It matters only while no other way answers.
+const keeperTicks = 100
 
 var (
 	relaysLeft = monitor.New.NewCounter(prometheus.CounterOpts{
@@ -55,17 +59,31 @@ func (p *Pool) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *
 
 func (p *Pool) readBlock(ctx context.Context, key BlockKey, req *wire.BlockRequest, contents []byte) bool {
 	req.Name = key.Name[:]
+	patience := keeperTicks
 	for _, w := range p.keepersOf(key.Name) {
 		good := false
 		err := p.call(ctx, w, func(ctx context.Context) (err error) {
-			good, err = p.readFrom(ctx, w, key, req, contents)
-			return err
+			for {
+				good, err = p.readFrom(ctx, w, key, req, contents)
+				if patience--; patience < 0 || !w.mayBeLoad(err) || !wait.Sleep(ctx, tick) {
+					return err
+				}
+			}
 		})
 		if err == nil || ctx.Err() != nil || transport.FromHandler(err) {
 			return good
 		}
 	}
 	return false
+}
+
+// mayBeLoad reports whether load alone could explain a failure to get a block. The same relay is then asked again,
+// until the judge leaves it. Otherwise:
+//  1. In a crowd, a few clients' handshakes with a block's keeper run out of time.
+//  2. Each asks the next relay, which fetches the block too. One such client is enough for that.
+//  3. Soon every relay has fetched every block.
+func (w *way) mayBeLoad(err error) bool {
+	return !transport.FromHandler(err) && errors.Is(transport.FromError(err), wire.Unreachable) && (w.pulse.Accepted() || w.pulse.Jammed())
 }
 
 // keepersOf orders the relays for one block, by rendezvous hashing. All clients agree on the order, so

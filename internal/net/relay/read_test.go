@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -99,5 +100,51 @@ func TestOnlyTheBlockThatAStoreMadeIsUsed(t *testing.T) {
 				t.Errorf("%d bytes were used, and %d blocks reported", len(got), faulty.discards.Load())
 			}
 		})
+	}
+}
+
+// A lateRelay runs out of time at the first request for each block, and notes the blocks that it is asked for.
+type lateRelay struct {
+	faultyRelay
+	keepers *sync.Map // of the first *lateRelay to be asked, by offset
+	strays  atomic.Int32
+}
+
+// Check fails, so that however slow the machine is, the judge has no witness for leaving a relay.
+func (*lateRelay) Check(context.Context, *wire.RelayCheck) (*wire.RelayCheck, error) {
+	return nil, transport.Error(wire.Unreachable)
+}
+
+func (l *lateRelay) Block(req *wire.BlockRequest, s wire.CentreRelay_BlockServer) error {
+	if keeper, asked := l.keepers.LoadOrStore(req.Offset, l); !asked {
+		return context.DeadlineExceeded
+	} else if keeper != l {
+		l.strays.Add(1)
+	}
+	return l.faultyRelay.Block(req, s)
+}
+
+func TestX2213ABlockIsAskedOfItsKeeperAgain(t *testing.T) {
+	const ino = 7
+	g, contents := testgrid.New(t), make([]byte, 3*relay.MaxBlock)
+	blob := &wire.Blob{Id: &wire.BlobID{Number: 1}, Size: uint64(len(contents))}
+	blob.Passes = []*wire.Pass{g.Seal().Pass(ino, blob.Id, []uint64{0, blob.Size})}
+	store, keepers := g.Dialer(g.Stores()[0].Name).Cred, new(sync.Map)
+	var relays [2]lateRelay
+	for i, name := range []string{"relay1", "relay2"} {
+		relays[i].keepers = keepers
+		relays[i].answer = func(req *wire.BlockRequest) []byte {
+			return relay.KeyOf(blob.Passes[0], req).Encrypt(store, make([]byte, req.Length))
+		}
+		g.Relays = append(g.Relays, config.Relay{Name: name, Centre: "harwell", Address: g.Stores()[i].Address})
+		server := transport.NewServer(g.Issue(auth.RoleRelay, name))
+		wire.RegisterCentreRelayServer(server, &relays[i])
+		(&rig{T: t}).serve(server, g.Relays[i].Node())
+	}
+	pool := relay.NewPool(&transport.Dialer{Grid: g.Grid, Cred: g.Issue(auth.RoleCentre, "harwell")}, nil)
+	defer pool.Close()
+	filled := pool.ReadAt(t.Context(), &wire.Grant{Ino: ino, Read: true}, ino, blob, contents, 0)
+	if strays := relays[0].strays.Load() + relays[1].strays.Load(); filled != len(contents) || strays > 0 {
+		t.Errorf("the relays gave %d bytes, and %d blocks were asked of both", filled, strays)
 	}
 }

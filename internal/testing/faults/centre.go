@@ -11,10 +11,9 @@ import (
 
 // These faults need a client at lab.Centre, and the last needs two relays there. Without those they break nothing.
 const (
-	CentrePathCut        = "centre-path-cut"
-	CentreLosesPrimary   = "centre-loses-primary"
-	PrimaryCutFromCentre = "primary-cut-from-centre"
-	RelayFails           = "relay-fails"
+	CentrePathCut      = "centre-path-cut"
+	CentreLosesPrimary = "centre-loses-primary"
+	RelayFails         = "relay-fails"
 )
 
 // NeedRelays reports whether a grid that is to meet these faults should have relays at lab.Centre.
@@ -24,9 +23,7 @@ func NeedRelays(deck []Fault) bool {
 
 // NeedCentre reports whether a grid that is to meet these faults should have a mount at lab.Centre.
 func NeedCentre(deck []Fault) bool {
-	return NeedRelays(deck) || slices.ContainsFunc(deck, func(f Fault) bool {
-		return slices.Contains([]string{CentrePathCut, CentreLosesPrimary, PrimaryCutFromCentre}, f.Name)
-	})
+	return NeedRelays(deck) || slices.ContainsFunc(deck, func(f Fault) bool { return f.Name == CentrePathCut || f.Name == CentreLosesPrimary })
 }
 
 func (n *Injector) hasCentre() bool {
@@ -68,19 +65,26 @@ func (n *Injector) awaitRelay(name, state string) {
 // centrePathCut cuts the centre off from each site in turn.
 func centrePathCut(n *Injector) {
 	first := cmp.Or(n.strike.Site, n.home)
-	n.cutCentreFrom(n.cutEitherWayOrBoth, first, n.other(first))
+	n.cutCentreFrom(first, n.other(first))
 }
 
 // centreLosesPrimary cuts the centre off from that one machine.
-func centreLosesPrimary(n *Injector) { n.cutCentreFrom(n.cutEitherWayOrBoth, n.primary) }
+func centreLosesPrimary(n *Injector) { n.cutCentreFrom(n.primary) }
 
-func (n *Injector) cutCentreFrom(cut func(a, b string), places ...string) {
+func (n *Injector) cutCentreFrom(places ...string) {
 	if !n.hasCentre() {
 		n.Step("cut nothing, as the centre has no mount", func() error { return nil })
 		return
 	}
 	for _, place := range places {
-		cut(lab.Centre, place)
+		switch n.random.IntN(4) {
+		case 0:
+			n.cutOneWay(lab.Centre, place)
+		case 1:
+			n.cutOneWay(place, lab.Centre)
+		default:
+			n.cut(lab.Centre, place)
+		}
 		n.outlastLeases()
 		n.awaitSaves(lab.Centre)
 		if place == n.home || place == n.primary {
@@ -91,15 +95,4 @@ func (n *Injector) cutCentreFrom(cut func(a, b string), places ...string) {
 		n.awaitSaves(lab.Centre)
 	}
 	n.noFailover()
-}
-
-func (n *Injector) cutEitherWayOrBoth(a, b string) {
-	switch n.random.IntN(4) {
-	case 0:
-		n.cutOneWay(a, b)
-	case 1:
-		n.cutOneWay(b, a)
-	default:
-		n.cut(a, b)
-	}
 }

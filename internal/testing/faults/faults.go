@@ -30,9 +30,9 @@ type Strike struct {
 	Rounds int           // for a switchover
 }
 
-// Named looks faults up in Table, Simulated and Open.
+// Named looks faults up in Table and Simulated.
 func Named(names ...string) (found []Fault, err error) {
-	all := slices.Concat(Table, Simulated, Open)
+	all := slices.Concat(Table, Simulated)
 	for _, name := range names {
 		i := slices.IndexFunc(all, func(f Fault) bool { return f.Name == name })
 		if i < 0 {

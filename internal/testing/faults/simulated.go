@@ -39,7 +39,7 @@ type Simulator interface {
 var Simulated = []Fault{
 	{"clocks-step", aPause, clocksStep},
 	{"connections-reset", aPause, connectionsReset},
-	{PrimaryCutFromCentre, aPause, func(n *Injector) { n.cutCentreFrom(n.cut, n.primary) }},
+	{CentreLosesPrimary, aPause, centreLosesPrimary},
 	{"disk-slows", aPause, diskSlows},
 	{"site-disks-hang", singleSite, siteDisksHang},
 	{"sole-site-disks-hang", Outage, soleSiteDisksHang},
@@ -54,11 +54,6 @@ var Simulated = []Fault{
 	{"sole-site-promoted", Anything, soleSitePromoted},
 	{"disaster", Anything, disaster},
 	{"chaos", Allowance{SingleSite: true, Refusals: true, NoReads: true, NoSpace: true}, chaos},
-}
-
-// Open lists the simulated faults that an open bug fails. Like a marked test, each runs only when it is named.
-var Open = []Fault{
-	{CentreLosesPrimary, aPause, centreLosesPrimary}, // journal/bugs/X2042-news-revived-a-deaf-server.md
 }
 
 func (n *Injector) simulate(what string, do func(Simulator) error) {

@@ -4938,16 +4938,14 @@ func (x *Edit) GetOver() uint64 {
 // Lock is an fcntl lock on bytes start to end inclusive, or an flock lock. The
 // two families do not conflict with each other.
 type Lock struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Kind    Lock_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=twinfs.v1.Lock_Kind" json:"kind,omitempty"`
-	Flock   bool                   `protobuf:"varint,2,opt,name=flock,proto3" json:"flock,omitempty"`
-	Start   uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	End     uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
-	Session uint64                 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"` // filled in by the server
-	Owner   uint64                 `protobuf:"fixed64,6,opt,name=owner,proto3" json:"owner,omitempty"`    // within the session
-	Pid     uint32                 `protobuf:"varint,7,opt,name=pid,proto3" json:"pid,omitempty"`
-	// In a reply, if only blankets (see BlanketOwner) are in the way: the sessions to ask about them.
-	Blankets      []uint64 `protobuf:"varint,8,rep,packed,name=blankets,proto3" json:"blankets,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Lock_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=twinfs.v1.Lock_Kind" json:"kind,omitempty"`
+	Flock         bool                   `protobuf:"varint,2,opt,name=flock,proto3" json:"flock,omitempty"`
+	Start         uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Session       uint64                 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"` // filled in by the server
+	Owner         uint64                 `protobuf:"fixed64,6,opt,name=owner,proto3" json:"owner,omitempty"`    // within the session
+	Pid           uint32                 `protobuf:"varint,7,opt,name=pid,proto3" json:"pid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5031,13 +5029,6 @@ func (x *Lock) GetPid() uint32 {
 	return 0
 }
 
-func (x *Lock) GetBlankets() []uint64 {
-	if x != nil {
-		return x.Blankets
-	}
-	return nil
-}
-
 // TestLock's reply: lock, if one conflicts.
 type TestLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5091,7 +5082,7 @@ func (x *TestLock) GetLock() *Lock {
 	return nil
 }
 
-// SetLock fails with Locked on a conflict, and lock if only blankets are in the way. Reply, unless it unlocks: attr and
+// SetLock fails with Locked on a conflict. Reply, unless it unlocks: attr and
 // layout as they are under the lock.
 type SetLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6042,7 +6033,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04ZERO\x10\x03\x12\n" +
 	"\n" +
 	"\x06EXTEND\x10\x04\"\x04\b\x05\x10\x05B\a\n" +
-	"\x05_over\"\xfb\x01\n" +
+	"\x05_over\"\xdf\x01\n" +
 	"\x04Lock\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twinfs.v1.Lock.KindR\x04kind\x12\x14\n" +
 	"\x05flock\x18\x02 \x01(\bR\x05flock\x12\x14\n" +
@@ -6050,8 +6041,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\x04R\x03end\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\x06R\x05owner\x12\x10\n" +
-	"\x03pid\x18\a \x01(\rR\x03pid\x12\x1a\n" +
-	"\bblankets\x18\b \x03(\x04R\bblankets\"-\n" +
+	"\x03pid\x18\a \x01(\rR\x03pid\"-\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06UNLOCK\x10\x00\x12\n" +

@@ -181,7 +181,7 @@ type BlockRequest struct {
 	Offset   uint64                 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length   uint64                 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
 	Grant    *Grant                 `protobuf:"bytes,8,opt,name=grant,proto3" json:"grant,omitempty"`
-	Copies   []*Copy                `protobuf:"bytes,9,rep,name=copies,proto3" json:"copies,omitempty"`     // to a store: only its own
+	Copies   []*Copy                `protobuf:"bytes,9,rep,name=copies,proto3" json:"copies,omitempty"`     // the name covers these too; to a store, its own comes first
 	Discard  bool                   `protobuf:"varint,10,opt,name=discard,proto3" json:"discard,omitempty"` // to a relay: the block that it sent was bad. It sends nothing
 	// A relay sets these.
 	Holder        string `protobuf:"bytes,11,opt,name=holder,proto3" json:"holder,omitempty"` // of the client's certificate

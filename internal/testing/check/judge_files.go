@@ -110,7 +110,8 @@ func (j *judge) withoutReadingOn(calls []*Call, saves map[uint64]*Call) []*Call 
 			s := saves[value]
 			return s == nil || s.refused() || j.before(c, s) || j.orderedBy(s) < j.owed(c)
 		}
-		if seen := len(c.Records) - c.ReadOn; c.ReadOn > 0 && seen >= 0 && !slices.ContainsFunc(c.Records[seen:], impossible) && j.changedDuring(c, calls) {
+		if seen := len(c.Records) - c.ReadOn; c.ReadOn > 0 && seen >= 0 && !slices.ContainsFunc(c.Records[seen:], impossible) &&
+			(j.changedDuring(c, calls) || j.caughtUpDuring(c, c.Records[seen:], saves)) {
 			first := *c
 			first.Records = c.Records[:seen]
 			calls[i] = &first
@@ -134,6 +135,13 @@ func (j *judge) changedDuring(read *Call, calls []*Call) bool {
 	return slices.ContainsFunc(calls, func(c *Call) bool {
 		return c.Op == Save && !c.refused() && !j.before(read, c) && j.orderedBy(c) >= read.Start
 	})
+}
+
+// caughtUpDuring reports whether some saves may have reached a flagged read's site while the read was under way.
+// They were made earlier, at the other site, but none before the save that the read's first call saw.
+func (j *judge) caughtUpDuring(read *Call, values []uint64, saves map[uint64]*Call) bool {
+	head := saves[read.Value]
+	return read.Stale && head != nil && !slices.ContainsFunc(values, func(v uint64) bool { return j.before(saves[v], head) })
 }
 
 // shownToFollow reports whether one save was begun, or read, after another had been confirmed or read.

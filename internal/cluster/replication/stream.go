@@ -278,7 +278,7 @@ func (p *primary) mayGrantReadLease(now time.Duration, f *follower) bool {
 		return false // its last lease must run out, so that commits can stop waiting for it
 	case p.isStuck(now):
 		return false // its readers would wait for a commit, where a flagged answer need not
-	case p.laggard.Has(f.member):
+	case p.laggard.Has(f.member) || p.sparedAsFull(now, f.member):
 		return false // so that there is little left to wait out if it is dropped
 	}
 	// One lease for each Ack, or a silent follower's would never be known to end.

@@ -101,3 +101,18 @@ func TestAFullPrimaryHandsOverToAServerWhoseDiskHungLately(t *testing.T) {
 		s.expect(s.Membership().Epoch == epoch+1, "one election")
 	})
 }
+
+// A full server is likely to stop, and commits would then have to wait out any read lease that it had.
+func TestX2171AFullServerThatIsAboutToBeDroppedGetsNoReadLease(t *testing.T) {
+	tell(t, func(s story) {
+		primary, _ := s.Primary()
+		full := primary.Neighbour()
+		s.Pause(primary) // so that it puts the drop off, and beats meanwhile
+		s.FillDisks(true, full)
+		s.Run(membership.Lease / 2)
+		s.Resume(primary)
+		s.Run(membership.Lease + 2*membership.Beat)
+		s.expect(s.Role(full) != wire.Availability_FOLLOWER, "no read lease since it was known to be full")
+		s.settlesWith(t, slices.Collect(membership.Servers.Without(full).All())...)
+	})
+}

@@ -13,8 +13,6 @@ import (
 // datingLeeway is how far ahead of this machine's time of day a grant may be dated.
 const datingLeeway = time.Minute
 
-var errExpired = wire.Errorf(wire.Unauthorized, "the grant has expired")
-
 // checkExpiry judges a grant by the clock that it names. It waits only the first time
 // that it meets one, or for one that has died. The client then gets a new grant.
 func (s *server) checkExpiry(ctx context.Context, g *wire.Grant, reading bool) error {
@@ -31,7 +29,7 @@ func (s *server) checkExpiry(ctx context.Context, g *wire.Grant, reading bool) e
 		now, err = s.clocks.Ask(ctx, g.Clock)
 		switch {
 		case err == gridclock.ErrUnknown:
-			return errExpired
+			return wire.ErrGrantExpired
 		case err == gridclock.ErrAlone && plausible:
 			return nil
 		case err != nil:
@@ -39,7 +37,7 @@ func (s *server) checkExpiry(ctx context.Context, g *wire.Grant, reading bool) e
 		}
 	}
 	if g.Expires <= now {
-		return errExpired
+		return wire.ErrGrantExpired
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -81,6 +82,17 @@ func (p *access) fresh(ctx context.Context) *wire.Grant {
 		_, _ = p.reopen(ctx, 0)
 	}
 	return p.held()
+}
+
+// despiteNewGrants returns the error for a transfer that went on failing with grants that had just been given.
+// If a store called those expired, the user lacks no right:
+//  1. A metadata server restarts with no primary in reach, and dates its grants by a new clock.
+//  2. A store cannot reach that server, and asks another, which has never heard of the clock.
+func despiteNewGrants(err error) error {
+	if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Error() == wire.ErrGrantExpired.Error() {
+		return wire.Errorf(wire.Unreachable, "a store cannot reach the metadata server that let the file be opened; `twinfs status` says what to do")
+	}
+	return err
 }
 
 // forSession returns a grant for a session's uploads. The file may have been

@@ -60,7 +60,7 @@ func (h *reader) readAt(ctx context.Context, p []byte, off int64, mayStop bool) 
 		}
 		relocations[lost.off]++
 		if relocations[lost.off] > maxRelocations {
-			return 0, lost.error
+			return 0, despiteNewGrants(lost.error)
 		}
 		expired := errors.Is(err, wire.Unauthorized)
 		if err := h.relocate(ctx, lost.off); err != nil {

@@ -131,6 +131,7 @@ func (up *uploader) startUpload(buf *writeBuffer, t target, u, have *upload) {
 			}
 			u.err = up.send(ctx, u, source, t, have)
 		}
+		u.err = despiteNewGrants(u.err)
 		if u.err == nil && buf.isEvicting() { // a slow writer's upload may have outlasted its stores
 			u.result, u.sites = up.move(ctx, u, u.result, source, t)
 		}

@@ -5,6 +5,9 @@ import (
 	"sort"
 )
 
+// ErrGrantExpired refuses a grant that is too old, or whose clock is known to no server in the store's reach.
+var ErrGrantExpired = Errorf(Unauthorized, "the grant has expired")
+
 // ErrHidden refuses a read of bytes that the reader has not been shown as part of the file.
 var ErrHidden = Errorf(Unauthorized, "those bytes were not part of the file when its layout was fetched")
 

@@ -81,7 +81,9 @@ type peer struct {
 	revivals    int       // in a row
 	disowned    time.Time // when it was last given up on its own word
 
-	silent, unheard, sincePing, idle, backedOff int // in ticks
+	silent, unheard, sincePing, idle, busyFor, backedOff int // in ticks
+
+	prompt int // ticks for which it has kept answering since its last long silence, up to recoveryTicks
 }
 
 // acquire returns a store's peer with its load raised, which keeps it open.
@@ -308,7 +310,9 @@ func (p *peer) tick(slept int) (idle int, settled bool) {
 	p.sincePing += 1 + slept
 	p.idle += 1 + slept
 	if busy {
-		p.idle = 0
+		p.idle, p.busyFor = 0, p.busyFor+1
+	} else {
+		p.busyFor = 0
 	}
 	p.silent++
 	heard := p.heard.Swap(false)
@@ -329,7 +333,7 @@ func (p *peer) tick(slept int) (idle int, settled bool) {
 		p.mute = true
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s does not answer", p.name))
 	}
-	suspect := p.failing || p.stalled
+	suspect := p.recoveringLocked() || p.failing || p.stalled
 	if p.silent >= pace*quietTicks || busy && p.sincePing >= pace*checkTicks || suspect && p.sincePing >= pace*quietTicks {
 		p.startPingLocked(p.quick, &p.pinging[0])
 	}

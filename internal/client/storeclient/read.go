@@ -143,7 +143,7 @@ func (r *reading) tryEach(ctx context.Context) error {
 		case errors.Is(err, wire.Unauthorized):
 			failure = err
 		case !errors.Is(failure, wire.Unauthorized):
-			r.onlySlow = r.onlySlow || r.client.onlySlow(h.store, toRead)
+			r.onlySlow = r.client.onlySlow(h.store, toRead) || r.onlySlow // each is asked, or their waits would follow one another
 			r.hopeful = r.hopeful || listedUp(h.store)
 			failure = wire.Errorf(wire.Unreachable, "the contents of inode %d: %s: %v", r.Ino, h.store.Name, err)
 		}

@@ -26,23 +26,28 @@ const (
 	// jamLasts is for how long a store that the primary hears is waited for, while no new connection gets through
 	// to it. It outlasts the idle connections that take the room. A firewall that is set wrongly looks the same for ever.
 	jamLasts = 2 * idleTicks * tick
+	// readJamLasts lets a read end within a minute. It may need one certain store, and a cut path to that looks like a jam.
+	readJamLasts = 30 * time.Second
 
 	// A store that keeps being given up too soon is allowed slowTicks of silence, or nothing long would ever finish there.
 	slowAfterRevivals = 2
 	slowTicks         = 3 * silentTicks
+	// One that has since answered promptly for recoveryTicks is allowed that only in the midst of long work.
+	recoveryTicks = 10
 )
 
-// A lapse is how long a store that takes connections may give no sign of life, with its heartbeats late too.
+// A lapse is how long a store may give no sign of life, and still be waited for.
 type lapse struct {
 	unlisted time.Duration // since it was listed as up
 	crowded  time.Duration // since it said that it was crowded
+	jammed   time.Duration // since new connections stopped getting through, while it is listed as up
 }
 
 var (
 	// A read has no other store to turn to. Under a crowd, one has gone a minute without a word to some clients.
-	toRead = lapse{unlisted: 10 * time.Second, crowded: 2 * time.Minute}
+	toRead = lapse{unlisted: 10 * time.Second, crowded: 2 * time.Minute, jammed: readJamLasts}
 	// An upload may choose another store, and has a longer patience of its own.
-	toUpload = lapse{}
+	toUpload = lapse{jammed: jamLasts}
 )
 
 // patience bounds how long a read or an upload goes on trying while it gets nowhere.
@@ -84,7 +89,7 @@ func (c *Client) onlySlow(store *wire.StoreInfo, allowed lapse) bool {
 	if now.Sub(p.disowned) < revivalLasts {
 		return false // its disk hangs, and the list cannot say so if the primary's does too
 	}
-	if p.jammedLocked(inReach && listedUp(store), now) {
+	if p.jammedLocked(inReach && listedUp(store), allowed.jammed, now) {
 		return true
 	}
 	if !p.pulse.Accepted() && !p.crowded() {
@@ -114,7 +119,7 @@ func (p *peer) noteOverloadLocked(l *listing, id uint32, now time.Time) {
 
 // jammedLocked reports whether a store is still waited for that new connections do not reach, though
 // those that exist show that it runs, and that its site is in reach.
-func (p *peer) jammedLocked(heardOf bool, now time.Time) bool {
+func (p *peer) jammedLocked(heardOf bool, limit time.Duration, now time.Time) bool {
 	if !heardOf {
 		p.jammedFrom = time.Time{} // it may be off, and come back to a jam
 	}
@@ -124,7 +129,10 @@ func (p *peer) jammedLocked(heardOf bool, now time.Time) bool {
 	if !p.jammedFrom.After(p.answered) {
 		p.jammedFrom = now
 	}
-	if now.Sub(p.jammedFrom) >= jamLasts {
+	if min(now.Sub(p.pulse.Crowded(transport.Running)), now.Sub(p.pulse.KeptWaiting())) < jamLasts {
+		limit = jamLasts // it has lately been too busy to take a connection, so this is unlikely to be a cut
+	}
+	if now.Sub(p.jammedFrom) >= limit {
 		return false
 	}
 	p.idle = 0 // no upload uses a failing peer, and one that took its place would start the wait again
@@ -181,13 +189,33 @@ func (p *peer) reviveLocked() {
 	if time.Since(p.revived) >= revivalLasts {
 		p.revivals = 0
 	}
-	p.revived, p.lapsesFrom = time.Now(), time.Time{}
+	p.revived, p.lapsesFrom, p.prompt = time.Now(), time.Time{}, 0
 	p.revivals++
 }
 
-// silenceAllowedLocked returns the ticks of silence after which the store is given up.
+func (p *peer) keepsRevivingLocked() bool {
+	return p.revivals >= slowAfterRevivals && time.Since(p.revived) < revivalLasts
+}
+
+// recoveringLocked runs at each tick, and reports whether the store must be pinged to find out if it is still slow.
+func (p *peer) recoveringLocked() bool {
+	switch {
+	case p.silent >= silentTicks, p.prompt < recoveryTicks && p.unheard >= spareTicks:
+		p.prompt = 0
+	case p.prompt < recoveryTicks:
+		p.prompt++
+	}
+	return p.keepsRevivingLocked() && p.prompt < recoveryTicks
+}
+
+// silenceAllowedLocked returns the ticks of silence after which the store is given up. Revivals alone do not show that it is slow:
+//  1. The link flaps twice, and the store answers after each cut.
+//  2. The store dies, and a small save waits slowTicks for it, though another store is well.
+//
+// Short work can finish between the silences of a store that has been prompt, so giving that up starves nothing.
 func (p *peer) silenceAllowedLocked() int {
-	if p.revivals >= slowAfterRevivals && time.Since(p.revived) < revivalLasts {
+	longWork := p.busyFor-p.silent >= recoveryTicks/2
+	if p.keepsRevivingLocked() && (p.prompt < recoveryTicks || longWork) {
 		return slowTicks
 	}
 	return silentTicks

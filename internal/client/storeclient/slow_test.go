@@ -36,7 +36,7 @@ func TestX1451AJammedPeerIsKeptUntilItsWaitIsOver(t *testing.T) {
 	waited := func(now time.Time) bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		return p.jammedLocked(true, now)
+		return p.jammedLocked(true, jamLasts, now)
 	}
 	began := time.Now()
 	for p.idle = idleTicks - 1; !waited(began); time.Sleep(10 * time.Millisecond) {
@@ -50,6 +50,14 @@ func TestX1451AJammedPeerIsKeptUntilItsWaitIsOver(t *testing.T) {
 	if waited(began.Add(jamLasts)) {
 		t.Error("the wait has no end")
 	}
+
+	t.Run("X2173 a read gives up within a minute", func(t *testing.T) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !p.jammedLocked(true, toRead.jammed, began.Add(25*time.Second)) || p.jammedLocked(true, toRead.jammed, began.Add(35*time.Second)) {
+			t.Error("a read's wait should end between 25 and 35 s")
+		}
+	})
 }
 
 // A site that has no stores is not always dropped, as when the witness is down.
@@ -121,6 +129,37 @@ func TestO15AStoreThatIsTooBusyToSaySoIsWaitedFor(t *testing.T) {
 		p.mu.Unlock()
 		if got := c.onlySlow(test.now, toRead); got != test.want {
 			t.Errorf("a store that %s is waited for: %v", test.what, got)
+		}
+	}
+}
+
+func TestX2172EarlierOutagesDoNotLengthenTheWaitForADeadStore(t *testing.T) {
+	for name, c := range map[string]struct {
+		lives, answersEvery, worksFor int // in ticks, between its second revival and its silence
+		want                          int
+	}{
+		"it was prompt":              {lives: 20, answersEvery: 2, want: silentTicks},
+		"it has only just answered":  {lives: 4, answersEvery: 2, want: slowTicks},
+		"every answer is late":       {lives: 60, answersEvery: 20, want: slowTicks},
+		"long work would be redone":  {lives: 20, answersEvery: 2, worksFor: 10, want: slowTicks},
+		"short work would be redone": {lives: 20, answersEvery: 2, worksFor: 2, want: silentTicks},
+	} {
+		p := &peer{client: &Client{ctx: t.Context()}, alive: newLifetime(t.Context()), failing: true, pinging: [2]bool{true, true}}
+		p.revivals, p.revived = slowAfterRevivals, time.Now().Add(time.Hour) // however slowly this test runs
+		for left := c.lives - 1; left >= 0; left-- {
+			if left < c.worksFor {
+				p.load.Store(1)
+			}
+			p.heard.Store(left%c.answersEvery == 0)
+			p.tick(0)
+		}
+		p.load.Store(1)
+		waited := 0
+		for ; !p.mute; waited++ {
+			p.tick(0)
+		}
+		if waited != c.want {
+			t.Errorf("%s: given up after %d ticks, want %d", name, waited, c.want)
 		}
 	}
 }

@@ -14,11 +14,12 @@ The grids had a share of six processors, with disks in memory, on a machine whos
 | 18006 | a4d30c16 | 13 of servers and clients | 89,038 | 26 | 3 |
 | 18007 | bafa8b61 | 7 of disks | 104,054 | 46 | 3 |
 | 18010 | 02913d52, with the fixes | 4 of paths and sites | 47,727 | 13 | none |
+| 18012, 18013 | the same | 4: rotten relays, streams in a cut, slow servers | 69,274 | 13 | none |
 
 ## Findings
 
 1. **An old answer had no flag:** [X2190](bugs/X2190-a-stale-fstat-left-no-flag.md), which is fixed.
-2. **A restore took away names that its snapshot lacked,** since it undoes renames. The documents were changed, not the system, so the list has that as W22. From 18006 on the checker allows it.
+2. **A restore took away names that its snapshot lacked,** since it undoes renames. The documents were changed, not the system, so the list has that as W21. From 18006 on the checker allows it.
 3. **A restore failed** for a file that had been linked and renamed inside its tree. It now copies that file.
 4. **A restore failed** for a file that repair still owed a copy. It now waits.
 5. **A flagged read gave all of one save and the end of a longer one,** as a cut healed between its calls. That is how a file changes under its readers, and the simulation's judge allows it. This checker was left strict, so it may report another as PR69.
@@ -37,5 +38,5 @@ All directories' spans must share an instant within the command. That one rule c
 
 ## Not checked
 
-PR130, PR131, schedules, snapshots through S3, a mount with no route out, the stories, an upgrade, and over a third of the episodes.
+PR130, PR131, schedules, snapshots through S3, a mount with no route out, the stories, an upgrade, the relays' later signatures, and 23 of the 65 episodes.
 On these busy processors a catch-up took 27 to 60 s, once at 23 files a second. We did not tell the load's share in that from [repair's new caution](262-repair-watches-its-own-batches.md).

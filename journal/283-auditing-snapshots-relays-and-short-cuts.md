@@ -38,5 +38,5 @@ All directories' spans must share an instant within the command. That one rule c
 
 ## Not checked
 
-PR130, PR131, schedules, snapshots through S3, a mount with no route out, the stories, an upgrade, the relays' later signatures, and 23 of the 65 episodes.
+PR130, PR131, schedules, snapshots through S3, a mount with no route out, the stories, an upgrade, the relays' later signatures, and 27 of the 65 episodes.
 On these busy processors a catch-up took 27 to 60 s, once at 23 files a second. We did not tell the load's share in that from [repair's new caution](262-repair-watches-its-own-batches.md).

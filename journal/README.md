@@ -245,3 +245,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [284. A second look at the relay](284-a-second-look-at-the-relay.md). One-way cuts, signed blocks, and a starved crowd.
 - [286. Cached reads and blanket locks are undone](286-cached-reads-and-blankets-are-undone.md). Reads failed or mixed two saves, and locks that nobody held were in the way in a cut.
 - [282. Five failing seeds](282-five-failing-seeds.md). Four faults of the system's, and one of the judge's.
+- [283. Auditing snapshots, relays and short cuts](283-auditing-snapshots-relays-and-short-cuts.md). One unflagged old answer, and three faults of restoring.

@@ -11,6 +11,8 @@ In a one-way cut, whatever the primary still owed a client kept that client from
 | The primary sends a silent client no keep-alives. | Its late answers would still revive it. |
 | **The primary says that it has not heard the client.** | Only it can tell that from a batch that is still arriving, or a stream that it is not reading. |
 
+**Wrong guess.** At first the primary said so only while it had a request in hand, and 150 seeds passed. An exact replay of an old failure then paused for 10 s: new availabilities revived it.
+
 It costs a waiting client at most one more ping in 0.6 s, and none in a crowd. The pause is rare: with that fault alone, the old code showed it in none of 264 short seeds.
 They showed [X2211](bugs/X2211-range-leases-lapsed-before-the-detour.md) instead. Waiting longer for every silent holder would have cured that too, but each dead mount would then cost others twice as much.
 

@@ -30,19 +30,17 @@ func TestKeepAlivesStretchOnlyForACrowd(t *testing.T) {
 func TestX2210OnlyTheClientsOwnSilenceIsHeldAgainstIt(t *testing.T) {
 	const now, longAgo, lately = int64(time.Hour), int64(time.Hour - unheardAfter), int64(time.Hour - keepAlive)
 	for name, c := range map[string]struct {
-		listening, heard, waiting int64
-		unheard                   bool
+		listening, heard int64
+		unheard          bool
 	}{
-		"it is silent":               {longAgo, longAgo, 1, true},
-		"it awaits nothing":          {longAgo, longAgo, 0, false},
-		"a long batch is arriving":   {longAgo, lately, 1, false},
-		"the server is not reading":  {0, longAgo, 1, false},
-		"the server has just got on": {lately, longAgo, 1, false},
+		"it is silent":               {longAgo, longAgo, true},
+		"a long batch is arriving":   {longAgo, lately, false},
+		"the server is not reading":  {0, longAgo, false},
+		"the server has just got on": {lately, longAgo, false},
 	} {
 		var stream caller
 		stream.listening.Store(c.listening)
 		stream.heard.Store(c.heard)
-		stream.waiting.Store(c.waiting)
 		if got := stream.isUnheard(now); got != c.unheard {
 			t.Errorf("when %s, a client counts as unheard: %v", name, got)
 		}

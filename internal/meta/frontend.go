@@ -179,10 +179,10 @@ func (c *caller) answered(replies int) {
 	}
 }
 
-// isUnheard reports whether a client that awaits replies has been silent while the server was listening.
+// isUnheard reports whether a client has been silent while the server was listening.
 func (c *caller) isUnheard(now int64) bool {
 	since := c.listening.Load()
-	return since != 0 && c.waiting.Load() > 0 && time.Duration(now-max(since, c.heard.Load())) >= unheardAfter
+	return since != 0 && time.Duration(now-max(since, c.heard.Load())) >= unheardAfter
 }
 
 // Calls implements wire.MetaServer.

@@ -207,7 +207,9 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	case !r.l.probationEnds.IsZero() && !now.Before(r.l.probationEnds):
 		r.l.probationEnds, news = time.Time{}, true
 	}
-	if r.l.availability == nil || !unprompted(batch) {
+	// In a one-way cut, a primary's keep-alives, late answers and new availabilities would each put the detour off.
+	deaf := batch.Unheard && (len(r.l.calls) > 0 || !r.l.asked.IsZero())
+	if r.l.availability == nil || !deaf && !unprompted(batch) {
 		r.l.hear(batch.Availability, now)
 	} else if batch.Availability != nil {
 		r.l.availability = batch.Availability
@@ -259,12 +261,9 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 //  1. The path to a follower is cut one way, so the client suspects the follower and takes its reads back.
 //  2. The client saves through the primary, and the follower tells of that commit.
 //  3. The follower counts as live, and is sent the next read, which waits another second.
-//
-// Nor is a batch that the primary has marked Unheard. Its keep-alives and late answers for changes that arrived
-// before such a cut would put the detour off for as long as any of those changes waits.
 func unprompted(batch *wire.Replies) bool {
 	answers := len(batch.Replies) + len(batch.Provisional) + len(batch.Lease.GetVerdicts())
-	return batch.Unheard || answers == 0 && batch.Availability == nil && batch.Lease.GetRenewal() == 0
+	return answers == 0 && batch.Availability == nil && batch.Lease.GetRenewal() == 0
 }
 
 // closeStream ends the connection's stream and takes back its calls. With a nil cause the

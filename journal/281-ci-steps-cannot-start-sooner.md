@@ -6,3 +6,6 @@
 Other work shared the machine, and the load reached 725. A checkpoint took 11 s, and over ten tests failed, most because their grids did not start in a minute. The run cannot say whose load did that, but the gain was at most 200 s, so it was undone.
 
 **Kept:** the bugs' test programs are built side by side, and the tests of leases, one of which takes 189 s, start first.
+
+**Less overlap, in the end.** Alone on the machine, a run still reached a load of 415. The simulation of grids and the second checker had grown, and ran on into the long tests.
+The checker's comparison with a local disk then failed for confirming too few changes in a minute. So the checker now ends before the simulation of grids, and that before the long tests.

@@ -40,3 +40,14 @@ All directories' spans must share an instant within the command. That one rule c
 
 PR130, PR131, schedules, snapshots through S3, a mount with no route out, the stories, an upgrade, the relays' later signatures, and 27 of the 65 episodes.
 On these busy processors a catch-up took 27 to 60 s, once at 23 files a second. We did not tell the load's share in that from [repair's new caution](262-repair-watches-its-own-batches.md).
+
+## At ae45c435: not a pass
+Eight grids side by side reached a load of 665, and were interrupted after 400 s. Three more were interrupted after 290 s. The kept records were then judged: 1.67 million calls and 83 finished episodes. Only one had begun to read back from a site alone.
+Three records passed. The rest showed:
+
+- **PR23, once, unexplained (seed among 18100 to 18107).** A flagged slow reader paused for 9.8 s across a heal, and got contents that matched no save. An S3 `PUT` to that file had given `EIO` as the cut began.
+- PR8, 21 times: `page_reader` got `ENOENT` at a cut-off site. Each of those files was first saved at least 2.9 s after the cut began, so the check seems wrong. It has not been changed.
+- PR129, once: a connection broke while a new store was filled. Not explained.
+- PR2, PR22, PR43 and PR126, only after each record's last finished episode. There the judge takes a fault for calm, and the mounts were being taken down.
+
+The checker missed one doctored record, `a_mode_that_is_ignored`, in one run.

@@ -137,7 +137,7 @@ func fetch(ctx context.Context, dialer *transport.Dialer, from config.Node, leas
 	if err := writeLabel(w, &wire.BackupLabel{Grid: dialer.Grid.ID, Server: from.Name, Time: time.Now().UnixNano()}); err != nil {
 		return 0, err
 	}
-	for export := new(metadb.SnapshotChecker); ; {
+	for export := new(metadb.ExportChecker); ; {
 		if err := cmp.Or(export.Check(chunk), writeFrame(w, chunk)); err != nil || chunk.Last {
 			return seq, err
 		}

@@ -42,7 +42,7 @@ func writeFrame(w io.Writer, m interface{ MarshalVT() ([]byte, error) }) error {
 type reader struct {
 	in     io.Reader
 	label  wire.BackupLabel
-	export metadb.SnapshotChecker
+	export metadb.ExportChecker
 }
 
 func newReader(in io.Reader) (*reader, error) {

@@ -89,7 +89,7 @@ func (d *DB) Check(r *wire.Record) error { return kv.Changes(r.Changes).Check() 
 func (d *DB) Cut(after uint64) error { return d.writer.cut(after) }
 
 // Read is Recent that also looks on disk. A record that is damaged there counts
-// as trimmed too, since a snapshot can make up for it.
+// as trimmed too, since a copy of the database can make up for it.
 func (d *DB) Read(from uint64, maxBytes int) ([]*wire.Record, error) {
 	if records := d.Recent(from, maxBytes); records != nil {
 		return records, nil

@@ -93,7 +93,7 @@ type importer struct {
 	ctx      context.Context
 	recv     func() (*wire.StateChunk, error)
 	staging  *engine.Staging
-	stream   SnapshotChecker
+	stream   ExportChecker
 	lastKey  []byte
 }
 
@@ -103,7 +103,7 @@ func (in *importer) next() (*wire.StateChunk, error) {
 	}
 	chunk, err := in.recv()
 	if errors.Is(err, io.EOF) {
-		return nil, wire.Errorf(wire.Unreachable, "the snapshot ended early")
+		return nil, wire.Errorf(wire.Unreachable, "the copy of the database ended early")
 	} else if err != nil {
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func (in *importer) gather(chunk *wire.StateChunk) (keys []kv.Changes, next *wir
 			in.lastKey = key
 		})
 		if err != nil || !ordered {
-			return nil, nil, wire.Errorf(wire.Invalid, "the snapshot's keys are malformed or out of order")
+			return nil, nil, wire.Errorf(wire.Invalid, "the copy of the database has keys that are malformed or out of order")
 		}
 		keys, size = append(keys, chunk.Changes), size+uint64(len(chunk.Changes))
 		if chunk.Last {
@@ -177,10 +177,10 @@ func (in *importer) gather(chunk *wire.StateChunk) (keys []kv.Changes, next *wir
 	return keys, chunk, nil
 }
 
-// admit checks that a snapshot fits this database, and returns where it leads.
+// admit checks that an exported state fits this database, and returns where it leads.
 func (h *history) admit(head *wire.StateHead) (position, error) {
 	if head == nil || head.Seq > math.MaxInt64 || !epochs(head.Epochs).describes(head.Seq) {
-		return position{}, wire.Errorf(wire.Invalid, "the snapshot has no valid head")
+		return position{}, wire.Errorf(wire.Invalid, "the copy of the database has no valid head")
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -32,15 +32,15 @@ func Seed(ctx context.Context, fs vfs.FS, dir string, head *wire.StateHead, next
 	return errors.Join(err, d.Close())
 }
 
-// A SnapshotChecker checks a snapshot that goes somewhere other than to Import. The
+// An ExportChecker checks an exported state that goes somewhere other than to Import. The
 // zero value is ready for the first chunk.
-type SnapshotChecker struct{ sum uint32 }
+type ExportChecker struct{ sum uint32 }
 
 // Check fails unless the chunk is sound and follows those that came before.
-func (c *SnapshotChecker) Check(chunk *wire.StateChunk) error {
+func (c *ExportChecker) Check(chunk *wire.StateChunk) error {
 	c.sum = extendChecksum(c.sum, chunk)
 	if c.sum != chunk.Checksum {
-		return wire.Errorf(wire.Damaged, "the snapshot fails its checksum")
+		return wire.Errorf(wire.Damaged, "the copy of the database fails its checksum")
 	}
 	return nil
 }

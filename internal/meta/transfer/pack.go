@@ -12,7 +12,7 @@ import (
 // maxUnpacked is more than a chunk holds, even one that ends with the largest value.
 const maxUnpacked = 32 << 20
 
-// Pack takes a snapshot, and compresses and sends its chunks while it reads the next.
+// Pack exports the database, and compresses and sends its chunks while it reads the next.
 func Pack(ctx context.Context, export func(context.Context, func(*wire.StateChunk) error) error, send func(*wire.StateChunk) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	chunks := make(chan *wire.StateChunk, 16)
@@ -49,7 +49,7 @@ func Unpack(source Source, since uint64) Source {
 			return nil, err
 		case chunk.Head != nil && chunk.Head.Seq < since:
 			// The exporter checks this too, but only for the server that asked it.
-			return nil, wire.Errorf(wire.Invalid, "the snapshot is at record %d, before this server's %d", chunk.Head.Seq, since)
+			return nil, wire.Errorf(wire.Invalid, "the copy of the database is at record %d, before this server's %d", chunk.Head.Seq, since)
 		case len(chunk.Packed) == 0: // from an older version
 			return chunk, nil
 		}
@@ -59,6 +59,6 @@ func Unpack(source Source, since uint64) Source {
 				return plain, nil
 			}
 		}
-		return nil, wire.Errorf(wire.Invalid, "a chunk of the snapshot cannot be unpacked")
+		return nil, wire.Errorf(wire.Invalid, "a chunk of the copy of the database cannot be unpacked")
 	}
 }

@@ -4,7 +4,7 @@
 // server fetches it, and passes each chunk on to the second, which subscribes to it.
 //
 // Invariants:
-//   - A subscriber gets a snapshot that the server which it named began after it asked, and
+//   - A subscriber gets a copy that the server which it named began after it asked, and
 //     that covers all it lacks. So it gets nothing that it could not have fetched itself.
 //   - Relaying only saves bytes. A subscriber that is late, slow or cut off fetches for itself,
 //     and neither server holds up the other for more than a bounded time.
@@ -36,7 +36,7 @@ const (
 
 var errLeftBehind = wire.Errorf(wire.Unreachable, "the site's other server is not passing the state on")
 
-// A Source gives a snapshot's chunks one by one, as they are on the wire.
+// A Source gives a copy's chunks one by one, as they are on the wire.
 type Source func() (*wire.StateChunk, error)
 
 // A Relay is where a server that fetches meets one that would subscribe.
@@ -82,7 +82,7 @@ func (f *Relay) Subscribe(ctx context.Context, from membership.ID, since uint64,
 
 // A Transfer is one fetch of the state, with a subscriber or without. It must be closed.
 type Transfer struct {
-	// Since is what to ask for, so that the snapshot serves the subscriber too.
+	// Since is what to ask for, so that the copy serves the subscriber too.
 	Since      uint64
 	subscriber *subscriber
 }

@@ -125,10 +125,19 @@ class Notebook:
             steps += [("rename", folder, new_folder) for folder in folders if folder != self.top]
         return dice.choice(steps)
 
-    def lasting_names(self, then):
-        """The names that must outlast a restore to those entries. It undoes renames, and a directory takes its newer files along."""
+    def moved_back(self, then):
+        """The entries, once a restore has given the directory its old name. It takes its newer files along."""
         old, new = (max(path for path in entries if not entries[path]) for entries in (then, self.entries))
-        now = {old + path[len(new):] if old != self.top and under(path, new) else path: file for path, file in self.entries.items()}
+        return {old + path[len(new):] if old != self.top and under(path, new) else path: file for path, file in self.entries.items()}
+
+    def newer_files(self, then):
+        """The digests of the files that those entries lack, which a restore must leave as they are."""
+        known = set(map(id, then.values()))
+        return {path: digest(file["data"]) for path, file in self.moved_back(then).items() if file and id(file) not in known and path not in then}
+
+    def lasting_names(self, then):
+        """The names that must outlast a restore to those entries. It undoes renames."""
+        now = self.moved_back(then)
         renamed = {id(file) for path, file in then.items() if file and now.get(path) is not file}
         return [path for path, file in now.items() if id(file) not in renamed]
 
@@ -199,7 +208,8 @@ class SnapshotRoles:
             return
         entries = dict(book.entries)
         restored = book.scribble(6, 0.05) and self.snapshot_command(
-            "restore", key, "restore", f"/{TOP}/{key}", "--from", os.path.basename(snapshot), tree=then, names=book.lasting_names(entries))
+            "restore", key, "restore", f"/{TOP}/{key}", "--from", os.path.basename(snapshot), tree=then, names=book.lasting_names(entries),
+            newer=book.newer_files(entries))
         self.drop_snapshot(snapshot)
         if restored:
             self.get_restored(key, self.any_mount())

@@ -176,6 +176,8 @@ class SnapshotRoles:
             read_tree(door or self.door, key, call)
 
     def photographer(self):
+        if not self.grid.upgraded():
+            return
         key, taken = self.take_snapshot("pictured")
         self.announce("snapshots", key)
         self.get_snapshot(key, self.any_mount())
@@ -201,7 +203,7 @@ class SnapshotRoles:
     def restorer(self):
         """Spoils a tree, puts it back, and deletes the snapshot, whose bytes the tree now shares."""
         book = Notebook(self, "restored")
-        if not (book.step("mkdir", book.top) and book.scribble(8, 0.05)):
+        if not (self.grid.upgraded() and book.step("mkdir", book.top) and book.scribble(8, 0.05)):
             return
         (snapshot, taken), key, then = self.take_snapshot("restored"), book.key(book.top), book.tree()
         if not taken:

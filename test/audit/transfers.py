@@ -205,3 +205,24 @@ def a_mounts_cache_on_disk_is_private(grid, t):
             with acting_as(BOB):
                 tries = [t.read(door, "private")] + [t.result(lambda: os.close(os.open(path, flags))) for path in paths for flags in (os.O_RDONLY, os.O_WRONLY)]
             t.expect(set(tries) == {"EACCES"}, "another user can neither read nor change the cache " + when, dict(collections.Counter(tries)))
+
+
+@story("PR58")
+def uploads_that_are_refused_hear_why(grid, t):
+    """This client, as most, reads no answer until it has sent the whole body. A broken connection would leave the outcome unknown."""
+    def refusals(kind, size, headers=None):
+        door, data = open_door(grid, f"{SOUTH}-{kind}"), contents("new", size)
+        return {t.result(door.put, "file", data, headers) for _ in range(3)}
+
+    t.north.save("file", contents("old", 100))
+    uploads = [(kind, size) for kind in ("gateway", "s3") for size in (1000, 2 * MIB, 20 * MIB)]
+    for kind, size in uploads:
+        seen = refusals(kind, size, {"If-Match": '"another"'})
+        t.expect(seen == {"CONDITION"}, f"a PUT of {size} bytes to the {kind} hears that its condition failed", sorted(seen))
+    grid.lab("cut", NORTH, SOUTH)
+    t.need(grid.alone(NORTH), "single-site")
+    sleep(10)
+    for kind, size in uploads:
+        seen = refusals(kind, size)
+        t.expect(seen == {"EROFS"}, f"a PUT of {size} bytes to a cut-off {kind} hears that it is read-only", sorted(seen), "PR4")
+    t.expect((seen := t.read(t.north, "file")) == "old", "the file is as it was", seen)

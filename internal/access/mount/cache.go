@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/pagecache"
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -175,6 +176,9 @@ func (k kernelInode) catchUpToShow(shown *wire.Attr, kernelAsks bool) error {
 	c, n, f := k.c, k.n, k.n.anyOpen()
 	if f == nil {
 		return nil
+	}
+	if err := f.CheckSameFile(shown); err != nil { // the kernel would end the reader's pages at another file's size
+		return files.BeyondReach(err, true)
 	}
 	sizeNow := k.overlaying(shown, new(*wire.Attr))
 	sizeNow() // which may show that the vnode is outdated

@@ -57,6 +57,7 @@ type reader struct {
 	access     *access
 	flags      Flags
 	doubts     uint64 // the vnode's count when it was opened; guarded by vnode.mu
+	joined     int64  // the file's Attr.Joined, if a stale server opened it; see joined.go
 	readStreak fetch.Streak
 	locks      locks.Holder
 }
@@ -186,6 +187,9 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	h := v.newHandle(v.engine.newAccess(caller, readable), f)
 	h.created, h.access.version = opened.Created, f.Version
 	h.access.bind(opened)
+	if opened.Stale {
+		h.joined = opened.Attr.GetJoined()
+	}
 	v.mu.Lock()
 	v.noteGivenUp() // first, as that happened before this handle was open
 	h.doubts, h.losses = v.doubts, v.engine.losses.Mark()

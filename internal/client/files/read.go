@@ -43,7 +43,7 @@ func (h *reader) readAt(ctx context.Context, p []byte, off int64, mayStop bool) 
 	for range maxChases {
 		pieces, end, err := h.locateSaved(ctx, off, int64(len(p)), mayStop)
 		if err == nil {
-			err = h.CheckStandIns()
+			err = cmp.Or(h.CheckStandIns(), h.checkBaseIsSameFile())
 		}
 		if err != nil || end <= off {
 			return 0, err

@@ -218,6 +218,9 @@ func (h *reader) Refresh(ctx context.Context) error {
 	newest := v.newest
 	v.mu.Unlock()
 	s, err := h.access.reopen(ctx, 0)
+	if err == nil {
+		err = h.CheckSameFile(s.attr)
+	}
 	if err != nil {
 		return err
 	}

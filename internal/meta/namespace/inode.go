@@ -62,6 +62,7 @@ type inode struct {
 
 	contents   catalog.Contents // of a regular file
 	digests    digests          // likewise
+	joined     int64            // likewise: when it was made out of a multipart upload, or zero
 	target     []byte           // of a symbolic link
 	rdev       uint32           // of a device
 	defaults   acl.List         // of a directory
@@ -91,6 +92,7 @@ const (
 	choseStrict
 	hasImaging
 	isParked
+	wasJoined
 	endOfFlags
 )
 
@@ -111,7 +113,7 @@ func (n *inode) encode() []byte {
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) | flag(isHeld, n.heldBy != 0)
 	flags |= flag(hasDigests, n.currentDigests() != nil) | flag(wasDelegated, n.delegation != 0)
 	flags |= flag(hasStamps, n.stamps != stamps{}) | flag(hasKept, n.kept != keptVersions{})
-	flags |= uint64(n.choice) | flag(hasImaging, !n.imaging.isZero()) | flag(isParked, n.parked)
+	flags |= uint64(n.choice) | flag(hasImaging, !n.imaging.isZero()) | flag(isParked, n.parked) | flag(wasJoined, n.joined != 0)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -148,6 +150,9 @@ func (n *inode) encode() []byte {
 	}
 	if flags&hasImaging != 0 {
 		w = n.imaging.append(w)
+	}
+	if n.joined != 0 {
+		w = w.Int(n.joined - n.ctime)
 	}
 	switch n.kind() {
 	case typeFile:
@@ -219,6 +224,11 @@ func (n *inode) decode(ino uint64, value []byte) error {
 	}
 	if flags&hasImaging != 0 {
 		n.imaging = readImaging(&r)
+	}
+	if flags&wasJoined != 0 {
+		if n.joined = n.ctime + r.Int(); n.joined == 0 {
+			r.Fail()
+		}
 	}
 	switch n.kind() {
 	case typeFile:
@@ -349,7 +359,7 @@ func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, erro
 	attr := &wire.Attr{
 		Ino: n.ino, Signature: c.signature(n.ino), Snapshot: c.snapshot.number(), Mode: n.mode, Uid: n.uid, Gid: n.gid,
 		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
-		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation,
+		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation, Joined: n.joined,
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil, Digests: c.visibleDigests(n),
 	}
 	switch n.kind() {

@@ -409,7 +409,9 @@ type Attr struct {
 	// then names. A history that was given up may have had the same generation, with other contents.
 	Era uint64 `protobuf:"varint,17,opt,name=era,proto3" json:"era,omitempty"`
 	// The number of the snapshot that shows the inode so, or SnapshotList, or zero for the present.
-	Snapshot      uint64 `protobuf:"varint,18,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot uint64 `protobuf:"varint,18,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// When a Join made the file out of a multipart upload, or zero. It never changes, unless that Join is not committed.
+	Joined        int64 `protobuf:"varint,19,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +568,13 @@ func (x *Attr) GetEra() uint64 {
 func (x *Attr) GetSnapshot() uint64 {
 	if x != nil {
 		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *Attr) GetJoined() int64 {
+	if x != nil {
+		return x.Joined
 	}
 	return 0
 }
@@ -1741,7 +1750,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
-	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xc1\x03\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xd9\x03\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +
@@ -1764,7 +1773,8 @@ const file_types_proto_rawDesc = "" +
 	"\aunsaved\x18\x0f \x01(\bR\aunsaved\x12,\n" +
 	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x10\n" +
 	"\x03era\x18\x11 \x01(\x04R\x03era\x12\x1a\n" +
-	"\bsnapshot\x18\x12 \x01(\x04R\bsnapshotJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
+	"\bsnapshot\x18\x12 \x01(\x04R\bsnapshot\x12\x16\n" +
+	"\x06joined\x18\x13 \x01(\x03R\x06joinedJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
 	"\x06Digest\x129\n" +
 	"\talgorithm\x18\x01 \x01(\x0e2\x1b.twinfs.v1.Digest.AlgorithmR\talgorithm\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\fR\x03sum\"l\n" +

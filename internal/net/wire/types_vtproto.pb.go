@@ -103,6 +103,7 @@ func (m *Attr) CloneVT() *Attr {
 	r.Unsaved = m.Unsaved
 	r.Era = m.Era
 	r.Snapshot = m.Snapshot
+	r.Joined = m.Joined
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]*Digest, len(rhs))
 		for k, v := range rhs {
@@ -644,6 +645,9 @@ func (this *Attr) EqualVT(that *Attr) bool {
 		return false
 	}
 	if this.Snapshot != that.Snapshot {
+		return false
+	}
+	if this.Joined != that.Joined {
 		return false
 	}
 	if len(this.Digests) != len(that.Digests) {
@@ -1418,6 +1422,13 @@ func (m *Attr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.Joined != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Joined))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Snapshot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Snapshot))
@@ -2667,6 +2678,9 @@ func (m *Attr) SizeVT() (n int) {
 	if m.Snapshot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Snapshot))
 	}
+	if m.Joined != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Joined))
+	}
 	if len(m.Digests) > 0 {
 		for _, e := range m.Digests {
 			l = e.SizeVT()
@@ -3811,6 +3825,25 @@ func (m *Attr) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Snapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
+			}
+			m.Joined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Joined |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -247,3 +247,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [282. Five failing seeds](282-five-failing-seeds.md). Four faults of the system's, and one of the judge's.
 - [283. Auditing snapshots, relays and short cuts](283-auditing-snapshots-relays-and-short-cuts.md). One unflagged old answer, and three faults of restoring.
 - [289. Speed with polling and stripes](289-speed-with-polling-and-stripes.md). Every run; reads gained, and a stream's writes did not.
+- [290. A joined file is not its upload](290-a-joined-file-is-not-its-upload.md). A flagged reader went on in the parts of an upload whose end was never committed.

@@ -2,12 +2,15 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -99,6 +102,96 @@ func TestASiteIsKilledWhileCentresFillOneDirectory(t *testing.T) {
 	for name := range saved.Range {
 		if got, err := reader.ReadFile(t.Context(), name.(string)); err != nil || string(got) != name {
 			t.Errorf("%s was saved, and now has %q: %v", name, got, err)
+		}
+	}
+}
+
+// Three programs run at a centre until they have outlived the primary's site. One saves and renames files in a tree that is
+// written behind. One has threads that fsync one file. One closes a log with nothing written before each append, as a shell does.
+func TestASiteIsKilledUnderWriteBehindSharedFsyncsAndEmptyCloses(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const roundsBefore, roundsAfter, threads = 8, 3, 4
+	g := gridtest.Start(t, "--mounts=0", "--centres=1", "--stores=2")
+	root := g.Mount(gridtest.Centre) + "/"
+	succeed(t, os.Mkdir(root+"behind", 0o755))
+	succeed(t, syscall.Setxattr(root+"behind", wire.WriteBehindXattr, []byte("on"), 0))
+	table, err := os.Create(root + "table")
+	succeed(t, err)
+	defer table.Close()
+	row := func(n int) []byte { return fmt.Appendf(nil, "%7d\n", n) }
+	appendToLog := func(line []byte) error {
+		log, err := os.OpenFile(root+"log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if err != nil {
+			return err
+		}
+		_, err = log.Write(line)
+		return errors.Join(err, log.Close())
+	}
+
+	// A round returns the file that it has saved, and the number of its row in that file.
+	type savedRow struct {
+		file   string
+		number int
+	}
+	rounds := []func(n int) (savedRow, error){
+		func(n int) (savedRow, error) { // the second file's close makes the first one's new name safe
+			name := fmt.Sprint("behind/", n)
+			return savedRow{name + "/result", 0}, errors.Join(os.Mkdir(root+name, 0o755), os.WriteFile(root+name+"/new", row(0), 0o644),
+				os.Rename(root+name+"/new", root+name+"/result"), os.WriteFile(root+name+"/done", row(0), 0o644))
+		},
+		func(n int) (savedRow, error) {
+			return savedRow{"log", n}, errors.Join(appendToLog(nil), appendToLog(row(n)))
+		},
+	}
+	for thread := range threads {
+		rounds = append(rounds, func(n int) (savedRow, error) {
+			number := n*threads + thread
+			_, err := table.WriteAt(row(number), int64(number*len(row(0))))
+			return savedRow{"table", number}, errors.Join(err, table.Sync())
+		})
+	}
+	var saved sync.Map
+	var begun, programs sync.WaitGroup
+	var killed atomic.Bool
+	for _, round := range rounds {
+		begun.Add(1)
+		programs.Go(func() {
+			begin := sync.OnceFunc(begun.Done)
+			defer begin()
+			for n, after := 0, 0; after < roundsAfter; n++ {
+				made, err := round(n)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if saved.Store(made, nil); killed.Load() {
+					after++
+				} else if n == roundsBefore {
+					begin()
+				}
+			}
+		})
+	}
+	begun.Wait()
+	gridtest.Eventually(t, "a change that is written behind", func() error {
+		if g.Metric(gridtest.Centre+"-mount", "twinfs_mount_written_behind_total") == 0 {
+			return errors.New("all were strict")
+		}
+		return nil
+	})
+	g.Kill(gridtest.North)
+	killed.Store(true)
+	programs.Wait()
+	reader, files := g.Client(gridtest.South), map[string][]byte{}
+	for key := range saved.Range {
+		made := key.(savedRow)
+		if files[made.file] == nil {
+			files[made.file], err = reader.ReadFile(t.Context(), made.file)
+			succeed(t, err)
+		}
+		if got := files[made.file]; !bytes.HasPrefix(got[min(made.number*len(row(0)), len(got)):], row(made.number)) {
+			t.Errorf("row %d of %s was saved, and is not there", made.number, made.file)
 		}
 	}
 }

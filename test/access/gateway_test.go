@@ -22,6 +22,7 @@ func TestGateway(t *testing.T) {
 		"shows one generation, in ranges and with checksums":        testReading,
 		"lets only one of two conditional writers win":              testConditions,
 		"keeps the old file when a PUT breaks off":                  testInterruptedPut,
+		"gets a refusal to its client whole":                        testRefusalsAreHeard,
 		"applies the grid's permissions":                            testPermissions,
 		"invents no sizes for files that it cannot look up":         testUnsearchable,
 		"never loses a source to its own destination":               testCopyAndMove,

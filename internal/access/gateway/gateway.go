@@ -55,6 +55,8 @@ const (
 	uploadWindow = 4<<20 - 1
 	// stallLimit is how long a client may send or take nothing in mid-request.
 	stallLimit = time.Minute
+	// DiscardLimit is how long a client may go on sending a body that has been refused.
+	DiscardLimit = 15 * time.Second
 	// drainLimit is how long requests under way have to finish when it stops.
 	drainLimit = 5 * time.Second
 )
@@ -190,8 +192,9 @@ func (s *server) ServeHTTP(inner http.ResponseWriter, r *http.Request) {
 	who, err := s.answer(w, r)
 	broken := err != nil && w.sent
 	if err != nil && !broken {
-		w.fail(r, err)
+		w.describeFailure(r, err)
 		s.challenge(w, r)
+		w.sendFailure(r, err)
 	}
 	w.send()
 	method, level := "other", slog.LevelDebug

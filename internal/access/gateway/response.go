@@ -30,6 +30,8 @@ type response struct {
 	control *http.ResponseController
 	status  int
 	sent    bool
+
+	requestBody io.Reader // as it was before watch
 }
 
 func newResponse(w http.ResponseWriter) *response {
@@ -62,6 +64,7 @@ type watchedBody struct {
 }
 
 func (w *response) watch(body io.ReadCloser) io.ReadCloser {
+	w.requestBody = body
 	if body == http.NoBody {
 		return body
 	}
@@ -146,7 +149,8 @@ func statusOf(r *http.Request, err error) (status int, word string) {
 	return cmp.Or(statuses[kind].status, http.StatusInternalServerError), statuses[kind].word
 }
 
-func (w *response) fail(r *http.Request, err error) {
+// describeFailure sets a failure's status and headers.
+func (w *response) describeFailure(r *http.Request, err error) {
 	h := w.Header()
 	for _, name := range []string{"ETag", "Last-Modified", "Content-Range", "Content-Disposition", "Digest", "Repr-Digest"} {
 		h.Del(name)
@@ -164,7 +168,28 @@ func (w *response) fail(r *http.Request, err error) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		h.Set("Retry-After", "2")
 	}
-	http.Error(w, err.Error(), status)
+	w.WriteHeader(status)
+}
+
+// discardedByServer is the length from which net/http closes a connection rather than skip an unread body.
+const discardedByServer = 256 << 10
+
+// sendFailure sends the whole answer at once, and then discards the rest of a long request. Many clients of HTTP/1
+// read no answer until they have sent everything, and would see a broken connection in place of the refusal.
+func (w *response) sendFailure(r *http.Request, err error) {
+	h, text := w.Header(), err.Error()+"\n"
+	h.Set("Content-Type", "text/plain; charset=utf-8")
+	h.Set("Content-Length", strconv.Itoa(len(text)))
+	discards := r.ProtoMajor == 1 && (r.ContentLength < 0 || r.ContentLength >= discardedByServer) && w.control.EnableFullDuplex() == nil
+	if discards {
+		h.Set("Connection", "close") // so a client that does listen can stop sending
+	}
+	if _, err := io.WriteString(w, text); err != nil || !discards || w.control.Flush() != nil {
+		return
+	}
+	if w.control.SetReadDeadline(time.Now().Add(DiscardLimit)) == nil {
+		_, _ = io.Copy(io.Discard, w.requestBody) // the connection ends either way
+	}
 }
 
 // etag has the inode too: a file that is deleted and made again starts counting anew.

@@ -15,6 +15,8 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/twinfs/twinfs/internal/access/gateway"
 )
 
 // A body is the contents of an object or a part, on their way in. It gives io.EOF only if
@@ -93,9 +95,6 @@ func (s sent) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// discardLimit is how long a client may go on sending a body that has been refused.
-const discardLimit = 15 * time.Second
-
 // A rawBody is a request's body as HTTP frames it. It remembers its end, since
 // the server's own reader would go on into the next request.
 type rawBody struct {
@@ -143,7 +142,7 @@ func (b *rawBody) finish(c fiber.Ctx) {
 		return
 	}
 	conn := c.RequestCtx().Conn()
-	conn.SetReadDeadline(time.Now().Add(discardLimit))
+	conn.SetReadDeadline(time.Now().Add(gateway.DiscardLimit))
 	defer conn.SetReadDeadline(time.Time{})
 	b.allowed, b.endsItself = math.MaxInt, false
 	if _, err := io.Copy(io.Discard, b); err != nil {

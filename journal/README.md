@@ -248,3 +248,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [283. Auditing snapshots, relays and short cuts](283-auditing-snapshots-relays-and-short-cuts.md). One unflagged old answer, and three faults of restoring.
 - [289. Speed with polling and stripes](289-speed-with-polling-and-stripes.md). Every run; reads gained, and a stream's writes did not.
 - [290. A joined file is not its upload](290-a-joined-file-is-not-its-upload.md). A flagged reader went on in the parts of an upload whose end was never committed.
+- [295. Stripes are deleted](295-stripes-are-deleted.md). They weakened a promise, and gained no speed.

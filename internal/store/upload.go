@@ -56,7 +56,7 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 		}
 		defer release()
 		send := func(reply *wire.UploadReply) error { return timer.during(func() error { return stream.Send(reply) }) }
-		w := window{uploadCount: &s.uploadCount, continues: header.Continues}
+		w := window{uploadCount: &s.uploadCount}
 		reply, err := s.receive(ctx, header, func() (*wire.UploadPart, error) {
 			if allow, raised := w.open(); raised {
 				if err := send(&wire.UploadReply{Allow: allow}); err != nil {
@@ -176,7 +176,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	}
 	grown := s.growthOf(transport.Peer(ctx), h)
 	defer grown.release()
-	receipt, err := s.keepParts(ctx, h, func() (*wire.UploadPart, error) {
+	receipt, err := s.keepParts(ctx, blobOf(h.Ino, h.Blob), func() (*wire.UploadPart, error) {
 		part, err := next()
 		if err == nil && !part.Last {
 			err = grown.add(ctx, len(part.Data))
@@ -199,13 +199,11 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 }
 
 // keepParts makes a copy of an upload's parts.
-func (s *server) keepParts(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.Receipt, error) {
-	blob := blobOf(h.Ino, h.Blob)
+func (s *server) keepParts(ctx context.Context, blob disk.Blob, next func() (*wire.UploadPart, error)) (*wire.Receipt, error) {
 	s.attempts.begin(blob)
 	defer s.attempts.end(blob)
 	w := s.create(blob)
 	defer w.Close()
-	w.Continues = h.Continues
 	var part *wire.UploadPart
 	digestRest := func() (_ []byte, err error) {
 		w.Close() // others can use its room meanwhile

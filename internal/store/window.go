@@ -14,8 +14,6 @@ import (
 const (
 	windowBudget = 128 << 20
 	maxWindow    = 24 << 20
-	// continuedWindow is the first of an upload whose sender has just sent as much in another.
-	continuedWindow = 8 << 20
 	// streamWindow is the transport's. It is reopened a quarter at a time.
 	streamWindow = maxWindow * 4 / 3
 )
@@ -49,7 +47,6 @@ func (c *uploadCount) size(round *int) int {
 // A window is how far one upload's sender may run ahead.
 type window struct {
 	uploadCount    *uploadCount
-	continues      bool // see wire.UploadHeader
 	round          int
 	taken, allowed uint64
 }
@@ -58,11 +55,7 @@ type window struct {
 // window starts small, so that uploads which pause early hold no large claim.
 func (w *window) open() (allow uint64, raised bool) {
 	share := uint64(windowBudget / w.uploadCount.size(&w.round))
-	first := uint64(storeclient.FirstWindow)
-	if w.continues {
-		first = continuedWindow
-	}
-	width := max(min(share, first+w.taken, maxWindow), storeclient.PartSize)
+	width := max(min(share, storeclient.FirstWindow+w.taken, maxWindow), storeclient.PartSize)
 	if w.taken+width < w.allowed+width/8 {
 		return 0, false
 	}

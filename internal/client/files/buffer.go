@@ -5,10 +5,8 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/files/work"
@@ -18,7 +16,7 @@ import (
 )
 
 const (
-	memoryBuffer = 4 << 20  // a longer buffer becomes a stripe, or moves to the spool
+	memoryBuffer = 4 << 20  // a longer buffer moves to the spool
 	longSpool    = 16 << 20 // a longer one is freed in the background
 	spoolLimit   = 4 << 30  // with more spooled than this, buffers are sealed early
 )
@@ -32,7 +30,6 @@ type space struct {
 	closing     sync.WaitGroup
 	spools      atomic.Int64
 	shares      shares
-	streams     streams
 }
 
 func (s *space) reserve(n int64) bool {
@@ -74,18 +71,13 @@ const (
 // A writeBuffer holds written bytes in the order that they came, and becomes one blob.
 // One goroutine at a time appends; any may read.
 type writeBuffer struct {
-	space     *space
-	writer    *writer // that began it
-	user      uint32  // the writer's
-	charge    charge
-	continues bool // it follows a full stripe
-
-	reuse sync.RWMutex // is held to copy from memory, since a freed stripe's goes to another. It is taken after mu.
+	space  *space
+	writer *writer // that began it
+	user   uint32  // the writer's
+	charge charge
 
 	mu       sync.Mutex
 	memory   []byte
-	isStripe bool      // it changes under vnode.mu too
-	filled   time.Time // when a stripe did, until an upload has ended
 	spool    *spool.Buffer
 	size     int64
 	checksum uint32 // of all of it, until it is longer than storeclient.MiddlingBlob
@@ -132,9 +124,6 @@ func (buf *writeBuffer) append(p []byte) (piece, error) {
 	at := buf.size
 	if buf.size += int64(len(p)); buf.size <= storeclient.MiddlingBlob {
 		buf.checksum = wire.Checksum(buf.checksum, p)
-	}
-	if buf.isStripe && buf.size == stripeSize && buf.state == bufferGrowing {
-		buf.state, buf.filled = bufferSealed, time.Now()
 	}
 	if buf.sealAt != 0 && buf.size >= buf.sealAt && buf.state == bufferGrowing {
 		buf.state = bufferEvicting
@@ -227,9 +216,7 @@ func (buf *writeBuffer) offer(session *metaclient.Session) (*wire.Upload, error)
 		return nil, wire.NeedsCopy
 	}
 	data := buf.memory
-	if buf.isStripe { // the request may outlast it
-		data = slices.Clone(data)
-	} else if buf.spool != nil { // others' files had taken all the memory, which should not slow this save
+	if buf.spool != nil { // others' files had taken all the memory, which should not slow this save
 		data = make([]byte, buf.size)
 		if err := buf.spool.ReadAt(data, 0); err != nil {
 			return nil, spool.Error(err)
@@ -261,13 +248,7 @@ func (buf *writeBuffer) postpone(sealAt int64) {
 
 // free gives up the bytes. The caller holds l.mu.
 func (buf *writeBuffer) free() {
-	if buf.isStripe && buf.memory != nil {
-		buf.reuse.Lock()
-		stripeMemory.Put((*[stripeSize]byte)(buf.memory[:stripeSize]))
-		buf.reuse.Unlock()
-	} else {
-		buf.space.memory.Add(-int64(cap(buf.memory)))
-	}
+	buf.space.memory.Add(-int64(cap(buf.memory)))
 	if buf.spool != nil {
 		buf.space.discard(buf.spool, buf.size)
 		buf.space.shares.remove(buf)
@@ -292,10 +273,6 @@ func (buf *writeBuffer) drop() {
 func (buf *writeBuffer) read(p []byte, at int64) error {
 	buf.mu.Lock()
 	memory, b, freed := buf.memory, buf.spool, buf.state == bufferFreed
-	if !freed && b == nil {
-		buf.reuse.RLock()
-		defer buf.reuse.RUnlock()
-	}
 	buf.mu.Unlock()
 	switch {
 	case freed:

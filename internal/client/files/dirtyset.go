@@ -32,7 +32,6 @@ const (
 type dirtySet struct {
 	layers     stack
 	buffers    []*writeBuffer
-	stream     stream
 	writers    []*writer
 	scatter    int            // see maxScatter
 	written    time.Time      // of the last edit
@@ -143,7 +142,6 @@ func (d *dirtySet) finish(err error) {
 	for _, buf := range d.buffers {
 		buf.drop()
 	}
-	d.stream.end()
 	for _, h := range d.writers {
 		if h.failed == nil {
 			h.failed = err

@@ -146,10 +146,6 @@ func (buf *writeBuffer) finishUpload(u *upload) (relied bool) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	good := u.err == nil && buf.upload == u && !u.session.Ended()
-	if good && !buf.filled.IsZero() {
-		buf.space.streams.noteStripe(time.Since(buf.filled))
-		buf.filled = time.Time{}
-	}
 	if good && buf.state == bufferEvicting {
 		buf.free()
 	}
@@ -173,7 +169,6 @@ func (up *uploader) job(ctx context.Context, u *upload, source *writeBuffer, t t
 	}
 	if source != nil {
 		job.Source, job.Postponed = bufferSource{source}, func() { source.postpone(up.limits.lead) }
-		job.Continues = source.continues
 	}
 	return job
 }

@@ -168,9 +168,8 @@ func (h *writer) tryEdit(e edit) error {
 	}
 	pieces := make([]piece, 0, 1)
 	for data := e.data; len(data) > 0; {
-		d.stream.noteEdit(e.need, v.base.size())
-		buf, n := v.writeBuffer(h, d, min(int64(len(data)), v.engine.limits.blob))
-		t := v.target(h)
+		n := min(int64(len(data)), v.engine.limits.blob)
+		buf, t := v.writeBuffer(h, d, n), v.target(h)
 		v.mu.Unlock()
 		p, err := buf.append(data[:n])
 		v.engine.uploads.uploadEarly(buf, t, v.private)
@@ -204,21 +203,9 @@ func (v *vnode) target(h *writer) target {
 	return target{ino: v.ino, access: h.access, user: h.user()}
 }
 
-// writeBuffer returns a buffer of the dirty set's, and for how many of n more bytes it has room.
-func (v *vnode) writeBuffer(h *writer, d *dirtySet, n int64) (*writeBuffer, int64) {
-	buf := v.growingBuffer(h, d, n)
-	size, _ := buf.length()
-	if !buf.isStripe && (buf.continues && size == 0 || size+n > memoryBuffer) {
-		v.stripe(d, buf)
-	}
-	if buf.isStripe {
-		n = min(n, stripeSize-size)
-	}
-	return buf, n
-}
-
-func (v *vnode) growingBuffer(h *writer, d *dirtySet, n int64) *writeBuffer {
-	e, continues := v.engine, false
+// writeBuffer returns a buffer of the dirty set's with room for n more bytes.
+func (v *vnode) writeBuffer(h *writer, d *dirtySet, n int64) *writeBuffer {
+	e := v.engine
 	if len(d.buffers) > 0 {
 		buf := d.buffers[len(d.buffers)-1]
 		size, sealed := buf.length()
@@ -227,9 +214,8 @@ func (v *vnode) growingBuffer(h *writer, d *dirtySet, n int64) *writeBuffer {
 			return buf
 		}
 		buf.seal(bufferEvicting)
-		continues = buf.isStripe
 	}
-	buf := &writeBuffer{space: e.space, writer: h, user: h.user(), continues: continues}
+	buf := &writeBuffer{space: e.space, writer: h, user: h.user()}
 	d.buffers = append(d.buffers, buf)
 	return buf
 }
@@ -258,14 +244,9 @@ func (h *writer) awaitRoom(ctx context.Context) error {
 		return pending.waitFor(ctx, d.frozen)
 	}
 	buffers, t := d.buffers, v.target(h)
-	n := len(buffers)
-	if n > 0 && buffers[n-1].isStripe {
-		surplus, due := d.stream.stripesBehind(mostStripes), d.stream.stripesBehind(e.space.streams.width())
-		v.mu.Unlock()
-		return h.uploadFailed(ctx, d, e.uploads.awaitStripes(ctx, due, surplus, t))
-	}
 	v.mu.Unlock()
 
+	n := len(buffers)
 	if n == 0 {
 		return nil
 	}

@@ -20,7 +20,7 @@ const (
 
 // seemsLarge takes a file that is still being written to be like the one before.
 func (u *uploader) seemsLarge() bool {
-	return u.Continues || u.size > MiddlingBlob || !u.final && u.client.lastUpload.Load() > MiddlingBlob
+	return u.size > MiddlingBlob || !u.final && u.client.lastUpload.Load() > MiddlingBlob
 }
 
 // rivals returns first, and other stores that might as well have been picked.

@@ -3,7 +3,6 @@ package storeclient
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +68,6 @@ type peer struct {
 	stalled bool            // as its last answer to a ping said of its disk
 	pinging [2]bool         // on quick, and on spare
 	closed  bool
-	stripes [1 + wideConns]int // under way on bulk, and on each of wide
 
 	flowed      time.Time // the pulse's, at the last tick
 	answered    time.Time // when it last answered a ping
@@ -174,24 +172,6 @@ func (p *peer) forUpload() wire.StoreClient {
 		return p.bulk
 	}
 	return wire.NewStoreClient(p.wide[turn])
-}
-
-// forStripe returns the connection for one of a long stream's uploads, until ctx ends. With Linux's default buffers one
-// connection carries only 4 MiB in a round trip, and a new one far less. So it is the first of those that are least used.
-func (p *peer) forStripe(ctx context.Context) wire.StoreClient {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	i := slices.Index(p.stripes[:], slices.Min(p.stripes[:]))
-	p.stripes[i]++
-	context.AfterFunc(ctx, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.stripes[i]--
-	})
-	if i == 0 || p.wide[i-1].GetState() == connectivity.TransientFailure {
-		return p.bulk
-	}
-	return wire.NewStoreClient(p.wide[i-1])
 }
 
 func (p *peer) atRest() bool {

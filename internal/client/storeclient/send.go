@@ -136,11 +136,7 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 		return nil, err
 	}
 	s := &Stream{op: op, clock: stages.Of(ctx), flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
-	via := op.peer.forUpload()
-	if header.Continues {
-		via = op.peer.forStripe(op)
-	}
-	if s.parts, err = via.Upload(op); err != nil {
+	if s.parts, err = op.peer.forUpload().Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
 		err = s.Send(&wire.UploadPart{Header: header})
@@ -211,7 +207,7 @@ func (s *Stream) Close() {
 }
 
 func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
-	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User, TellPrimary: h.TellPrimary, Continues: h.Continues}
+	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User, TellPrimary: h.TellPrimary}
 }
 
 // ForwardStream is for a store: it starts the second hop of a large upload.

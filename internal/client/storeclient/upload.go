@@ -36,8 +36,6 @@ type Upload struct {
 	// OtherSiteFirst starts the blob at the site that the client does not prefer, unless the blob seems large.
 	// Large ones keep to the preference, so that centres load both directions of the link.
 	OtherSiteFirst bool
-	// Continues says that the blob is one of a long stream's, and not the first.
-	Continues bool
 	// Postponed, if set, is called when there is no room to send the source as it grows. Nothing
 	// is then sent until it is final, so its writer must not wait for that to begin.
 	Postponed func()
@@ -127,9 +125,7 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 		done, err := u.attempt(ctx)
 		if done {
 			r := u.receipts[0]
-			if !u.Continues { // a stream keeps to the stores that it has connections to
-				u.client.uploaded(u.size)
-			}
+			u.client.uploaded(u.size)
 			return &wire.Upload{Id: u.ID, Size: r.Size, Checksum: r.Checksum, Receipts: u.receipts}, nil
 		}
 		if final, ok := err.(finalError); ok {
@@ -259,7 +255,7 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if missing[0] == c.site && !u.cutOff.Has(c.site) && u.seemsLarge() && !u.Continues {
+	if missing[0] == c.site && !u.cutOff.Has(c.site) && u.seemsLarge() {
 		first = leastBusy(ctx, u.rivals(l, first), c.uploadsAt)
 	}
 	ctx, cancel := c.whileRequired(ctx, missing[0])
@@ -346,7 +342,7 @@ func (c *Client) whileRequired(ctx context.Context, site int) (context.Context, 
 
 // send uploads from the source to first, which forwards to second if there is one.
 func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) error {
-	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User, TellPrimary: u.TellPrimary, Continues: u.Continues}
+	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User, TellPrimary: u.TellPrimary}
 	// The primary must not pair the receipts of different attempts, as it asks no store again.
 	u.earlier, u.TellPrimary = u.holders(), false
 	if second != nil {

@@ -493,7 +493,6 @@ type UploadHeader struct {
 	// acts for many users, with a session's grant, which names none of them.
 	User          uint32 `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
 	TellPrimary   bool   `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"` // for up to 8 MiB: each store sends the primary its receipt too
-	Continues     bool   `protobuf:"varint,8,opt,name=continues,proto3" json:"continues,omitempty"`                        // it is one of a long stream's blobs, and not the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,13 +572,6 @@ func (x *UploadHeader) GetUser() uint32 {
 func (x *UploadHeader) GetTellPrimary() bool {
 	if x != nil {
 		return x.TellPrimary
-	}
-	return false
-}
-
-func (x *UploadHeader) GetContinues() bool {
-	if x != nil {
-		return x.Continues
 	}
 	return false
 }
@@ -1503,7 +1495,7 @@ const file_store_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\x89\x02\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xeb\x01\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
@@ -1511,8 +1503,7 @@ const file_store_proto_rawDesc = "" +
 	"\aforward\x18\x04 \x01(\rH\x00R\aforward\x88\x01\x01\x12\x18\n" +
 	"\agrowing\x18\x05 \x01(\bR\agrowing\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\rR\x04user\x12!\n" +
-	"\ftell_primary\x18\a \x01(\bR\vtellPrimary\x12\x1c\n" +
-	"\tcontinues\x18\b \x01(\bR\tcontinuesB\n" +
+	"\ftell_primary\x18\a \x01(\bR\vtellPrimaryB\n" +
 	"\n" +
 	"\b_forward\"b\n" +
 	"\aPutBlob\x12/\n" +

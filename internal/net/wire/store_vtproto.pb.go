@@ -200,7 +200,6 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	r.Growing = m.Growing
 	r.User = m.User
 	r.TellPrimary = m.TellPrimary
-	r.Continues = m.Continues
 	if rhs := m.Forward; rhs != nil {
 		tmpVal := *rhs
 		r.Forward = &tmpVal
@@ -761,9 +760,6 @@ func (this *UploadHeader) EqualVT(that *UploadHeader) bool {
 		return false
 	}
 	if this.TellPrimary != that.TellPrimary {
-		return false
-	}
-	if this.Continues != that.Continues {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1711,16 +1707,6 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Continues {
-		i--
-		if m.Continues {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.TellPrimary {
 		i--
@@ -2843,9 +2829,6 @@ func (m *UploadHeader) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.User))
 	}
 	if m.TellPrimary {
-		n += 2
-	}
-	if m.Continues {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4390,26 +4373,6 @@ func (m *UploadHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TellPrimary = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Continues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

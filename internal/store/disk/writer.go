@@ -9,8 +9,6 @@ import (
 type Writer struct {
 	// Background says that no save waits for the copy, so that saves may pass it.
 	Background bool
-	// Continues says that the copy is of a long file's later bytes, which are not worth caching.
-	Continues bool
 
 	disk     *Disk
 	blob     Blob
@@ -94,9 +92,6 @@ func (w *Writer) createFile() error {
 		return err
 	}
 	w.file = v.NewAppender(w.leftover, file)
-	if w.Continues {
-		w.file.Continue()
-	}
 	w.sums.write(w.small)
 	err = w.file.Write(w.small)
 	w.small = nil

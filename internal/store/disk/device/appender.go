@@ -29,7 +29,6 @@ type Appender struct {
 	path   string
 	file   vfs.File
 	size   int64
-	cached int64 // bytes at the start that always go through the cache
 
 	started int64     // writeback has been started up to here
 	began   time.Time // when the present segment did
@@ -42,11 +41,8 @@ type Appender struct {
 
 // NewAppender takes over a file that has just been created.
 func (d *Device) NewAppender(path string, file vfs.File) *Appender {
-	return &Appender{device: d, path: path, file: file, cached: CachedBytes}
+	return &Appender{device: d, path: path, file: file}
 }
-
-// Continue says that the new file takes up where a long one left off.
-func (a *Appender) Continue() { a.cached, a.began = 0, time.Now() }
 
 // Write adds to the file. It does not keep p.
 func (a *Appender) Write(p []byte) error {
@@ -86,7 +82,7 @@ func (a *Appender) writeCached(p []byte) error {
 func (a *Appender) beginSegment() {
 	quick := time.Since(a.began) < quickSegment
 	a.began = time.Now()
-	if quick && a.size >= a.cached && a.openDirect() {
+	if quick && a.size >= CachedBytes && a.openDirect() {
 		a.segment = a.device.Segments.Take()
 	}
 }

@@ -9,7 +9,7 @@ from grid import now, sleep
 MIB = 1 << 20
 CELL = 50_001  # a paged file is a row of these, so that it never ends where a page does
 RELOCKED = [f"locked/again-{i}" for i in range(12)]
-STREAM_MIB = 192  # a mount gives up a stripe's memory after 128 MiB
+STREAM_MIB = 192  # more than a writer may be ahead of its upload
 
 
 def split_cells(data):

@@ -59,7 +59,7 @@ type ProjectSnapshots struct {
 	Schedule  []SnapshotRule
 	Scratch   bool  // it was made to have no schedule
 	KeptBytes int64 // that only its snapshots hold
-	Allowance int64 // no snapshot is taken while KeptBytes is above this
+	Allowance int64 // while KeptBytes is above this, only the schedule takes snapshots, each kept until the next
 }
 
 // Snapshots describes the project that holds a directory, or returns nil if there is none.

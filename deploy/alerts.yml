@@ -132,13 +132,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has copies that have not been read for {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged
-      - alert: TwinfsSnapshotsStopped
+      - alert: TwinfsSnapshotsCutBack
         expr: max(twinfs_projects_over_snapshot_allowance) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Snapshots have stopped in {{ $value }} of the projects, whose allowance is spent."
-          runbook: docs/runbook.md#a-projects-snapshots-have-stopped
+          summary: "Snapshots are cut back in {{ $value }} of the projects, whose allowance is spent."
+          runbook: docs/runbook.md#a-projects-snapshots-are-cut-back
       - alert: TwinfsCredentialExpiring
         expr: twinfs_credential_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}

@@ -103,11 +103,11 @@ tests:
       - {series: 'twinfs_projects_over_snapshot_allowance{instance="a"}', values: "2 0 0"}
       - {series: 'twinfs_projects_over_snapshot_allowance{instance="b"}', values: "0 2 2"}
     alert_rule_test:
-      - {eval_time: 5m, alertname: TwinfsSnapshotsStopped}
+      - {eval_time: 5m, alertname: TwinfsSnapshotsCutBack}
       - eval_time: 10m
-        alertname: TwinfsSnapshotsStopped
+        alertname: TwinfsSnapshotsCutBack
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations:
-              summary: "Snapshots have stopped in 2 of the projects, whose allowance is spent."
-              runbook: docs/runbook.md#a-projects-snapshots-have-stopped
+              summary: "Snapshots are cut back in 2 of the projects, whose allowance is spent."
+              runbook: docs/runbook.md#a-projects-snapshots-are-cut-back

@@ -98,7 +98,7 @@ func (a *app) describeKeeping(p *client.ProjectSnapshots) string {
 		fmt.Fprintf(&text, ", of an allowance of %s", human.Bytes(p.Allowance))
 	}
 	if p.Allowance > 0 && p.KeptBytes > p.Allowance {
-		text.WriteString(". No more are taken until some are deleted")
+		text.WriteString(". No more are taken by hand until some are deleted, and a new scheduled one lasts only until the next")
 	}
 	return text.String() + ".\n"
 }

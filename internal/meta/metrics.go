@@ -119,7 +119,7 @@ func snapshotFigures(sheet monitor.Sheet, t *wire.SnapshotTotals) {
 	sheet.Gauge("twinfs_snapshots", "Snapshots of all projects, as the primary counts them.", float64(t.GetSnapshots()))
 	sheet.Gauge("twinfs_snapshot_kept_bytes", "Bytes that only snapshots hold.", float64(t.GetKeptBytes()))
 	sheet.Gauge("twinfs_projects_without_snapshots", "Projects that are not scratch, and have neither a snapshot nor a schedule.", float64(t.GetUnprotected()))
-	sheet.Gauge("twinfs_projects_over_snapshot_allowance", "Projects that take no snapshots, as those keep more than they may.", float64(t.GetOverAllowance()))
+	sheet.Gauge("twinfs_projects_over_snapshot_allowance", "Projects whose snapshots keep more than they may.", float64(t.GetOverAllowance()))
 }
 
 func databaseFigures(sheet monitor.Sheet, l *metadb.DB) {

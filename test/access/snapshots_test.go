@@ -283,7 +283,7 @@ func (n loginNode) testOperators(t *testing.T) {
 	n.run(t, localAda, `fails allowance twinfs snapshot create . more`)
 	for line, want := range map[string][]string{
 		"snapshot schedule -r /": {"/home/cleo gets a snapshot every 1d, kept for 7d", "/home/dan has no schedule", "No more are taken"},
-		"status":                 {"stopped in 1 project"},
+		"status":                 {"cut back in 1 project"},
 		"top -n 100":             {filepath.Base(n.top) + " at "},
 	} {
 		out := n.Run(strings.Fields(line)...)

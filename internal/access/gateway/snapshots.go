@@ -21,6 +21,7 @@ type snapshotsPage struct {
 	Project   string          `json:"project,omitempty"` // its top; empty if the path is in none
 	Schedule  [][2]int64      `json:"schedule"`          // how often and for how long, in milliseconds
 	Total     int             `json:"total"`
+	Spent     bool            `json:"spent,omitempty"` // the project's allowance
 	Snapshots []snapshotEntry `json:"snapshots"`
 	Next      string          `json:"next,omitempty"` // what to send as "before" for the older ones
 	Stale     bool            `json:"stale"`
@@ -48,6 +49,7 @@ func (x *exchange) listSnapshots() error {
 		return x.reply(page)
 	}
 	page.Project, page.Total = escapedPath(place.Project.Path), len(place.Project.Snapshots)
+	page.Spent = place.Project.KeptBytes > place.Project.Allowance
 	for _, rule := range place.Project.Schedule {
 		page.Schedule = append(page.Schedule, [2]int64{rule.Every.Milliseconds(), rule.Keep.Milliseconds()})
 	}

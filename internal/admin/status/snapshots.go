@@ -33,7 +33,7 @@ func (s *Snapshots) lines() []string {
 		lines = append(lines, fmt.Sprintf("none taken or scheduled in %s; see `twinfs snapshot schedule --help`", human.Count(s.Unprotected, "project")))
 	}
 	if s.OverAllowance > 0 {
-		lines = append(lines, fmt.Sprintf("stopped in %s, whose allowance is spent; delete some, or see `twinfs snapshot allow --help`", human.Count(s.OverAllowance, "project")))
+		lines = append(lines, fmt.Sprintf("cut back in %s, whose allowance is spent; delete some, or see `twinfs snapshot allow --help`", human.Count(s.OverAllowance, "project")))
 	}
 	return lines
 }

@@ -88,8 +88,8 @@ func (c *call) takeSnapshot(top *inode, p *snapshots.Policy, op *wire.SnapshotCh
 	if err := c.hurryAdoption(top.ino); err != nil {
 		return err
 	}
-	s, err := blankSnapshot(c.r, top, p)
-	if err != nil {
+	s, kept, err := blankSnapshot(c.r, top, p)
+	if err := cmp.Or(err, kept.checkAllowance()); err != nil {
 		return err
 	}
 	c.awaitWrittenBehind(top.ino)
@@ -125,18 +125,15 @@ func (c *call) awaitWrittenBehind(project uint64) {
 	})
 }
 
-// blankSnapshot returns one with only its sizes, unless the project can have no more just now.
+// blankSnapshot returns one with only its sizes, and what the others keep, unless the project is still being counted.
 // Files that have yet to be adopted would not know that it shows them.
-func blankSnapshot(r kv.Reader, top *inode, p *snapshots.Policy) (*snapshots.Snapshot, error) {
+func blankSnapshot(r kv.Reader, top *inode, p *snapshots.Policy) (*snapshots.Snapshot, keeping, error) {
 	if _, counting := firstAdoption(r, top.ino); counting {
-		return nil, errCounting
+		return nil, keeping{}, errCounting
 	}
-	kept, err := loadKeeping(r, top, p)
-	if err := cmp.Or(err, kept.checkAllowance()); err != nil {
-		return nil, err
-	}
+	kept, unknown := loadKeeping(r, top, p)
 	account, err := quota.Load(r.Get, quota.Project(top.ino))
-	return &snapshots.Snapshot{Bytes: account.Bytes - account.DeletedBytes, Files: account.Files - account.DeletedFiles}, err
+	return &snapshots.Snapshot{Bytes: account.Bytes - account.DeletedBytes, Files: account.Files - account.DeletedFiles}, kept, cmp.Or(unknown, err)
 }
 
 // imagesPerFile bounds the metadata that snapshots keep, by the limit on files. Replacing every
@@ -184,7 +181,7 @@ func largestSize(r kv.Reader, project uint64) (size quota.Usage, err error) {
 	return size, err
 }
 
-// checkAllowance fails if the project is to take no more snapshots for now.
+// checkAllowance fails if the project is to take only stopgaps for now.
 func (k keeping) checkAllowance() error {
 	switch {
 	case k.bytes > k.maxBytes:
@@ -308,11 +305,17 @@ func dueSnapshot(r kv.Reader, p *snapshots.Policy) (*snapshots.Snapshot, error) 
 	if top == nil || err != nil {
 		return nil, err
 	}
-	s, err := blankSnapshot(r, top, p)
-	if errors.Is(err, wire.Busy) || errors.Is(err, wire.OverQuota) {
+	s, kept, err := blankSnapshot(r, top, p)
+	if errors.Is(err, wire.Busy) {
 		return nil, nil
+	} else if err != nil || kept.checkAllowance() == nil {
+		return s, err
 	}
-	return s, err
+	if room, err := snapshots.HasRoomForStopgap(r, p.Project); !room || err != nil {
+		return nil, err
+	}
+	s.Stopgap = true
+	return s, nil
 }
 
 // TakeScheduled takes a project's snapshot if one is due today, which is by the earlier of the primary's clocks.

@@ -99,3 +99,42 @@ func TestARestoreListsEveryFileThatWasMovedOut(t *testing.T) {
 	}
 	equal(t, "the paths to copy", len(owner.restoreFromS("d").Moved), files)
 }
+
+func TestX2390AnOwnerWhoSpendsTheAllowanceStopsNoSchedule(t *testing.T) {
+	root, thief, member := snapProject(t)
+	root.ok(&wire.SnapshotChange{Dir: root.ref("p"), Action: wire.SnapshotChange_ALLOW, Allowance: 5})
+	member.setText("p/work", "good")
+	root.passDays(1)
+	thief.setText("p/ballast", "0123456789")
+	thief.ok(thief.snapOf(wire.SnapshotChange_CREATE, "s", 3000*fullDay))
+	thief.setText("p/ballast", "-")
+	nameOf := func(index int) string { return string(member.snapsOf("p").Snapshots[index].Name) }
+	work := func(day int) {
+		member.setText("p/work", fmt.Sprintf("%04d", day))
+		root.passDays(1)
+		root.freeAll()
+	}
+	for day := range 20 {
+		work(day)
+		equal(t, "the snapshots", len(member.snapsOf("p").Snapshots), 3)
+		equal(t, "the kept bytes", member.snapsOf("p").KeptBytes, 14)
+		member.wantText("p/.twinfs-snapshots/"+nameOf(0)+"/work", "good")
+		member.wantText(inS+"/ballast", "0123456789")
+		member.wantText("p/.twinfs-snapshots/"+nameOf(2)+"/work", fmt.Sprintf("%04d", day))
+		thief.refused(wire.NotPermitted, thief.snapOf(wire.SnapshotChange_DELETE, nameOf(2), 0))
+		thief.refused(wire.OverQuota, thief.snapOf(wire.SnapshotChange_LOCK, nameOf(2), 9*fullDay))
+	}
+	totals, err := SnapshotTotals(root.keys)
+	root.must(err)
+	equal(t, "the projects that the status reports", totals.OverAllowance, 1)
+
+	root.update(func(tx kv.Txn) error { SkipNumbers(tx, 0); return nil })
+	for day := range 5 {
+		work(day)
+	}
+	equal(t, "the snapshots while none expires", len(member.snapsOf("p").Snapshots), 4)
+
+	root.ok(&wire.SnapshotChange{Dir: root.ref("p"), Action: wire.SnapshotChange_ALLOW, Allowance: 1000})
+	root.passDays(10)
+	equal(t, "the snapshots once there is room", len(member.snapsOf("p").Snapshots), 1+7)
+}

@@ -305,7 +305,7 @@ func TestANewProjectKeepsADailySnapshotForAWeekUnlessItIsScratch(t *testing.T) {
 	}
 }
 
-func TestASpentAllowanceStopsSnapshotsButNoWriteAndKeepsTheLast(t *testing.T) {
+func TestASpentAllowanceStopsNamedSnapshotsButNoWriteAndKeepsTheLast(t *testing.T) {
 	root, owner, _ := snapProject(t)
 	root.ok(&wire.QuotaChange{Kind: wire.Quota_USER, Id: 1000, MaxBytes: new(int64(15))})
 	for _, text := range []string{"first text", "secondtext"} {
@@ -321,8 +321,10 @@ func TestASpentAllowanceStopsSnapshotsButNoWriteAndKeepsTheLast(t *testing.T) {
 	root.passDays(30)
 	root.freeAll()
 	left := owner.snapsOf("p").Snapshots
-	equal(t, "the snapshots left", len(left), 1)
+	equal(t, "the snapshots left", len(left), 2)
 	owner.wantText("p/.twinfs-snapshots/"+string(left[0].Name)+"/f", "secondtext")
+	owner.wantText("p/.twinfs-snapshots/"+string(left[1].Name)+"/f", "third text")
+	equal(t, "the kept bytes at last", owner.snapsOf("p").KeptBytes, 10)
 	owner.unsnap(string(left[0].Name))
 	owner.snap("s")
 }

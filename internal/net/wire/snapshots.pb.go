@@ -343,7 +343,7 @@ type ProjectSnapshots struct {
 	Schedule      []*SnapshotRule        `protobuf:"bytes,4,rep,name=schedule,proto3" json:"schedule,omitempty"`
 	Scratch       bool                   `protobuf:"varint,5,opt,name=scratch,proto3" json:"scratch,omitempty"`
 	KeptBytes     int64                  `protobuf:"varint,6,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"` // that the project's files have given up, and its snapshots still hold
-	Allowance     int64                  `protobuf:"varint,7,opt,name=allowance,proto3" json:"allowance,omitempty"`                  // no snapshot is taken while kept_bytes is above this
+	Allowance     int64                  `protobuf:"varint,7,opt,name=allowance,proto3" json:"allowance,omitempty"`                  // only stopgaps are taken while kept_bytes is above this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,7 +434,7 @@ type SnapshotTotals struct {
 	Unprotected   uint64                 `protobuf:"varint,2,opt,name=unprotected,proto3" json:"unprotected,omitempty"` // projects that are not scratch, and have neither a snapshot nor a schedule
 	Snapshots     uint64                 `protobuf:"varint,3,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	KeptBytes     int64                  `protobuf:"varint,4,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
-	OverAllowance uint64                 `protobuf:"varint,5,opt,name=over_allowance,json=overAllowance,proto3" json:"over_allowance,omitempty"` // projects that can take no snapshot for that reason
+	OverAllowance uint64                 `protobuf:"varint,5,opt,name=over_allowance,json=overAllowance,proto3" json:"over_allowance,omitempty"` // projects that take only stopgaps for that reason
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -39,6 +39,7 @@ function snapshotsOf(path, dialog) {
       all.length > 0 && el("h3", "In snapshots"), answer.stale && staleNotice(), all.length > 0 && el("ul.items", all),
       answer.next && dialog.button("", "Show older snapshots", () => showMore(answer.next)),
       el("p.hint", whatSnapshotsKeep(answer)),
+      answer.spent === true && el("p.notice.warn", "Its allowance for snapshots is spent, so a new scheduled one lasts only until the next."),
     ]);
   };
   part.filled = showMore("").catch(error => fill(part, el("p.notice.warn", "The snapshots could not be listed. " + error.message)));

@@ -110,14 +110,36 @@ func (p *Policy) Store(tx kv.Txn) error {
 	return nil
 }
 
-// mayExpire returns the scheduled snapshots. A schedule that is still in force always keeps its
-// newest, or whoever spent the project's allowance would only have to wait for the last good one to go.
+// Any writer can spend the allowance, and a lock can keep it spent for years:
+//
+//  1. A stolen account takes snapshots, locks them for ten years, and rewrites a large file after each.
+//  2. No room can be made, since nothing may drop a locked snapshot.
+//  3. If the schedule stopped, no later work would ever be in a snapshot. If it went on as usual, kept bytes would have no bound.
+//
+// So the schedule goes on with stopgaps, each of which is locked only until the next is due. There are two
+// while one takes over from the other, and no third is taken for as long as the expiry of the first is put off.
+const maxStopgaps = 2
+
+// HasRoomForStopgap reports whether a project may take another.
+func HasRoomForStopgap(r kv.Reader, project uint64) (bool, error) {
+	all, err := All(r, project)
+	return len(slices.DeleteFunc(all, func(s *Snapshot) bool { return !s.Stopgap })) < maxStopgaps, err
+}
+
+// mayExpire returns the scheduled snapshots. A schedule that is still in force always keeps its newest, and its newest
+// that is no stopgap, or whoever spent the project's allowance would only have to wait for the last good one to go.
 func (p *Policy) mayExpire(all []*Snapshot) []*Snapshot {
 	scheduled := slices.DeleteFunc(slices.Clone(all), func(s *Snapshot) bool { return !s.Scheduled })
-	if len(p.Schedule) > 0 && len(scheduled) > 0 {
-		return scheduled[:len(scheduled)-1]
+	if len(p.Schedule) == 0 {
+		return scheduled
 	}
-	return scheduled
+	var newest, newestInFull *Snapshot
+	for _, s := range scheduled {
+		if newest = s; !s.Stopgap {
+			newestInFull = s
+		}
+	}
+	return slices.DeleteFunc(scheduled, func(s *Snapshot) bool { return s == newest || s == newestInFull })
 }
 
 // An Actor is whoever changes a policy, and when. Locks are counted from the later of the primary's
@@ -202,7 +224,10 @@ func (p *Policy) Lock(tx kv.Txn, a Actor, name []byte, keep int64) error {
 	if s.Scheduled && !a.Admin && p.Count > MaxNamed+MaxScheduled { // or locking each as it is taken would pile them up without end
 		return wire.Errorf(wire.OverQuota, "the project has %d snapshots, so only an administrator may keep a scheduled one for longer", p.Count)
 	}
-	s.LockedUntil = until
+	if s.Stopgap && !a.Admin { // or two long locks would stop the schedule
+		return wire.Errorf(wire.OverQuota, "snapshot %q was taken beyond the project's allowance, so only an administrator may keep it for longer", s.Name)
+	}
+	s.LockedUntil, s.Stopgap = until, s.Stopgap && until <= s.LockedUntil
 	tx.Put(s.key(), s.encode())
 	return nil
 }
@@ -250,7 +275,7 @@ func (p *Policy) IsDue(now int64) bool {
 	return slices.ContainsFunc(p.Schedule, func(r Rule) bool { return r.isDue(now) })
 }
 
-// TakeScheduled records one snapshot for all the rules that are due. The caller has filled in its sizes.
+// TakeScheduled records one snapshot for all the rules that are due. The caller has filled in its sizes, and Stopgap.
 func (p *Policy) TakeScheduled(tx kv.Txn, a Actor, s *Snapshot) error {
 	s.Name = scheduledPrefix + time.Unix(0, a.Earlier).UTC().Format("2006-01-02T15.04.05Z")
 	if _, taken := tx.Get(nameKey(p.Project, s.Name)); taken || !p.IsDue(a.Earlier) {
@@ -263,6 +288,11 @@ func (p *Policy) TakeScheduled(tx kv.Txn, a Actor, s *Snapshot) error {
 		}
 		s.LockedUntil = max(s.LockedUntil, a.Later+r.Keep)
 		r.Next = a.Earlier + r.Every - max(a.Earlier-r.Next, 0)%r.Every // lateness does not add up
+	}
+	if s.Stopgap {
+		for _, r := range p.Schedule {
+			s.LockedUntil = min(s.LockedUntil, a.Later+r.Every)
+		}
 	}
 	s.Project, s.Taken, s.Scheduled, p.lastScheduled = p.Project, a.Earlier, true, a.Earlier
 	return s.add(tx)

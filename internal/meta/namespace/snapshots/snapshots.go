@@ -47,6 +47,8 @@ type Snapshot struct {
 	By              uint32
 	Scheduled       bool
 	Bytes, Files    int64
+	// Stopgap marks a scheduled snapshot that was taken while the allowance was spent: see maxStopgaps.
+	Stopgap bool
 }
 
 func (s *Snapshot) key() []byte { return kv.SnapshotTable.Key(s.Project, s.Number) }
@@ -57,7 +59,7 @@ func nameKey(project uint64, name string) []byte {
 
 func (s *Snapshot) encode() []byte {
 	w := codec.NewWriter(40 + len(s.Name)).Bytes([]byte(s.Name)).Int(s.Taken).Int(s.LockedUntil)
-	return w.Uint32(s.By).Uint(bit(s.Scheduled)).Int(s.Bytes).Int(s.Files)
+	return w.Uint32(s.By).Uint(bit(s.Scheduled)).Int(s.Bytes).Int(s.Files).Uint(bit(s.Stopgap))
 }
 
 func bit(set bool) uint64 {
@@ -77,7 +79,7 @@ func numberIn(key []byte, index int) uint64 {
 
 func decodeSnapshot(key, value []byte) (*Snapshot, error) {
 	r := codec.NewReader(value)
-	s := &Snapshot{numberIn(key, 0), numberIn(key, 1), string(r.Bytes()), r.Int(), r.Int(), r.Uint32(), r.Uint() != 0, r.Int(), r.Int()}
+	s := &Snapshot{numberIn(key, 0), numberIn(key, 1), string(r.Bytes()), r.Int(), r.Int(), r.Uint32(), r.Uint() != 0, r.Int(), r.Int(), r.Uint() != 0}
 	return s, r.Close("snapshot")
 }
 

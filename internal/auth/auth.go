@@ -70,6 +70,7 @@ type Identity struct {
 	Key         string    // for a short-lived certificate from an S3 access key: which
 	Term        Term      // for a short-lived certificate
 	ViaGateway  bool      // for a short-lived certificate: a gateway has its key, and the user does not
+	ViaLink     bool      // for a short-lived certificate: it serves whoever has one of the user's share links
 
 	// OldProtocol says, of a connection's peer, that the connection speaks wire.OldestProtocol.
 	OldProtocol bool

@@ -38,6 +38,7 @@ type terms struct {
 	Key         string            `json:"key,omitempty"`
 	Term        Term              `json:"term"`
 	ViaGateway  bool              `json:"via_gateway,omitempty"`
+	ViaLink     bool              `json:"via_link,omitempty"`
 }
 
 // termsOf returns nil for a certificate that is not a short-lived certificate.
@@ -61,7 +62,7 @@ func (i *Identity) readTerms(cert *x509.Certificate) error {
 		return err
 	}
 	i.ShortLived, i.Subject, i.TokenIssued, i.Term = true, t.Subject, t.TokenIssued, t.Term
-	i.ViaGateway, i.Key = t.ViaGateway, t.Key
+	i.ViaGateway, i.ViaLink, i.Key = t.ViaGateway, t.ViaLink, t.Key
 	if t.Scopes != nil {
 		i.Scopes, err = NewScopes(t.Scopes)
 	}
@@ -95,7 +96,10 @@ func (c *Credential) SignShortLived(id Identity, key []byte) ([]byte, error) {
 	}
 	c.reload()
 	h := c.held.Load()
-	t := terms{Version: termsVersion, Signer: h.cert.Raw, Subject: id.Subject, TokenIssued: id.TokenIssued, Term: id.Term, ViaGateway: id.ViaGateway, Key: id.Key}
+	t := terms{
+		Version: termsVersion, Signer: h.cert.Raw, Subject: id.Subject, TokenIssued: id.TokenIssued, Term: id.Term,
+		ViaGateway: id.ViaGateway, ViaLink: id.ViaLink, Key: id.Key,
+	}
 	if id.Scopes != nil {
 		t.Scopes = id.Scopes.paths
 	}

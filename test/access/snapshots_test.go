@@ -187,6 +187,9 @@ func (n loginNode) testClients(t *testing.T) {
 	web.holds("/ada/notes", "first\n")
 	web.want(204, "PUT /ada/notes", "later\n")
 	n.visit(t, gridtest.South, "bob").want(403, "GET "+paper+"/secret", "")
+	reader := n.bearer(t, n.issuer.Token(claims{"scope": "storage.read:/ada"}))
+	reader.holds(paper+"/notes", "first\n")
+	reader.want(403, "POST "+paper+"/notes?do=restore-snapshot", "")
 	var link struct{ URL string }
 	succeed(t, json.Unmarshal([]byte(web.want(200, "POST /ada?do=share&for=1h", "").body), &link))
 	n.visit(t, gridtest.North, "").want(403, "GET "+strings.TrimPrefix(link.URL, web.url)+"/.twinfs-snapshots/paper/notes", "")

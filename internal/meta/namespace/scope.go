@@ -166,9 +166,9 @@ func (c *call) inScope(req *wire.Request) bool {
 	case *wire.Request_SnapshotQuery, *wire.Request_SnapshotDiff:
 		return sees(req.Refs()[0]) // and see mayEnterSnapshots
 	case *wire.Request_SnapshotRestore:
-		return c.reachOfInode(op.SnapshotRestore.GetDir().GetIno()).at&auth.Create != 0 // likewise
+		return c.pastInScope(op.SnapshotRestore.GetDir().GetIno())
 	case *wire.Request_SnapshotChange:
-		return sees(op.SnapshotChange.GetDir()) && op.SnapshotChange.GetAction() != wire.SnapshotChange_DELETE // as with the trash
+		return c.pastInScope(op.SnapshotChange.GetDir().GetIno()) && op.SnapshotChange.GetAction() != wire.SnapshotChange_DELETE // as with the trash
 	case *wire.Request_TestLock:
 		return may(op.TestLock.GetFile(), mayRead|mayWrite)
 	case *wire.Request_SetLock:
@@ -204,7 +204,7 @@ func (c *call) inScope(req *wire.Request) bool {
 	return false
 }
 
-// pastInScope keeps what a file once held from a token that may only read it, such as one that shares it.
+// pastInScope keeps earlier versions, restores and changes to snapshots from a token that may only read, such as a link's.
 func (c *call) pastInScope(ino uint64) bool {
 	const needed = auth.Read | auth.Modify
 	return c.env.Peer.Scopes == nil || c.reachOfInode(ino).at&needed == needed

@@ -125,10 +125,14 @@ func (c *call) within(project, number uint64, do func() error) error {
 	return err
 }
 
-// mayEnterSnapshots judges the caller by the project's top as it is now.
+// mayEnterSnapshots judges the caller by the project's top as it is now. Snapshots lie beneath the top, so a scope to read
+// that covers them. A share link's does not, since its maker may have deleted a file so as not to share it.
 func (c *call) mayEnterSnapshots(top *inode) error {
-	if !c.pastInScope(top.ino) {
-		return wire.Errorf(wire.AccessDenied, "snapshots are only for tokens that may read and modify the whole project")
+	if c.env.Peer.ViaLink {
+		return wire.Errorf(wire.AccessDenied, "a link does not share snapshots")
+	}
+	if c.scopeRights(top.ino)&mayRead == 0 {
+		return wire.Errorf(wire.AccessDenied, "snapshots are only for tokens that may read the whole project")
 	}
 	return c.require(top, mayExec)
 }

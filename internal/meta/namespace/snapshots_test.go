@@ -104,6 +104,8 @@ func (g *grid) passDays(days int) {
 		for _, project := range work.Take {
 			g.update(func(tx kv.Txn) error { return TakeScheduled(tx, g.env, project, g.env.Now) })
 		}
+		work, err = FindSnapshotWork(g.keys, g.env.Now) // again, as the primary does
+		g.must(err)
 		for _, project := range work.Expire {
 			g.update(func(tx kv.Txn) error { _, err := ExpireSnapshots(tx, project, g.env.Now); return err })
 		}
@@ -212,23 +214,36 @@ func TestASnapshotHasTheModesOfThenAndTheMembersOfNow(t *testing.T) {
 	member.refused(wire.Gone, &wire.Open{File: old.Attr.Ref(), Read: true, Held: old.Grant})
 }
 
-func TestATokenThatMayOnlyReadSeesNoSnapshot(t *testing.T) {
+func TestATokenThatMayReadAProjectReadsItsSnapshotsAndALinkDoesNot(t *testing.T) {
 	root, _, _ := snapProject(t)
 	root.setText("p/f", "old")
 	root.setText("outside", "x")
 	root.snap("s")
-	tokenFor := func(access auth.Access) *client {
+	tokenFor := func(scope string, access auth.Access) *client {
 		c := &client{grid: root.grid, peer: root.peer, last: new(uint64)}
-		c.peer.Scopes, _ = auth.NewScopes(map[string]auth.Access{"/p": access})
+		c.peer.Scopes, _ = auth.NewScopes(map[string]auth.Access{scope: access})
 		opened := c.ok(&wire.OpenSession{})
 		c.session, c.secret = opened.Session, opened.Secret
 		return c
 	}
-	reader, writer := tokenFor(auth.Read), tokenFor(auth.Read|auth.Modify)
-	reader.refused(wire.AccessDenied, lookupOf(inS))
-	reader.refused(wire.AccessDenied, &wire.SnapshotDiff{Dir: reader.ref("p"), Older: []byte("s")})
-	reader.refused(wire.AccessDenied, reader.snapOf(wire.SnapshotChange_CREATE, "t", 0))
-	reader.refused(wire.AccessDenied, reader.restoreFromSOf("f"))
+	reader, writer, link := tokenFor("/p", auth.Read), tokenFor("/p", auth.Read|auth.Modify), tokenFor("/p", auth.Read)
+	link.peer.ViaLink = true
+	blind := []*client{link, tokenFor("/p", auth.Modify), tokenFor("/p/f", auth.Read|auth.Modify)}
+	for _, c := range blind {
+		c.refused(wire.AccessDenied, lookupOf(inS))
+		c.refused(wire.AccessDenied, &wire.SnapshotQuery{Dir: c.ref("p")})
+		c.refused(wire.AccessDenied, &wire.SnapshotDiff{Dir: c.ref("p"), Older: []byte("s")})
+	}
+	for _, c := range append(blind, reader, tokenFor("/p", auth.Read|auth.Create)) {
+		c.refused(wire.AccessDenied, c.snapOf(wire.SnapshotChange_CREATE, "t", 0))
+		c.refused(wire.AccessDenied, c.snapOf(wire.SnapshotChange_LOCK, "s", fullDay))
+		c.refused(wire.AccessDenied, c.restoreFromSOf("f"))
+	}
+	root.setText("p/f", "new")
+	reader.wantText(inS+"/f", "old")
+	equal(t, "the diff", reader.diffOf("s", ""), "MODIFIED f")
+	equal(t, "that its grant allows writing", reader.ok(&wire.Open{File: reader.ref(inS + "/f"), Read: true}).Grant.Write, false)
+	reader.refused(wire.AccessDenied, &wire.Lookup{Dir: reader.ref(inS), Names: lookupOf("../../../outside").Names})
 	writer.wantText(inS+"/f", "old")
 	writer.refused(wire.AccessDenied, &wire.Lookup{Dir: writer.ref(inS), Names: lookupOf("../../../outside").Names})
 	writer.refused(wire.AccessDenied, writer.snapOf(wire.SnapshotChange_DELETE, "s", 0))

@@ -112,7 +112,7 @@ func (i *Issuer) identifyLink(peer auth.Identity, text string) (id auth.Identity
 		return id, errBadLink
 	}
 	id = auth.Identity{
-		Role: auth.RoleUser, Name: link.User, Serial: link.Serial, TokenIssued: link.TokenIssued,
+		Role: auth.RoleUser, Name: link.User, Serial: link.Serial, TokenIssued: link.TokenIssued, ViaLink: true,
 		Subject: auth.SubjectOf("link", string(link.Seal)), Expires: time.Unix(link.Expires, 0),
 	}
 	if id.Term.Lifetime = id.Expires.Sub(i.clocks.Wall()); id.Term.Lifetime <= 0 {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -46,10 +47,12 @@ func TestTheDisksOfEveryReleaseOpenWhole(t *testing.T) {
 			}
 			g.Stop()
 
-			g.Program = released
-			for _, n := range g.Config().Nodes {
-				if output, err := g.Try(n.Role, n.Name); err == nil || !strings.Contains(err.Error(), "run the version that wrote it") {
-					t.Errorf("the release's %s gave %q and %v", n.Name, output, err)
+			if r.protocol != strconv.Itoa(wire.NewestProtocol) {
+				g.Program = released
+				for _, n := range g.Config().Nodes {
+					if output, err := g.Try(n.Role, n.Name); err == nil || !strings.Contains(err.Error(), "run the version that wrote it") {
+						t.Errorf("the release's %s gave %q and %v", n.Name, output, err)
+					}
 				}
 			}
 			g.Program = ""

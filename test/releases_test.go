@@ -5,19 +5,21 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-type release struct{ version, commit string }
+type release struct{ version, commit, protocol string }
 
 // releases returns the table in deploy/releases, oldest first.
 func releases(t *testing.T) (all []release) {
 	for line := range strings.Lines(fileText(t, "../deploy/releases")) {
-		if fields := strings.Fields(line); len(fields) == 2 && fields[0] != "#" {
-			all = append(all, release{fields[0], fields[1]})
+		if fields := strings.Fields(line); len(fields) == 3 && fields[0] != "#" {
+			all = append(all, release{fields[0], fields[1], fields[2]})
 		}
 	}
 	if len(all) == 0 {
@@ -26,9 +28,13 @@ func releases(t *testing.T) (all []release) {
 	return all
 }
 
+// lastRelease returns the newest release that speaks only the older of this build's protocols.
 func lastRelease(t *testing.T) release {
-	all := releases(t)
-	return all[len(all)-1]
+	older := slices.DeleteFunc(releases(t), func(r release) bool { return r.protocol != strconv.Itoa(wire.OldestProtocol) })
+	if len(older) == 0 {
+		t.Fatalf("no release has protocol %d", wire.OldestProtocol)
+	}
+	return older[len(older)-1]
 }
 
 // build returns the release's program.

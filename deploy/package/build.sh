@@ -7,7 +7,7 @@
 set -eu
 cd "$(dirname "$0")/../.."
 
-read -r VERSION released <<END
+read -r VERSION released _ <<END
 $(tail -n 1 deploy/releases)
 END
 if [ $# != 0 ]; then

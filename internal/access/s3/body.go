@@ -142,7 +142,7 @@ func (b *rawBody) finish(c fiber.Ctx) {
 		return
 	}
 	conn := c.RequestCtx().Conn()
-	conn.SetReadDeadline(time.Now().Add(gateway.DiscardLimit))
+	_ = conn.SetReadDeadline(time.Now().Add(gateway.DiscardLimit)) // if the connection is closed, the read fails too
 	defer conn.SetReadDeadline(time.Time{})
 	b.allowed, b.endsItself = math.MaxInt, false
 	if _, err := io.Copy(io.Discard, b); err != nil {

@@ -130,6 +130,7 @@ type server struct {
 	arrivingBytes  *limits.Pool // likewise, of whole uploads
 	capacity       atomic.Int64 // as last measured
 	uploadCount    uploadCount
+	unhashed       chan struct{} // see digester
 	attempts       attempts
 	revocations    revocations
 	repair, urgent *semaphore.Weighted // memory for commands
@@ -159,6 +160,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
 	s.milestones.news = wait.NewNotifier()
+	s.unhashed = make(chan struct{}, maxUnhashed)
 	s.attempts.byBlob = map[disk.Blob]overlap{}
 	s.growingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
 	s.arrivingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })

@@ -2,11 +2,8 @@ package store
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"hash"
 	"io"
-	"sync"
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -114,30 +111,26 @@ func personOf(h *wire.UploadHeader) limits.Person { return limits.Of(h.Grant.Get
 // A digestWriter builds a copy whose receipt will have its digest.
 type digestWriter struct {
 	*disk.Writer
-	digest hash.Hash
+	digest *digester
 }
 
 func (s *server) create(blob disk.Blob) digestWriter {
-	return digestWriter{s.disk.Create(blob), sha256.New()}
+	return digestWriter{s.disk.Create(blob), newDigester(s.unhashed)}
 }
 
-// hashAsideFrom is the length from which hashing takes far longer than waking another processor.
-const hashAsideFrom = 128 << 10
+func (w digestWriter) Write(p []byte) (n int, err error) {
+	w.digest.add(p, func() { n, err = w.Writer.Write(p) })
+	return n, err
+}
 
-func (w digestWriter) Write(p []byte) (int, error) {
-	if len(p) < hashAsideFrom {
-		w.digest.Write(p)
-		return w.Writer.Write(p)
-	}
-	var hashing sync.WaitGroup
-	defer hashing.Wait()
-	hashing.Go(func() { w.digest.Write(p) })
-	return w.Writer.Write(p)
+func (w digestWriter) Close() {
+	w.Writer.Close()
+	w.digest.catchUp(0)
 }
 
 func (s *server) commit(w digestWriter) (*wire.Receipt, error) {
 	c, err := w.Commit()
-	return s.receiptWith(w.digest.Sum(nil), c, err)
+	return s.receiptWith(w.digest.sum(), c, err)
 }
 
 // A relay is an upload's second hop. Its failure does not stop the first: the
@@ -211,9 +204,9 @@ func (s *server) keepParts(ctx context.Context, blob disk.Blob, next func() (*wi
 			if part, err = next(); err != nil {
 				return nil, err
 			}
-			w.digest.Write(part.Data)
+			w.digest.add(part.Data, func() {})
 		}
-		return w.digest.Sum(nil), nil
+		return w.digest.sum(), nil
 	}
 	for !part.GetLast() {
 		var err error

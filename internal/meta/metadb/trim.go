@@ -34,7 +34,7 @@ type trimmer struct {
 	options  Options
 	wake     wait.Notifier
 
-	followerSeen atomic.Pointer[time.Time] // when a snapshot, or the reads after one, last got on
+	followerSeen atomic.Pointer[time.Time] // when an export, or the reads after one, last got on
 	filling      fillRate
 
 	mu    sync.Mutex
@@ -77,8 +77,8 @@ func (t *trimmer) followerAwaited() bool {
 	return seen != nil && time.Since(*seen) < followerPatience
 }
 
-// journalLimit is raised while a server catches up from a snapshot. If the journal
-// wrapped meanwhile, it would need another snapshot, which reads the whole index again,
+// journalLimit is raised while a server catches up from an export. If the journal
+// wrapped meanwhile, it would need another export, which reads the whole index again,
 // and under load it might never arrive. On a full disk the journal reuses the files that it has.
 func (t *trimmer) journalLimit() (int64, error) {
 	if t.options.NearlyFull() {

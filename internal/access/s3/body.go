@@ -143,7 +143,7 @@ func (b *rawBody) finish(c fiber.Ctx) {
 	}
 	conn := c.RequestCtx().Conn()
 	_ = conn.SetReadDeadline(time.Now().Add(gateway.DiscardLimit)) // if the connection is closed, the read fails too
-	defer conn.SetReadDeadline(time.Time{})
+	defer func() { _ = conn.SetReadDeadline(time.Time{}) }()
 	b.allowed, b.endsItself = math.MaxInt, false
 	if _, err := io.Copy(io.Discard, b); err != nil {
 		c.Response().SetConnectionClose()

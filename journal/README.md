@@ -254,4 +254,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [307. The start of a burst](307-the-start-of-a-burst.md). A profile, and designs that were never timed.
 - [303. Freshness at length](303-freshness-and-outside-suites.md). One `EINTR` in 1.87 million checks, ten planted flaws, pjdfstest and fsx.
 - [304. Where the time of small reads goes](304-polling-kept-the-mount-from-its-caller.md). The floors, and two patches that missed the release.
+- [311. A crowd on separate machines](311-a-crowd-on-separate-machines.md). Ten failovers, a hot file and a catch-up; each missed a goal.
 - [315. A schedule outlasts its allowance, and readers see snapshots](315-a-schedule-outlasts-its-allowance.md). Stopgaps, read-only tokens, and a diff among ten million files.

@@ -249,8 +249,10 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [289. Speed with polling and stripes](289-speed-with-polling-and-stripes.md). Every run; reads gained, and a stream's writes did not.
 - [290. A joined file is not its upload](290-a-joined-file-is-not-its-upload.md). A flagged reader went on in the parts of an upload whose end was never committed.
 - [295. Stripes are deleted](295-stripes-are-deleted.md). They weakened a promise, and gained no speed.
+- [296. What holds a stream back](296-what-holds-a-stream-back.md). The wait for each hash, and then several steps of one length.
 - [299. Runs of middling saves](299-runs-of-middling-saves.md). A patch takes 256 KiB beside the primary from 2.9 trips to 1.7. It is not in the release.
 - [300. The floors under one writer's goals](300-floors-under-one-writer.md). One commit by its system calls, four settings that gained nothing, and write-behind's figures.
+- [319. Five hundred million files](319-five-hundred-million-files.md). As quick as a million, but for the first 20 s.
 - [307. The start of a burst](307-the-start-of-a-burst.md). A profile, and designs that were never timed.
 - [303. Freshness at length](303-freshness-and-outside-suites.md). One `EINTR` in 1.87 million checks, ten planted flaws, pjdfstest and fsx.
 - [304. Where the time of small reads goes](304-polling-kept-the-mount-from-its-caller.md). The floors, and two patches that missed the release.

@@ -248,6 +248,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [283. Auditing snapshots, relays and short cuts](283-auditing-snapshots-relays-and-short-cuts.md). One unflagged old answer, and three faults of restoring.
 - [289. Speed with polling and stripes](289-speed-with-polling-and-stripes.md). Every run; reads gained, and a stream's writes did not.
 - [290. A joined file is not its upload](290-a-joined-file-is-not-its-upload.md). A flagged reader went on in the parts of an upload whose end was never committed.
+- [293. The promise check of 0.3.0](293-the-promise-check-of-0-3-0.md). Nothing lost and no wrong answer, but three saves failed as a site died again.
 - [295. Stripes are deleted](295-stripes-are-deleted.md). They weakened a promise, and gained no speed.
 - [296. What holds a stream back](296-what-holds-a-stream-back.md). The wait for each hash, and then several steps of one length.
 - [299. Runs of middling saves](299-runs-of-middling-saves.md). A patch takes 256 KiB beside the primary from 2.9 trips to 1.7. It is not in the release.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,6 +16,10 @@ func TestOnePersonsGrowingUploadsTakeOnlyAShareOfAStore(t *testing.T) {
 		n.capacity = 64 << 20
 		n.start()
 	}
+	// Only a centre acts for several people. Under a user's own credential, every uid is that user.
+	r.grid.Issue(auth.RoleCentre, "harwell")
+	r.user = r.grid.Dialer("harwell")
+	r.client = r.newClient(r.user, time.Minute)
 	// grow reports whether an upload of the given user had to wait until it was whole.
 	grow := func(uid uint32, size int, meanwhile func()) (postponed bool) {
 		data, refused := random(size), make(chan struct{})

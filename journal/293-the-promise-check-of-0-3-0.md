@@ -21,7 +21,7 @@ Five grids under load and six of stories filled 32 processors for 20 minutes, at
 1. **PR12, three calls: a fault of the system's, and open.** In `a_site_comes_and_goes`, each save had waited 12 to 17 s for its file to be copied to a site that had just returned. The site died again, and the saves got `EIO` within half a second of the proposal to drop it.
    For two of them, `copyFirst` gave up when no store there could take a copy, and did not wait for the drop. The third was a `close` that was told that its file awaits repair. We did not learn why the copies took so long, or try 0.2.0.
 2. **PR119, seven snapshots: the checker was wrong.** It judged the project `restored` by the history of `pictured`. Snapshots of the former are usually deleted before anyone reads them.
-   With [this patch](patches/293-snapshots-of-restored-trees.patch) each is judged by its own project's history, and the same records pass. Nobody else has reviewed it.
+   Each is now judged by its own project's history, and the same records pass. A second reader found that change as strict.
 3. **`node remove` had not ended after 120 s,** following killed uploads. That fits [X1222](bugs/X1222-remove-waits-for-a-killed-upload.md), though the command's output was not kept. The story was not repeated.
 4. **X2321's story could not be set up,** as its write was too slow to end before the background save. It was run once more, on freer processors, and passed.
 

@@ -55,6 +55,9 @@ func TestOnePersonsGrowingUploadsTakeOnlyAShareOfAStore(t *testing.T) {
 		t.Error("one user's open file took half the store")
 	}
 	if grow(1, 3<<20, func() {}) {
+		t.Error("a refused upload still counts")
+	}
+	if grow(2, 3<<20, func() {}) {
 		t.Error("a finished upload still counts")
 	}
 }

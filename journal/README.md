@@ -254,6 +254,8 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [299. Runs of middling saves](299-runs-of-middling-saves.md). A patch takes 256 KiB beside the primary from 2.9 trips to 1.7. It is not in the release.
 - [300. The floors under one writer's goals](300-floors-under-one-writer.md). One commit by its system calls, four settings that gained nothing, and write-behind's figures.
 - [319. Five hundred million files](319-five-hundred-million-files.md). As quick as a million, but for the first 20 s.
+- [320. The three failures on the release](320-three-failures-on-the-release.md). Nothing failed or was lost at 1,005 nodes.
+- [321. The speed of 0.3.0](321-the-speed-of-0.3.0.md). Every run beside two earlier builds and CephFS, and the misses.
 - [307. The start of a burst](307-the-start-of-a-burst.md). A profile, and designs that were never timed.
 - [303. Freshness at length](303-freshness-and-outside-suites.md). One `EINTR` in 1.87 million checks, ten planted flaws, pjdfstest and fsx.
 - [304. Where the time of small reads goes](304-polling-kept-the-mount-from-its-caller.md). The floors, and two patches that missed the release.

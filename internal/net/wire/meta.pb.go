@@ -622,14 +622,15 @@ func (x *Availability) GetDiskHungSeconds() uint32 {
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A change is identified by (session, id), and happens at most once.
-	Id         uint64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Session    uint64  `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Secret     uint64  `protobuf:"fixed64,7,opt,name=secret,proto3" json:"secret,omitempty"`                    // the session's, from the reply that opened it
-	LowWater   uint64  `protobuf:"varint,3,opt,name=low_water,json=lowWater,proto3" json:"low_water,omitempty"` // no change of this session with a lower id will be sent again
-	Retry      bool    `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`                       // an earlier attempt may have reached a primary
-	AllowStale bool    `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
-	Caller     *Caller `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
-	Expect     *Expect `protobuf:"bytes,9,opt,name=expect,proto3" json:"expect,omitempty"` // for a change
+	Id         uint64   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Session    uint64   `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Secret     uint64   `protobuf:"fixed64,7,opt,name=secret,proto3" json:"secret,omitempty"`                             // the session's, from the reply that opened it
+	LowWater   uint64   `protobuf:"varint,3,opt,name=low_water,json=lowWater,proto3" json:"low_water,omitempty"`          // no change of this session with a lower id will be sent again
+	SetAside   []uint64 `protobuf:"varint,330,rep,packed,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // except these, which are taking long. They are in order, and at most MaxSetAside
+	Retry      bool     `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`                                // an earlier attempt may have reached a primary
+	AllowStale bool     `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	Caller     *Caller  `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	Expect     *Expect  `protobuf:"bytes,9,opt,name=expect,proto3" json:"expect,omitempty"` // for a change
 	// For a change: the session's lock epoch, as the client knew it when it last checked that it
 	// had lost no lock. The change fails with LocksExpired if the epoch has moved on.
 	LockEpoch   uint64     `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
@@ -758,6 +759,13 @@ func (x *Request) GetLowWater() uint64 {
 		return x.LowWater
 	}
 	return 0
+}
+
+func (x *Request) GetSetAside() []uint64 {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
 }
 
 func (x *Request) GetRetry() bool {
@@ -4501,8 +4509,11 @@ type Save struct {
 	Continues bool `protobuf:"varint,171,opt,name=continues,proto3" json:"continues,omitempty"`
 	// The times that a stat has shown for the edits, or zero. The file gets each in place of the
 	// primary's clock, if it is within MaxShownSkew of that clock and the file has not changed since.
-	ShownMtime    int64 `protobuf:"varint,172,opt,name=shown_mtime,json=shownMtime,proto3" json:"shown_mtime,omitempty"`
-	ShownCtime    int64 `protobuf:"varint,173,opt,name=shown_ctime,json=shownCtime,proto3" json:"shown_ctime,omitempty"`
+	ShownMtime int64 `protobuf:"varint,172,opt,name=shown_mtime,json=shownMtime,proto3" json:"shown_mtime,omitempty"`
+	ShownCtime int64 `protobuf:"varint,173,opt,name=shown_ctime,json=shownCtime,proto3" json:"shown_ctime,omitempty"`
+	// The caller vouches for bytes that were saved some time ago, at nobody's request. So the file's stores
+	// must first answer, or be missed: the primary counts on a store for seconds after its death.
+	AskStores     bool `protobuf:"varint,330,opt,name=ask_stores,json=askStores,proto3" json:"ask_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4626,6 +4637,13 @@ func (x *Save) GetShownCtime() int64 {
 		return x.ShownCtime
 	}
 	return 0
+}
+
+func (x *Save) GetAskStores() bool {
+	if x != nil {
+		return x.AskStores
+	}
+	return false
 }
 
 // TakeRanges adds a range, or the right to append, to a range lease. It waits for other
@@ -5625,12 +5643,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03J\x04\b3\x104\"\xf7\x1b\n" +
+	"\aPRIMARY\x10\x03J\x04\b3\x104\"\x95\x1c\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
 	"\x06secret\x18\a \x01(\x06R\x06secret\x12\x1b\n" +
-	"\tlow_water\x18\x03 \x01(\x04R\blowWater\x12\x14\n" +
+	"\tlow_water\x18\x03 \x01(\x04R\blowWater\x12\x1c\n" +
+	"\tset_aside\x18\xca\x02 \x03(\x04R\bsetAside\x12\x14\n" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1f\n" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12)\n" +
@@ -5979,7 +5998,7 @@ const file_meta_proto_rawDesc = "" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
 	"\x06remove\x18\x06 \x01(\bR\x06remove\x12\x18\n" +
 	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x121\n" +
-	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\"\xea\x03\n" +
+	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\"\x8a\x04\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
@@ -5998,7 +6017,9 @@ const file_meta_proto_rawDesc = "" +
 	"\vshown_mtime\x18\xac\x01 \x01(\x03R\n" +
 	"shownMtime\x12 \n" +
 	"\vshown_ctime\x18\xad\x01 \x01(\x03R\n" +
-	"shownCtimeB\v\n" +
+	"shownCtime\x12\x1e\n" +
+	"\n" +
+	"ask_stores\x18\xca\x02 \x01(\bR\taskStoresB\v\n" +
 	"\t_if_ctime\"\xcd\x01\n" +
 	"\n" +
 	"TakeRanges\x12\"\n" +

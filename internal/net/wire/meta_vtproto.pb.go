@@ -166,6 +166,11 @@ func (m *Request) CloneVT() *Request {
 	r.IgnoreHolds = m.IgnoreHolds
 	r.Delegated = m.Delegated.CloneVT()
 	r.Watching = m.Watching.CloneVT()
+	if rhs := m.SetAside; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SetAside = tmpContainer
+	}
 	if rhs := m.Followed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1681,6 +1686,7 @@ func (m *Save) CloneVT() *Save {
 	r.Continues = m.Continues
 	r.ShownMtime = m.ShownMtime
 	r.ShownCtime = m.ShownCtime
+	r.AskStores = m.AskStores
 	if rhs := m.Uploads; rhs != nil {
 		tmpContainer := make([]*Upload, len(rhs))
 		for k, v := range rhs {
@@ -2294,6 +2300,15 @@ func (this *Request) EqualVT(that *Request) bool {
 	}
 	for i, vx := range this.Followed {
 		vy := that.Followed[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SetAside) != len(that.SetAside) {
+		return false
+	}
+	for i, vx := range this.SetAside {
+		vy := that.SetAside[i]
 		if vx != vy {
 			return false
 		}
@@ -5119,6 +5134,9 @@ func (this *Save) EqualVT(that *Save) bool {
 	if this.ShownCtime != that.ShownCtime {
 		return false
 	}
+	if this.AskStores != that.AskStores {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -5954,14 +5972,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if len(m.Followed) > 0 {
+	if len(m.SetAside) > 0 {
 		var pksize2 int
-		for _, num := range m.Followed {
+		for _, num := range m.SetAside {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.Followed {
+		for _, num := range m.SetAside {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -5971,6 +5989,28 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd2
+	}
+	if len(m.Followed) > 0 {
+		var pksize4 int
+		for _, num := range m.Followed {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.Followed {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x11
 		i--
@@ -10575,6 +10615,18 @@ func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AskStores {
+		i--
+		if m.AskStores {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ShownCtime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownCtime))
 		i--
@@ -11682,6 +11734,13 @@ func (m *Request) SizeVT() (n int) {
 	if len(m.Followed) > 0 {
 		l = 0
 		for _, e := range m.Followed {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.SetAside) > 0 {
+		l = 0
+		for _, e := range m.SetAside {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -13575,6 +13634,9 @@ func (m *Save) SizeVT() (n int) {
 	}
 	if m.ShownCtime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownCtime))
+	}
+	if m.AskStores {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17590,6 +17652,82 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
+			}
+		case 330:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SetAside = append(m.SetAside, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SetAside) == 0 {
+					m.SetAside = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SetAside = append(m.SetAside, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAside", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -25149,6 +25287,26 @@ func (m *Save) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskStores", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskStores = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3483,8 +3483,9 @@ type Create struct {
 	Write     bool                   `protobuf:"varint,10,opt,name=write,proto3" json:"write,omitempty"`
 	// If set, it is applied in the same transaction to the file that the name then
 	// has. Its file and grant are not used.
-	Save    *Save          `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
-	Replace Create_Replace `protobuf:"varint,31,opt,name=replace,proto3,enum=twinfs.v1.Create_Replace" json:"replace,omitempty"`
+	Save        *Save          `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
+	Replace     Create_Replace `protobuf:"varint,31,opt,name=replace,proto3,enum=twinfs.v1.Create_Replace" json:"replace,omitempty"`
+	Recoverable bool           `protobuf:"varint,34,opt,name=recoverable,proto3" json:"recoverable,omitempty"` // as in Remove, for what loses the name
 	// For a new inode, in this order, after the save. Nobody sees it without them.
 	Change  *AttrChange `protobuf:"bytes,32,opt,name=change,proto3" json:"change,omitempty"`
 	Xattrs  []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"`    // only their name, value and remove are used
@@ -3617,6 +3618,13 @@ func (x *Create) GetReplace() Create_Replace {
 		return x.Replace
 	}
 	return Create_NEVER
+}
+
+func (x *Create) GetRecoverable() bool {
+	if x != nil {
+		return x.Recoverable
+	}
+	return false
 }
 
 func (x *Create) GetChange() *AttrChange {
@@ -4004,6 +4012,7 @@ type Rename struct {
 	Exchange  bool                   `protobuf:"varint,6,opt,name=exchange,proto3" json:"exchange,omitempty"`
 	// If set, what has to_name is not removed but renamed, whatever its type.
 	Aside         *Rename_Aside `protobuf:"bytes,70,opt,name=aside,proto3" json:"aside,omitempty"`
+	Recoverable   bool          `protobuf:"varint,71,opt,name=recoverable,proto3" json:"recoverable,omitempty"` // as in Remove, for what loses to_name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4085,6 +4094,13 @@ func (x *Rename) GetAside() *Rename_Aside {
 		return x.Aside
 	}
 	return nil
+}
+
+func (x *Rename) GetRecoverable() bool {
+	if x != nil {
+		return x.Recoverable
+	}
+	return false
 }
 
 // AttrChange is chmod, chown and utimes. The size changes through Save.
@@ -5890,7 +5906,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rupload_stores\x18> \x03(\rR\fuploadStores\x12\x1e\n" +
 	"\n" +
 	"open_proof\x18\x83\x01 \x01(\x06R\topenProof\x12'\n" +
-	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\xa0\x05\n" +
+	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\xc2\x05\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -5904,7 +5920,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05write\x18\n" +
 	" \x01(\bR\x05write\x12#\n" +
 	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x123\n" +
-	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12-\n" +
+	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12 \n" +
+	"\vrecoverable\x18\" \x01(\bR\vrecoverable\x12-\n" +
 	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
 	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12,\n" +
 	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x12\n" +
@@ -5945,7 +5962,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\bR\tdirectory\x12 \n" +
-	"\vrecoverable\x18\x04 \x01(\bR\vrecoverable\"\xa9\x02\n" +
+	"\vrecoverable\x18\x04 \x01(\bR\vrecoverable\"\xcb\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\bfrom_dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\afromDir\x12\x1b\n" +
 	"\tfrom_name\x18\x02 \x01(\fR\bfromName\x12%\n" +
@@ -5954,7 +5971,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x05 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x06 \x01(\bR\bexchange\x12-\n" +
-	"\x05aside\x18F \x01(\v2\x17.twinfs.v1.Rename.AsideR\x05aside\x1a-\n" +
+	"\x05aside\x18F \x01(\v2\x17.twinfs.v1.Rename.AsideR\x05aside\x12 \n" +
+	"\vrecoverable\x18G \x01(\bR\vrecoverable\x1a-\n" +
 	"\x05Aside\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"\xf0\x01\n" +

@@ -1302,6 +1302,7 @@ func (m *Create) CloneVT() *Create {
 	r.Write = m.Write
 	r.Save = m.Save.CloneVT()
 	r.Replace = m.Replace
+	r.Recoverable = m.Recoverable
 	r.Change = m.Change.CloneVT()
 	r.Hold = m.Hold
 	r.Answered = m.Answered
@@ -1511,6 +1512,7 @@ func (m *Rename) CloneVT() *Rename {
 	r.NoReplace = m.NoReplace
 	r.Exchange = m.Exchange
 	r.Aside = m.Aside.CloneVT()
+	r.Recoverable = m.Recoverable
 	if rhs := m.FromName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4624,6 +4626,9 @@ func (this *Create) EqualVT(that *Create) bool {
 			}
 		}
 	}
+	if this.Recoverable != that.Recoverable {
+		return false
+	}
 	if this.Hold != that.Hold {
 		return false
 	}
@@ -4877,6 +4882,9 @@ func (this *Rename) EqualVT(that *Rename) bool {
 		return false
 	}
 	if !this.Aside.EqualVT(that.Aside) {
+		return false
+	}
+	if this.Recoverable != that.Recoverable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9573,6 +9581,18 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Recoverable {
+		i--
+		if m.Recoverable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Xattrs) > 0 {
 		for iNdEx := len(m.Xattrs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Xattrs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -10125,6 +10145,18 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recoverable {
+		i--
+		if m.Recoverable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Aside != nil {
 		size, err := m.Aside.MarshalToSizedBufferVT(dAtA[:i])
@@ -13234,6 +13266,9 @@ func (m *Create) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Recoverable {
+		n += 3
+	}
 	if m.Hold {
 		n += 3
 	}
@@ -13435,6 +13470,9 @@ func (m *Rename) SizeVT() (n int) {
 	if m.Aside != nil {
 		l = m.Aside.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Recoverable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22623,6 +22661,26 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recoverable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recoverable = bool(v != 0)
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hold", wireType)
@@ -23962,6 +24020,26 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recoverable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recoverable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,7 @@ type Trashed struct {
 	Deleted, Expires time.Time
 
 	parent     uint64
+	written    int64
 	gid        int
 	hasXattrs  bool
 	superseded bool // a hard link had its name later, and was removed
@@ -182,7 +183,8 @@ func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 			t := Trashed{
 				Path: string(f.Path), Inode: f.Attr.GetIno(), Mode: fileMode(f.Attr.GetMode()), Size: int64(f.Attr.GetSize()),
 				UID: int(f.Attr.GetUid()), DeletedBy: int(f.DeletedBy), Deleted: time.Unix(0, f.Deleted), Expires: time.Unix(0, f.Expires),
-				parent: f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(), superseded: f.Superseded, partial: f.Partial,
+				written: f.Attr.GetMtime(),
+				parent:  f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(), superseded: f.Superseded, partial: f.Partial,
 			}
 			if !visit(t) {
 				return nil
@@ -240,18 +242,23 @@ type RestoreOptions struct {
 	To    string    // a new path; the default is the old one
 	Inode uint64    // which of the files that have had the path; the default is the last
 	Since time.Time // leave what was deleted before this
+	// All also brings back what programs had deleted from a tree before it was removed.
+	All bool
 }
 
 // Restored is the outcome of [Dir.Restore].
 type Restored struct {
 	Files int64
 	Left  int64 // in the trash, because their names or their directories' have been taken
+	// Earlier counts other files that stay there, as programs had deleted them before. See [RestoreOptions.All].
+	Earlier int64
 	// Partial means that a directory may have had more files, which were never in the trash. The safety net keeps only some.
 	Partial bool
 }
 
 // Restore takes a path and all that was below it out of the trash: of each name, the
-// file that was deleted last. It replaces nothing. Where a directory still exists,
+// file that was deleted last. A tree comes back as it was when its removal began, and no file gets back
+// a journal or a lock that its program had finished with. It replaces nothing. Where a directory still exists,
 // what was deleted from it is put back, so after a failure it can be called again. So it is where
 // one has been made again, if that has the old one's owner and lets in nobody new. If not, the
 // rest is restored, and it fails. So it does if what was deleted last under a name was one of
@@ -290,13 +297,16 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 		}
 		return true
 	})
+	if err == nil && !o.All {
+		err = r.leaveEarlier(ctx, above.toChange(), top)
+	}
 	if err == nil {
 		err = r.begin(ctx, d, name, top, o)
 	}
 	if why := r.incomplete.Load(); why != nil {
 		fail(*why)
 	}
-	return Restored{r.files.Load(), r.left.Load(), r.partial.Load()}, cmp.Or(err, context.Cause(ctx))
+	return Restored{r.files.Load(), r.left.Load(), r.earlier, r.partial.Load()}, cmp.Or(err, context.Cause(ctx))
 }
 
 // A restoration is one call of Restore.
@@ -307,6 +317,7 @@ type restoration struct {
 	inside   map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
 	dirs     map[uint64]bool               // all that were listed, even those that later ones have replaced
 	withheld map[uint64]int64              // by deleted directory, how many of its files are others' to restore
+	earlier  int64                         // how many have been struck off inside
 
 	files, left atomic.Int64
 	partial     atomic.Bool

@@ -182,3 +182,30 @@ func TestX105NoCommandOfTheTrashPassesOverAVeryLongPath(t *testing.T) {
 		t.Errorf("after that of /p/b was emptied, the trash has:\n%.300s", left)
 	}
 }
+
+func TestU5ATreeComesBackWithoutWhatProgramsHadDeleted(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, _ := startQuickGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	top := g.Mount(gridtest.North) + "/p"
+	const commit = "echo undo > run/db-journal; echo rows >> run/db; rm run/db-journal; "
+	// A date in the future stands for a write just before each deletion, and spares the test any haste.
+	shell(t, top, "mkdir run; echo > run/scratch; rm run/scratch; sleep 2; echo > run/notes; "+commit+"touch -d tomorrow run/db; sleep 1; rm -r run")
+	want := func(when, dir, names string) {
+		t.Helper()
+		if got := strings.Join(strings.Fields(shell(t, top, "ls "+dir)), " "); got != names {
+			t.Errorf("%s, %s has %q, want %q", when, dir, got, names)
+		}
+	}
+	want("once it is removed", ".twinfs-versions/run@*", "db notes")
+	if said := g.Run("trash", "restore", "/p/run"); !strings.Contains(said, "left 2 files") {
+		t.Errorf("the restore said %q", said)
+	}
+	want("after a restore", "run", "db notes")
+	g.Run("trash", "restore", "/p/run")
+	want("after a restore in place", "run", "db notes scratch")
+	g.Run("trash", "restore", "/p/run", "--all")
+	want("after a restore of all", "run", "db db-journal notes scratch")
+}

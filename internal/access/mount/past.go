@@ -143,6 +143,9 @@ func (dir *pastNode) list(c *call, name string) (listed []history.File, stale bo
 	switch {
 	case err != nil:
 		return nil, false, err
+	case dir.view == viewDeleted && name == "":
+		listed, err = history.RemovedWith(c, askHistory(c), dir.File, d.LastRemoved())
+		return listed, d.Stale, err
 	case dir.view == viewDeleted:
 		return d.LastRemoved(), d.Stale, nil
 	case d.Covers(dir.at) != nil: // an empty listing would be a wrong answer

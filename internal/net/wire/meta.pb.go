@@ -3486,6 +3486,7 @@ type Create struct {
 	Save        *Save          `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
 	Replace     Create_Replace `protobuf:"varint,31,opt,name=replace,proto3,enum=twinfs.v1.Create_Replace" json:"replace,omitempty"`
 	Recoverable bool           `protobuf:"varint,34,opt,name=recoverable,proto3" json:"recoverable,omitempty"` // as in Remove, for what loses the name
+	Restores    *SnapshotCopy  `protobuf:"bytes,35,opt,name=restores,proto3" json:"restores,omitempty"`
 	// For a new inode, in this order, after the save. Nobody sees it without them.
 	Change  *AttrChange `protobuf:"bytes,32,opt,name=change,proto3" json:"change,omitempty"`
 	Xattrs  []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"`    // only their name, value and remove are used
@@ -3625,6 +3626,13 @@ func (x *Create) GetRecoverable() bool {
 		return x.Recoverable
 	}
 	return false
+}
+
+func (x *Create) GetRestores() *SnapshotCopy {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
 }
 
 func (x *Create) GetChange() *AttrChange {
@@ -5906,7 +5914,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rupload_stores\x18> \x03(\rR\fuploadStores\x12\x1e\n" +
 	"\n" +
 	"open_proof\x18\x83\x01 \x01(\x06R\topenProof\x12'\n" +
-	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\xc2\x05\n" +
+	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\xf7\x05\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -5921,7 +5929,8 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\bR\x05write\x12#\n" +
 	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x123\n" +
 	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12 \n" +
-	"\vrecoverable\x18\" \x01(\bR\vrecoverable\x12-\n" +
+	"\vrecoverable\x18\" \x01(\bR\vrecoverable\x123\n" +
+	"\brestores\x18# \x01(\v2\x17.twinfs.v1.SnapshotCopyR\brestores\x12-\n" +
 	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
 	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12,\n" +
 	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x12\n" +
@@ -6238,10 +6247,11 @@ var file_meta_proto_goTypes = []any{
 	(*StoredEntry)(nil),      // 105: twinfs.v1.StoredEntry
 	(*LeasedRanges)(nil),     // 106: twinfs.v1.LeasedRanges
 	(*LostChange)(nil),       // 107: twinfs.v1.LostChange
-	(*Digest)(nil),           // 108: twinfs.v1.Digest
-	(*RangeLease)(nil),       // 109: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),   // 110: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),           // 111: twinfs.v1.BlobID
+	(*SnapshotCopy)(nil),     // 108: twinfs.v1.SnapshotCopy
+	(*Digest)(nil),           // 109: twinfs.v1.Digest
+	(*RangeLease)(nil),       // 110: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),   // 111: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),           // 112: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
@@ -6364,55 +6374,56 @@ var file_meta_proto_depIdxs = []int32{
 	86,  // 117: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
 	43,  // 118: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
 	1,   // 119: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	38,  // 120: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	42,  // 121: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	108, // 122: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	86,  // 123: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	86,  // 124: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	86,  // 125: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	86,  // 126: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	35,  // 127: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	58,  // 128: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	31,  // 129: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	86,  // 130: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	86,  // 131: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	86,  // 132: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	59,  // 133: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	86,  // 134: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	38,  // 135: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	41,  // 136: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	39,  // 137: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	108, // 138: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	86,  // 139: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	39,  // 140: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	86,  // 141: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	90,  // 142: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	46,  // 143: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	47,  // 144: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	38,  // 145: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	109, // 146: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	86,  // 147: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	90,  // 148: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	109, // 149: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	110, // 150: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	111, // 151: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	62,  // 152: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 153: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 154: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	86,  // 155: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	48,  // 156: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	86,  // 157: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	48,  // 158: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	90,  // 159: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 160: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	28,  // 161: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	5,   // 162: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	29,  // 163: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	162, // [162:164] is the sub-list for method output_type
-	160, // [160:162] is the sub-list for method input_type
-	160, // [160:160] is the sub-list for extension type_name
-	160, // [160:160] is the sub-list for extension extendee
-	0,   // [0:160] is the sub-list for field type_name
+	108, // 120: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	38,  // 121: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	42,  // 122: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	109, // 123: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	86,  // 124: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	86,  // 125: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	86,  // 126: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	86,  // 127: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	35,  // 128: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	58,  // 129: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	31,  // 130: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	86,  // 131: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	86,  // 132: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	86,  // 133: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	59,  // 134: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	86,  // 135: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	38,  // 136: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	41,  // 137: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	39,  // 138: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	109, // 139: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	86,  // 140: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	39,  // 141: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	86,  // 142: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	90,  // 143: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	46,  // 144: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	47,  // 145: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	38,  // 146: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	110, // 147: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	86,  // 148: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	90,  // 149: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	110, // 150: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	111, // 151: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	112, // 152: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	62,  // 153: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 154: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 155: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	86,  // 156: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	48,  // 157: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	86,  // 158: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	48,  // 159: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	90,  // 160: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 161: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	28,  // 162: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	5,   // 163: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	29,  // 164: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	163, // [163:165] is the sub-list for method output_type
+	161, // [161:163] is the sub-list for method input_type
+	161, // [161:161] is the sub-list for extension type_name
+	161, // [161:161] is the sub-list for extension extendee
+	0,   // [0:161] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

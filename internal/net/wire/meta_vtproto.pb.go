@@ -1303,6 +1303,7 @@ func (m *Create) CloneVT() *Create {
 	r.Save = m.Save.CloneVT()
 	r.Replace = m.Replace
 	r.Recoverable = m.Recoverable
+	r.Restores = m.Restores.CloneVT()
 	r.Change = m.Change.CloneVT()
 	r.Hold = m.Hold
 	r.Answered = m.Answered
@@ -4627,6 +4628,9 @@ func (this *Create) EqualVT(that *Create) bool {
 		}
 	}
 	if this.Recoverable != that.Recoverable {
+		return false
+	}
+	if !this.Restores.EqualVT(that.Restores) {
 		return false
 	}
 	if this.Hold != that.Hold {
@@ -9581,6 +9585,18 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Restores != nil {
+		size, err := m.Restores.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.Recoverable {
 		i--
 		if m.Recoverable {
@@ -13268,6 +13284,10 @@ func (m *Create) SizeVT() (n int) {
 	}
 	if m.Recoverable {
 		n += 3
+	}
+	if m.Restores != nil {
+		l = m.Restores.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Hold {
 		n += 3
@@ -22681,6 +22701,42 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recoverable = bool(v != 0)
+		case 35:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Restores == nil {
+				m.Restores = &SnapshotCopy{}
+			}
+			if err := m.Restores.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hold", wireType)

@@ -598,6 +598,7 @@ type SnapshotDiff struct {
 	Older         []byte                 `protobuf:"bytes,2,opt,name=older,proto3" json:"older,omitempty"`
 	Newer         []byte                 `protobuf:"bytes,3,opt,name=newer,proto3" json:"newer,omitempty"` // if empty, the present; what changes meanwhile may then be listed twice, or not at all
 	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	GoesOn        bool                   `protobuf:"varint,5,opt,name=goes_on,json=goesOn,proto3" json:"goes_on,omitempty"` // a tree that cannot be compared is to be listed as unknown; otherwise the diff fails there
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,10 +661,18 @@ func (x *SnapshotDiff) GetFrom() []byte {
 	return nil
 }
 
+func (x *SnapshotDiff) GetGoesOn() bool {
+	if x != nil {
+		return x.GoesOn
+	}
+	return false
+}
+
 type DifferencePage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Differences   []*Difference          `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
-	Next          []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"` // if not empty, ask again from here, even if this page is empty
+	Next          []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`       // if not empty, ask again from here, even if this page is empty
+	Unknown       []*Failure             `protobuf:"bytes,3,rep,name=unknown,proto3" json:"unknown,omitempty"` // each names a tree whose differences are missing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +717,13 @@ func (x *DifferencePage) GetDifferences() []*Difference {
 func (x *DifferencePage) GetNext() []byte {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *DifferencePage) GetUnknown() []*Failure {
+	if x != nil {
+		return x.Unknown
 	}
 	return nil
 }
@@ -774,15 +790,17 @@ func (x *Difference) GetType() uint32 {
 	return 0
 }
 
-// SnapshotRestore does a bounded part of putting a file or a tree back, with no copying. Reply: restored, and more
-// if it is to be sent again, with continues. Names that the snapshot lacks are left alone, and what is replaced
-// goes to the trash or the safety net. The project's owner may restore anything, and others what they could by hand.
+// SnapshotRestore does a bounded part of putting a file or a tree back. Reply: restored, and more if it is to be
+// sent again, with continues. It only adds and replaces names, and what it replaces is kept for seven days.
+// The project's owner may restore whatever needs no copy, and others what they could by hand.
 type SnapshotRestore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"` // a project's top
 	Snapshot      []byte                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Names         [][]byte               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"` // the path from the top, in the snapshot; missing directories on the way come back too
 	Continues     bool                   `protobuf:"varint,4,opt,name=continues,proto3" json:"continues,omitempty"`
+	Copies        bool                   `protobuf:"varint,5,opt,name=copies,proto3" json:"copies,omitempty"`    // the caller makes the copies that the replies list; otherwise those files are left
+	Inos          []uint64               `protobuf:"varint,6,rep,packed,name=inos,proto3" json:"inos,omitempty"` // unused numbers of the session's, for the inodes that the step may make
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,22 +863,97 @@ func (x *SnapshotRestore) GetContinues() bool {
 	return false
 }
 
+func (x *SnapshotRestore) GetCopies() bool {
+	if x != nil {
+		return x.Copies
+	}
+	return false
+}
+
+func (x *SnapshotRestore) GetInos() []uint64 {
+	if x != nil {
+		return x.Inos
+	}
+	return nil
+}
+
+// SnapshotCopy is a regular file that can come back only in a new inode. The caller reads it from the snapshot, and sends
+// this in a Create, which then clears the way and gives the file its attributes as a SnapshotRestore would.
+type SnapshotCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`    // from the project's top
+	Alike         bool                   `protobuf:"varint,3,opt,name=alike,proto3" json:"alike,omitempty"` // the file that has the name may be such a copy already: only its bytes could differ
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotCopy) Reset() {
+	*x = SnapshotCopy{}
+	mi := &file_snapshots_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotCopy) ProtoMessage() {}
+
+func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshots_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotCopy.ProtoReflect.Descriptor instead.
+func (*SnapshotCopy) Descriptor() ([]byte, []int) {
+	return file_snapshots_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SnapshotCopy) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *SnapshotCopy) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *SnapshotCopy) GetAlike() bool {
+	if x != nil {
+		return x.Alike
+	}
+	return false
+}
+
 // Restored is the sum of a restore's steps so far. A reply may lack it, and then the last one stands.
 type Restored struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Changed   uint64                 `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"` // files and directories
-	Left      uint64                 `protobuf:"varint,2,opt,name=left,proto3" json:"left,omitempty"`       // those that could not be put back
-	FirstLeft []*Restored_LeftOut    `protobuf:"bytes,3,rep,name=first_left,json=firstLeft,proto3" json:"first_left,omitempty"`
-	// Paths from the top, met in this step alone, whose files now have another name that they must keep.
-	// Only a copy can put those back. They count as neither changed nor left.
-	Moved         [][]byte `protobuf:"bytes,4,rep,name=moved,proto3" json:"moved,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changed       uint64                 `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"` // files and directories
+	Left          uint64                 `protobuf:"varint,2,opt,name=left,proto3" json:"left,omitempty"`       // those that could not be put back
+	FirstLeft     []*Restored_LeftOut    `protobuf:"bytes,3,rep,name=first_left,json=firstLeft,proto3" json:"first_left,omitempty"`
+	Moved         [][]byte               `protobuf:"bytes,4,rep,name=moved,proto3" json:"moved,omitempty"`   // from a primary of protocol 6: paths, met in this step alone, that it has not put back or counted
+	Copies        []*SnapshotCopy        `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"` // met in this step alone; they count as neither changed nor left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_snapshots_proto_msgTypes[10]
+	mi := &file_snapshots_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +965,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshots_proto_msgTypes[10]
+	mi := &file_snapshots_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +978,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_snapshots_proto_rawDescGZIP(), []int{10}
+	return file_snapshots_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Restored) GetChanged() uint64 {
@@ -916,6 +1009,13 @@ func (x *Restored) GetMoved() [][]byte {
 	return nil
 }
 
+func (x *Restored) GetCopies() []*SnapshotCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 type Restored_LeftOut struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"` // from the project's top
@@ -926,7 +1026,7 @@ type Restored_LeftOut struct {
 
 func (x *Restored_LeftOut) Reset() {
 	*x = Restored_LeftOut{}
-	mi := &file_snapshots_proto_msgTypes[11]
+	mi := &file_snapshots_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1038,7 @@ func (x *Restored_LeftOut) String() string {
 func (*Restored_LeftOut) ProtoMessage() {}
 
 func (x *Restored_LeftOut) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshots_proto_msgTypes[11]
+	mi := &file_snapshots_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1051,7 @@ func (x *Restored_LeftOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored_LeftOut.ProtoReflect.Descriptor instead.
 func (*Restored_LeftOut) Descriptor() ([]byte, []int) {
-	return file_snapshots_proto_rawDescGZIP(), []int{10, 0}
+	return file_snapshots_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Restored_LeftOut) GetPath() []byte {
@@ -1022,15 +1122,17 @@ const file_snapshots_proto_rawDesc = "" +
 	"\x06DELETE\x10\x02\x12\b\n" +
 	"\x04LOCK\x10\x03\x12\f\n" +
 	"\bSCHEDULE\x10\x04\x12\t\n" +
-	"\x05ALLOW\x10\x05\"p\n" +
+	"\x05ALLOW\x10\x05\"\x89\x01\n" +
 	"\fSnapshotDiff\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05older\x18\x02 \x01(\fR\x05older\x12\x14\n" +
 	"\x05newer\x18\x03 \x01(\fR\x05newer\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\fR\x04from\"]\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x17\n" +
+	"\agoes_on\x18\x05 \x01(\bR\x06goesOn\"\x8b\x01\n" +
 	"\x0eDifferencePage\x127\n" +
 	"\vdifferences\x18\x01 \x03(\v2\x15.twinfs.v1.DifferenceR\vdifferences\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\x92\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12,\n" +
+	"\aunknown\x18\x03 \x03(\v2\x12.twinfs.v1.FailureR\aunknown\"\x92\x01\n" +
 	"\n" +
 	"Difference\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.twinfs.v1.Difference.KindR\x04kind\x12\x12\n" +
@@ -1039,18 +1141,25 @@ const file_snapshots_proto_rawDesc = "" +
 	"\x04Kind\x12\f\n" +
 	"\bMODIFIED\x10\x00\x12\t\n" +
 	"\x05ADDED\x10\x01\x12\v\n" +
-	"\aREMOVED\x10\x02\"\x83\x01\n" +
+	"\aREMOVED\x10\x02\"\xaf\x01\n" +
 	"\x0fSnapshotRestore\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\fR\x05names\x12\x1c\n" +
-	"\tcontinues\x18\x04 \x01(\bR\tcontinues\"\xcf\x01\n" +
+	"\tcontinues\x18\x04 \x01(\bR\tcontinues\x12\x16\n" +
+	"\x06copies\x18\x05 \x01(\bR\x06copies\x12\x12\n" +
+	"\x04inos\x18\x06 \x03(\x04R\x04inos\"T\n" +
+	"\fSnapshotCopy\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x14\n" +
+	"\x05alike\x18\x03 \x01(\bR\x05alike\"\x80\x02\n" +
 	"\bRestored\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\x04R\achanged\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x04R\x04left\x12:\n" +
 	"\n" +
 	"first_left\x18\x03 \x03(\v2\x1b.twinfs.v1.Restored.LeftOutR\tfirstLeft\x12\x14\n" +
-	"\x05moved\x18\x04 \x03(\fR\x05moved\x1aC\n" +
+	"\x05moved\x18\x04 \x03(\fR\x05moved\x12/\n" +
+	"\x06copies\x18\x05 \x03(\v2\x17.twinfs.v1.SnapshotCopyR\x06copies\x1aC\n" +
 	"\aLeftOut\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12$\n" +
 	"\x03why\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\x03whyB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
@@ -1068,7 +1177,7 @@ func file_snapshots_proto_rawDescGZIP() []byte {
 }
 
 var file_snapshots_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_snapshots_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_snapshots_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_snapshots_proto_goTypes = []any{
 	(SnapshotChange_Action)(0), // 0: twinfs.v1.SnapshotChange.Action
 	(Difference_Kind)(0),       // 1: twinfs.v1.Difference.Kind
@@ -1082,29 +1191,32 @@ var file_snapshots_proto_goTypes = []any{
 	(*DifferencePage)(nil),     // 9: twinfs.v1.DifferencePage
 	(*Difference)(nil),         // 10: twinfs.v1.Difference
 	(*SnapshotRestore)(nil),    // 11: twinfs.v1.SnapshotRestore
-	(*Restored)(nil),           // 12: twinfs.v1.Restored
-	(*Restored_LeftOut)(nil),   // 13: twinfs.v1.Restored.LeftOut
-	(*Ref)(nil),                // 14: twinfs.v1.Ref
-	(*Failure)(nil),            // 15: twinfs.v1.Failure
+	(*SnapshotCopy)(nil),       // 12: twinfs.v1.SnapshotCopy
+	(*Restored)(nil),           // 13: twinfs.v1.Restored
+	(*Restored_LeftOut)(nil),   // 14: twinfs.v1.Restored.LeftOut
+	(*Ref)(nil),                // 15: twinfs.v1.Ref
+	(*Failure)(nil),            // 16: twinfs.v1.Failure
 }
 var file_snapshots_proto_depIdxs = []int32{
-	14, // 0: twinfs.v1.SnapshotQuery.dir:type_name -> twinfs.v1.Ref
+	15, // 0: twinfs.v1.SnapshotQuery.dir:type_name -> twinfs.v1.Ref
 	2,  // 1: twinfs.v1.ProjectSnapshots.snapshots:type_name -> twinfs.v1.Snapshot
 	3,  // 2: twinfs.v1.ProjectSnapshots.schedule:type_name -> twinfs.v1.SnapshotRule
-	14, // 3: twinfs.v1.SnapshotChange.dir:type_name -> twinfs.v1.Ref
+	15, // 3: twinfs.v1.SnapshotChange.dir:type_name -> twinfs.v1.Ref
 	0,  // 4: twinfs.v1.SnapshotChange.action:type_name -> twinfs.v1.SnapshotChange.Action
 	3,  // 5: twinfs.v1.SnapshotChange.schedule:type_name -> twinfs.v1.SnapshotRule
-	14, // 6: twinfs.v1.SnapshotDiff.dir:type_name -> twinfs.v1.Ref
+	15, // 6: twinfs.v1.SnapshotDiff.dir:type_name -> twinfs.v1.Ref
 	10, // 7: twinfs.v1.DifferencePage.differences:type_name -> twinfs.v1.Difference
-	1,  // 8: twinfs.v1.Difference.kind:type_name -> twinfs.v1.Difference.Kind
-	14, // 9: twinfs.v1.SnapshotRestore.dir:type_name -> twinfs.v1.Ref
-	13, // 10: twinfs.v1.Restored.first_left:type_name -> twinfs.v1.Restored.LeftOut
-	15, // 11: twinfs.v1.Restored.LeftOut.why:type_name -> twinfs.v1.Failure
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 8: twinfs.v1.DifferencePage.unknown:type_name -> twinfs.v1.Failure
+	1,  // 9: twinfs.v1.Difference.kind:type_name -> twinfs.v1.Difference.Kind
+	15, // 10: twinfs.v1.SnapshotRestore.dir:type_name -> twinfs.v1.Ref
+	14, // 11: twinfs.v1.Restored.first_left:type_name -> twinfs.v1.Restored.LeftOut
+	12, // 12: twinfs.v1.Restored.copies:type_name -> twinfs.v1.SnapshotCopy
+	16, // 13: twinfs.v1.Restored.LeftOut.why:type_name -> twinfs.v1.Failure
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_snapshots_proto_init() }
@@ -1119,7 +1231,7 @@ func file_snapshots_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshots_proto_rawDesc), len(file_snapshots_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

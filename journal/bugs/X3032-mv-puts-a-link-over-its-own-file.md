@@ -1,0 +1,9 @@
+# X3032. `twinfs mv LINK/ FILE` succeeds, and replaces the file by the link that led to it
+
+- **Found by:** independent testing of the commands.
+- **Class:** loss.
+- **Promise:** PR97: commands refuse a source that overlaps its destination.
+- **Showed:** `twinfs mv /latest/ /run7` exited 0, and left only a link to itself. With no slash it is refused.
+- **Cause:** `checkDistinct` takes the `ENOTDIR` of `latest/` to mean that there is no such file. `Dir.entry` then trims the slash, as in W13.
+- **Fix:** open. A final slash on a rename's source, as on its destination, must name a directory.
+- **Test:** `test/finds/X3032-mv-puts-a-link-over-its-own-file.py`.

@@ -140,7 +140,7 @@ func (e *Entry) RemoveXattr(ctx context.Context, attribute string) error {
 
 // Link gives the file a further name, which is relative to d.
 func (e *Entry) Link(ctx context.Context, d *Dir, name string) error {
-	dir, last, err := d.entry(ctx, name)
+	dir, last, err := d.newEntry(ctx, name, false)
 	d.describe(ctx, &err, "link", name)
 	if err != nil {
 		return err

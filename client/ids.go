@@ -33,6 +33,9 @@ func (c *Client) Owners(ctx context.Context, centre string) (OwnerMap, error) {
 	return pairs, nil
 }
 
+// IDs returns the grid-wide numbers of the user for whom the client acts, and of that user's primary group when it dialled.
+func (c *Client) IDs() (uid, gid int) { return int(c.uid), int(c.caller.GetGid()) }
+
 // These translate owners as a mount with the same credential would, so unless that is a centre's,
 // most numbers stand for themselves. Each reports false if the number has no counterpart.
 

@@ -136,7 +136,7 @@ func (d *Dir) upload(ctx context.Context, name string, follow bool, create *wire
 	if err != nil {
 		return nil, err
 	}
-	create.Dir, create.Name = dir.ref, last
+	dir.aim(create, last)
 	put, err := d.client.beginPut(ctx, create)
 	if err != nil {
 		return nil, err
@@ -186,7 +186,7 @@ func (u *Upload) CommitAs(d *Dir, name string, n NewFile, ifVersion Version) (*E
 
 // aimAt replaces the name and the creation that the Upload was begun with.
 func (u *Upload) aimAt(dir *Dir, name []byte, create *wire.Create, ifVersion Version) {
-	create.Dir, create.Name = dir.ref, name
+	dir.aim(create, name)
 	u.dir, u.name = dir, string(name)
 	u.put.Aim(create, ifVersion.expectedAt(dir, name))
 }

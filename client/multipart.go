@@ -127,6 +127,7 @@ func (m *Multipart) Join(ctx context.Context, d *Dir, name string, o JoinOptions
 		return nil, flagged(wire.Changed, true)
 	}
 	join := &wire.Join{Generation: o.Of.Generation, As: o.As.request()}
+	join.As.Recoverable = dir.recoverable
 	for _, r := range o.Ranges {
 		join.Ranges = append(join.Ranges, &wire.Join_Range{Offset: uint64(r.Offset), Length: uint64(r.Length)})
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -23,16 +24,21 @@ func (d *Dir) mkdir(ctx context.Context, name string, perm fs.FileMode) error {
 }
 
 func (d *Dir) create(ctx context.Context, name string, create *wire.Create) (*Entry, error) {
-	dir, last, err := d.entry(ctx, name)
+	dir, last, err := d.newEntry(ctx, name, create.Mode&syscall.S_IFMT == syscall.S_IFDIR)
 	if err != nil {
 		return nil, err
 	}
-	create.Dir, create.Name = dir.ref, last
+	dir.aim(create, last)
 	reply, err := d.client.do(ctx, &wire.Request{Op: &wire.Request_Create{Create: create}})
 	if err != nil {
 		return nil, err
 	}
 	return dir.Entry(&Info{name: string(last), attr: reply.Attr}), nil
+}
+
+// aim makes a creation one of a name in d.
+func (d *Dir) aim(create *wire.Create, name []byte) {
+	create.Dir, create.Name, create.Recoverable = d.ref, name, d.recoverable
 }
 
 // MkdirAll makes a directory and any parents that it lacks. It is not an error
@@ -85,7 +91,7 @@ func (d *Dir) Link(ctx context.Context, oldName, newName string) (err error) {
 	if err != nil {
 		return err
 	}
-	dir, last, err := d.entry(ctx, newName)
+	dir, last, err := d.newEntry(ctx, newName, false)
 	if err != nil {
 		return err
 	}
@@ -122,7 +128,16 @@ func (d *Dir) RenameWith(ctx context.Context, oldName, newName string, o RenameO
 	if err != nil {
 		return err
 	}
-	rename := &wire.Rename{FromDir: from.ref, FromName: fromName, ToDir: to.ref, ToName: toName, NoReplace: o.NoReplace}
+	if namesDirectory(oldName) || namesDirectory(newName) {
+		moved, err := from.walk(ctx, string(fromName), false)
+		if err != nil {
+			return err
+		} else if moved.kind != syscall.S_IFDIR {
+			return wire.NotDirectory
+		}
+		o.IfVersion = cmp.Or(o.IfVersion, Version{Inode: moved.ref.Ino})
+	}
+	rename := &wire.Rename{FromDir: from.ref, FromName: fromName, ToDir: to.ref, ToName: toName, NoReplace: o.NoReplace, Recoverable: d.recoverable}
 	if o.Displace != nil {
 		rename.Aside = &wire.Rename_Aside{Ino: o.Displace.Inode(), Name: []byte(o.Aside)}
 	}
@@ -137,7 +152,7 @@ func (d *Dir) Remove(ctx context.Context, name string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err = dir.remove(ctx, string(last), false); errors.Is(err, wire.IsDirectory) {
+	if err = dir.remove(ctx, string(last), namesDirectory(name)); errors.Is(err, wire.IsDirectory) {
 		err = dir.remove(ctx, string(last), true)
 	}
 	return err

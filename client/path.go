@@ -35,7 +35,7 @@ type Dir struct {
 
 	changing    bool // what is found from here is to be changed, so no stale answer will do
 	plain       bool // no symbolic link is followed from here
-	recoverable bool // what is removed from here goes to the safety net
+	recoverable bool // what is removed or replaced from here goes to the safety net
 	opening     bool // a regular file that is found from here is about to be read
 }
 
@@ -49,9 +49,9 @@ func (d *Dir) WithoutSymlinks() *Dir {
 	return &plain
 }
 
-// Recoverable returns a handle on the same directory, whose removals can be undone with [Dir.Restore] even
-// where there is no trash: the files go to their owners' safety nets, for seven days. That goes for the
-// directories that are opened from it too.
+// Recoverable returns a handle on the same directory, whose removals and replacements can be undone with
+// [Dir.Restore] even where there is no trash: the files go to their owners' safety nets, for seven days.
+// That goes for the directories that are opened from it too.
 func (d *Dir) Recoverable() *Dir {
 	recoverable := *d
 	recoverable.recoverable = true
@@ -279,11 +279,24 @@ func (d *Dir) entry(ctx context.Context, name string) (*Dir, []byte, error) {
 	return dir, []byte(last), refuseSnapshots(dir.ref)
 }
 
+// namesDirectory reports whether a path ends in a slash, and so can name nothing else.
+func namesDirectory(name string) bool { return strings.HasSuffix(name, "/") }
+
+// newEntry is entry for a name that is to be made.
+func (d *Dir) newEntry(ctx context.Context, name string, directory bool) (*Dir, []byte, error) {
+	dir, last, err := d.entry(ctx, name)
+	if err == nil && !directory && namesDirectory(name) {
+		_, err = dir.walk(ctx, string(last), false)
+		return nil, nil, cmp.Or(err, error(wire.Exists))
+	}
+	return dir, last, err
+}
+
 // fileEntry is entry for a file that is about to be written. With follow, it
 // goes through symbolic links, even to a name that does not exist yet.
 func (d *Dir) fileEntry(ctx context.Context, name string, follow bool) (*Dir, []byte, error) {
 	for range maxSymlinks {
-		if strings.HasSuffix(name, "/") {
+		if namesDirectory(name) {
 			return nil, nil, wire.IsDirectory
 		}
 		var noLink bool

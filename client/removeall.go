@@ -46,6 +46,9 @@ func (d *Dir) removeAll(ctx context.Context, name string, only *Info) error {
 	if absent(err) {
 		return nil
 	}
+	if err == nil && namesDirectory(name) && top.kind != syscall.S_IFDIR {
+		err = wire.NotDirectory
+	}
 	if err == nil && only != nil && top.ref.Ino != only.Inode() {
 		err = wire.Changed
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -66,6 +67,10 @@ func (d *Dir) removeVersion(ctx context.Context, name string, v Version, directo
 	dir, last, err := d.entry(ctx, name)
 	if err != nil {
 		return err
+	}
+	if namesDirectory(name) && !directory {
+		_, err = dir.openDir(ctx, string(last))
+		return cmp.Or(err, error(wire.IsDirectory))
 	}
 	return dir.removeIf(ctx, v.expectedAt(dir, last), string(last), directory)
 }

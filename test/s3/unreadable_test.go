@@ -116,7 +116,7 @@ func TestX1705ADirectoryThatHidesItsNamesOutlastsItsLastKey(t *testing.T) {
 	t.Parallel()
 	w, ctx := newWorld(t), t.Context()
 	grid, ada := w.ClientOf("ada", gridtest.North), w.connect(t, w.keys["ada"])
-	for mode, stays := range map[fs.FileMode]bool{0o711: true, 0o710: true, 0o751: true, 0o750: false, 0o700: false} {
+	for mode, stays := range map[fs.FileMode]bool{0o711: true, 0o710: true, 0o751: true, 0o750: true, 0o700: true, 0o755: false} {
 		succeed(t, grid.MkdirAll(ctx, "/ada/partly/drop", 0o755))
 		succeed(t, errors.Join(grid.Chmod(ctx, "/ada/partly", mode), grid.Chmod(ctx, "/ada/partly/drop", mode)))
 		succeed(t, putObject(ctx, ada, "drop/secret-name", ""))

@@ -54,7 +54,13 @@ func isNavigation(r *http.Request) bool {
 	return r.Method == http.MethodGet && r.Header.Get("Sec-Fetch-Mode") == "navigate" && !r.URL.Query().Has("do")
 }
 
+// reply gives an action's answer, with the flag if the action only reads.
 func (x *exchange) reply(value any) error {
+	if reads(x.Request) && x.w.Header().Get(staleHeader) != "1" {
+		if err := x.flag(x.sawStale()); err != nil {
+			return err
+		}
+	}
 	x.w.Header().Set("Content-Type", "application/json")
 	x.w.Header().Set("Cache-Control", "no-store")
 	return json.NewEncoder(x.w).Encode(value)

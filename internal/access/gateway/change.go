@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -75,13 +76,9 @@ func (x *exchange) pinToReplace(old *client.Info) (precondition, error) {
 }
 
 // refuseAlias keeps what is at a path from being removed or replaced by way of a symbolic link to a directory.
-// A listing shows such a link as a directory, so a program that mirrors a tree would take the files there for spare copies.
 func (x *exchange) refuseAlias(p string) error {
-	actual, err := x.resolve(p)
-	if err == nil && actual != p {
-		return errAlias(actual)
-	}
-	return err
+	at, err := x.tree.Locate(x.ctx, p)
+	return cmp.Or(err, at.MayRemove())
 }
 
 // An aliasCheck is an empty reader that comes after an upload's contents. What was judged before them may be hours old.
@@ -93,10 +90,6 @@ func (a aliasCheck) Read([]byte) (int, error) {
 		err = a.x.refuseAlias(a.x.path)
 	}
 	return 0, cmp.Or(err, io.EOF)
-}
-
-func errAlias(actual string) error {
-	return refuse(http.StatusForbidden, fmt.Sprintf("nothing is removed or replaced through a symbolic link to a directory; if you mean %q, name that", actual))
 }
 
 func listed(tags string, info *client.Info) bool {
@@ -166,7 +159,7 @@ func (x *exchange) put() error {
 		o.ModTime = time.Unix(seconds, 0)
 		x.w.Header().Set("X-OC-Mtime", "accepted")
 	}
-	saved, err := x.grid.PutStat(x.ctx, x.path, io.MultiReader(verified(x.Body, claims), aliasCheck{x}), o)
+	saved, err := x.grid.PutStat(x.ctx, x.path, io.MultiReader(verified(withTrailers(x.Body, &x.Trailer), claims), aliasCheck{x}), o)
 	if errors.Is(err, client.ErrChanged) && pin.version == (client.Version{}) { // no condition failed
 		return errOvertaken
 	} else if err != nil {
@@ -205,7 +198,7 @@ func (x *exchange) source(stat statFunc) (*client.Info, client.Version, error) {
 	if err != nil {
 		return nil, client.Version{}, err
 	}
-	pin, err := x.pin(info)
+	pin, err := x.pinEntry(info)
 	if err == nil && info == nil {
 		err = wire.NotFound
 	}
@@ -213,6 +206,72 @@ func (x *exchange) source(stat statFunc) (*client.Info, client.Version, error) {
 		err = x.wholeTree()
 	}
 	return info, pin.version, err
+}
+
+// pinEntry is pin for what has the request's name itself. A link is judged by the file that it shows, since no answer
+// has the link's own ETag. The change takes only the link, and so is held to that.
+func (x *exchange) pinEntry(entry *client.Info) (precondition, error) {
+	conditional := len(x.Header.Values("If-Match"))+len(x.Header.Values("If-None-Match")) > 0
+	if !conditional || entry == nil || entry.Type() != fs.ModeSymlink {
+		return x.pin(entry)
+	}
+	shown, err := x.look(x.grid.Stat, x.path)
+	if err != nil && (!leadsNowhere(err) || errors.Is(err, client.ErrStale)) {
+		return precondition{}, err
+	}
+	_, err = x.pin(cmp.Or(shown, entry))
+	return precondition{version: entry.Version()}, err
+}
+
+// refuseIfSnapshots keeps a tree whole if its removal would stop at a project that has snapshots.
+func (x *exchange) refuseIfSnapshots(top string) error {
+	return x.eachBelow(top, func(in *client.Dir, entry *client.Info) error {
+		if !entry.IsDir() {
+			return nil
+		}
+		project, err := in.Snapshots(x.ctx, entry.Name())
+		switch {
+		case project != nil && len(project.Snapshots) > 0 && project.Path == path.Join(in.Path(), entry.Name()):
+			return refuse(http.StatusConflict, fmt.Sprintf("nothing was deleted: %q is a project with snapshots, which need its folder. You can delete what is in it", project.Path))
+		case err == nil && entry.Links() == 2: // it has no subdirectory
+			return fs.SkipDir
+		}
+		return err
+	})
+}
+
+// eachBelow visits what is at a path, and all below it that the user could be shown, down to the depth that a COPY takes.
+func (x *exchange) eachBelow(top string, visit func(in *client.Dir, entry *client.Info) error) error {
+	at, err := x.tree.Locate(x.ctx, top)
+	if err != nil {
+		return unlessHidden(err)
+	}
+	info, err := x.look(at.Dir.Lstat, at.Name)
+	if info == nil {
+		return err
+	}
+	return x.onTree(func() error { return unlessHidden(x.descend(at.Dir, info, 0, visit)) })
+}
+
+func (x *exchange) descend(in *client.Dir, entry *client.Info, depth int, visit func(*client.Dir, *client.Info) error) error {
+	if err := visit(in, entry); errors.Is(err, fs.SkipDir) {
+		return nil
+	} else if err != nil || !entry.IsDir() || depth >= maxCopyDepth {
+		return err
+	}
+	dir, err := in.Entry(entry).Dir(x.ctx)
+	if err != nil {
+		return err
+	}
+	for child, err := range dir.ReadDir(x.ctx, ".") {
+		if err == nil {
+			err = unlessHidden(x.descend(dir, child, depth+1, visit))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // remove takes a directory with all that is in it, but never follows a link. What it takes can be
@@ -228,7 +287,7 @@ func (x *exchange) remove() error {
 	case info.IsDir() && version == (client.Version{}) && x.staleReads.WasFile(x.account.name, x.path):
 		return stalereads.ErrUnseen
 	case info.IsDir():
-		if err := x.refuseIfFalselyEmpty(); err != nil {
+		if err := cmp.Or(x.refuseIfFalselyEmpty(), x.refuseIfSnapshots(x.path)); err != nil {
 			return err
 		}
 		if err = x.onTree(func() error { return x.grid.Recoverable().RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {

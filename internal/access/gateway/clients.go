@@ -31,7 +31,10 @@ type Visitor[Account any] struct {
 	Account *Account
 	Cred    *auth.Credential
 	Terms   *wire.KeyTerms // of an S3 access key
+	// Client keeps in the safety net whatever it removes or replaces. Scratch is the root without that,
+	// for what the gateway has made and no user has had.
 	Client  *client.Client
+	Scratch *client.Dir
 
 	// These are guarded by Clients.mu.
 	requests      int
@@ -124,6 +127,7 @@ func (p *Clients[Account]) Admit(ctx context.Context, v *Visitor[Account], diale
 	if v.Client, err = client.Dial(transport.WithDialer(ctx, dialer), "", o); err != nil {
 		return err
 	}
+	v.Scratch, v.Client.Dir = v.Client.Dir, v.Client.Recoverable()
 	v.Cred, v.expires, v.used = dialer.Cred, dialer.Cred.Identity().Expires, time.Now()
 	loser, err := p.add(v)
 	if loser != nil {

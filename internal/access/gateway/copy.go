@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -19,7 +21,6 @@ import (
 const (
 	copiesAtOnce = 8
 	maxCopyDepth = 64
-	maxSymlinks  = 40 // as in Linux
 )
 
 // A destination is where a COPY or MOVE leads.
@@ -46,10 +47,11 @@ func (x *exchange) destination(source string) (to destination, err error) {
 	case x.leadsElsewhere():
 		return to, refuse(http.StatusBadGateway, "Destination must be on this gateway")
 	}
-	if to.path, err = x.resolve(path.Clean(u.Path)); err != nil {
+	at, err := x.tree.Locate(x.ctx, path.Clean(u.Path))
+	if err != nil {
 		return to, creating(err, false)
 	}
-	if within(source, to.path) || within(to.path, source) {
+	if to.path = at.Path(); within(source, to.path) || within(to.path, source) {
 		return to, errOverlap
 	}
 	if to.overwrite, err = x.mayOverwrite(); err != nil {
@@ -58,8 +60,11 @@ func (x *exchange) destination(source string) (to destination, err error) {
 	if to.old, err = x.look(x.grid.Lstat, to.path); to.old != nil && !to.overwrite {
 		return to, errPrecondition
 	}
-	if to.old != nil && to.path != path.Clean(u.Path) {
-		return to, errAlias(to.path)
+	if to.old != nil {
+		err = at.MayRemove()
+	}
+	if err == nil && to.old != nil && to.old.IsDir() {
+		err = x.refuseIfSnapshots(to.path)
 	}
 	return to, err
 }
@@ -84,50 +89,15 @@ func within(p, top string) bool { return top == "/" || strings.HasPrefix(p+"/", 
 
 // resolve takes the symbolic links out of all but a path's last name.
 func (x *exchange) resolve(p string) (string, error) {
-	dir, err := x.grid.OpenDir(x.ctx, path.Dir(p))
+	at, err := x.tree.Locate(x.ctx, p)
 	if err != nil {
 		return "", err
 	}
-	return path.Join(dir.Path(), path.Base(p)), nil
+	return at.Path(), nil
 }
 
 // follow takes all the symbolic links out of a path.
-func (x *exchange) follow(p string) (string, error) {
-	for range maxSymlinks + 1 {
-		if dir, err := x.grid.OpenDir(x.ctx, p); err == nil {
-			return dir.Path(), nil
-		} else if !errors.Is(err, wire.NotDirectory) {
-			return "", err
-		}
-		parent, name := path.Split(p) // not cleaned, as ".." may come after a link
-		dir, err := x.grid.OpenDir(x.ctx, parent)
-		if err != nil {
-			return "", err
-		}
-		if p, err = dir.Readlink(x.ctx, name); errors.Is(err, wire.Invalid) { // it is no link
-			return path.Join(dir.Path(), name), nil
-		} else if err != nil {
-			return "", err
-		}
-		if !path.IsAbs(p) {
-			p = dir.Path() + "/" + p
-		}
-	}
-	return "", wire.SymlinkLoop
-}
-
-// checkLinkMove keeps a symbolic link from taking the place of what it leads to.
-// A client sees the two as equal files, and would be left with neither.
-func (x *exchange) checkLinkMove(link, to string) error {
-	switch target, err := x.follow(link); {
-	case leadsNowhere(err) && !errors.Is(err, client.ErrStale):
-		return nil
-	case err == nil && within(target, to):
-		return errOverlap
-	default:
-		return err
-	}
-}
+func (x *exchange) follow(p string) (string, error) { return resolve.Follow(x.ctx, x.grid.Dir, p) }
 
 // move replaces a file with a file in one step. WebDAV also has a directory give way,
 // or a file give way to a directory, which a plain rename refuses.
@@ -141,8 +111,8 @@ func (x *exchange) move() error {
 		return err
 	}
 	to, err := x.destination(from)
-	if err == nil && info.Type() == fs.ModeSymlink {
-		err = x.checkLinkMove(from, to.path)
+	if err == nil {
+		err = x.checkMovedLinks(from, info, to)
 	}
 	if err != nil {
 		return err
@@ -161,9 +131,10 @@ func (x *exchange) move() error {
 	return cmp.Or(err, x.made(to.old != nil))
 }
 
-// spareName returns a path beside another, for a tree that is on its way there or out.
+// spareName returns a path beside another, for a tree that is on its way there or out. What was replaced is listed
+// under this name among deleted files, so it has the start of the name that its owner knows.
 func spareName(beside, kind string) string {
-	return path.Join(path.Dir(beside), ".twinfs-"+rand.Text()+"."+kind)
+	return path.Join(path.Dir(beside), fmt.Sprintf(".twinfs-%.50s-%s.%s", path.Base(beside), rand.Text(), kind))
 }
 
 // takePlace renames a file or a tree to a destination, if both are still what they were seen to be.
@@ -178,17 +149,17 @@ func (x *exchange) takePlace(from string, version client.Version, to destination
 		return err
 	}
 	if to.old != nil {
-		x.discard(aside, to.old)
+		x.discard(x.grid.Dir, aside, to.old)
 	}
 	return nil
 }
 
 // discard deletes what has a spare name. That can undo nobody's work, so it goes on without the
 // client. If it fails, the request's outcome is the same, and the rest stays under that name.
-func (x *exchange) discard(spare string, top *client.Info) {
+func (x *exchange) discard(root *client.Dir, spare string, top *client.Info) {
 	ctx := context.WithoutCancel(x.ctx)
 	var now *client.Info
-	dir, err := x.grid.OpenDir(ctx, path.Dir(spare)) // so that it goes on if that is moved
+	dir, err := root.OpenDir(ctx, path.Dir(spare)) // so that it goes on if that is moved
 	if err == nil {
 		now, err = dir.Lstat(ctx, path.Base(spare))
 	}
@@ -236,7 +207,9 @@ func (x *exchange) copyHere() error {
 		return errSameFile
 	}
 	withContents := depth != "0"
-	job := treecopy.New(x.grid, treecopy.Options{Recursive: info.IsDir(), Whole: withContents, Width: copiesAtOnce, Admit: admitter(version, withContents)})
+	job := treecopy.New(x.grid, treecopy.Options{
+		Recursive: info.IsDir(), Whole: withContents, Guarded: true, Width: copiesAtOnce, Admit: admitter(version, withContents), Follow: follower(from),
+	})
 	if info.IsDir() || to.old != nil && to.old.IsDir() {
 		err = x.onTree(func() error { return x.copyBeside(job, from, to) })
 	} else {
@@ -263,7 +236,7 @@ func (x *exchange) copyBeside(job *treecopy.Job, from string, to destination) er
 			return err
 		}
 	}
-	x.discard(spare, made)
+	x.discard(x.scratch, spare, made)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"hash"
@@ -91,7 +92,8 @@ func wanted(h http.Header) (digests []digest) {
 	return digests
 }
 
-// claimsIn returns the digests that headers give for a body. It fails if one header has none that can be checked.
+// claimsIn returns the digests that headers give for a body. It fails if one header has none that can be checked,
+// but still returns the others.
 func claimsIn(h http.Header) (claims []claim, err error) {
 	if value := h.Get("Content-MD5"); value != "" {
 		claims = append(claims, claim{digest{"Content-MD5", "md5"}, value})
@@ -99,7 +101,8 @@ func claimsIn(h http.Header) (claims []claim, err error) {
 	for given := range strings.FieldsSeq(h.Get(ownCloudChecksum)) {
 		name, value, _ := strings.Cut(strings.ToLower(given), ":")
 		if name = strings.NewReplacer("sha1", "sha", "sha256", "sha-256").Replace(name); algorithms[name] == 0 {
-			return nil, refuse(http.StatusBadRequest, ownCloudChecksum+" needs one of ADLER32, MD5, SHA1 and SHA256")
+			err = refuse(http.StatusBadRequest, ownCloudChecksum+" needs one of ADLER32, MD5, SHA1 and SHA256")
+			continue
 		}
 		claims = append(claims, claim{digest{ownCloudChecksum, name}, value})
 	}
@@ -134,10 +137,57 @@ type verifier struct {
 func (v *verifier) Read(p []byte) (int, error) {
 	n, err := v.body.Read(p)
 	v.hash.Write(p[:n])
-	if err == io.EOF && !v.matches(v.hash.Sum(nil)) {
-		err = refuse(http.StatusBadRequest, "nothing was saved: the body's "+v.name+" is "+v.format(v.hash.Sum(nil))+", not as in "+v.header)
+	if err == io.EOF {
+		err = cmp.Or(v.check(v.hash.Sum(nil)), err)
 	}
 	return n, err
+}
+
+func (c claim) check(sum []byte) error {
+	if c.matches(sum) {
+		return nil
+	}
+	return refuse(http.StatusBadRequest, "nothing was saved: the body's "+c.name+" is "+c.format(sum)+", not as in "+c.header)
+}
+
+// withTrailers is verified, for the digests that follow a body. net/http has put their names in trailer, and adds
+// their values at the end. Until then their algorithms are unknown, so it works out all.
+func withTrailers(body io.Reader, trailer *http.Header) io.Reader {
+	v := &lateVerifier{body: body, trailer: trailer, hashes: map[client.Algorithm]hash.Hash{}}
+	if len(*trailer) > 0 {
+		for _, a := range algorithms {
+			v.hashes[a] = a.New()
+		}
+	}
+	return v
+}
+
+type lateVerifier struct {
+	body    io.Reader
+	trailer *http.Header
+	hashes  map[client.Algorithm]hash.Hash
+}
+
+func (v *lateVerifier) Read(p []byte) (int, error) {
+	n, err := v.body.Read(p)
+	for _, h := range v.hashes {
+		h.Write(p[:n])
+	}
+	if err == io.EOF {
+		err = cmp.Or(v.check(), err)
+	}
+	return n, err
+}
+
+func (v *lateVerifier) check() error {
+	claims, err := claimsIn(*v.trailer)
+	for _, c := range claims {
+		if len(v.hashes) == 0 {
+			return refuse(http.StatusBadRequest, "nothing was saved: announce "+c.header+" in the header Trailer")
+		}
+		err = cmp.Or(err, c.check(v.hashes[c.algorithm()].Sum(nil)))
+	}
+	return err
 }
 
 // toKeep returns the digests that are saved with an upload: those that its sender has shown an

@@ -8,6 +8,7 @@
 //   - A response's body, ETag and digests are all of one generation.
 //   - A condition on a file is checked again by the primary, in the change itself.
 //   - What a COPY or MOVE replaces is deleted only once its successor is in place.
+//   - Whatever a request removes or replaces can be restored.
 //   - No change is sent once its client has been seen to hang up.
 //   - Nothing that a user has stored is ever shown as a page.
 //   - No other origin can have a browser change anything.
@@ -40,6 +41,7 @@ import (
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/gateway/page"
 	"github.com/twinfs/twinfs/internal/access/gateway/signin"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/access/stalereads"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
@@ -156,10 +158,14 @@ type exchange struct {
 	path     string  // absolute and clean
 	subject  subject // what path names. All that a link allows goes by this
 	grid     *client.Client
+	tree     resolve.Tree
+	scratch  *client.Dir
 	account  *account
 	identity auth.Identity
 	proof    *wire.Proof
 	link     *wire.ShareLink // nil unless that is the proof
+
+	staleBefore uint64 // the client's count of stale answers at the start
 }
 
 var methods = map[string]func(*exchange) error{
@@ -292,6 +298,7 @@ func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
 	}
 	defer x.pool.leave(v)
 	x.grid, x.account, x.identity = v.Client, v.Account, v.Cred.Identity()
+	x.tree, x.scratch, x.staleBefore = resolve.Tree{Grid: v.Client.Dir, Root: "/"}, v.Scratch, v.Client.StaleAnswers()
 	switch err = x.ctx.Err(); {
 	case err != nil:
 	case x.link != nil:

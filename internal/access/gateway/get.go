@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -83,9 +84,6 @@ func (x *exchange) noteShown(info *client.Info) {
 	case info.IsDir() && !info.Stale():
 		x.staleReads.Forget(x.account.name, x.path)
 	case !info.Mode().IsRegular(), x.URL.Query().Has("do"):
-	case x.Method == http.MethodGet:
-		wanted := x.Header.Get("Range")
-		x.staleReads.Note(x.account.name, x.path, info, wanted == "" || strings.HasPrefix(wanted, "bytes=0-"))
 	default:
 		x.staleReads.NoteLook(x.account.name, x.path, info)
 	}
@@ -121,7 +119,12 @@ func (x *exchange) send(info *client.Info, contents io.ReaderAt) error {
 	if undated == nil && x.Header.Get("If-Match") == "" && info.ModTime().Unix() > since.Unix() {
 		return refuse(http.StatusPreconditionFailed, "the file has been modified since then")
 	}
-	x.noteShown(info)
+	if x.Method == http.MethodGet && x.link == nil && !x.URL.Query().Has("do") {
+		contents = x.staleReads.Fetching(x.account.name, x.path, info, contents)
+	}
+	if info.Stale() {
+		x.noteShown(info)
+	}
 	x.describe(info)
 	x.w.Header().Set("Content-Type", "application/octet-stream")
 	x.w.Header().Set("Content-Disposition", "attachment")
@@ -131,6 +134,9 @@ func (x *exchange) send(info *client.Info, contents io.ReaderAt) error {
 	http.ServeContent(x.w, x.Request, "", time.Time{}, io.NewSectionReader(watched, 0, info.Size()))
 	if err := watched.failure.Load(); err != nil {
 		return *err
+	}
+	if !info.Stale() && x.w.status < http.StatusBadRequest { // a refusal ends no doubt
+		x.noteShown(info)
 	}
 	return nil
 }
@@ -174,15 +180,12 @@ func (x *exchange) list(withEntries bool, use func(*listing) error) error {
 	}
 	l := &listing{self: self}
 	defer func() { x.account.entries.Add(-l.charged) }()
-	// An empty page has no entry to carry the flag, so the client's count is used.
-	// That may also flag an answer for its neighbour's fault, which errs on the safe side.
-	staleBefore := x.grid.StaleAnswers()
 	if withEntries && self.IsDir() {
 		if err := x.gather(l); err != nil {
 			return err
 		}
 	}
-	if err := x.flag(self.Stale() || x.grid.StaleAnswers() != staleBefore); err != nil {
+	if err := x.flag(self.Stale() || x.sawStale()); err != nil { // an empty page has no entry to carry the flag
 		return err
 	}
 	x.noteShown(self)
@@ -221,28 +224,18 @@ func (x *exchange) gather(l *listing) error {
 }
 
 // shownAs returns what a listing has for one of a directory's entries, or nil if it is left out.
-// A link that the caller may not follow shows as a file that cannot be read. Were it left out, a mirror would delete its copy.
 // A shared folder never includes symbolic links, so its visitors are shown none.
-func (x *exchange) shownAs(dir *client.Dir, info *client.Info) (_ *client.Info, err error) {
-	if link := info; link.Type() == fs.ModeSymlink {
-		if info, err = dir.Stat(x.ctx, link.Name()); errors.Is(err, wire.AccessDenied) && x.link == nil {
-			return link, nil
-		} else if leadsNowhere(err) {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
+func (x *exchange) shownAs(dir *client.Dir, info *client.Info) (*client.Info, error) {
+	if x.link != nil && info.Type() == fs.ModeSymlink {
+		return nil, nil
 	}
-	if info.IsDir() || info.Mode().IsRegular() {
-		return info, nil
-	}
-	return nil, nil
+	return resolve.Shown(x.ctx, dir, info)
 }
 
 // leadsNowhere reports whether a failure to follow a link is the link's own. Anyone who
 // may write a directory can put such a link there.
 func leadsNowhere(err error) bool {
-	return missing(err) || errors.Is(err, wire.AccessDenied) || errors.Is(err, wire.NameTooLong) || errors.Is(err, wire.Gone)
+	return resolve.Absent(err) || errors.Is(err, wire.AccessDenied)
 }
 
 func missing(err error) bool {

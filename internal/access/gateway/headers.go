@@ -36,12 +36,12 @@ var headerRules = map[string]headerRule{
 
 // checkHeaders refuses a request if any part of it would be ignored.
 func checkHeaders(r *http.Request) error {
-	switch stale, encoding := r.Header.Get(staleHeader), r.Header.Get("Content-Encoding"); {
+	switch {
 	case r.Header.Get("If") != "":
 		return refuse(http.StatusNotImplemented, "there are no WebDAV locks; use If-Match")
-	case stale != "" && stale != "refuse" && stale != "accept":
+	case !IsStaleWish(r.Header.Get(staleHeader)):
 		return refuse(http.StatusBadRequest, staleHeader+" is either refuse or accept")
-	case encoding != "" && !strings.EqualFold(encoding, "identity") && r.Method == http.MethodPut:
+	case isEncoded(r.Header) && r.Method == http.MethodPut:
 		return refuse(http.StatusUnsupportedMediaType, "a file is kept as it is sent, and would be served with no Content-Encoding; send none")
 	case reads(r):
 		return nil
@@ -56,6 +56,16 @@ func checkHeaders(r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+// IsStaleWish reports whether a request may have this value in Twinfs-Stale. Some clients send the
+// headers of an answer back, so 0 and 1 are taken too, and ask for nothing.
+func IsStaleWish(value string) bool {
+	return slices.Contains([]string{"", "0", "1", "refuse", "accept"}, value)
+}
+
+func isEncoded(h http.Header) bool {
+	return slices.ContainsFunc(h.Values("Content-Encoding"), func(e string) bool { return e != "" && !strings.EqualFold(e, "identity") })
 }
 
 // wholeTree refuses a DELETE or a MOVE of a directory that asks for less than all that is in it.

@@ -109,6 +109,7 @@ var statuses = map[wire.Kind]struct {
 	wire.SymlinkLoop:  {http.StatusNotFound, ""},
 	wire.IsDirectory:  {http.StatusMethodNotAllowed, ""},
 	wire.Exists:       {http.StatusConflict, ""},
+	wire.Busy:         {http.StatusConflict, ""},
 	wire.NotEmpty:     {http.StatusConflict, ""},
 	wire.Changed:      {http.StatusPreconditionFailed, ""},
 	wire.TooLarge:     {http.StatusRequestEntityTooLarge, ""},
@@ -205,6 +206,9 @@ func etag(info *client.Info) string {
 	}
 	return `"` + tag + `"`
 }
+
+// sawStale errs on the safe side: the count is of all the proof's requests.
+func (x *exchange) sawStale() bool { return x.grid.StaleAnswers() != x.staleBefore }
 
 // flag says whether an answer may be stale, or fails if the client refuses those.
 func (x *exchange) flag(stale bool) error {

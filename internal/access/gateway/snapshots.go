@@ -34,7 +34,6 @@ type snapshotEntry struct {
 	Has     *row   `json:"has,omitempty"`
 	Same    bool   `json:"same,omitempty"`    // as the file is now
 	Problem string `json:"problem,omitempty"` // why it is not known whether it has anything there
-	stale   bool
 }
 
 func escapedPath(p string) string { return (&url.URL{Path: p}).EscapedPath() }
@@ -46,6 +45,7 @@ func (x *exchange) listSnapshots() error {
 	if err != nil {
 		return err
 	} else if place == nil {
+		page.Stale = x.sawStale()
 		return x.reply(page)
 	}
 	page.Project, page.Total = escapedPath(place.Project.Path), len(place.Project.Snapshots)
@@ -70,7 +70,7 @@ func (x *exchange) listSnapshots() error {
 	if err := asking.Wait(); err != nil {
 		return err
 	}
-	page.Stale = slices.ContainsFunc(page.Snapshots, func(e snapshotEntry) bool { return e.stale })
+	page.Stale = x.sawStale()
 	return x.reply(page)
 }
 
@@ -98,9 +98,8 @@ func (x *exchange) describeSnapshot(s client.Snapshot, inside string, now *clien
 	e := snapshotEntry{Name: url.PathEscape(s.Name), Taken: s.Taken.UnixMilli(), Path: escapedPath(inside)}
 	switch then, err := x.grid.Lstat(x.ctx, inside); {
 	case err == nil:
-		e.Has, e.Same, e.stale = new(rowOf(path.Base(inside), then)), now != nil && then.SameContents(now), then.Stale()
+		e.Has, e.Same = new(rowOf(path.Base(inside), then)), now != nil && then.SameContents(now)
 	case errors.Is(err, wire.NotFound), errors.Is(err, wire.NotDirectory):
-		e.stale = errors.Is(err, client.ErrStale)
 	default:
 		e.Problem = wire.KindOf(err).Error()
 	}

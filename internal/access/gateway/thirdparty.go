@@ -98,7 +98,7 @@ func (x *exchange) pull() error {
 		}
 		claims = append(claims, theirs...)
 		o.Digests = toKeep(nil, claims)
-		return x.grid.Put(ctx, x.path, io.MultiReader(verified(t.counted(response.Body), claims), aliasCheck{x}), o)
+		return x.grid.Put(ctx, x.path, io.MultiReader(verified(t.counted(withTrailers(response.Body, &response.Trailer)), claims), aliasCheck{x}), o)
 	})
 }
 
@@ -123,6 +123,7 @@ func (t *transfer) putOptions() (o client.PutOptions, err error) {
 func (t *transfer) fetch(ctx context.Context) (*http.Response, error) {
 	header := t.forwarded.Clone()
 	header.Set(staleHeader, "refuse") // if the source is a twinfs, since the copy would carry no flag
+	header.Set("Accept-Encoding", "identity")
 	if t.verify != "false" {
 		header.Set("Want-Digest", remoteAdler32.name)
 	}
@@ -134,6 +135,10 @@ func (t *transfer) fetch(ctx context.Context) (*http.Response, error) {
 	if response.StatusCode != http.StatusOK || response.ContentLength < 0 && len(response.TransferEncoding) == 0 {
 		response.Body.Close()
 		return nil, fmt.Errorf("the source's answer, with status %d, may not be the whole file", response.StatusCode)
+	}
+	if isEncoded(response.Header) {
+		_ = response.Body.Close() // nothing of it is wanted
+		return nil, errors.New("the source's answer has a Content-Encoding, and so is not the file as it is")
 	}
 	if t.isIndex(ctx, response) {
 		response.Body.Close()
@@ -233,6 +238,8 @@ func (t *transfer) send(ctx context.Context, f *client.File, info *client.Info) 
 	}
 	response.Body.Close()
 	switch {
+	case response.StatusCode == http.StatusAccepted && t.verify != "true":
+		return errors.New("the destination answered 202, and so may not have saved the file")
 	case t.moved.Load().Load() != info.Size():
 		return errors.New("the destination answered before it had the whole file")
 	case t.verify == "true":

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -33,7 +35,7 @@ func (x *exchange) bucket(name string) (*client.Dir, error) {
 	if !isName(name) {
 		return nil, s3err.GetBucketErr(s3err.ErrInvalidBucketName, name)
 	}
-	dir, err := x.openBucket(name)
+	dir, err := x.tree().OpenDir(x.ctx, name)
 	if x.isAbsent(err) {
 		return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucket, name)
 	} else if err != nil {
@@ -43,17 +45,15 @@ func (x *exchange) bucket(name string) (*client.Dir, error) {
 	return dir, nil
 }
 
-// openBucket follows no symbolic link for a presigned request. Whoever has been given
+// tree follows no symbolic link for a presigned request. Whoever has been given
 // one could otherwise plant a link, and use the signer's rights on any file.
-func (x *exchange) openBucket(name string) (*client.Dir, error) {
-	if !x.presigned {
-		return x.grid.OpenDir(x.ctx, path.Join(x.root, name))
-	}
-	root, err := x.grid.OpenDir(x.ctx, x.root)
-	if err != nil {
-		return nil, err
-	}
-	return root.WithoutSymlinks().OpenDir(x.ctx, name)
+func (x *exchange) tree() resolve.Tree {
+	return resolve.Tree{Grid: x.grid.Dir, Root: x.root, Plain: x.presigned}
+}
+
+// locate finds where a key is now, whatever has become of the directory that was its bucket.
+func (x *exchange) locate(bucketName, key string) (resolve.Place, error) {
+	return x.tree().Locate(x.ctx, path.Join(bucketName, key))
 }
 
 func (x *exchange) owner() s3response.Owner { return s3response.Owner{ID: x.user, DisplayName: x.user} }
@@ -88,8 +88,8 @@ func (backend) CreateBucket(ctx context.Context, in *awss3.CreateBucketInput, _ 
 		if in.CreateBucketConfiguration != nil && len(in.CreateBucketConfiguration.Tags) > 0 {
 			return notImplemented("tags on a bucket")
 		}
-		if _, err := x.bucket(name); err == nil {
-			return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, name) // clients that make sure of their bucket go on after this
+		if bucket, err := x.bucket(name); err == nil {
+			return x.alreadyThere(bucket, name)
 		}
 		if !newBucketName.MatchString(name) || ambiguousBucketName.MatchString(name) {
 			return s3err.GetBucketErr(s3err.ErrInvalidBucketName, name)
@@ -103,13 +103,35 @@ func (backend) CreateBucket(ctx context.Context, in *awss3.CreateBucketInput, _ 
 		}
 		_, err := x.grid.Make(x.ctx, path.Join(x.root, name), dir)
 		if errors.Is(err, fs.ErrExist) {
-			if _, err := x.bucket(name); err == nil {
-				return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, name)
+			if bucket, err := x.bucket(name); err == nil {
+				return x.alreadyThere(bucket, name)
 			}
 			return s3err.GetBucketErr(s3err.ErrBucketAlreadyExists, name)
 		}
 		return err
 	})
+}
+
+// alreadyThere refuses to make a bucket again. Clients that make sure of their bucket go on if they are told that it is
+// theirs. That is said of another user's only if it is shared with the caller, and in a root where strangers cannot take names.
+func (x *exchange) alreadyThere(bucket *client.Dir, name string) error {
+	info, err := bucket.Stat(x.ctx, ".")
+	if err != nil {
+		return err
+	}
+	if uid, _ := x.grid.IDs(); x.privileged || info.UID() == uid || info.UID() == 0 {
+		return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, name)
+	}
+	root, err := x.grid.Stat(x.ctx, x.root)
+	if err != nil {
+		return err
+	}
+	if root.Mode()&0o002 == 0 && info.Mode()&0o020 != 0 {
+		if _, err := bucket.IsEmpty(x.ctx); !errors.Is(err, wire.AccessDenied) {
+			return cmp.Or(err, error(s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, name)))
+		}
+	}
+	return s3err.GetBucketErr(s3err.ErrBucketAlreadyExists, name)
 }
 
 func (backend) DeleteBucket(ctx context.Context, name string) error {

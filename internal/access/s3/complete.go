@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -75,7 +74,10 @@ func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (
 	if err != nil {
 		return record{}, err
 	}
-	if t.private = t.private || u.Private || slices.ContainsFunc(parts, func(p part) bool { return p.Private }); t.private {
+	if err := x.guardsOfParts(&t, u.Multipart, parts, all); err != nil {
+		return record{}, err
+	}
+	if t.private = t.private || u.Private; t.hasOwnRights() {
 		if err := x.checkReplaceable(t); err != nil {
 			return record{}, err
 		}
@@ -180,7 +182,7 @@ func chooseParts(all map[int32]part, in *awss3.CompleteMultipartUploadInput) (pa
 			return nil, s3err.GetAPIError(s3err.ErrMalformedXML)
 		case i > 0 && number <= parts[i-1].Number:
 			return nil, s3err.GetAPIError(s3err.ErrInvalidPartOrder)
-		case !found || !vgw.AreEtagsSame(etag, p.ETag), sum.Value != "" && sum.Value != p.Checksum.Value:
+		case !found || number < 1 || !vgw.AreEtagsSame(etag, p.ETag), sum.Value != "" && sum.Value != p.Checksum.Value:
 			return nil, s3err.GetInvalidPartErr(*in.UploadId, number, etag)
 		case i > 0 && parts[i-1].Size < minPartSize:
 			return nil, s3err.GetEntityTooSmallErr(parts[i-1].Size, minPartSize)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -35,7 +37,7 @@ func (backend) DeleteObject(ctx context.Context, in *awss3.DeleteObjectInput) (*
 		// If the key has gone already, it may be by a request that did not live to prune.
 		removed, err := x.delete(bucket, *in.Bucket, *in.Key, conditions)
 		if err == nil && isPath(*in.Key) {
-			x.prune(bucket, *in.Key, removed)
+			x.prune(*in.Bucket, *in.Key, removed)
 		}
 		return new(awss3.DeleteObjectOutput), err
 	})
@@ -46,6 +48,9 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 	var ifAbsent error
 	if conditions.IfMatch != nil {
 		ifAbsent = s3err.GetAPIError(s3err.ErrNoSuchKey)
+	}
+	if len(key) > maxWalkedPath+wire.MaxName { // a mount can make longer keys than a PUT can, but no listing has this one
+		return false, s3err.GetKeyTooLongErr(int64(len(key)), maxKeyLength)
 	}
 	if !isPath(key) {
 		return false, ifAbsent
@@ -64,16 +69,13 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 			return false, err
 		}
 	}
-	bucket = bucket.WithoutSymlinks() // what lies beyond a link to a directory is another key's
-	switch {
+	at, err := x.locate(bucketName, key)
+	switch err = cmp.Or(err, at.MayRemove()); {
+	case err != nil:
 	case isFolderKey(key):
-		err = x.deleteFolder(bucket, key, o.entry)
-	case o != nil:
-		err = bucket.RemoveVersion(x.ctx, key, o.info.Version())
-	case x.staleReads.Doubts(x.user, where):
-		err = x.endMove(bucket, key, where)
+		err = x.deleteFolder(at, o.entry)
 	default:
-		err = bucket.RemoveVersion(x.ctx, key, client.Version{})
+		err = x.deleteFile(at, where, o)
 	}
 	if x.isAbsent(err) || errors.Is(err, wire.IsDirectory) {
 		return false, cmp.Or(x.unlessStale(nil), ifAbsent)
@@ -84,17 +86,34 @@ func (x *exchange) delete(bucket *client.Dir, bucketName, key string, conditions
 	return err == nil, err
 }
 
-// endMove deletes a file only if it is as the user was shown it.
-func (x *exchange) endMove(bucket *client.Dir, key, where string) error {
-	info, err := bucket.Lstat(x.ctx, key)
+// deleteFile removes a name that shows as a file. If conditions were judged by an object, it must still show that one.
+// It also removes a link that leads nowhere, as a client that is emptying a bucket may just have deleted its file.
+func (x *exchange) deleteFile(at resolve.Place, where string, judged *object) error {
+	named, err := at.Dir.Lookup(x.ctx, at.Name)
 	if err != nil {
 		return err
 	}
-	x.note(info)
-	if err := x.staleReads.Allow(x.user, where, info); err != nil {
+	entry := named.Info()
+	x.note(entry)
+	shown, err := resolve.Shown(x.ctx, at.Dir, entry)
+	version := entry.Version()
+	switch {
+	case err != nil:
+	case shown == nil && entry.Type() != fs.ModeSymlink, shown != nil && shown.IsDir():
+		err = wire.NotFound
+	case judged != nil:
+		if shown == nil || shown.Version() != judged.info.Version() {
+			err = client.ErrChanged
+		}
+	case x.staleReads.Doubts(x.user, where): // it may be the end of a move
+		err = x.staleReads.Allow(x.user, where, entry)
+	default:
+		version = client.Version{}
+	}
+	if err != nil {
 		return err
 	}
-	return bucket.RemoveVersion(x.ctx, key, info.Version())
+	return at.Dir.RemoveVersion(x.ctx, at.Name, version)
 }
 
 // unlessStale keeps a stale "not found" from passing for a deletion.
@@ -140,7 +159,7 @@ func (backend) DeleteObjects(ctx context.Context, in *awss3.DeleteObjectsInput) 
 			}
 		}
 		chosen := slices.Collect(maps.Values(oneBelow))
-		inParallel(len(chosen), func(i int) { x.prune(bucket, *objects[chosen[i]].Key, removed[chosen[i]]) })
+		inParallel(len(chosen), func(i int) { x.prune(*in.Bucket, *objects[chosen[i]].Key, removed[chosen[i]]) })
 		return out, nil
 	})
 }

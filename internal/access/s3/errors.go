@@ -7,6 +7,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -28,6 +29,7 @@ var codes = map[wire.Kind]struct {
 	wire.NotDirectory: {http.StatusConflict, "ObjectParentIsFile", ""},
 	wire.IsDirectory:  {http.StatusConflict, "ExistingObjectIsDirectory", ""},
 	wire.Exists:       {http.StatusConflict, "OperationAborted", ""},
+	wire.Busy:         {http.StatusConflict, "OperationAborted", ""},
 	wire.Changed:      {http.StatusPreconditionFailed, "PreconditionFailed", ""},
 	wire.OverLimit:    {http.StatusServiceUnavailable, "SlowDown", ""},
 	wire.TooManyOpen:  {http.StatusServiceUnavailable, "SlowDown", ""},
@@ -69,15 +71,6 @@ func notImplemented(what string) error {
 	return s3err.APIError{Code: "NotImplemented", Description: "twinfs does not support " + what, HTTPStatusCode: http.StatusNotImplemented}
 }
 
-// absent reports whether an error says that a path leads to nothing.
-func absent(err error) bool {
-	switch wire.KindOf(err) {
-	case wire.NotFound, wire.Gone, wire.NotDirectory, wire.SymlinkLoop, wire.NameTooLong:
-		return true
-	}
-	return false
-}
-
 // ifAbsent puts one of S3's errors in the place of one that says that a path leads to nothing.
 func (x *exchange) ifAbsent(err error, instead s3err.ErrorCode) error {
 	if x.isAbsent(err) {
@@ -86,10 +79,10 @@ func (x *exchange) ifAbsent(err error, instead s3err.ErrorCode) error {
 	return err
 }
 
-// isAbsent is absent, for an error that will go no further. It keeps the error's flag.
+// isAbsent is resolve.Absent, for an error that will go no further. It keeps the error's flag.
 func (x *exchange) isAbsent(err error) bool {
 	if errors.Is(err, client.ErrStale) {
 		x.stale.Store(true)
 	}
-	return err != nil && absent(err)
+	return err != nil && resolve.Absent(err)
 }

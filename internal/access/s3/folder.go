@@ -5,19 +5,20 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"maps"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // S3 has no directories: a prefix exists while some key has it. So a directory goes when S3 deletes the last key
-// in it, wherever it was made. It stays if it is an object itself, or has rights, attributes or a quota of its own.
+// in it, wherever it was made. It stays if it is an object itself, or if the next key would not make it again as it is.
 
 // folderXattr has the folderKind of a directory that was made through S3, as JSON.
 const folderXattr = "user.s3.folder"
@@ -63,26 +64,47 @@ func (x *exchange) nearestDir(bucket *client.Dir, key string) (dir *client.Dir, 
 	return bucket, key, nil
 }
 
-// makeParent returns the directory that is to hold a key, making those that are missing.
-func (x *exchange) makeParent(bucket *client.Dir, key string) (dir *client.Dir, made bool, err error) {
-	dir, rest, err := x.nearestDir(bucket, key)
+// makeParent makes the directories that are missing on the way to a target.
+func (x *exchange) makeParent(bucket *client.Dir, t target) error {
+	dir, rest, err := x.nearestDir(bucket, strings.TrimSuffix(t.key, "/"))
+	if err != nil {
+		return err
+	}
 	names := strings.Split(rest, "/")
-	for i := 0; err == nil && i < len(names)-1; i++ {
-		if _, err = dir.Make(x.ctx, names[i], newDirectory(impliedFolder.xattrs())); err == nil || errors.Is(err, fs.ErrExist) {
-			dir, err = dir.OpenDir(x.ctx, names[i])
+	for i, name := range names[:len(names)-1] {
+		n, err := t.guards[len(names)-1-i].Protect(x.ctx, dir, newDirectory(impliedFolder.xattrs()))
+		if err != nil {
+			return err
+		}
+		if _, err := dir.Make(x.ctx, name, n); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		if dir, err = dir.OpenDir(x.ctx, name); err != nil {
+			return err
 		}
 	}
-	return dir, len(names) > 1, err
+	return nil
 }
 
-// inParent has place put something at a key's last name. If that fails, the directories that were made for it go again.
-func (x *exchange) inParent(bucket *client.Dir, key string, place func(dir *client.Dir, name string) error) error {
-	dir, made, err := x.makeParent(bucket, key)
-	if err == nil {
-		err = place(dir, path.Base(key))
+// inParent has place put something at a target's last name. If that fails, the directories that were made for it go again.
+// It follows the whole path afresh: an upload may have taken hours, and what was its bucket may be a backup by now.
+func (x *exchange) inParent(t target, place func(resolve.Place) error) error {
+	var madeIn *client.Dir
+	at, err := x.locate(t.bucketName, t.key)
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale) {
+		x.lastBucket.dir = nil
+		if madeIn, err = x.bucket(t.bucketName); err != nil {
+			return err
+		}
+		if err = x.makeParent(madeIn, t); err == nil {
+			at, err = x.locate(t.bucketName, t.key)
+		}
 	}
-	if err != nil && made && !errors.Is(err, client.ErrUnknownOutcome) {
-		x.prune(bucket, key, false)
+	if err == nil {
+		err = place(at)
+	}
+	if err != nil && madeIn != nil && !errors.Is(err, client.ErrUnknownOutcome) {
+		x.prune(t.bucketName, t.key, false)
 	}
 	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale) {
 		return errParentGone
@@ -94,9 +116,13 @@ var errParentGone = slowDown("the key's directory was removed just as the object
 
 // prune removes the directories above a key, as far as they are empty. A plain one is an object while it is empty, so it
 // goes only if the key has just been removed. If it cannot, all that is left is an empty directory, so it reports nothing.
-func (x *exchange) prune(bucket *client.Dir, key string, removed bool) {
+func (x *exchange) prune(bucketName, key string, removed bool) {
 	for above := path.Dir(strings.TrimSuffix(key, "/")); above != "."; above = path.Dir(above) {
-		entry, err := bucket.Lookup(x.ctx, above)
+		var entry *client.Entry
+		at, err := x.locate(bucketName, above)
+		if err = cmp.Or(err, at.MayRemove()); err == nil {
+			entry, err = at.Dir.Lookup(x.ctx, at.Name)
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil || !entry.Info().IsDir() {
@@ -114,57 +140,48 @@ func (x *exchange) prune(bucket *client.Dir, key string, removed bool) {
 		if empty, err := dir.IsEmpty(x.ctx); err != nil || !empty {
 			return
 		}
-		if same, err := x.isAsMade(bucket, above, entry, kind); err != nil || !same {
+		if same, err := x.isAsMade(at, entry, kind); err != nil || !same {
 			return
 		}
-		if err := bucket.RemoveDirVersion(x.ctx, above, kind.of(entry.Info())); err != nil && !absent(err) && !errors.Is(err, client.ErrChanged) {
+		if err := at.Dir.RemoveDirVersion(x.ctx, at.Name, kind.of(entry.Info())); err != nil && !resolve.Absent(err) && !errors.Is(err, client.ErrChanged) {
 			return
 		}
 	}
 }
 
 // isAsMade reports whether a directory has just what it would get if it were made again for another key.
-// A plain one may have been made with any umask, so it may have its parent's mode instead.
-func (x *exchange) isAsMade(bucket *client.Dir, name string, entry *client.Entry, kind folderKind) (bool, error) {
-	parent, err := x.lookUp(bucket, path.Dir(name))
+func (x *exchange) isAsMade(at resolve.Place, entry *client.Entry, kind folderKind) (bool, error) {
+	parent, err := at.Dir.Lookup(x.ctx, ".")
 	if err != nil {
 		return false, err
 	}
 	inherited, inheritedErr := x.aclOf(parent, acl.DefaultXattr)
-	defaults, defaultsErr := x.aclOf(entry, acl.DefaultXattr)
-	access, accessErr := x.aclOf(entry, acl.AccessXattr)
-	project, err := bucket.ProjectOf(x.ctx, name)
-	if err := cmp.Or(inheritedErr, defaultsErr, accessErr, err); err != nil {
+	xattrs, xattrsErr := entry.Xattrs(x.ctx)
+	project, err := at.Dir.ProjectOf(x.ctx, at.Name)
+	if err := cmp.Or(inheritedErr, xattrsErr, err); err != nil {
 		return false, err
 	}
-	wantMode, wantAccess := fs.ModePerm&^umask, acl.List(nil)
+	info, above := entry.Info(), parent.Info()
+	uid, gid := x.grid.IDs()
+	mode, acls := fs.ModePerm&^umask, map[string][]byte{}
 	if inherited != nil {
-		wantMode = fs.FileMode(inherited.Mode())
+		mode, acls[acl.DefaultXattr] = fs.FileMode(inherited.Mode()), inherited.Xattr()
 	}
 	if inherited.Extended() {
-		wantAccess = inherited
+		acls[acl.AccessXattr] = inherited.Xattr()
 	}
-	info := entry.Info()
-	if parent.Info().Mode()&fs.ModeSetgid != 0 {
-		if wantMode |= fs.ModeSetgid; info.GID() != parent.Info().GID() {
-			return false, nil
-		}
+	if above.Mode()&fs.ModeSetgid != 0 {
+		mode, gid = mode|fs.ModeSetgid, above.GID()
 	}
-	if above := parent.Info(); kind == plainFolder {
-		xattrs, err := entry.Xattrs(x.ctx)
-		delete(xattrs, acl.AccessXattr)
-		delete(xattrs, acl.DefaultXattr)
-		if err != nil || len(xattrs) > 0 || info.UID() != above.UID() || info.GID() != above.GID() {
-			return false, err
-		}
-		// Whoever may pass through the parent could list the directory that is made next.
-		hidesNames := (info.Mode()&0o011)<<2&^info.Mode() != 0
-		if info.Mode() == above.Mode() && !hidesNames {
-			wantMode = above.Mode() &^ fs.ModeDir
+	ownerFits := info.UID() == uid && uid == above.UID()
+	if kind == impliedFolder {
+		ownerFits = true // it is whoever happened to put the first key
+		for _, own := range []string{folderXattr, folderRecordXattr, tagsXattr} {
+			delete(xattrs, own)
 		}
 	}
 	isProject := project != nil && project.ID == info.Inode()
-	return !isProject && info.Mode()&^fs.ModeDir == wantMode && slices.Equal(access, wantAccess) && slices.Equal(defaults, inherited), nil
+	return !isProject && ownerFits && info.GID() == gid && info.Mode() == fs.ModeDir|mode && maps.EqualFunc(xattrs, acls, bytes.Equal), nil
 }
 
 // aclOf returns nil if there is none.
@@ -231,9 +248,9 @@ func (x *exchange) putFolder(t target, r record, tags map[string]string) error {
 	if len(tags) > 0 {
 		xattrs[tagsXattr] = marshal(tags)
 	}
-	return x.inParent(t.bucket, strings.TrimSuffix(t.key, "/"), func(dir *client.Dir, name string) error {
+	return x.inParent(t, func(at resolve.Place) error {
 		for range attempts {
-			err := x.makeFolder(dir, name, t, xattrs)
+			err := x.makeFolder(at.Dir, at.Name, t, xattrs)
 			if !errors.Is(err, client.ErrChanged) && !x.isAbsent(err) || errors.Is(err, wire.NotDirectory) || t.ifVersion != (client.Version{}) {
 				return err
 			}
@@ -245,9 +262,9 @@ func (x *exchange) putFolder(t target, r record, tags map[string]string) error {
 // makeFolder makes one attempt at putFolder.
 func (x *exchange) makeFolder(dir *client.Dir, name string, t target, xattrs map[string][]byte) error {
 	if t.ifVersion == (client.Version{}) {
-		folder := newDirectory(xattrs)
-		if t.private {
-			folder.Mode = fs.ModeDir | 0o700
+		folder, err := x.protect(t, dir, newDirectory(xattrs))
+		if err != nil {
+			return err
 		}
 		if _, err := dir.Make(x.ctx, name, folder); !errors.Is(err, fs.ErrExist) {
 			return err
@@ -320,9 +337,8 @@ func (x *exchange) makeFolderPrivate(entry *client.Entry, madeByS3 bool) error {
 }
 
 // deleteFolder deletes the object that a directory is. One that still has keys in it stays for them.
-func (x *exchange) deleteFolder(bucket *client.Dir, key string, entry *client.Entry) error {
-	name := strings.TrimSuffix(key, "/")
-	if err := bucket.RemoveDir(x.ctx, name); !errors.Is(err, wire.NotEmpty) {
+func (x *exchange) deleteFolder(at resolve.Place, entry *client.Entry) error {
+	if err := at.Dir.RemoveDir(x.ctx, at.Name); !errors.Is(err, wire.NotEmpty) {
 		return err
 	}
 	if kind, err := x.kindOfFolder(entry); err != nil || kind == impliedFolder {
@@ -331,6 +347,6 @@ func (x *exchange) deleteFolder(bucket *client.Dir, key string, entry *client.En
 	if err := entry.SetXattr(x.ctx, folderXattr, marshal(impliedFolder)); err != nil {
 		return err
 	}
-	bucket.RemoveDirVersion(x.ctx, name, impliedFolder.of(entry.Info())) // in case its last key went meanwhile, and found it explicit
+	_ = at.Dir.RemoveDirVersion(x.ctx, at.Name, impliedFolder.of(entry.Info())) // in case its last key went meanwhile, and found it explicit
 	return nil
 }

@@ -53,10 +53,8 @@ func (x *exchange) open(bucketName, key string, conditions vgw.PreConditions) (*
 	if err != nil {
 		return nil, x.ifAbsent(err, s3err.ErrNoSuchKey)
 	}
-	if x.shows(o) {
-		x.staleReads.NoteLook(x.user, x.pathOf(bucketName, key), o.info)
-	}
 	if x.shows(o) && o.info.Stale() {
+		x.staleReads.NoteLook(x.user, x.pathOf(bucketName, key), o.info)
 		if entry, err := bucket.Lstat(x.ctx, key); err == nil { // otherwise a link is taken for a newcomer
 			x.staleReads.NoteLink(x.user, x.pathOf(bucketName, key), entry)
 		}
@@ -72,6 +70,9 @@ func (x *exchange) open(bucketName, key string, conditions vgw.PreConditions) (*
 			return nil, err
 		}
 		return nil, s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	}
+	if x.shows(o) && !o.info.Stale() { // a refusal ends no doubt
+		x.staleReads.NoteLook(x.user, x.pathOf(bucketName, key), o.info)
 	}
 	return o, nil
 }
@@ -139,11 +140,12 @@ func (x *exchange) get(in *awss3.GetObjectInput) (*awss3.GetObjectOutput, error)
 		out.ChecksumType = o.Checksum.Type
 	}
 	if x.http.IsGet() {
-		if out.Body, err = x.download(o.section(offset, length)); err != nil {
-			return nil, err
-		}
+		contents := o.section(offset, length)
 		if x.shows(o) {
-			x.staleReads.Note(x.user, x.pathOf(*in.Bucket, *in.Key), o.info, offset == 0)
+			contents = io.NewSectionReader(x.staleReads.Fetching(x.user, x.pathOf(*in.Bucket, *in.Key), o.info, o.file), offset, length)
+		}
+		if out.Body, err = x.download(contents); err != nil {
+			return nil, err
 		}
 	}
 	x.describe(o.info)

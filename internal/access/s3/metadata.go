@@ -6,6 +6,7 @@ import (
 	"maps"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 func (x *exchange) setMetadata(t target, o *object, r record, tags map[string]string) (*client.Info, record, error) {
 	named, err := t.bucket.WithoutSymlinks().Lookup(x.ctx, t.key)
 	switch {
-	case absent(err):
+	case resolve.Absent(err):
 		return nil, r, client.ErrChanged
 	case err != nil:
 		return nil, r, err
@@ -35,7 +36,7 @@ func (x *exchange) setMetadata(t target, o *object, r record, tags map[string]st
 	}
 	set := func(attribute string, value any) error {
 		err := t.bucket.SetXattrVersion(x.ctx, t.key, attribute, marshal(value), t.ifVersion)
-		if absent(err) {
+		if resolve.Absent(err) {
 			return client.ErrChanged
 		}
 		return err

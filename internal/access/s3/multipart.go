@@ -101,7 +101,7 @@ func (backend) UploadPart(ctx context.Context, in *awss3.UploadPartInput) (*awss
 			if err != nil {
 				return err
 			}
-			p, err := x.appendPart(u.Multipart, part{Number: *in.PartNumber}, contents)
+			p, err := x.appendPart(u.Multipart, part{Number: *in.PartNumber}, contents, nil)
 			out.ETag = &p.ETag
 			p.Checksum.putIn(out)
 			return err
@@ -119,13 +119,14 @@ func (backend) UploadPartCopy(ctx context.Context, in *awss3.UploadPartCopyInput
 			if err != nil {
 				return err
 			}
+			var of guards
 			p := part{Number: *in.PartNumber}
 			if ontoItself, err := x.isOntoItself(bucket, key, *in.Bucket, *in.Key); err != nil {
 				return err
 			} else if ontoItself {
 				p.Of = [2]uint64{source.info.Inode(), source.info.Generation()}
-			} else {
-				p.Private = source.isPrivate()
+			} else if of, err = x.guardsOf(source.object, bucket, key, *in.Bucket, *in.Key); err != nil {
+				return err
 			}
 			offset, length, err := vgw.ParseCopySourceRange(source.size(), aws.ToString(in.CopySourceRange))
 			if err != nil {
@@ -138,7 +139,7 @@ func (backend) UploadPartCopy(ctx context.Context, in *awss3.UploadPartCopyInput
 			if err != nil {
 				return err
 			}
-			p, err = x.appendPart(u.Multipart, p, contents)
+			p, err = x.appendPart(u.Multipart, p, contents, of)
 			out.ETag, out.LastModified = &p.ETag, time.Unix(p.Time, 0).UTC()
 			p.Checksum.putIn(&out)
 			return err

@@ -142,9 +142,6 @@ type object struct {
 	record
 }
 
-// isPrivate reports whether only its owner may use it.
-func (o *object) isPrivate() bool { return o.info.Mode()&0o077 == 0 }
-
 func (o *object) size() int64 {
 	if o.info.IsDir() {
 		return 0

@@ -2,7 +2,9 @@ package s3
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"io"
 	"time"
 
@@ -28,18 +30,29 @@ type part struct {
 	Of [2]uint64 `json:"of,omitzero"`
 	// From is where in that object it begins.
 	From int64 `json:"at,omitempty"`
-	// Private is set if this is a copy from another object, which is private.
+	// Private is set if this is a copy from another object, which keeps someone out. Its guards then come just
+	// before it, as a part with the negative of its number.
 	Private bool `json:"private,omitempty"`
 
 	offset int64
 }
 
 // appendPart saves a part, of which it fills in all that the contents tell.
-func (x *exchange) appendPart(upload *client.Multipart, p part, contents *body) (part, error) {
-	p.Size = contents.size
+func (x *exchange) appendPart(upload *client.Multipart, p part, contents *body, of guards) (part, error) {
+	var note []byte
+	if p.Size, p.Private = contents.size, len(of) > 0; p.Private {
+		note = marshal(of)
+		note = append(note, part{Number: -p.Number, Size: int64(len(note)), ETag: fmt.Sprintf("%x", sha256.Sum256(note))}.padded()...)
+	}
 	t := &trailer{contents: contents, part: p}
-	err := upload.Append(x.ctx, io.MultiReader(contents, t))
+	err := upload.Append(x.ctx, io.MultiReader(bytes.NewReader(note), contents, t))
 	return t.part, err
+}
+
+func (p part) padded() []byte {
+	padded := bytes.Repeat([]byte{' '}, trailerSize)
+	copy(padded, marshal(p))
+	return padded
 }
 
 // A trailer is made when it is first read, which is when the contents have been.
@@ -52,9 +65,7 @@ type trailer struct {
 func (t *trailer) Read(p []byte) (int, error) {
 	if t.encoded == nil {
 		t.part.Time, t.part.ETag, t.part.Checksum = time.Now().Unix(), t.contents.etag(), t.contents.checksum()
-		padded := bytes.Repeat([]byte{' '}, trailerSize)
-		copy(padded, marshal(t.part))
-		t.encoded = bytes.NewReader(padded)
+		t.encoded = bytes.NewReader(t.part.padded())
 	}
 	return t.encoded.Read(p)
 }

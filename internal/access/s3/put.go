@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
-	"path"
 	"strings"
 	"sync"
 
@@ -19,22 +18,24 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 )
 
 // A target is where an object is to be saved, and on what condition.
 type target struct {
-	bucket    *client.Dir
-	key       string
-	path      string // in the grid
-	private   bool
-	ifAbsent  bool
-	ifVersion client.Version
+	bucketName string
+	bucket     *client.Dir // as it was when the request began
+	key        string
+	path       string // in the grid
+	private    bool
+	guards     guards // of what it is a copy of
+	ifAbsent   bool
+	ifVersion  client.Version
 }
 
 // target checks a key and the request's conditions, which the primary will check again.
 func (x *exchange) target(bucketName, key string) (t target, err error) {
-	t.key, t.path, t.private = key, x.pathOf(bucketName, key), x.asksPrivate()
+	t.bucketName, t.key, t.path, t.private = bucketName, key, x.pathOf(bucketName, key), x.asksPrivate()
 	if err := checkNewKey(key); err != nil {
 		return t, err
 	}
@@ -65,20 +66,22 @@ func (x *exchange) target(bucketName, key string) (t target, err error) {
 
 // place has save put a new file at the target.
 func (x *exchange) place(t target, n client.NewFile, save func(dir *client.Dir, name string, n client.NewFile) (*client.Info, error)) (info *client.Info, err error) {
-	if t.private { // so it takes neither the owner nor the rights of a file that it replaces
-		n.Mode, n.Replace = 0o600, client.Unlink
+	if t.hasOwnRights() { // so it takes neither the owner nor the rights of a file that it replaces
+		n.Replace = client.Unlink
 	}
 	if t.ifAbsent {
 		n.Replace = client.Never
 	}
-	err = x.inParent(t.bucket, t.key, func(dir *client.Dir, name string) (err error) {
-		// A link to a directory is not listed, so the client cannot know that the name is another key's.
-		throughLink := dir.Path() != path.Join(t.bucket.Path(), path.Dir(t.key))
-		if throughLink {
+	err = x.inParent(t, func(at resolve.Place) error {
+		n, err := x.protect(t, at.Dir, n)
+		if err != nil {
+			return err
+		}
+		if at.ThroughLink {
 			n.Replace = client.Never
 		}
-		if info, err = save(dir, name, n); throughLink && !t.ifAbsent && errors.Is(err, fs.ErrExist) {
-			return wire.Errorf(wire.AccessDenied, "%s is not replaced through a symbolic link to a directory", path.Join(dir.Path(), name))
+		if info, err = save(at.Dir, at.Name, n); !t.ifAbsent && errors.Is(err, fs.ErrExist) {
+			return cmp.Or(at.MayRemove(), err)
 		}
 		return err
 	})
@@ -179,18 +182,16 @@ func (x *exchange) openSource(header string, conditions vgw.PreConditions) (o *o
 
 // realPath returns where a key's last name is, with no symbolic links on the way, or "" if it has no directory.
 func (x *exchange) realPath(bucketName, key string) (string, error) {
-	bucket, err := x.bucket(bucketName)
-	if err != nil || !isPath(key) {
+	if _, err := x.bucket(bucketName); err != nil || !isPath(key) {
 		return "", err
 	}
-	key = strings.TrimSuffix(key, "/")
-	dir, err := bucket.OpenDir(x.ctx, path.Dir(key))
+	at, err := x.locate(bucketName, key)
 	if x.isAbsent(err) {
 		return "", nil
 	} else if err != nil {
 		return "", err
 	}
-	return path.Join(dir.Path(), path.Base(key)), nil
+	return at.Path(), nil
 }
 
 // isOntoItself reports whether a copy's destination is its source. It refuses one that is so under
@@ -252,6 +253,11 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 	if err := cmp.Or(err, bodyErr, targetErr); err != nil {
 		return nil, err
 	}
+	if !ontoItself {
+		if t.guards, err = x.guardsOf(source.object, bucket, key, t.bucketName, t.key); err != nil {
+			return nil, err
+		}
+	}
 	if isFolderKey(t.key) {
 		return &s3response.CopyObjectResult{ETag: new(emptyETag), LastModified: new(source.info.ModTime())}, x.putEmptyFolder(t, contents, h, tags)
 	}
@@ -267,8 +273,6 @@ func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectRe
 			return nil, errSourceChanged
 		}
 		t.ifVersion = source.info.Version()
-	} else if source.isPrivate() { // a client that moves an object does not ask again
-		t.private = true
 	}
 	info, r, err := save(t, contents, h, tags)
 	if ontoItself && errors.Is(err, client.ErrChanged) {

@@ -9,6 +9,8 @@ import (
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/twinfs/twinfs/internal/access/gateway"
 )
 
 // versitygw passes over whatever it does not know. So a request is refused here if any part of it would be ignored.
@@ -48,7 +50,7 @@ func checkRequest(c fiber.Ctx) error {
 			return notImplemented("the header " + lower)
 		}
 	}
-	if asked := c.Get(staleHeader); asked != "" && asked != "refuse" && asked != "accept" {
+	if !gateway.IsStaleWish(c.Get(staleHeader)) {
 		return invalid(staleHeader + " is either refuse or accept")
 	}
 	if c.Method() == fiber.MethodPost && len(header.MultipartFormBoundary()) > 0 {
@@ -145,7 +147,7 @@ func changeOf(c fiber.Ctx) change {
 
 // heeded says which changes heed a header. A change is refused if it has a condition or an x-amz- header that it does not heed.
 var heeded = map[string]change{
-	"content-range": 0, "if-unmodified-since": 0, "if-modified-since": 0,
+	"content-range": 0, "range": 0, "if-unmodified-since": 0, "if-modified-since": 0,
 	"if-match": saves | deletesObject, "if-none-match": saves,
 	"x-amz-if-match-size": deletesObject, "x-amz-if-match-last-modified-time": deletesObject,
 
@@ -199,6 +201,8 @@ func isWellFormed(c fiber.Ctx, name, value string) bool {
 	switch name {
 	case "if-match", "if-none-match", "x-amz-copy-source", "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match":
 		return strings.Trim(value, `"`) != ""
+	case "x-amz-trailer":
+		return strings.HasSuffix(c.Get("X-Amz-Content-Sha256"), "-TRAILER")
 	case "x-amz-if-match-size":
 		return utils.ParseIfMatchSize(c) != nil
 	case "x-amz-if-match-last-modified-time":

@@ -12,6 +12,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -163,7 +164,7 @@ func (w *walk) visit(dir *client.Dir, info *client.Info, key string) (err error)
 	case info.IsDir(), info.Mode().IsRegular():
 		w.add(key, entry)
 	case info.Type() == fs.ModeSymlink && key > w.after: // one to a directory could lead round in a circle
-		err = w.link(dir, entry, key)
+		err = w.link(dir, info, key)
 	}
 	switch {
 	case w.x.isAbsent(err):
@@ -180,20 +181,16 @@ func (w *walk) visit(dir *client.Dir, info *client.Info, key string) (err error)
 	}
 }
 
-// link lists a symbolic link that leads to a file. One that the caller may not follow is listed
-// with its own size and time, and is then like any file that the caller may not read.
-func (w *walk) link(dir *client.Dir, link *client.Entry, key string) error {
-	switch target, err := w.x.lookUp(dir, link.Info().Name()); {
-	case errors.Is(err, wire.AccessDenied):
-		if !w.x.presigned { // which never follows one
-			w.add(key, link)
-		}
-	case err != nil:
-		return err
-	case target.Info().Mode().IsRegular():
-		w.add(key, target)
+// link lists a symbolic link that shows as a file.
+func (w *walk) link(dir *client.Dir, link *client.Info, key string) error {
+	if w.x.presigned { // which never follows one
+		return nil
 	}
-	return nil
+	shown, err := resolve.Shown(w.x.ctx, dir, link)
+	if shown != nil && !shown.IsDir() {
+		w.add(key, dir.Entry(shown))
+	}
+	return err
 }
 
 // names yields, in order of name, the entries of a directory that can have keys for this page.

@@ -10,12 +10,14 @@ package stalereads
 
 import (
 	"hash/maphash"
+	"io"
 	"io/fs"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -24,6 +26,8 @@ const (
 	keptFor = 24 * time.Hour
 	// maxFiles bounds one user's. Beyond it, any file may be one of them.
 	maxFiles = 1 << 18
+	// maxRanges is far more than the parts of a file that a tool fetches at once.
+	maxRanges = 256
 )
 
 // ErrUnseen refuses a deletion. It is of a kind that tools do not simply repeat.
@@ -46,6 +50,9 @@ type answer struct {
 	state
 	contents bool   // and not only a description
 	link     uint64 // the inode of the symbolic link that led to it, if one did
+
+	current state      // what the user has begun to fetch since
+	fetched ranges.Set // of that
 }
 
 // A state has a time as well, since the generation of a save that was never committed is used again.
@@ -61,16 +68,53 @@ func stateOf(info *client.Info) state {
 
 var seed = maphash.MakeSeed()
 
-// Note is told of each read of a file's contents. One that is current, and from the start, ends the doubt.
-func (l *Log) Note(who, path string, info *client.Info, fromStart bool) {
-	if info.Stale() {
+// Fetching is told of each request for a file's contents, and returns what to send them from.
+// Current contents end the doubt once all of them have been read, by however many requests.
+func (l *Log) Fetching(who, path string, info *client.Info, contents io.ReaderAt) io.ReaderAt {
+	switch {
+	case info.Stale():
 		l.doubt(who, path, answer{state: stateOf(info), contents: true})
-	} else if fromStart {
-		l.Forget(who, path)
+	case l.WasFile(who, path):
+		return fetch{contents, l, who, path, info}
+	}
+	return contents
+}
+
+type fetch struct {
+	contents  io.ReaderAt
+	log       *Log
+	who, path string
+	info      *client.Info
+}
+
+func (f fetch) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.contents.ReadAt(p, offset)
+	if n > 0 {
+		f.log.fetched(f.who, f.path, f.info, ranges.Of(uint64(offset), uint64(n)))
+	}
+	return n, err
+}
+
+func (l *Log) fetched(who, path string, info *client.Info, part ranges.Range) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	u, name := l.find(who), maphash.String(seed, path)
+	if u == nil {
+		return
+	}
+	given, doubted := u.given[name]
+	if given.current != stateOf(info) || len(given.fetched) > maxRanges {
+		given.current, given.fetched = stateOf(info), nil
+	}
+	if given.fetched = given.fetched.Union(ranges.New(part)); doubted && !given.fetched.Covers(ranges.Of(0, uint64(info.Size()))) {
+		u.given[name] = given
+	} else {
+		delete(u.given, name)
 	}
 }
 
 // NoteLook is told of each description of a file. One that is current ends the doubt that others have caused.
+// It tells all that there is to know of an empty file.
 func (l *Log) NoteLook(who, path string, info *client.Info) {
 	if info.Stale() {
 		l.doubt(who, path, answer{state: stateOf(info)})
@@ -78,7 +122,7 @@ func (l *Log) NoteLook(who, path string, info *client.Info) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if u, name := l.find(who), maphash.String(seed, path); u != nil && !u.given[name].contents {
+	if u, name := l.find(who), maphash.String(seed, path); u != nil && (!u.given[name].contents || info.Size() == 0) {
 		delete(u.given, name)
 	}
 }
@@ -113,7 +157,7 @@ func (l *Log) doubt(who, path string, given answer) {
 	if known && before.state != given.state {
 		given.state = state{}
 	}
-	u.given[name] = answer{given.state, given.contents || before.contents, before.link}
+	u.given[name] = answer{state: given.state, contents: given.contents || before.contents, link: before.link}
 }
 
 func (u *user) expired() bool { return time.Since(u.last) > keptFor }

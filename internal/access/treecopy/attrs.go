@@ -129,6 +129,11 @@ func (j *Job) attrsFor(ctx context.Context, source file, from, to entry) (attrs,
 	if err != nil {
 		return attrs{}, err
 	}
+	if kind := source.info().mode.Type(); j.Guarded && a.keepsOut(kind) {
+		guard := a.guard(kind)
+		guard.mtime = a.mtime
+		return guard.fitTo(ctx, to.dir)
+	}
 	if !j.Archive {
 		mode := a.withoutACLs().mode
 		if !source.info().mode.IsDir() {

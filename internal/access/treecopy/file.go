@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -14,6 +15,10 @@ import (
 func (j *Job) leaf(ctx context.Context, from, to entry) error {
 	if kind := from.info.mode.Type(); kind != 0 && kind != fs.ModeSymlink && !j.Archive {
 		return fmt.Errorf("%s is a device, pipe or socket, and was left out; give -a to copy it", from.path)
+	}
+	from, err := j.follow(ctx, from)
+	if err != nil {
+		return err
 	}
 	source, err := from.dir.listed(ctx, from.info)
 	if err != nil {
@@ -26,6 +31,30 @@ func (j *Job) leaf(ctx context.Context, from, to entry) error {
 		}
 	}
 	return err
+}
+
+// follow returns what is to be copied for a source, as Options.Follow has it.
+func (j *Job) follow(ctx context.Context, from entry) (entry, error) {
+	in, onGrid := from.dir.(*gridDir)
+	if j.Follow == nil || !onGrid || from.info.mode.Type() != fs.ModeSymlink {
+		return from, nil
+	}
+	target, err := j.Follow(ctx, in.Dir, from.info.onGrid, from.below)
+	if target == "" || err != nil {
+		return from, err
+	}
+	parent, err := in.OpenDir(ctx, path.Dir(target))
+	if err != nil {
+		return from, err
+	}
+	found, err := parent.Lstat(ctx, path.Base(target))
+	if err != nil {
+		return from, err
+	} else if !found.Mode().IsRegular() {
+		return from, fmt.Errorf("%s: %w", from.path, ErrNotWhole)
+	}
+	from.dir, from.name, from.info = &gridDir{Dir: parent}, found.Name(), infoOf(found)
+	return from, nil
 }
 
 // leafOf closes the source.

@@ -41,7 +41,9 @@ type Options struct {
 	// as modes, times, symbolic links and holes. NoPreserve is what it may give up.
 	Archive    bool
 	NoPreserve Properties
-	Exclude    []string // patterns for files that are neither copied nor deleted
+	// Guarded gives the copy of what not everyone may read the group and ACLs of its source, or else fewer rights.
+	Guarded bool
+	Exclude []string // patterns for files that are neither copied nor deleted
 	// Centre names the centre whose numbers this machine's users and groups have. NumericIDs says instead
 	// that they have the grid's. With neither, only the numbers that the credential vouches for are carried.
 	Centre     string
@@ -60,6 +62,9 @@ type Options struct {
 	// Admit, if set, is asked about each source on the grid: when it is found, and again
 	// when it has been opened. The top's depth is zero. An error leaves the source out.
 	Admit func(source *client.Info, depth int) error
+	// Follow, if set, is asked about each symbolic link on the grid, by its path from the top. It returns the path of
+	// a regular file to copy in the link's place, or "" for a copy of the link.
+	Follow func(ctx context.Context, in *client.Dir, link *client.Info, below string) (string, error)
 	// Mounts, if set, returns the grid's mounts that are at, above or below a local path: for
 	// each one's directory, the grid's path that it shows.
 	Mounts func(ctx context.Context, local string) (map[string]string, error)

@@ -70,7 +70,7 @@ func narrow(req *wire.Request) bool {
 		o := op.Create
 		op.Create = &wire.Create{
 			Dir: o.GetDir(), Name: o.GetName(), Mode: o.GetMode(), Umask: o.GetUmask(), Target: o.GetTarget(), Rdev: o.GetRdev(),
-			Exclusive: true, Replace: o.GetReplace(), Change: o.GetChange(), Xattrs: o.GetXattrs(),
+			Exclusive: true, Replace: o.GetReplace(), Change: o.GetChange(), Xattrs: o.GetXattrs(), Recoverable: o.GetRecoverable(),
 		}
 	default:
 		return false

@@ -32,7 +32,7 @@ func (c *creation) request(ino uint64, body *wire.Save) *wire.Create {
 	return &wire.Create{
 		Dir: c.Dir, Name: c.Name, Ino: ino, Mode: syscall.S_IFREG | c.Mode&0o7777, Umask: c.Umask,
 		Exclusive: true, Write: true, Save: body, Replace: c.Replace, Change: c.Change, Xattrs: c.Xattrs,
-		Digests: c.Digests,
+		Digests: c.Digests, Recoverable: c.Recoverable,
 	}
 }
 

@@ -37,7 +37,7 @@ func (c *call) create(op *wire.Create) (result, error) {
 		return result{}, err
 	}
 	if p.file != nil {
-		if err := c.replace(p, n, op.Replace); err != nil {
+		if err := c.replace(p, n, op); err != nil {
 			return result{}, err
 		}
 	}

@@ -260,7 +260,7 @@ func (c *call) joinMultipart(n *inode, p place, op *wire.Join) (result, error) {
 	n.uid, n.gid, n.mode, n.access, n.inUse = blank.uid, blank.gid, blank.mode, blank.access, false
 	n.mtime, n.ctime = c.env.Now, c.env.Now
 	if p.file != nil {
-		if err := c.replace(p, n, op.As.GetReplace()); err != nil {
+		if err := c.replace(p, n, op.As); err != nil {
 			return result{}, err
 		}
 	}

@@ -117,7 +117,7 @@ func (c *call) rename(op *wire.Rename) error {
 	case op.Aside != nil:
 		err = c.displace(to, to.dir, op.Aside.Name)
 	case to.file != nil:
-		err = c.unlink(to, false)
+		err = c.unlink(to, op.Recoverable)
 	}
 	if err != nil {
 		return err

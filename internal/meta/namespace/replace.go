@@ -32,7 +32,7 @@ func (c *call) mayReplace(p place, kind uint32, how wire.Create_Replace) error {
 }
 
 // replace takes the name from the file that has it, so that n can be given it.
-func (c *call) replace(p place, n *inode, how wire.Create_Replace) error {
+func (c *call) replace(p place, n *inode, op *wire.Create) error {
 	old := p.file
 	if old.kind() == typeFile {
 		// Generations go on rising under the name, so that a reader can compare them.
@@ -42,7 +42,7 @@ func (c *call) replace(p place, n *inode, how wire.Create_Replace) error {
 		}
 		c.env.LeastGeneration = max(least, old.contents.Generation+1)
 	}
-	if how == wire.Create_OVERWRITE {
+	if op.GetReplace() == wire.Create_OVERWRITE {
 		if err := c.inheritAccess(n, old); err != nil {
 			return err
 		}
@@ -50,7 +50,7 @@ func (c *call) replace(p place, n *inode, how wire.Create_Replace) error {
 			c.tx.Put(copiedKey(old.ino), nil)
 		}
 	}
-	return c.unlink(p, false)
+	return c.unlink(p, op.GetRecoverable())
 }
 
 var errNameless = wire.Errorf(wire.Gone, "the file has just been replaced or removed")

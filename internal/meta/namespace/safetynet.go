@@ -21,7 +21,7 @@ import (
 //
 // The request in step 3 is the same as one that is meant, and no word of step 2 could reach the primary.
 // So the request cannot be refused. Instead the owner's safety net keeps what a server may not have shown.
-// The net also takes any removal that asks for that, as WebDAV's do: its tools delete after failed
+// The net also takes any removal that asks for that, as the gateways' do: their tools delete after failed
 // uploads, and take a directory that they reach through a symbolic link for a second copy.
 //
 // A safety net is a trash with earlier versions, in a project that has no directory (quota/safetynet.go).

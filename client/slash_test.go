@@ -1,0 +1,36 @@
+package client_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func newTrial(t *testing.T) trial {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=0", "--rtt=2ms")
+	return trial{t, t.Context(), g.Client(gridtest.North).Dir, g.Client(gridtest.South).Dir}
+}
+
+func TestW13APathThatEndsInASlashNamesOnlyADirectory(test *testing.T) {
+	t := newTrial(test)
+	ctx, d := t.ctx, t.near
+	t.write("a", "first")
+	t.write("b", "second")
+	t.must(d.Mkdir(ctx, "dir/", 0o755), d.Symlink(ctx, "dir", "link"))
+	t.fails(d.Rename(ctx, "a", "b/"), syscall.ENOTDIR)
+	t.fails(d.Rename(ctx, "a", "free/"), syscall.ENOTDIR)
+	t.fails(d.Rename(ctx, "a/", "b"), syscall.ENOTDIR)
+	t.fails(d.Remove(ctx, "a/"), syscall.ENOTDIR)
+	t.fails(d.Remove(ctx, "link/"), syscall.ENOTDIR)
+	t.fails(d.RemoveAll(ctx, "a/"), syscall.ENOTDIR)
+	t.fails(d.RemoveVersion(ctx, "a/", client.Version{}), syscall.ENOTDIR)
+	t.fails(d.Link(ctx, "a", "free/"), syscall.ENOENT)
+	t.fails(d.Symlink(ctx, "a", "b/"), syscall.EEXIST)
+	t.holds("a", "first")
+	t.holds("b", "second")
+	t.must(d.Rename(ctx, "dir/", "moved/"), d.Remove(ctx, "moved/"))
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -165,4 +166,44 @@ func TestX54TwoRestoresOfOneBackupGiveOtherUserNumbers(t *testing.T) {
 			given[uid] = true
 		}
 	}
+}
+
+// From a site that is cut off, a grid that goes on at the other looks dead.
+func TestQ26ARestoredServerStandsAsideForALiveGrid(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	file, lost := filepath.Join(t.TempDir(), "backup"), []string{"northgate-meta1", "northgate-meta2"}
+	g.save("results", []byte("old"))
+	g.Run("backup", file)
+	g.save("results", []byte("new"))
+	g.Wipe(lost...)
+	g.Cut(gridtest.North, gridtest.South)
+	g.Cut(gridtest.North, "witness")
+	g.Run("restore", file, lost[0])
+	g.Heal()
+	g.Start(lost...)
+	g.WaitHealthy()
+	g.readAll(gridtest.South)
+}
+
+func TestQ26ARestoreWaitsForASilentSiteUnlessItsLossIsNamed(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	file, voters := filepath.Join(t.TempDir(), "backup"), []string{"northgate-meta1", "northgate-meta2", "witness"}
+	g.save("results", []byte("old"))
+	g.Run("backup", file)
+	g.Kill(gridtest.South)
+	restore := func(flags ...string) {
+		g.Kill(voters...)
+		g.Wipe(voters[:2]...)
+		g.Run(append([]string{"restore", file, voters[0]}, flags...)...)
+		g.Start(voters...)
+	}
+	restore()
+	g.WaitFor("the status to tell of the wait", func(r *status.Report) bool {
+		return r.Mode == status.ReadOnly && strings.Contains(fmt.Sprint(r.Why), "once southmere-meta1 and southmere-meta2 can show")
+	})
+	restore("--lose", gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	wantPhrases(t, g.Run("cat", "/results"), "old")
 }

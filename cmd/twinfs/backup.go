@@ -84,14 +84,17 @@ func announceBackup(ctx context.Context, router *metaclient.Router) (record *wir
 }
 
 func restoreCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var lose string
+	cmd := &cobra.Command{
 		Use:   "restore FILE SERVER",
 		Short: "Start again from a backup, when every metadata server's disk is lost",
 		Long: `Start again from a backup, when every metadata server's disk is lost.
 
 Stop all four metadata servers, the witness and the mounts. Run this once, on the
 machine of one server, whose disk must be empty. Then start them all: the others
-fetch the namespace from that one.
+fetch the namespace from that one. It uses the backup only once the other three
+have answered, and drops it if one of them still has the metadata. If the other
+site is gone for good, name it with --lose.
 
 The grid goes back to the time of the backup. Files that have not changed since
 come back whole. Those that were changed or deleted since come back only if their
@@ -104,9 +107,12 @@ has the details.`,
 			if err != nil {
 				return err
 			}
-			_, dialer, err := transport.NodeDialer(grid, args[1], config.RoleMeta)
+			node, dialer, err := transport.NodeDialer(grid, args[1], config.RoleMeta)
 			if err != nil {
 				return err
+			}
+			if _, known := grid.SiteIndex(lose); lose != "" && (!known || lose == node.Site) {
+				return fmt.Errorf("--lose must name the site that %s is not at", node.Name)
 			}
 			for _, voter := range grid.Voters() {
 				if answers(cmd.Context(), dialer, voter) {
@@ -122,11 +128,12 @@ has the details.`,
 			if seen == 0 {
 				cmd.PrintErrln("warning: no store told its epoch; if an earlier restore was made by a clock that was ahead, start the stores and restore again")
 			}
-			summary, err := backup.Restore(cmd.Context(), grid, args[1], meta.DatabaseDir, seen, file, a.quietLog(cmd.Context()))
+			to := backup.Target{Server: node.Name, DatabaseDir: meta.DatabaseDir, Seen: seen, LoseOtherSite: lose != ""}
+			summary, err := backup.Restore(cmd.Context(), grid, to, file, a.quietLog(cmd.Context()))
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the metadata of %s.\n"+
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the metadata of %s, and will use it unless another server has newer.\n"+
 				"Start all four metadata servers and the witness. Then `twinfs fsck` lists the files whose contents are gone.\n"+
 				"No store deletes anything until `twinfs node release SITE`.\n"+
 				"%s\n",
@@ -134,6 +141,8 @@ has the details.`,
 			return err
 		},
 	}
+	cmd.Flags().StringVar(&lose, "lose", "", "do not wait for the servers at this `site`, and give up whatever they have")
+	return cmd
 }
 
 // answers reports whether a node is running.

@@ -88,6 +88,9 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	if status == nil {
 		return nil, wire.WrongServer
 	}
+	if names := s.restoreAwaits.Load(); names != nil {
+		status.RestoreAwaits = *names
+	}
 	status.Traffic, status.SilentStores = s.traffic(), uint32(s.stores.silent(s.holder.Now()))
 	status.Build, status.Peers = transport.Build(), s.holder.Server.Peers()
 	status.OldestProtocol, status.OldPeers = s.retirement.latch.Oldest(), oldPeers(s.holder.Server.Connected())

@@ -32,6 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/twinfs/twinfs/internal/admin/backup"
 	"github.com/twinfs/twinfs/internal/admin/salvage"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -68,6 +69,7 @@ type server struct {
 	relay        *relay.Service
 
 	damagedDatabases atomic.Pointer[[]string]
+	restoreAwaits    atomic.Pointer[[]string] // the voters that must answer before a restored backup is used
 }
 
 // tasks are the goroutines of one run of a server, which waits for them before it closes the database.
@@ -122,6 +124,10 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 		rules:  &rules.Runner{Clocks: clocks, Seal: holder.Dialer.Cred.Seal(), Site: holder.ID.Site(), Log: holder.Log},
 		driver: &driver{holder: holder, fail: fail, news: wait.NewNotifier()},
 	}
+	restored, err := backup.Resume(holder, DatabaseDir)
+	if err != nil {
+		return err
+	}
 	saved, err := holder.LoadMembership()
 	if err != nil {
 		return err
@@ -147,6 +153,9 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 	} else {
 		s.startFrontend(perClient, names)
 		s.startUpkeep()
+		if restored != nil {
+			s.tasks.Go(func() { s.settleRestore(ctx, restored) })
+		}
 		s.tasks.Go(func() { s.retireOn(stop) })
 		unwatch := holder.Watch(s)
 		testHookServing(s)

@@ -19,7 +19,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/gate"
-	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -38,10 +37,17 @@ const (
 	userSpread     = 1 << 26
 )
 
-// Restore fills the empty disk of a stopped metadata server from a backup, and
-// gives it a membership that names it the only server in sync. The database goes in the
-// folder databaseDir there. Seen is the newest epoch that the stores are known to have seen.
-func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, seen uint64, in io.Reader, log *slog.Logger) (*Summary, error) {
+// A Target says where a backup is to be restored.
+type Target struct {
+	Server      string // a stopped metadata server
+	DatabaseDir string // within its data folder, where there must be none
+	Seen        uint64 // the newest epoch that the stores are known to have seen
+	// LoseOtherSite is as in Pending.
+	LoseOtherSite bool
+}
+
+// Restore unpacks a backup on the empty disk of a server, and leaves it Pending.
+func Restore(ctx context.Context, grid *config.Grid, to Target, in io.Reader, log *slog.Logger) (*Summary, error) {
 	r, err := newReader(bufio.NewReader(in))
 	if err != nil {
 		return nil, err
@@ -57,7 +63,7 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 	if err != nil {
 		return nil, err
 	}
-	holder, err := voter.Open(grid, name, config.RoleMeta, vfs.Default, log)
+	holder, err := voter.Open(grid, to.Server, config.RoleMeta, vfs.Default, log)
 	if err != nil {
 		return nil, err
 	}
@@ -67,32 +73,29 @@ func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, s
 		return nil, err
 	}
 	revoked = append(revoked, vouched.Entries...)
-	final := filepath.Join(holder.Node.Data, databaseDir)
-	if _, err := os.Lstat(final); err == nil {
-		return nil, fmt.Errorf("%s has a database already, which is never overwritten; if it is of no use, move %s aside", name, final)
+	database := filepath.Join(holder.Node.Data, to.DatabaseDir)
+	if _, err := os.Lstat(database); err == nil {
+		return nil, fmt.Errorf("%s has a database already, which is never overwritten; if it is of no use, move %s aside", to.Server, database)
 	}
-	draft := final + ".restoring"
-	defer os.RemoveAll(draft)
-	if err := os.RemoveAll(draft); err != nil {
+	dir := filepath.Join(holder.Node.Data, pendingDir)
+	if err := errors.Join(discard(holder, acceptedDir), Abandon(holder), os.Mkdir(dir, 0o700)); err != nil {
 		return nil, err
 	}
-	epoch, seq, err := unpack(ctx, r, draft, seen)
+	unpacked := filepath.Join(dir, unpackedDir)
+	pending, err := unpack(ctx, r, unpacked, to.Seen)
+	if err == nil {
+		// By the epoch, so that numbers also pass those of an earlier restore whose clock was ahead.
+		age := time.UnixMilli(int64(pending.Epoch)).Sub(time.Unix(0, r.label.Time))
+		err = markRestored(unpacked, holder.Dialer.Cred.Gate(), pending.Epoch, pending.LastSeq, age, revoked, log)
+	}
+	if err == nil {
+		pending.LoseOtherSite = to.LoseOtherSite
+		err = pending.save(holder, dir)
+	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, Abandon(holder))
 	}
-	// By the epoch, so that numbers also pass those of an earlier restore whose clock was ahead.
-	age := time.UnixMilli(int64(epoch)).Sub(time.Unix(0, r.label.Time))
-	if err := markRestored(draft, holder.Dialer.Cred.Gate(), epoch, seq, age, revoked, log); err != nil {
-		return nil, err
-	}
-	// Without the database this membership elects nobody, so a crash here only means trying again.
-	if err := holder.SaveMembership(soleMembership(holder, epoch)); err != nil {
-		return nil, err
-	}
-	if err := os.Rename(draft, final); err != nil {
-		return nil, err
-	}
-	return &Summary{Server: r.label.Server, Time: time.Unix(0, r.label.Time), Seq: seq}, durable.SyncDir(holder.Node.Data)
+	return &Summary{Server: r.label.Server, Time: time.Unix(0, r.label.Time), Seq: pending.LastSeq}, durable.SyncDir(holder.Node.Data)
 }
 
 // StoresEpoch returns the newest epoch that any store which answers has seen, or zero.
@@ -132,24 +135,25 @@ func AskStores(ctx context.Context, dialer *transport.Dialer) []*wire.StoreComma
 }
 
 // unpack makes a database with the backup's keys, whose whole history is of one new epoch.
-func unpack(ctx context.Context, r *reader, dir string, seen uint64) (epoch, seq uint64, err error) {
+func unpack(ctx context.Context, r *reader, dir string, seen uint64) (*Pending, error) {
 	first, err := r.chunk()
 	if err != nil {
-		return 0, 0, err
+		return nil, err
 	}
 	head := first.GetHead()
 	if len(head.GetEpochs()) == 0 || head.Since != 0 {
-		return 0, 0, errDamaged
+		return nil, errDamaged
 	}
 	// Stores obey only the newest epoch that they have seen, and they may not have
 	// answered. It may come from an earlier restore of this very backup, and the time
 	// is what tells two restores apart. Elections never catch up with its milliseconds.
-	epoch = uint64(time.Now().UnixMilli())
-	if last := max(seen, head.Epochs[len(head.Epochs)-1].GetEpoch()); epoch <= last {
+	epoch := uint64(time.Now().UnixMilli())
+	lastEpoch := head.Epochs[len(head.Epochs)-1].GetEpoch()
+	if last := max(seen, lastEpoch); epoch <= last {
 		epoch = last + epochLead
 	}
 	fresh := &wire.StateHead{Seq: head.Seq, Epochs: []*wire.Position{{Epoch: epoch, Seq: 1}}}
-	return epoch, head.Seq, metadb.Seed(ctx, vfs.Default, dir, fresh, func() (keys kv.Changes, last bool, err error) {
+	return &Pending{Epoch: epoch, LastEpoch: lastEpoch, LastSeq: head.Seq}, metadb.Seed(ctx, vfs.Default, dir, fresh, func() (keys kv.Changes, last bool, err error) {
 		chunk := first
 		if first = nil; chunk == nil {
 			chunk, err = r.chunk()
@@ -190,13 +194,4 @@ func skipNumbers(tx kv.Txn, age time.Duration) {
 	namespace.SkipNumbers(tx, age)
 	// Users' numbers are too few to outrun a directory that is imported, so two restores are kept apart by chance too.
 	accounts.SkipNumbers(tx, rand.Uint32N(userSpread))
-}
-
-func soleMembership(holder *voter.Process, epoch uint64) *wire.MembershipLog {
-	event := &wire.Event{Time: time.Now().UnixNano(), Epoch: epoch, Reason: "an operator restored a backup on " + holder.Node.Name}
-	term := membership.TermOf(epoch)
-	return &wire.MembershipLog{Term: term, Base: &wire.MembershipEntry{Term: term, Index: term, Membership: &wire.Membership{
-		Version: term, Epoch: epoch, Primary: uint32(holder.ID), InSync: uint32(membership.Set(0).With(holder.ID)),
-		Events: []*wire.Event{event}, Choice: &wire.Choice{Epoch: epoch},
-	}}}
 }

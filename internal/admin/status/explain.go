@@ -34,6 +34,9 @@ func (s *survey) explain(r *Report) {
 	case len(s.answers) == 0:
 		s.explainSilence(r)
 		return
+	case !s.best.Serving && len(s.namedBy((*wire.Status).GetRestoreAwaits)) > 0:
+		s.explainPendingRestore(r)
+		return
 	case r.Conflict:
 		s.explainConflict(r)
 		return
@@ -86,6 +89,13 @@ func (s *survey) explainSilence(r *Report) {
 	}
 	r.why("The servers are not running, this machine cannot reach them, or the configuration is another grid's.")
 	r.todo("Start the servers (for a grid on one machine, `twinfs up`), or check the network and --config.")
+}
+
+func (s *survey) explainPendingRestore(r *Report) {
+	awaited := human.List(s.namedBy((*wire.Status).GetRestoreAwaits))
+	r.Summary = "Writes are refused. A backup has been restored, and is not yet in use."
+	r.why("It takes effect once %s can show that no newer metadata is left.", awaited)
+	r.todo("Start %s, or mend the paths there. If a site is gone for good, restore again with `--lose SITE`.", awaited)
 }
 
 // explainNewGrid is for servers that know of no primary, past or present.

@@ -46,7 +46,7 @@ func (s *survey) explainReadOnly(r *Report) {
 		r.Summary = "Writes are refused, and so are reads: no metadata server that answers has a whole namespace."
 	}
 
-	o, awaited := s.outlook(), s.storesNamedBy((*wire.Status).GetAwaitedStores)
+	o, awaited := s.outlook(), s.namedBy((*wire.Status).GetAwaitedStores)
 	if lost := slices.IndexFunc(s.grid.Sites[:], r.down); lost >= 0 && s.metasShareAMachine(1-lost) {
 		r.why("%s is down or out of reach, and %s's metadata servers share a machine. A change must be put on two.", s.grid.Sites[lost], s.grid.Sites[1-lost])
 		r.todo("Bring %s back, or move one of those servers to another machine.", s.grid.Sites[lost])
@@ -59,7 +59,7 @@ func (s *survey) explainReadOnly(r *Report) {
 	switch deaf, unheard := s.cutPath(o.Running); {
 	case !s.best.Serving && slices.ContainsFunc(s.answers, (*wire.Status).GetContradicted):
 		// A server of protocol 5 names none.
-		objecting := cmp.Or(human.List(s.storesNamedBy((*wire.Status).GetObjectingStores)), "a store")
+		objecting := cmp.Or(human.List(s.namedBy((*wire.Status).GetObjectingStores)), "a store")
 		r.why("Most voters' disks are old or empty: a later history than any voter remembers is known to %s.", objecting)
 		r.todo("Put the voters' own disks back. If those are lost, `twinfs promote` says what going on would lose.")
 	case len(awaited) > 0:
@@ -78,8 +78,8 @@ func (s *survey) explainReadOnly(r *Report) {
 	}
 }
 
-// storesNamedBy returns the stores that any server has in one of its lists.
-func (s *survey) storesNamedBy(list func(*wire.Status) []string) (names []string) {
+// namedBy returns the nodes that any server has in one of its lists.
+func (s *survey) namedBy(list func(*wire.Status) []string) (names []string) {
 	for _, answer := range s.answers {
 		names = append(names, list(answer)...)
 	}

@@ -332,10 +332,7 @@ func (r *Replica) beginForce(now time.Duration) error {
 	}
 	blind := r.voter.Blank()
 	for member := range membership.ID(membership.Voters) {
-		var g *wire.Gossip
-		if r.voter.Heard(now, member) {
-			g = r.voter.Gossip(member)
-		}
+		g := r.Hears(now, member)
 		if r.primary != nil || g.GetAsks() != 0 {
 			return wire.Errorf(wire.Invalid, "there is a primary, so nothing needs to be forced")
 		}

@@ -170,6 +170,17 @@ func (r *Replica) Membership() *wire.Membership { return r.voter.Committed() }
 // Recovering reports whether the server has yet to catch up with the membership.
 func (r *Replica) Recovering() bool { return r.voter.Recovering() }
 
+// Hears returns what a voter last said, or nil if it has fallen silent. Of this server it tells only the journal.
+func (r *Replica) Hears(now time.Duration, member membership.ID) *wire.Gossip {
+	switch {
+	case member == r.ID:
+		return &wire.Gossip{Journal: r.journalState()}
+	case r.voter.Heard(now, member):
+		return r.voter.Gossip(member)
+	}
+	return nil
+}
+
 // InConflict reports whether two histories have met, and await an operator's choice.
 func (r *Replica) InConflict() bool { return r.voter.Conflict() != nil }
 

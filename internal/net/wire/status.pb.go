@@ -91,6 +91,8 @@ type Status struct {
 	Contradicted     bool                   `protobuf:"varint,96,opt,name=contradicted,proto3" json:"contradicted,omitempty"`                             // it does not vote, since a store knows of a history that the voters have forgotten
 	AwaitedStores    []string               `protobuf:"bytes,98,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`       // it does not vote, or takes no changes, until enough of these stores answer
 	ObjectingStores  []string               `protobuf:"bytes,99,rep,name=objecting_stores,json=objectingStores,proto3" json:"objecting_stores,omitempty"` // with contradicted: the stores that know more
+	RestoreAwaits    []string               `protobuf:"bytes,100,rep,name=restore_awaits,json=restoreAwaits,proto3" json:"restore_awaits,omitempty"`      // it uses its restored backup only once these voters have answered
+	FailoverNeeds    []string               `protobuf:"bytes,101,rep,name=failover_needs,json=failoverNeeds,proto3" json:"failover_needs,omitempty"`      // from the primary: a failover would wait for some of these stores, which are down
 	OnlySite         uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`                     // as in the membership
 	Traffic          *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	SilentStores     uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
@@ -264,6 +266,20 @@ func (x *Status) GetAwaitedStores() []string {
 func (x *Status) GetObjectingStores() []string {
 	if x != nil {
 		return x.ObjectingStores
+	}
+	return nil
+}
+
+func (x *Status) GetRestoreAwaits() []string {
+	if x != nil {
+		return x.RestoreAwaits
+	}
+	return nil
+}
+
+func (x *Status) GetFailoverNeeds() []string {
+	if x != nil {
+		return x.FailoverNeeds
 	}
 	return nil
 }
@@ -860,7 +876,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xaa\f\n" +
+	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xf8\f\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -882,7 +898,9 @@ const file_status_proto_rawDesc = "" +
 	"\bconflict\x182 \x01(\bR\bconflict\x12\"\n" +
 	"\fcontradicted\x18` \x01(\bR\fcontradicted\x12%\n" +
 	"\x0eawaited_stores\x18b \x03(\tR\rawaitedStores\x12)\n" +
-	"\x10objecting_stores\x18c \x03(\tR\x0fobjectingStores\x12\x1b\n" +
+	"\x10objecting_stores\x18c \x03(\tR\x0fobjectingStores\x12%\n" +
+	"\x0erestore_awaits\x18d \x03(\tR\rrestoreAwaits\x12%\n" +
+	"\x0efailover_needs\x18e \x03(\tR\rfailoverNeeds\x12\x1b\n" +
 	"\tonly_site\x18\r \x01(\rR\bonlySite\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
 	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +

@@ -77,6 +77,16 @@ func (m *Status) CloneVT() *Status {
 		copy(tmpContainer, rhs)
 		r.ObjectingStores = tmpContainer
 	}
+	if rhs := m.RestoreAwaits; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RestoreAwaits = tmpContainer
+	}
+	if rhs := m.FailoverNeeds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FailoverNeeds = tmpContainer
+	}
 	if rhs := m.HungUpStores; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -510,6 +520,24 @@ func (this *Status) EqualVT(that *Status) bool {
 			return false
 		}
 	}
+	if len(this.RestoreAwaits) != len(that.RestoreAwaits) {
+		return false
+	}
+	for i, vx := range this.RestoreAwaits {
+		vy := that.RestoreAwaits[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.FailoverNeeds) != len(that.FailoverNeeds) {
+		return false
+	}
+	for i, vx := range this.FailoverNeeds {
+		vy := that.FailoverNeeds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.OldestProtocol != that.OldestProtocol {
 		return false
 	}
@@ -896,6 +924,28 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if len(m.FailoverNeeds) > 0 {
+		for iNdEx := len(m.FailoverNeeds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FailoverNeeds[iNdEx])
+			copy(dAtA[i:], m.FailoverNeeds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailoverNeeds[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if len(m.RestoreAwaits) > 0 {
+		for iNdEx := len(m.RestoreAwaits) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RestoreAwaits[iNdEx])
+			copy(dAtA[i:], m.RestoreAwaits[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestoreAwaits[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.ObjectingStores) > 0 {
 		for iNdEx := len(m.ObjectingStores) - 1; iNdEx >= 0; iNdEx-- {
@@ -1803,6 +1853,18 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if len(m.ObjectingStores) > 0 {
 		for _, s := range m.ObjectingStores {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RestoreAwaits) > 0 {
+		for _, s := range m.RestoreAwaits {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.FailoverNeeds) > 0 {
+		for _, s := range m.FailoverNeeds {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3063,6 +3125,70 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ObjectingStores = append(m.ObjectingStores, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreAwaits", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreAwaits = append(m.RestoreAwaits, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverNeeds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailoverNeeds = append(m.FailoverNeeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 130:
 			if wireType != 0 {

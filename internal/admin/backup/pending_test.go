@@ -1,0 +1,35 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func TestQ26ARestoreTakesEffectOnlyIfNothingNewerIsLeft(t *testing.T) {
+	empty := &wire.Gossip{}
+	whole := func(seq uint64) *wire.Gossip {
+		return &wire.Gossip{Journal: &wire.JournalState{Whole: true, Last: &wire.Position{Epoch: 2, Seq: seq}}}
+	}
+	for name, c := range map[string]struct {
+		heard           [membership.Voters]*wire.Gossip
+		lose            bool
+		rivals, awaited membership.Set
+	}{
+		"all are empty":                {heard: [5]*wire.Gossip{empty, empty, empty, empty}},
+		"one is silent":                {heard: [5]*wire.Gossip{empty, empty, empty, nil, empty}, awaited: 0b01000},
+		"one is older than the backup": {heard: [5]*wire.Gossip{empty, whole(9), empty, empty}},
+		"one has all that it has":      {heard: [5]*wire.Gossip{empty, whole(10), empty, empty}, rivals: 0b00010},
+		"it has caught up itself":      {heard: [5]*wire.Gossip{whole(11), empty, empty, empty}, rivals: 0b00001},
+		"a silent site is given up":    {heard: [5]*wire.Gossip{empty, empty, nil, nil, empty}, lose: true},
+		"but serves":                   {heard: [5]*wire.Gossip{empty, empty, {Asks: 3}, nil, empty}, lose: true, rivals: 0b00100},
+		"but is backed by the witness": {heard: [5]*wire.Gossip{empty, empty, nil, nil, {Promised: true}}, lose: true, awaited: 0b10000},
+	} {
+		p := Pending{LastEpoch: 2, LastSeq: 10, LoseOtherSite: c.lose}
+		rivals, awaited := p.Judge(0, func(member membership.ID) *wire.Gossip { return c.heard[member] })
+		if rivals != c.rivals || awaited != c.awaited {
+			t.Errorf("%s: the rivals are %05b, and %05b are awaited; want %05b and %05b", name, rivals, awaited, c.rivals, c.awaited)
+		}
+	}
+}

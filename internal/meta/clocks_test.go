@@ -197,7 +197,7 @@ func TestACertificateLastsAsLongAsItsTokenWhateverTheClocks(t *testing.T) {
 	}
 }
 
-func TestWrongClocksDoNotEmptyTheTrash(t *testing.T) {
+func TestKL39WrongClocksDoNotEmptyTheTrash(t *testing.T) {
 	g := newSkewedGrid(t)
 	admin, ctx := g.begin(), t.Context()
 	// A file in "brief" shows when the trash has been looked through.
@@ -238,4 +238,8 @@ func TestWrongClocksDoNotEmptyTheTrash(t *testing.T) {
 	discard("brief/file")
 	g.restart("", 2*day, 2*day, 2*day, 0)
 	expectKept("after a restart with three clocks ahead")
+
+	discard("brief/file")
+	g.restart("", 30*day, 30*day, 30*day, 30*day)
+	expectKept("after a restart with every clock ahead")
 }

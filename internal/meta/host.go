@@ -86,6 +86,8 @@ func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	}
 	err := namespace.RecoverFromForce(tx, promotions, r.ForcedEpoch)
 	err = errors.Join(err, revoking, reconcile(h.holder.Dialer.Cred.Gate(), tx))
+	steady := h.clocks.Steady()
+	namespace.NoteTime(tx, steady.Clock, steady.Now)
 	return tx.Changes(), errors.Join(err, view.Close())
 }
 

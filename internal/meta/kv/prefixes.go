@@ -21,6 +21,7 @@ const (
 	StorelessTable Prefix = 'z' // site: its stores have all been dead for long enough to go on without it
 	AbsenceTable   Prefix = 'a' // when metadata servers have lately been out of sync; see namespace/absence.go
 	CaughtTable    Prefix = 'k' // inode, and a version or zero: a safety net is to keep that; see namespace/safetynet.go
+	GapsTable      Prefix = 'G' // the gaps in time that do not count toward expiry; see package namespace/ages
 	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go
 
 	// Package namespace/snapshots describes these.

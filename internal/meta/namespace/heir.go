@@ -33,7 +33,7 @@ func heirOf(r kv.Reader, l legacy, now int64) (uint64, error) {
 		return 0, err
 	}
 	account, err := quota.Load(r.Get, quota.Project(heir))
-	if err != nil || !account.Trash || l.keptFrom < now-account.Retention {
+	if err != nil || !account.Trash || l.keptFrom < DueBefore(r, now, account.Retention) {
 		return 0, err
 	}
 	if !l.moved && born <= l.keptFrom {

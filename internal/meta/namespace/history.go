@@ -244,8 +244,8 @@ type Due string
 func ExpiredHistory(r kv.Reader, now int64, visit func(Due) bool) error {
 	more := true
 	return quota.Each(r, wire.Quota_PROJECT, 0, func(s quota.Subject, a quota.Account) bool {
-		if first := key(expiryTable, s.ID, nil); a.Records > 0 && now > a.Retention {
-			r.Scan(first, appendTime(bytes.Clone(first), now-a.Retention), func(key, _ []byte) bool {
+		if first := key(expiryTable, s.ID, nil); a.Records > 0 {
+			r.Scan(first, appendTime(bytes.Clone(first), DueBefore(r, now, a.Retention)), func(key, _ []byte) bool {
 				more = len(key) <= keyHead+8 || visit(Due(key[keyHead+8:]))
 				return more
 			})
@@ -282,7 +282,7 @@ func endRecord(tx kv.Txn, env catalog.Env, due Due, isDue func(record) (bool, er
 		}
 		heir, err := heirOf(tx, legacy{ino: idOf(key), dir: idOf(key), project: e.project, keptFrom: e.keptFrom}, env.Now)
 		if heir == 0 && e.why == removed && hasCaughtPart(tx, e.ino) {
-			heir = e.safetyNetAfter(env.Now)
+			heir = e.safetyNetAfter(tx, env.Now)
 		}
 		if err != nil {
 			return err

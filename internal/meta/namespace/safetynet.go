@@ -143,8 +143,8 @@ func hasCaughtPart(r kv.Reader, ino uint64) (has bool) {
 }
 
 // safetyNetAfter returns the net that would take over a marked record, or zero if it has had its time there.
-func (r record) safetyNetAfter(now int64) uint64 {
-	if quota.IsSafetyNet(r.project) || r.keptFrom < now-quota.SafetyNetTime {
+func (r record) safetyNetAfter(tx kv.Reader, now int64) uint64 {
+	if quota.IsSafetyNet(r.project) || r.keptFrom < DueBefore(tx, now, quota.SafetyNetTime) {
 		return 0
 	}
 	return quota.SafetyNet(r.uid)
@@ -152,7 +152,7 @@ func (r record) safetyNetAfter(now int64) uint64 {
 
 // passesToSafetyNet returns the net that takes over an inode which is due in a project's trash, or zero.
 func (n *inode) passesToSafetyNet(tx kv.Txn, now int64) uint64 {
-	net := record{uid: n.uid, project: n.project, keptFrom: n.deleted}.safetyNetAfter(now)
+	net := record{uid: n.uid, project: n.project, keptFrom: n.deleted}.safetyNetAfter(tx, now)
 	if net == 0 || !hasCaughtPart(tx, n.ino) {
 		return 0
 	}

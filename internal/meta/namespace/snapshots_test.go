@@ -96,6 +96,7 @@ func (c *client) snapsOf(p string) *wire.ProjectSnapshots {
 func (g *grid) passDays(days int) {
 	for range days {
 		g.env.Now += fullDay
+		g.noteTime(1)
 		for a, waiting := firstAdoption(g.keys, g.root.ref("p").Ino); waiting; a, waiting = firstAdoption(g.keys, a.project) {
 			g.finish(func(tx kv.Txn) (bool, error) { return Adopt(tx, g.env, a) })
 		}

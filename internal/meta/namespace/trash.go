@@ -116,8 +116,8 @@ func (n *inode) discard(tx *quota.Txn) {
 func Expired(r kv.Reader, now int64, visit func(ino uint64) bool) error {
 	more := true
 	return quota.Each(r, wire.Quota_PROJECT, 0, func(s quota.Subject, a quota.Account) bool {
-		if a.DeletedFiles > 0 && now > a.Retention {
-			r.Scan(trashKey(s.ID, 0, 0), trashKey(s.ID, now-a.Retention, 0), func(key, _ []byte) bool {
+		if a.DeletedFiles > 0 {
+			r.Scan(trashKey(s.ID, 0, 0), trashKey(s.ID, DueBefore(r, now, a.Retention), 0), func(key, _ []byte) bool {
 				more = visit(trashedIno(key))
 				return more
 			})

@@ -368,7 +368,7 @@ func expireVersion(tx *quota.Txn, key, value []byte, now int64, isDue func(recor
 		}
 		heir, err := heirOf(tx, l, now)
 		if _, caught := tx.Get(caughtKey(n.ino, v.until)); caught && heir == 0 {
-			heir = v.safetyNetAfter(now)
+			heir = v.safetyNetAfter(tx, now)
 		}
 		if err != nil {
 			return err

@@ -158,6 +158,7 @@ func (p *Primary) Run() {
 	duties.Go(p.tickLeases)
 	duties.Go(p.excuseSilence)
 	duties.Go(p.noteAbsences)
+	duties.Go(p.noteTime)
 	duties.Go(func() { p.sessions.Run(p.ctx) })
 	duties.Go(func() { p.repairer.Run(p.ctx) })
 	for member := range membership.Witness {

@@ -16,7 +16,8 @@ func (m *Manager) expireMultiparts(ctx context.Context) error {
 	for {
 		var due []namespace.Multipart
 		err := m.primary.View(ctx, func(r kv.Reader) error {
-			namespace.IdleMultiparts(r, now, func(upload namespace.Multipart) bool {
+			const life = int64(namespace.MultipartLife)
+			namespace.IdleMultiparts(r, namespace.DueBefore(r, now, life)+life, func(upload namespace.Multipart) bool {
 				due = append(due, upload)
 				return len(due) < perRound
 			})

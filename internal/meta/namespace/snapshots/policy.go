@@ -195,7 +195,7 @@ func (p *Policy) Take(tx kv.Txn, a Actor, s *Snapshot, keep int64) (err error) {
 
 func (s *Snapshot) refuseAsLocked(wish string) error {
 	until := time.Unix(0, s.LockedUntil).UTC().Format(time.RFC3339)
-	return wire.Errorf(wire.NotPermitted, "snapshot %q is locked until %s; only an administrator may %s", s.Name, until, wish)
+	return wire.Errorf(wire.NotPermitted, "snapshot %q is locked until %s at least; only an administrator may %s", s.Name, until, wish)
 }
 
 // Delete ends a snapshot.
@@ -204,7 +204,7 @@ func (p *Policy) Delete(tx kv.Txn, a Actor, name []byte) error {
 	if err != nil {
 		return err
 	}
-	if s.LockedUntil > a.Earlier && !a.Admin {
+	if s.locked(tx, a.Earlier) && !a.Admin {
 		return s.refuseAsLocked("delete it sooner")
 	}
 	s.remove(tx)
@@ -300,11 +300,11 @@ func (p *Policy) TakeScheduled(tx kv.Txn, a Actor, s *Snapshot) error {
 
 // HasExpired reports whether Expire may have work.
 func (p *Policy) HasExpired(r kv.Reader, now int64) bool {
-	if p.nextExpiry == 0 || p.nextExpiry > now {
+	if p.nextExpiry == 0 || p.nextExpiry > now || Paused(r, now) {
 		return false
 	}
-	c, _ := loadCounter(r) // Expire reports any damage
-	return c.pausedUntil <= now || c.pausedUntil == pauseWanted
+	all, err := All(r, p.Project)
+	return err != nil || slices.ContainsFunc(p.mayExpire(all), func(s *Snapshot) bool { return !s.locked(r, now) }) // Expire reports any damage
 }
 
 // expiredPerStep bounds one call of Expire.
@@ -312,17 +312,12 @@ const expiredPerStep = 32
 
 // Expire ends some of the scheduled snapshots whose locks have run out, and returns them.
 func (p *Policy) Expire(tx kv.Txn, now int64) (ended []*Snapshot, err error) {
-	c, damaged := loadCounter(tx)
 	all, err := All(tx, p.Project)
-	if err := cmp.Or(err, damaged); err != nil {
+	if err != nil || Paused(tx, now) {
 		return nil, err
 	}
-	if c.pausedUntil == pauseWanted {
-		c.pausedUntil = now + int64(PauseAfterRestore)
-		c.store(tx)
-	}
 	for _, s := range p.mayExpire(all) {
-		if max(s.LockedUntil, c.pausedUntil) <= now && len(ended) < expiredPerStep {
+		if !s.locked(tx, now) && len(ended) < expiredPerStep {
 			s.remove(tx)
 			ended = append(ended, s)
 		}

@@ -35,6 +35,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/ages"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -172,7 +173,7 @@ type counter struct {
 
 const (
 	pauseWanted = math.MaxInt64
-	// PauseAfterRestore gives an operator time to look at the snapshots of an old backup, which may all be overdue.
+	// PauseAfterRestore gives an operator time to look at the trash and snapshots of an old backup, which may all be overdue.
 	PauseAfterRestore = 7 * 24 * time.Hour
 )
 
@@ -195,9 +196,33 @@ func (c counter) store(tx kv.Txn) {
 // SkipNumbers is for a state of some age whose later history has been given up. It jumps
 // past the numbers of that history, even if the clock has been set back, and pauses expiry.
 func SkipNumbers(tx kv.Txn, age time.Duration) {
-	if c, err := loadCounter(tx); err == nil && c.last != 0 {
-		counter{c.last + uint64((age + time.Minute).Milliseconds()), pauseWanted}.store(tx)
+	c, err := loadCounter(tx)
+	if err != nil {
+		return
 	}
+	if c.last != 0 {
+		c.last += uint64((age + time.Minute).Milliseconds())
+	}
+	counter{c.last, pauseWanted}.store(tx)
+}
+
+// BeginPause dates the pause that SkipNumbers has asked for, if it has.
+func BeginPause(tx kv.Txn, now int64) {
+	if c, err := loadCounter(tx); err == nil && c.pausedUntil == pauseWanted {
+		counter{c.last, now + int64(PauseAfterRestore)}.store(tx)
+	}
+}
+
+// Paused reports whether all expiry is paused, and not only that of snapshots. It is while the count is damaged.
+func Paused(r kv.Reader, now int64) bool {
+	const pause = int64(PauseAfterRestore)
+	c, err := loadCounter(r)
+	return err != nil || c.pausedUntil != 0 && c.pausedUntil-pause > ages.Cutoff(r, now, pause)
+}
+
+// locked counts only the time that the grid has seen pass since the snapshot was taken.
+func (s *Snapshot) locked(r kv.Reader, now int64) bool {
+	return s.LockedUntil > now || s.LockedUntil > s.Taken && s.Taken > ages.Cutoff(r, now, s.LockedUntil-s.Taken)
 }
 
 // add numbers a snapshot and records it.

@@ -73,6 +73,56 @@ func (Availability_Role) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{2, 0}
 }
 
+// Whether there are stores enough for a save's copies.
+type Availability_Saves int32
+
+const (
+	Availability_TAKEN   Availability_Saves = 0
+	Availability_HELD    Availability_Saves = 1 // not just now: an open for writing should wait
+	Availability_REFUSED Availability_Saves = 2 // not for some time: it should fail as on a read-only grid
+)
+
+// Enum value maps for Availability_Saves.
+var (
+	Availability_Saves_name = map[int32]string{
+		0: "TAKEN",
+		1: "HELD",
+		2: "REFUSED",
+	}
+	Availability_Saves_value = map[string]int32{
+		"TAKEN":   0,
+		"HELD":    1,
+		"REFUSED": 2,
+	}
+)
+
+func (x Availability_Saves) Enum() *Availability_Saves {
+	p := new(Availability_Saves)
+	*p = x
+	return p
+}
+
+func (x Availability_Saves) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Availability_Saves) Descriptor() protoreflect.EnumDescriptor {
+	return file_meta_proto_enumTypes[1].Descriptor()
+}
+
+func (Availability_Saves) Type() protoreflect.EnumType {
+	return &file_meta_proto_enumTypes[1]
+}
+
+func (x Availability_Saves) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Availability_Saves.Descriptor instead.
+func (Availability_Saves) EnumDescriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{2, 1}
+}
+
 // Replace says how the new inode takes a name that is in use. It overrides exclusive.
 // Whatever is not a directory can lose its name so, as it would to a rename. The
 // new file's generation is higher than the old one's.
@@ -111,11 +161,11 @@ func (x Create_Replace) String() string {
 }
 
 func (Create_Replace) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[1].Descriptor()
+	return file_meta_proto_enumTypes[2].Descriptor()
 }
 
 func (Create_Replace) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[1]
+	return &file_meta_proto_enumTypes[2]
 }
 
 func (x Create_Replace) Number() protoreflect.EnumNumber {
@@ -166,11 +216,11 @@ func (x Edit_Kind) String() string {
 }
 
 func (Edit_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[2].Descriptor()
+	return file_meta_proto_enumTypes[3].Descriptor()
 }
 
 func (Edit_Kind) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[2]
+	return &file_meta_proto_enumTypes[3]
 }
 
 func (x Edit_Kind) Number() protoreflect.EnumNumber {
@@ -215,11 +265,11 @@ func (x Lock_Kind) String() string {
 }
 
 func (Lock_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[3].Descriptor()
+	return file_meta_proto_enumTypes[4].Descriptor()
 }
 
 func (Lock_Kind) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[3]
+	return &file_meta_proto_enumTypes[4]
 }
 
 func (x Lock_Kind) Number() protoreflect.EnumNumber {
@@ -500,7 +550,9 @@ type Availability struct {
 	Lagging     bool     `protobuf:"varint,50,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	Checkpoints []uint64 `protobuf:"varint,53,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"` // the last record of each, newest first
 	// For how many whole seconds its disk has stood still. It answers from memory, but any other read waits.
-	DiskHungSeconds uint32 `protobuf:"varint,52,opt,name=disk_hung_seconds,json=diskHungSeconds,proto3" json:"disk_hung_seconds,omitempty"`
+	DiskHungSeconds uint32             `protobuf:"varint,52,opt,name=disk_hung_seconds,json=diskHungSeconds,proto3" json:"disk_hung_seconds,omitempty"`
+	Saves           Availability_Saves `protobuf:"varint,54,opt,name=saves,proto3,enum=twinfs.v1.Availability_Saves" json:"saves,omitempty"` // PRIMARY only
+	Marooned        bool               `protobuf:"varint,55,opt,name=marooned,proto3" json:"marooned,omitempty"`                             // STALE only: it has long heard no majority, so no failover is under way where it is
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -617,6 +669,20 @@ func (x *Availability) GetDiskHungSeconds() uint32 {
 		return x.DiskHungSeconds
 	}
 	return 0
+}
+
+func (x *Availability) GetSaves() Availability_Saves {
+	if x != nil {
+		return x.Saves
+	}
+	return Availability_TAKEN
+}
+
+func (x *Availability) GetMarooned() bool {
+	if x != nil {
+		return x.Marooned
+	}
+	return false
 }
 
 type Request struct {
@@ -5649,7 +5715,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18$ \x03(\fR\n" +
 	"successors\x12(\n" +
-	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x03\x10\x04\"\xcb\x03\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x03\x10\x04\"\xc7\x04\n" +
 	"\fAvailability\x120\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1c.twinfs.v1.Availability.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -5662,12 +5728,18 @@ const file_meta_proto_rawDesc = "" +
 	"\x04full\x18\t \x01(\bR\x04full\x12\x18\n" +
 	"\alagging\x182 \x01(\bR\alagging\x12 \n" +
 	"\vcheckpoints\x185 \x03(\x04R\vcheckpoints\x12*\n" +
-	"\x11disk_hung_seconds\x184 \x01(\rR\x0fdiskHungSeconds\"6\n" +
+	"\x11disk_hung_seconds\x184 \x01(\rR\x0fdiskHungSeconds\x123\n" +
+	"\x05saves\x186 \x01(\x0e2\x1d.twinfs.v1.Availability.SavesR\x05saves\x12\x1a\n" +
+	"\bmarooned\x187 \x01(\bR\bmarooned\"6\n" +
 	"\x04Role\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03J\x04\b3\x104\"\x95\x1c\n" +
+	"\aPRIMARY\x10\x03\")\n" +
+	"\x05Saves\x12\t\n" +
+	"\x05TAKEN\x10\x00\x12\b\n" +
+	"\x04HELD\x10\x01\x12\v\n" +
+	"\aREFUSED\x10\x02J\x04\b3\x104\"\x95\x1c\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -6136,294 +6208,296 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),   // 0: twinfs.v1.Availability.Role
-	(Create_Replace)(0),      // 1: twinfs.v1.Create.Replace
-	(Edit_Kind)(0),           // 2: twinfs.v1.Edit.Kind
-	(Lock_Kind)(0),           // 3: twinfs.v1.Lock.Kind
-	(*Requests)(nil),         // 4: twinfs.v1.Requests
-	(*Replies)(nil),          // 5: twinfs.v1.Replies
-	(*Availability)(nil),     // 6: twinfs.v1.Availability
-	(*Request)(nil),          // 7: twinfs.v1.Request
-	(*WatchCommits)(nil),     // 8: twinfs.v1.WatchCommits
-	(*Expect)(nil),           // 9: twinfs.v1.Expect
-	(*Reply)(nil),            // 10: twinfs.v1.Reply
-	(*Watching)(nil),         // 11: twinfs.v1.Watching
-	(*Watched)(nil),          // 12: twinfs.v1.Watched
-	(*Made)(nil),             // 13: twinfs.v1.Made
-	(*Lookup)(nil),           // 14: twinfs.v1.Lookup
-	(*GetAttr)(nil),          // 15: twinfs.v1.GetAttr
-	(*Access)(nil),           // 16: twinfs.v1.Access
-	(*ReadDir)(nil),          // 17: twinfs.v1.ReadDir
-	(*Entry)(nil),            // 18: twinfs.v1.Entry
-	(*ReadLink)(nil),         // 19: twinfs.v1.ReadLink
-	(*Open)(nil),             // 20: twinfs.v1.Open
-	(*GetXattr)(nil),         // 21: twinfs.v1.GetXattr
-	(*ListXattr)(nil),        // 22: twinfs.v1.ListXattr
-	(*ListStores)(nil),       // 23: twinfs.v1.ListStores
-	(*OpenSession)(nil),      // 24: twinfs.v1.OpenSession
-	(*TakeInodes)(nil),       // 25: twinfs.v1.TakeInodes
-	(*CloseSession)(nil),     // 26: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),        // 27: twinfs.v1.KeepAlive
-	(*PassedReport)(nil),     // 28: twinfs.v1.PassedReport
-	(*ReportTaken)(nil),      // 29: twinfs.v1.ReportTaken
-	(*Hold)(nil),             // 30: twinfs.v1.Hold
-	(*Create)(nil),           // 31: twinfs.v1.Create
-	(*EndHold)(nil),          // 32: twinfs.v1.EndHold
-	(*Reserve)(nil),          // 33: twinfs.v1.Reserve
-	(*Link)(nil),             // 34: twinfs.v1.Link
-	(*Join)(nil),             // 35: twinfs.v1.Join
-	(*Remove)(nil),           // 36: twinfs.v1.Remove
-	(*Rename)(nil),           // 37: twinfs.v1.Rename
-	(*AttrChange)(nil),       // 38: twinfs.v1.AttrChange
-	(*LastName)(nil),         // 39: twinfs.v1.LastName
-	(*SetAttr)(nil),          // 40: twinfs.v1.SetAttr
-	(*KeepDigests)(nil),      // 41: twinfs.v1.KeepDigests
-	(*SetXattr)(nil),         // 42: twinfs.v1.SetXattr
-	(*Save)(nil),             // 43: twinfs.v1.Save
-	(*TakeRanges)(nil),       // 44: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),   // 45: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),           // 46: twinfs.v1.Upload
-	(*Edit)(nil),             // 47: twinfs.v1.Edit
-	(*Lock)(nil),             // 48: twinfs.v1.Lock
-	(*TestLock)(nil),         // 49: twinfs.v1.TestLock
-	(*SetLock)(nil),          // 50: twinfs.v1.SetLock
-	(*AskHolder)(nil),        // 51: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),     // 52: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),       // 53: twinfs.v1.Switchover
-	(*FinishUpgrade)(nil),    // 54: twinfs.v1.FinishUpgrade
-	(*ForceSingleSite)(nil),  // 55: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),        // 56: twinfs.v1.GetStatus
-	(*Promote)(nil),          // 57: twinfs.v1.Promote
-	(*Join_Range)(nil),       // 58: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),     // 59: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),     // 60: twinfs.v1.LeaseRequest
-	(*Position)(nil),         // 61: twinfs.v1.Position
-	(*Receipt)(nil),          // 62: twinfs.v1.Receipt
-	(*LeaseReply)(nil),       // 63: twinfs.v1.LeaseReply
-	(*Caller)(nil),           // 64: twinfs.v1.Caller
-	(*Delegated)(nil),        // 65: twinfs.v1.Delegated
-	(*AccountQuery)(nil),     // 66: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),       // 67: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),       // 68: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),         // 69: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),   // 70: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),     // 71: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),      // 72: twinfs.v1.OpenVersion
-	(*SnapshotQuery)(nil),    // 73: twinfs.v1.SnapshotQuery
-	(*SnapshotDiff)(nil),     // 74: twinfs.v1.SnapshotDiff
-	(*AccountChange)(nil),    // 75: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),      // 76: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),      // 77: twinfs.v1.TrashChange
-	(*VersionChange)(nil),    // 78: twinfs.v1.VersionChange
-	(*Delegate)(nil),         // 79: twinfs.v1.Delegate
-	(*EndDelegation)(nil),    // 80: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),        // 81: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),   // 82: twinfs.v1.AbortMultipart
-	(*SnapshotChange)(nil),   // 83: twinfs.v1.SnapshotChange
-	(*SnapshotRestore)(nil),  // 84: twinfs.v1.SnapshotRestore
-	(*Upkeep)(nil),           // 85: twinfs.v1.Upkeep
-	(*Ref)(nil),              // 86: twinfs.v1.Ref
-	(*Failure)(nil),          // 87: twinfs.v1.Failure
-	(*Attr)(nil),             // 88: twinfs.v1.Attr
-	(*Layout)(nil),           // 89: twinfs.v1.Layout
-	(*Grant)(nil),            // 90: twinfs.v1.Grant
-	(*StoreInfo)(nil),        // 91: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),     // 92: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),      // 93: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),        // 94: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),        // 95: twinfs.v1.TrashPage
-	(*AccessKey)(nil),        // 96: twinfs.v1.AccessKey
-	(*Multipart)(nil),        // 97: twinfs.v1.Multipart
-	(*HistoryPage)(nil),      // 98: twinfs.v1.HistoryPage
-	(*ProjectSnapshots)(nil), // 99: twinfs.v1.ProjectSnapshots
-	(*DifferencePage)(nil),   // 100: twinfs.v1.DifferencePage
-	(*Restored)(nil),         // 101: twinfs.v1.Restored
-	(*Status)(nil),           // 102: twinfs.v1.Status
-	(*Dependencies)(nil),     // 103: twinfs.v1.Dependencies
-	(*Delegation)(nil),       // 104: twinfs.v1.Delegation
-	(*StoredEntry)(nil),      // 105: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),     // 106: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),       // 107: twinfs.v1.LostChange
-	(*SnapshotCopy)(nil),     // 108: twinfs.v1.SnapshotCopy
-	(*Digest)(nil),           // 109: twinfs.v1.Digest
-	(*RangeLease)(nil),       // 110: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),   // 111: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),           // 112: twinfs.v1.BlobID
+	(Availability_Saves)(0),  // 1: twinfs.v1.Availability.Saves
+	(Create_Replace)(0),      // 2: twinfs.v1.Create.Replace
+	(Edit_Kind)(0),           // 3: twinfs.v1.Edit.Kind
+	(Lock_Kind)(0),           // 4: twinfs.v1.Lock.Kind
+	(*Requests)(nil),         // 5: twinfs.v1.Requests
+	(*Replies)(nil),          // 6: twinfs.v1.Replies
+	(*Availability)(nil),     // 7: twinfs.v1.Availability
+	(*Request)(nil),          // 8: twinfs.v1.Request
+	(*WatchCommits)(nil),     // 9: twinfs.v1.WatchCommits
+	(*Expect)(nil),           // 10: twinfs.v1.Expect
+	(*Reply)(nil),            // 11: twinfs.v1.Reply
+	(*Watching)(nil),         // 12: twinfs.v1.Watching
+	(*Watched)(nil),          // 13: twinfs.v1.Watched
+	(*Made)(nil),             // 14: twinfs.v1.Made
+	(*Lookup)(nil),           // 15: twinfs.v1.Lookup
+	(*GetAttr)(nil),          // 16: twinfs.v1.GetAttr
+	(*Access)(nil),           // 17: twinfs.v1.Access
+	(*ReadDir)(nil),          // 18: twinfs.v1.ReadDir
+	(*Entry)(nil),            // 19: twinfs.v1.Entry
+	(*ReadLink)(nil),         // 20: twinfs.v1.ReadLink
+	(*Open)(nil),             // 21: twinfs.v1.Open
+	(*GetXattr)(nil),         // 22: twinfs.v1.GetXattr
+	(*ListXattr)(nil),        // 23: twinfs.v1.ListXattr
+	(*ListStores)(nil),       // 24: twinfs.v1.ListStores
+	(*OpenSession)(nil),      // 25: twinfs.v1.OpenSession
+	(*TakeInodes)(nil),       // 26: twinfs.v1.TakeInodes
+	(*CloseSession)(nil),     // 27: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),        // 28: twinfs.v1.KeepAlive
+	(*PassedReport)(nil),     // 29: twinfs.v1.PassedReport
+	(*ReportTaken)(nil),      // 30: twinfs.v1.ReportTaken
+	(*Hold)(nil),             // 31: twinfs.v1.Hold
+	(*Create)(nil),           // 32: twinfs.v1.Create
+	(*EndHold)(nil),          // 33: twinfs.v1.EndHold
+	(*Reserve)(nil),          // 34: twinfs.v1.Reserve
+	(*Link)(nil),             // 35: twinfs.v1.Link
+	(*Join)(nil),             // 36: twinfs.v1.Join
+	(*Remove)(nil),           // 37: twinfs.v1.Remove
+	(*Rename)(nil),           // 38: twinfs.v1.Rename
+	(*AttrChange)(nil),       // 39: twinfs.v1.AttrChange
+	(*LastName)(nil),         // 40: twinfs.v1.LastName
+	(*SetAttr)(nil),          // 41: twinfs.v1.SetAttr
+	(*KeepDigests)(nil),      // 42: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),         // 43: twinfs.v1.SetXattr
+	(*Save)(nil),             // 44: twinfs.v1.Save
+	(*TakeRanges)(nil),       // 45: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),   // 46: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),           // 47: twinfs.v1.Upload
+	(*Edit)(nil),             // 48: twinfs.v1.Edit
+	(*Lock)(nil),             // 49: twinfs.v1.Lock
+	(*TestLock)(nil),         // 50: twinfs.v1.TestLock
+	(*SetLock)(nil),          // 51: twinfs.v1.SetLock
+	(*AskHolder)(nil),        // 52: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),     // 53: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),       // 54: twinfs.v1.Switchover
+	(*FinishUpgrade)(nil),    // 55: twinfs.v1.FinishUpgrade
+	(*ForceSingleSite)(nil),  // 56: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),        // 57: twinfs.v1.GetStatus
+	(*Promote)(nil),          // 58: twinfs.v1.Promote
+	(*Join_Range)(nil),       // 59: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),     // 60: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),     // 61: twinfs.v1.LeaseRequest
+	(*Position)(nil),         // 62: twinfs.v1.Position
+	(*Receipt)(nil),          // 63: twinfs.v1.Receipt
+	(*LeaseReply)(nil),       // 64: twinfs.v1.LeaseReply
+	(*Caller)(nil),           // 65: twinfs.v1.Caller
+	(*Delegated)(nil),        // 66: twinfs.v1.Delegated
+	(*AccountQuery)(nil),     // 67: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),       // 68: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),       // 69: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),         // 70: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),   // 71: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),     // 72: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),      // 73: twinfs.v1.OpenVersion
+	(*SnapshotQuery)(nil),    // 74: twinfs.v1.SnapshotQuery
+	(*SnapshotDiff)(nil),     // 75: twinfs.v1.SnapshotDiff
+	(*AccountChange)(nil),    // 76: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),      // 77: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),      // 78: twinfs.v1.TrashChange
+	(*VersionChange)(nil),    // 79: twinfs.v1.VersionChange
+	(*Delegate)(nil),         // 80: twinfs.v1.Delegate
+	(*EndDelegation)(nil),    // 81: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),        // 82: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),   // 83: twinfs.v1.AbortMultipart
+	(*SnapshotChange)(nil),   // 84: twinfs.v1.SnapshotChange
+	(*SnapshotRestore)(nil),  // 85: twinfs.v1.SnapshotRestore
+	(*Upkeep)(nil),           // 86: twinfs.v1.Upkeep
+	(*Ref)(nil),              // 87: twinfs.v1.Ref
+	(*Failure)(nil),          // 88: twinfs.v1.Failure
+	(*Attr)(nil),             // 89: twinfs.v1.Attr
+	(*Layout)(nil),           // 90: twinfs.v1.Layout
+	(*Grant)(nil),            // 91: twinfs.v1.Grant
+	(*StoreInfo)(nil),        // 92: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),     // 93: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),      // 94: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),        // 95: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),        // 96: twinfs.v1.TrashPage
+	(*AccessKey)(nil),        // 97: twinfs.v1.AccessKey
+	(*Multipart)(nil),        // 98: twinfs.v1.Multipart
+	(*HistoryPage)(nil),      // 99: twinfs.v1.HistoryPage
+	(*ProjectSnapshots)(nil), // 100: twinfs.v1.ProjectSnapshots
+	(*DifferencePage)(nil),   // 101: twinfs.v1.DifferencePage
+	(*Restored)(nil),         // 102: twinfs.v1.Restored
+	(*Status)(nil),           // 103: twinfs.v1.Status
+	(*Dependencies)(nil),     // 104: twinfs.v1.Dependencies
+	(*Delegation)(nil),       // 105: twinfs.v1.Delegation
+	(*StoredEntry)(nil),      // 106: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),     // 107: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),       // 108: twinfs.v1.LostChange
+	(*SnapshotCopy)(nil),     // 109: twinfs.v1.SnapshotCopy
+	(*Digest)(nil),           // 110: twinfs.v1.Digest
+	(*RangeLease)(nil),       // 111: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),   // 112: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),           // 113: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
-	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	60,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	61,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	62,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
-	10,  // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
-	6,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
-	10,  // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	61,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	63,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	8,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
+	61,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	62,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	63,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	11,  // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
+	7,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
+	11,  // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
+	62,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	64,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	61,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
-	64,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
-	9,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	65,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
-	11,  // 14: twinfs.v1.Request.watching:type_name -> twinfs.v1.Watching
-	14,  // 15: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	15,  // 16: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	16,  // 17: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	17,  // 18: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	19,  // 19: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	20,  // 20: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	21,  // 21: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	22,  // 22: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	49,  // 23: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	23,  // 24: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	66,  // 25: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	67,  // 26: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	68,  // 27: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	69,  // 28: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	70,  // 29: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	71,  // 30: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	72,  // 31: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
-	73,  // 32: twinfs.v1.Request.snapshot_query:type_name -> twinfs.v1.SnapshotQuery
-	74,  // 33: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
-	24,  // 34: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	26,  // 35: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	25,  // 36: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	31,  // 37: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	34,  // 38: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	36,  // 39: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	37,  // 40: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	40,  // 41: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	42,  // 42: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	43,  // 43: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	50,  // 44: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	75,  // 45: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	76,  // 46: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	77,  // 47: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	78,  // 48: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
-	33,  // 49: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	32,  // 50: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	79,  // 51: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	80,  // 52: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	44,  // 53: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	45,  // 54: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	81,  // 55: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	82,  // 56: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	83,  // 57: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
-	84,  // 58: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
-	27,  // 59: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	85,  // 60: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	53,  // 61: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	55,  // 62: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	54,  // 63: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
-	51,  // 64: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	56,  // 65: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	57,  // 66: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	52,  // 67: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	8,   // 68: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
-	86,  // 69: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	87,  // 70: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	88,  // 71: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	89,  // 72: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	90,  // 73: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	18,  // 74: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	48,  // 75: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	91,  // 76: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	92,  // 77: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	93,  // 78: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	94,  // 79: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	95,  // 80: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	96,  // 81: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	97,  // 82: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	98,  // 83: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	99,  // 84: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
-	100, // 85: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
-	101, // 86: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
-	102, // 87: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	103, // 88: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	61,  // 89: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	13,  // 90: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	104, // 91: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	80,  // 92: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	105, // 93: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	12,  // 94: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
-	106, // 95: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	18,  // 96: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
-	18,  // 97: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
-	103, // 98: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
-	86,  // 99: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	86,  // 100: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	86,  // 101: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	38,  // 102: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	86,  // 103: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	90,  // 104: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	88,  // 105: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	89,  // 106: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	90,  // 107: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	86,  // 108: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	86,  // 109: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	90,  // 110: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	86,  // 111: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	86,  // 112: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	30,  // 113: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	107, // 114: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	30,  // 115: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	90,  // 116: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
-	86,  // 117: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	43,  // 118: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 119: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	108, // 120: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
-	38,  // 121: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	42,  // 122: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	109, // 123: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	86,  // 124: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	86,  // 125: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	86,  // 126: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	86,  // 127: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	35,  // 128: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	58,  // 129: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	31,  // 130: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	86,  // 131: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	86,  // 132: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	86,  // 133: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	59,  // 134: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	86,  // 135: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	38,  // 136: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	41,  // 137: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	39,  // 138: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	109, // 139: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	86,  // 140: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	39,  // 141: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	86,  // 142: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	90,  // 143: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	46,  // 144: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	47,  // 145: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	38,  // 146: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	110, // 147: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	86,  // 148: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	90,  // 149: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	110, // 150: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	111, // 151: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	112, // 152: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	62,  // 153: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 154: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 155: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	86,  // 156: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	48,  // 157: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	86,  // 158: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	48,  // 159: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	90,  // 160: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 161: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	28,  // 162: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	5,   // 163: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	29,  // 164: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	163, // [163:165] is the sub-list for method output_type
-	161, // [161:163] is the sub-list for method input_type
-	161, // [161:161] is the sub-list for extension type_name
-	161, // [161:161] is the sub-list for extension extendee
-	0,   // [0:161] is the sub-list for field type_name
+	62,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	1,   // 11: twinfs.v1.Availability.saves:type_name -> twinfs.v1.Availability.Saves
+	65,  // 12: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	10,  // 13: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
+	66,  // 14: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	12,  // 15: twinfs.v1.Request.watching:type_name -> twinfs.v1.Watching
+	15,  // 16: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	16,  // 17: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	17,  // 18: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	18,  // 19: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	20,  // 20: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	21,  // 21: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	22,  // 22: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	23,  // 23: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	50,  // 24: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	24,  // 25: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	67,  // 26: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	68,  // 27: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	69,  // 28: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	70,  // 29: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	71,  // 30: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	72,  // 31: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	73,  // 32: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	74,  // 33: twinfs.v1.Request.snapshot_query:type_name -> twinfs.v1.SnapshotQuery
+	75,  // 34: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
+	25,  // 35: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	27,  // 36: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	26,  // 37: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	32,  // 38: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	35,  // 39: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	37,  // 40: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	38,  // 41: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	41,  // 42: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	43,  // 43: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	44,  // 44: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	51,  // 45: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	76,  // 46: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	77,  // 47: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	78,  // 48: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	79,  // 49: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	34,  // 50: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	33,  // 51: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	80,  // 52: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	81,  // 53: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	45,  // 54: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	46,  // 55: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	82,  // 56: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	83,  // 57: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	84,  // 58: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
+	85,  // 59: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
+	28,  // 60: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	86,  // 61: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	54,  // 62: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	56,  // 63: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	55,  // 64: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	52,  // 65: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	57,  // 66: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	58,  // 67: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	53,  // 68: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	9,   // 69: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
+	87,  // 70: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	88,  // 71: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	89,  // 72: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	90,  // 73: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	91,  // 74: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	19,  // 75: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	49,  // 76: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	92,  // 77: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	93,  // 78: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	94,  // 79: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	95,  // 80: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	96,  // 81: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	97,  // 82: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	98,  // 83: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	99,  // 84: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	100, // 85: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
+	101, // 86: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
+	102, // 87: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
+	103, // 88: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	104, // 89: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	62,  // 90: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	14,  // 91: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	105, // 92: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	81,  // 93: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	106, // 94: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	13,  // 95: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
+	107, // 96: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	19,  // 97: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
+	19,  // 98: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
+	104, // 99: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	87,  // 100: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	87,  // 101: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	87,  // 102: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	39,  // 103: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	87,  // 104: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	91,  // 105: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	89,  // 106: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	90,  // 107: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	91,  // 108: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	87,  // 109: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	87,  // 110: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	91,  // 111: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	87,  // 112: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	87,  // 113: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	31,  // 114: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	108, // 115: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	31,  // 116: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	91,  // 117: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
+	87,  // 118: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	44,  // 119: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	2,   // 120: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	109, // 121: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	39,  // 122: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	43,  // 123: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	110, // 124: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	87,  // 125: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	87,  // 126: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	87,  // 127: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	87,  // 128: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	36,  // 129: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	59,  // 130: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	32,  // 131: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	87,  // 132: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	87,  // 133: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	87,  // 134: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	60,  // 135: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	87,  // 136: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	39,  // 137: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	42,  // 138: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	40,  // 139: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	110, // 140: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	87,  // 141: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	40,  // 142: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	87,  // 143: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	91,  // 144: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	47,  // 145: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	48,  // 146: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	39,  // 147: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	111, // 148: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	87,  // 149: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	91,  // 150: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	111, // 151: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	112, // 152: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	113, // 153: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	63,  // 154: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	3,   // 155: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	4,   // 156: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	87,  // 157: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	49,  // 158: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	87,  // 159: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	49,  // 160: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	91,  // 161: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	5,   // 162: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	29,  // 163: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	6,   // 164: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	30,  // 165: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	164, // [164:166] is the sub-list for method output_type
+	162, // [162:164] is the sub-list for method input_type
+	162, // [162:162] is the sub-list for extension type_name
+	162, // [162:162] is the sub-list for extension extendee
+	0,   // [0:162] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6505,7 +6579,7 @@ func file_meta_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,

@@ -131,6 +131,8 @@ func (m *Availability) CloneVT() *Availability {
 	r.Full = m.Full
 	r.Lagging = m.Lagging
 	r.DiskHungSeconds = m.DiskHungSeconds
+	r.Saves = m.Saves
+	r.Marooned = m.Marooned
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2229,6 +2231,12 @@ func (this *Availability) EqualVT(that *Availability) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Saves != that.Saves {
+		return false
+	}
+	if this.Marooned != that.Marooned {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5833,6 +5841,25 @@ func (m *Availability) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Marooned {
+		i--
+		if m.Marooned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Saves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Saves))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Checkpoints) > 0 {
 		var pksize2 int
@@ -11720,6 +11747,12 @@ func (m *Availability) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Saves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Saves))
+	}
+	if m.Marooned {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15040,6 +15073,45 @@ func (m *Availability) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoints", wireType)
 			}
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saves", wireType)
+			}
+			m.Saves = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Saves |= Availability_Saves(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marooned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Marooned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

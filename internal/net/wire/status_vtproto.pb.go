@@ -39,6 +39,8 @@ func (m *Status) CloneVT() *Status {
 	r.ReadLease = m.ReadLease
 	r.Conflict = m.Conflict
 	r.Contradicted = m.Contradicted
+	r.ShortOfStores = m.ShortOfStores
+	r.HoldsNoSaves = m.HoldsNoSaves
 	r.OnlySite = m.OnlySite
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
@@ -538,6 +540,12 @@ func (this *Status) EqualVT(that *Status) bool {
 			return false
 		}
 	}
+	if this.ShortOfStores != that.ShortOfStores {
+		return false
+	}
+	if this.HoldsNoSaves != that.HoldsNoSaves {
+		return false
+	}
 	if this.OldestProtocol != that.OldestProtocol {
 		return false
 	}
@@ -924,6 +932,25 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.HoldsNoSaves {
+		i--
+		if m.HoldsNoSaves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ShortOfStores != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortOfStores))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.FailoverNeeds) > 0 {
 		for iNdEx := len(m.FailoverNeeds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1868,6 +1895,12 @@ func (m *Status) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ShortOfStores != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortOfStores))
+	}
+	if m.HoldsNoSaves {
+		n += 3
 	}
 	if m.OldestProtocol != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestProtocol))
@@ -3190,6 +3223,45 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailoverNeeds = append(m.FailoverNeeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOfStores", wireType)
+			}
+			m.ShortOfStores = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortOfStores |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsNoSaves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsNoSaves = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestProtocol", wireType)

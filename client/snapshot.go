@@ -163,13 +163,15 @@ type Difference struct {
 
 // DiffSnapshots lists what differs between two snapshots, in no order, with all that is below an added or a removed directory.
 // An empty newer is the present; what changes meanwhile may then be listed twice, or not at all. An error is the last thing
-// yielded. A change in a directory that the caller cannot list is an error.
+// yielded. A change in a directory that the caller cannot list is an error. So, after all the rest has been listed,
+// is a tree that has become a project of its own, or is over 2,048 levels deep.
 func (d *Dir) DiffSnapshots(ctx context.Context, top, older, newer string) iter.Seq2[Difference, error] {
 	return func(yield func(Difference, error) bool) {
 		dir, err := d.openDir(ctx, top)
+		var unknown []error
 		for from := []byte(nil); err == nil; {
 			var reply *wire.Reply
-			diff := &wire.SnapshotDiff{Dir: dir.ref, Older: []byte(older), Newer: []byte(newer), From: from}
+			diff := &wire.SnapshotDiff{Dir: dir.ref, Older: []byte(older), Newer: []byte(newer), From: from, GoesOn: true}
 			if reply, err = dir.do(ctx, &wire.Request{Op: &wire.Request_SnapshotDiff{SnapshotDiff: diff}}); err != nil {
 				break
 			}
@@ -178,7 +180,12 @@ func (d *Dir) DiffSnapshots(ctx context.Context, top, older, newer string) iter.
 					return
 				}
 			}
-			if from = reply.Differences.GetNext(); len(from) == 0 {
+			for _, tree := range reply.Differences.GetUnknown() {
+				unknown = append(unknown[:min(len(unknown), maxExplained)], tree.Err())
+			}
+			if from = reply.Differences.GetNext(); len(from) > 0 {
+				continue
+			} else if err = errors.Join(unknown...); err == nil {
 				return
 			}
 		}

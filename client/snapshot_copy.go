@@ -1,55 +1,38 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path"
-	"strings"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Stored bytes belong to one file. So a file that has been moved out of a restored tree, and may be
-// in use there, can come back only as a copy. The copy has the old owner only if the caller may give it that.
+// Stored bytes belong to one inode, so a file that needs a new one can come back only as a copy.
+// This file carries the bytes. The primary decides all the rest.
 
 const copiedAtOnce = 16
 
-func (r *snapshotRestore) inSnapshot(below string) string {
-	return path.Join(SnapshotsDir, r.snapshot, below)
-}
-
-// copyAll copies the paths that a restore of root has listed.
-func (r *snapshotRestore) copyAll(ctx context.Context, moved [][]byte, root string) error {
-	dirs := make([]*Info, len(moved))
+func (r *snapshotRestore) copyAll(ctx context.Context, copies []*wire.SnapshotCopy) error {
 	var copying errgroup.Group
 	copying.SetLimit(copiedAtOnce)
-	for i, below := range moved {
+	for _, one := range copies {
 		copying.Go(func() error {
-			switch then, err := r.top.Lstat(ctx, r.inSnapshot(string(below))); {
-			case err != nil:
-				r.note(string(below), err)
-			case then.IsDir():
-				dirs[i] = then
-			case !r.isCopied(ctx, string(below), then):
-				r.note(string(below), r.copyFile(ctx, string(below), then))
+			if copied, err := r.copyFile(ctx, one); copied || err != nil {
+				r.note(string(one.Path), err)
 			}
 			return ctx.Err()
 		})
 	}
-	err := copying.Wait()
-	for i, then := range dirs {
-		if err == nil && then != nil {
-			err = r.copyDir(ctx, string(moved[i]), then, root)
-		}
-	}
-	return err
+	return copying.Wait()
 }
 
 // note counts the outcome of one copy.
@@ -61,123 +44,103 @@ func (r *snapshotRestore) note(below string, err error) {
 		return
 	}
 	r.done.Left++
-	r.explain(below, fmt.Errorf("it has been moved, and could not be copied back: %w", err))
+	r.explain(below, fmt.Errorf("it could not be copied back: %w", err))
 }
 
-// copyDir makes a directory that can stand in for the old one, and restores into that. It may lie above root.
-func (r *snapshotRestore) copyDir(ctx context.Context, below string, then *Info, root string) error {
-	like, err := r.describeCopy(ctx, below, then)
-	mode := *like.Attrs.Mode
-	// Root needs no rights to fill it, and the primary would refuse root a directory that is more open than the old one.
-	if mode&0o700 != 0o700 && r.top.CheckOwner(ctx, new(uint32(0)), nil) != nil {
-		like.Attrs.Mode = new(mode | 0o700)
-	}
-	if err == nil {
-		_, err = r.top.Make(ctx, below, like)
-	}
-	if r.note(below, err); err != nil {
-		return ctx.Err()
-	}
-	if !strings.HasPrefix(root, below+"/") {
-		root = below
-	}
-	if err = r.restore(ctx, root); err == nil && mode != *like.Attrs.Mode {
-		err = r.top.Chmod(ctx, below, mode)
-	}
-	return err
-}
-
-func (r *snapshotRestore) copyFile(ctx context.Context, below string, then *Info) error {
-	like, err := r.describeCopy(ctx, below, then)
+func (r *snapshotRestore) copyFile(ctx context.Context, one *wire.SnapshotCopy) (copied bool, err error) {
+	source, err := r.openSparse(ctx, path.Join(SnapshotsDir, r.snapshot, string(one.Path)))
 	if err != nil {
-		return err
+		return false, err
 	}
-	finish := func() (*Entry, error) { return r.top.Make(ctx, below, like) }
-	if then.Mode().IsRegular() {
-		u, err := r.top.Upload(ctx, below, like)
-		if err != nil {
-			return err
-		}
-		defer u.Abort()
-		if err := r.readSparse(ctx, r.inSnapshot(below), u, u.Skip); err != nil {
-			return err
-		}
-		finish = u.Commit
+	defer source.Close()
+	if source.handle.Attr().GetSnapshot() != one.Snapshot {
+		return false, wire.Errorf(wire.Changed, "another snapshot has taken that name")
+	} else if one.Alike && r.hasBytesOf(ctx, string(one.Path), source) {
+		return false, nil
 	}
-	if err := r.top.Remove(ctx, below); err != nil && !absent(err) { // which goes to the trash or the safety net
-		return err
+	create := NewFile{Mode: 0o600, Replace: Unlink}.request()
+	create.Restores, create.Recoverable = one, true
+	u, err := r.top.upload(ctx, string(one.Path), false, create, nil)
+	if err != nil {
+		return false, err
 	}
-	_, err = finish()
-	return err
+	defer u.Abort()
+	if err := source.copyTo(u, u.Skip, fewerStretches(source.data, MaxUploadRanges)); err != nil {
+		return false, err
+	}
+	_, err = u.Commit()
+	return true, err
 }
 
-// describeCopy gives a copy all of the old file's attributes that the caller may set. Another group gets none of the old one's rights.
-func (r *snapshotRestore) describeCopy(ctx context.Context, below string, then *Info) (like NewFile, err error) {
-	source, mode, uid, gid := r.inSnapshot(below), then.Mode(), uint32(then.UID()), uint32(then.GID())
-	like = NewFile{Mode: mode, Device: then.Device(), Attrs: Attrs{AccessTime: then.AccessTime(), ModTime: then.ModTime()}}
-	if r.top.CheckOwner(ctx, &uid, nil) == nil {
-		like.Attrs.UID = &uid
-	}
-	if r.top.CheckOwner(ctx, nil, &gid) == nil {
-		like.Attrs.GID = &gid
-	} else {
-		mode = mode&^(0o070|fs.ModeSetgid) | mode&0o007<<3
-	}
-	if mode.Type() == fs.ModeSymlink {
-		like.Target, err = r.top.Readlink(ctx, source)
-		return like, err
-	}
-	like.Attrs.Mode, like.Xattrs, like.RemoveXattrs = &mode, map[string][]byte{}, []string{acl.AccessXattr}
-	names, err := r.top.ListXattr(ctx, source)
-	for _, name := range names {
-		if err == nil && (strings.HasPrefix(name, "user.") || name == acl.DefaultXattr || name == acl.AccessXattr && like.Attrs.GID != nil) {
-			like.Xattrs[name], err = r.top.GetXattr(ctx, source, name)
-		}
-	}
-	return like, err
-}
-
-// isCopied reports whether an earlier restore has made the copy already.
-func (r *snapshotRestore) isCopied(ctx context.Context, below string, then *Info) bool {
-	now, err := r.top.Lstat(ctx, below)
-	if err != nil || now.Mode() != then.Mode() || now.Size() != then.Size() || !now.ModTime().Equal(then.ModTime()) {
+func (r *snapshotRestore) hasBytesOf(ctx context.Context, name string, source *sparseFile) bool {
+	present, err := r.openSparse(ctx, name)
+	if err != nil {
 		return false
 	}
-	was, err := r.fingerprint(ctx, r.inSnapshot(below), then)
-	is, unread := r.fingerprint(ctx, below, now)
-	return cmp.Or(err, unread) == nil && was == is
-}
-
-func (r *snapshotRestore) fingerprint(ctx context.Context, name string, info *Info) (string, error) {
-	if info.Type() == fs.ModeSymlink {
-		return r.top.Readlink(ctx, name)
-	} else if !info.Mode().IsRegular() {
-		return fmt.Sprint(info.Device()), nil
+	defer present.Close()
+	for _, data := range slices.CompactFunc([][]stretch{source.data, present.data}, slices.Equal) {
+		was, is, skip := sha256.New(), sha256.New(), func(int64) error { return nil }
+		if source.copyTo(was, skip, data) != nil || present.copyTo(is, skip, data) != nil || !bytes.Equal(was.Sum(nil), is.Sum(nil)) {
+			return false
+		}
 	}
-	sum := sha256.New()
-	err := r.readSparse(ctx, name, sum, func(length int64) error { _, err := fmt.Fprint(sum, sum.Sum(nil), length); return err })
-	return string(sum.Sum(nil)), err
+	return present.size == source.size
 }
 
-// readSparse writes out a file's data in order, and gives skip the length of each hole.
-func (r *snapshotRestore) readSparse(ctx context.Context, name string, data io.Writer, skip func(int64) error) error {
-	f, err := r.top.Open(ctx, name)
+// A sparseFile is an open file, and the stretches of it that are no holes.
+type sparseFile struct {
+	*File
+	size int64
+	data []stretch
+}
+
+type stretch struct{ start, end int64 }
+
+func (r *snapshotRestore) openSparse(ctx context.Context, name string) (*sparseFile, error) {
+	opened, err := r.top.Open(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer f.Close()
-	info, err := f.Stat()
-	for at := int64(0); err == nil && at < info.Size(); {
-		var start, end int64
-		if start, end, err = f.NextData(at); errors.Is(err, io.EOF) {
-			return skip(info.Size() - at)
-		} else if err == nil {
-			err = skip(start - at)
+	f := &sparseFile{File: opened, size: int64(opened.handle.Attr().GetSize())}
+	for s := (stretch{}); ; f.data = append(f.data, s) {
+		if s.start, s.end, err = f.NextData(s.end); errors.Is(err, io.EOF) {
+			return f, nil
+		} else if err != nil {
+			return nil, errors.Join(err, f.Close())
 		}
-		if err == nil {
-			_, err = io.CopyN(data, io.NewSectionReader(f, start, end-start), end-start)
-		}
-		at = end
 	}
-	return err
+}
+
+// copyTo writes out some stretches in order, and gives skip the length of each gap.
+func (f *sparseFile) copyTo(w io.Writer, skip func(int64) error, data []stretch) error {
+	var at int64
+	for _, s := range data {
+		if err := skip(s.start - at); err != nil {
+			return err
+		}
+		if _, err := io.CopyN(w, io.NewSectionReader(f, s.start, s.end-s.start), s.end-s.start); err != nil {
+			return err
+		}
+		at = s.end
+	}
+	return skip(f.size - at)
+}
+
+// fewerStretches fills in the shortest holes, until at most so many stretches are left.
+func fewerStretches(data []stretch, most int) []stretch {
+	if len(data) <= most {
+		return data
+	}
+	var holes []stretch
+	for i, s := range data[1:] {
+		holes = append(holes, stretch{data[i].end, s.start})
+	}
+	slices.SortStableFunc(holes, func(a, b stretch) int { return cmp.Compare(b.end-b.start, a.end-a.start) })
+	holes = holes[:most-1]
+	slices.SortFunc(holes, func(a, b stretch) int { return cmp.Compare(a.start, b.start) })
+	start, fewer := data[0].start, make([]stretch, 0, most)
+	for _, hole := range holes {
+		start, fewer = hole.end, append(fewer, stretch{start, hole.start})
+	}
+	return append(fewer, stretch{start, data[len(data)-1].end})
 }

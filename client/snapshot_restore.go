@@ -105,9 +105,10 @@ type SnapshotRestored struct {
 // ErrPartlyRestored means that a restore ran to its end, but had to leave some files as they are.
 var ErrPartlyRestored = errors.New("some files could not be put back")
 
-// RestoreSnapshot puts a file or a tree back as a snapshot has it, and copies no bytes. Names that the snapshot lacks
-// are left alone, and what is replaced goes to the trash or the safety net. A project's owner can restore anything in it.
-// A file that has been moved out of the tree stays where it is, and is copied back with the caller's own rights.
+// RestoreSnapshot puts a file or a tree back as a snapshot has it. It only adds and replaces: names that the snapshot lacks
+// are left alone, and what is replaced is kept for seven days. What was deleted, or overwritten where it lies, comes back
+// with no copying, and a project's owner can do that for anyone. A file that has since been moved, linked or given other
+// permissions is copied back with the caller's own rights. No directory is made more open than it is.
 // If the path leads through a snapshot, that one need not be named again. If the call is interrupted, call it again.
 func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done SnapshotRestored, err error) {
 	defer d.describe(ctx, &err, "restore", name)
@@ -128,7 +129,7 @@ func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done 
 	if err != nil {
 		return done, err
 	}
-	r := snapshotRestore{top: top.WithoutSymlinks().Recoverable(), snapshot: snapshot}
+	r := snapshotRestore{top: top.WithoutSymlinks(), snapshot: snapshot}
 	if err = r.restore(ctx, p.Below); err == nil && r.done.Left > 0 {
 		err = ErrPartlyRestored
 	}
@@ -146,7 +147,8 @@ type snapshotRestore struct {
 
 // restore has the primary put back what it can at a path, and then copies the rest.
 func (r *snapshotRestore) restore(ctx context.Context, below string) (err error) {
-	var names, moved [][]byte
+	var names [][]byte
+	var copies []*wire.SnapshotCopy
 	for one := range strings.SplitSeq(below, "/") {
 		if one != "." {
 			names = append(names, []byte(one))
@@ -155,10 +157,13 @@ func (r *snapshotRestore) restore(ctx context.Context, below string) (err error)
 	var sum *wire.Restored
 	for more, continues := true, false; more && err == nil; continues = true {
 		var reply *wire.Reply
-		step := &wire.SnapshotRestore{Dir: r.top.ref, Snapshot: []byte(r.snapshot), Names: names, Continues: continues}
+		step := &wire.SnapshotRestore{Dir: r.top.ref, Snapshot: []byte(r.snapshot), Names: names, Continues: continues, Copies: true}
 		reply, err = r.top.client.do(ctx, &wire.Request{Op: &wire.Request_SnapshotRestore{SnapshotRestore: step}})
 		if more = reply.GetMore(); reply.GetRestored() != nil {
-			sum, moved = reply.Restored, append(moved, reply.Restored.Moved...)
+			sum, copies = reply.Restored, append(copies, reply.Restored.Copies...)
+		}
+		for _, moved := range reply.GetRestored().GetMoved() {
+			r.note(string(moved), errors.New("the servers have yet to be upgraded"))
 		}
 	}
 	r.done.Changed += int64(sum.GetChanged())
@@ -169,7 +174,7 @@ func (r *snapshotRestore) restore(ctx context.Context, below string) (err error)
 	if err != nil {
 		return err
 	}
-	return r.copyAll(ctx, moved, below)
+	return r.copyAll(ctx, copies)
 }
 
 // maxExplained bounds SnapshotRestored.FirstLeft.

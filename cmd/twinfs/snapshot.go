@@ -208,8 +208,9 @@ func snapshotRestoreCommand(a *app) *cobra.Command {
 		Use:   "restore PATH --from NAME",
 		Short: "Put a file or a tree back as a snapshot has it",
 		Long: "Put a file or a tree back as a snapshot has it. Names that the snapshot lacks are left alone,\n" +
-			"and what is replaced goes to the trash or the safety net. A project's owner can restore anyone's files in it.\n" +
-			"Only what has been moved out of the tree comes back as a copy. If it is interrupted, run it again.",
+			"and what is replaced is kept for seven days. What has since been moved, linked or given other permissions\n" +
+			"comes back as a copy. A project's owner can restore anyone's files that need none. No directory is made\n" +
+			"more open than it is. If it is interrupted, run it again.",
 		Example: "  twinfs snapshot restore /projects/lhc/run7 --from paper\n  twinfs snapshot restore /projects/lhc/" + client.SnapshotsDir + "/paper/run7",
 		Args:    argCount(1, 1),
 	}

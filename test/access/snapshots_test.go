@@ -214,7 +214,8 @@ func (n loginNode) testRestoring(t *testing.T) {
 	n.run(t, localBob, `mkdir -m 700 group/his; echo his >group/his/work`)
 	n.run(t, localAda, `twinfs snapshot create . all`)
 	n.run(t, localBob, `echo spoilt >group/his/work`)
-	n.run(t, localAda, `twinfs snapshot restore twinfs:/ada/group/his/work --from all; fails denied cat group/his/work`)
+	n.run(t, localAda, `fails denied twinfs snapshot restore twinfs:/ada/group/his/work --from all
+twinfs snapshot restore twinfs:/ada/group/his --from all; fails denied cat group/his/work`)
 	n.run(t, localBob, `grep his group/his/work; rm -r group/his; fails 'denied\|permitted' twinfs snapshot restore notes --from paper`)
 	n.run(t, localAda, `
 twinfs snapshot restore gone/below/f --from paper; twinfs snapshot restore $S/paper/run --json | grep '"left":0'

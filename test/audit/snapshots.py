@@ -125,21 +125,9 @@ class Notebook:
             steps += [("rename", folder, new_folder) for folder in folders if folder != self.top]
         return dice.choice(steps)
 
-    def moved_back(self, then):
-        """The entries, once a restore has given the directory its old name. It takes its newer files along."""
-        old, new = (max(path for path in entries if not entries[path]) for entries in (then, self.entries))
-        return {old + path[len(new):] if old != self.top and under(path, new) else path: file for path, file in self.entries.items()}
-
     def newer_files(self, then):
-        """The digests of the files that those entries lack, which a restore must leave as they are."""
-        known = set(map(id, then.values()))
-        return {path: digest(file["data"]) for path, file in self.moved_back(then).items() if file and id(file) not in known and path not in then}
-
-    def lasting_names(self, then):
-        """The names that must outlast a restore to those entries. It undoes renames."""
-        now = self.moved_back(then)
-        renamed = {id(file) for path, file in then.items() if file and now.get(path) is not file}
-        return [path for path, file in now.items() if id(file) not in renamed]
+        """The digests under the names that those entries lack, which a restore must leave as they are."""
+        return {path: digest(file["data"]) for path, file in self.entries.items() if file and path not in then}
 
     def scribble(self, steps, rest):
         """Returns whether every step succeeded. After a failure the tree is unknown, so the notebook is left alone."""
@@ -210,7 +198,7 @@ class SnapshotRoles:
             return
         entries = dict(book.entries)
         restored = book.scribble(6, 0.05) and self.snapshot_command(
-            "restore", key, "restore", f"/{TOP}/{key}", "--from", os.path.basename(snapshot), tree=then, names=book.lasting_names(entries),
+            "restore", key, "restore", f"/{TOP}/{key}", "--from", os.path.basename(snapshot), tree=then, names=list(book.entries),
             newer=book.newer_files(entries))
         self.drop_snapshot(snapshot)
         if restored:

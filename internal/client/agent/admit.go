@@ -52,7 +52,9 @@ func narrow(req *wire.Request) bool {
 		*wire.Request_QuotaQuery, *wire.Request_TrashQuery, *wire.Request_HistoryQuery, *wire.Request_KeyQuery:
 	case *wire.Request_TrashChange, *wire.Request_KeyChange, *wire.Request_VersionChange,
 		*wire.Request_Rename, *wire.Request_Link, *wire.Request_Remove:
-	case *wire.Request_SnapshotQuery, *wire.Request_SnapshotDiff, *wire.Request_SnapshotChange, *wire.Request_SnapshotRestore:
+	case *wire.Request_SnapshotQuery, *wire.Request_SnapshotDiff, *wire.Request_SnapshotChange:
+	case *wire.Request_SnapshotRestore:
+		op.SnapshotRestore.Inos = nil
 	case *wire.Request_AccountQuery:
 		table := op.AccountQuery.GetTable()
 		return table == wire.AccountQuery_USERS || table == wire.AccountQuery_GROUPS
@@ -70,7 +72,7 @@ func narrow(req *wire.Request) bool {
 		o := op.Create
 		op.Create = &wire.Create{
 			Dir: o.GetDir(), Name: o.GetName(), Mode: o.GetMode(), Umask: o.GetUmask(), Target: o.GetTarget(), Rdev: o.GetRdev(),
-			Exclusive: true, Replace: o.GetReplace(), Change: o.GetChange(), Xattrs: o.GetXattrs(), Recoverable: o.GetRecoverable(),
+			Exclusive: true, Replace: o.GetReplace(), Change: o.GetChange(), Xattrs: o.GetXattrs(), Recoverable: o.GetRecoverable(), Restores: o.GetRestores(),
 		}
 	default:
 		return false

@@ -32,7 +32,7 @@ func (c *creation) request(ino uint64, body *wire.Save) *wire.Create {
 	return &wire.Create{
 		Dir: c.Dir, Name: c.Name, Ino: ino, Mode: syscall.S_IFREG | c.Mode&0o7777, Umask: c.Umask,
 		Exclusive: true, Write: true, Save: body, Replace: c.Replace, Change: c.Change, Xattrs: c.Xattrs,
-		Digests: c.Digests, Recoverable: c.Recoverable,
+		Digests: c.Digests, Recoverable: c.Recoverable, Restores: c.Restores,
 	}
 }
 
@@ -94,7 +94,8 @@ func (e *Engine) toReplace(ctx context.Context, caller *wire.Caller, create *wir
 	}
 	old, err := e.lookUpRegular(ctx, caller, NewFile{Dir: create.Dir, Name: create.Name})
 	switch {
-	case errors.Is(err, wire.NotFound), errors.Is(err, wire.Exists) && create.Replace == wire.Create_UNLINK:
+	case errors.Is(err, wire.NotFound), errors.Is(err, wire.Exists) && create.Replace == wire.Create_UNLINK,
+		errors.Is(err, wire.IsDirectory) && create.Restores != nil:
 		return nil, nil
 	case err != nil || create.Replace == wire.Create_UNLINK:
 		return old, err

@@ -191,7 +191,7 @@ func (r *rollback) bringBack(ctx context.Context, x *extra) {
 }
 
 func (r *rollback) remove(ctx context.Context, x *extra) {
-	remove := &wire.Remove{Dir: x.dir, Name: []byte(x.name), Directory: isDir(x.entry.Attr)}
+	remove := &wire.Remove{Dir: x.dir, Name: []byte(x.name), Directory: isDir(x.entry.Attr), Recoverable: true}
 	x.fate, x.former = staying, nil
 	if removed := r.change(ctx, Remove, x.path, &wire.Request{Expect: expecting(x.spot, x.entry.Attr), Op: &wire.Request_Remove{Remove: remove}}); removed {
 		x.fate = dealtWith

@@ -86,7 +86,8 @@ func (d *dispatcher) prepare(ctx context.Context, c *Call) error {
 	c.size += binary.MaxVarintLen64 * len(c.followed.links)
 	create := c.req.GetCreate()
 	unnumbered := create != nil && create.Ino == 0
-	if c.session != 0 && !unnumbered {
+	restore := c.req.GetSnapshotRestore()
+	if c.session != 0 && !unnumbered && restore == nil {
 		return nil
 	}
 	s, err := d.session(ctx)
@@ -105,6 +106,13 @@ func (d *dispatcher) prepare(ctx context.Context, c *Call) error {
 		create = create.CloneVT()
 		create.Ino = s.NewIno()
 		c.req = &wire.Request{Caller: c.req.Caller, Expect: c.req.Expect, Op: &wire.Request_Create{Create: create}}
+	} else if restore != nil {
+		const madePerStep = 100
+		restore = restore.CloneVT()
+		for range madePerStep {
+			restore.Inos = append(restore.Inos, s.NewIno())
+		}
+		c.req = &wire.Request{Caller: c.req.Caller, Expect: c.req.Expect, Op: &wire.Request_SnapshotRestore{SnapshotRestore: restore}}
 	}
 	return nil
 }

@@ -10,6 +10,8 @@ import (
 func (c *call) create(op *wire.Create) (result, error) {
 	if len(op.GetMultipart()) > 0 {
 		return c.beginMultipart(op)
+	} else if op.GetRestores() != nil {
+		return c.restoreCopy(op)
 	}
 	p, err := c.find(op.GetDir(), op.GetName())
 	if err != nil {

@@ -34,13 +34,8 @@ func (c *call) mayReplace(p place, kind uint32, how wire.Create_Replace) error {
 // replace takes the name from the file that has it, so that n can be given it.
 func (c *call) replace(p place, n *inode, op *wire.Create) error {
 	old := p.file
-	if old.kind() == typeFile {
-		// Generations go on rising under the name, so that a reader can compare them.
-		least, err := c.leastGeneration(old)
-		if err != nil {
-			return err
-		}
-		c.env.LeastGeneration = max(least, old.contents.Generation+1)
+	if err := c.continueGenerations(old); err != nil {
+		return err
 	}
 	if op.GetReplace() == wire.Create_OVERWRITE {
 		if err := c.inheritAccess(n, old); err != nil {
@@ -51,6 +46,16 @@ func (c *call) replace(p place, n *inode, op *wire.Create) error {
 		}
 	}
 	return c.unlink(p, op.GetRecoverable())
+}
+
+// continueGenerations has them go on rising under a name that a file is losing, so that a reader can compare them.
+func (c *call) continueGenerations(old *inode) error {
+	if old.kind() != typeFile {
+		return nil
+	}
+	least, err := c.leastGeneration(old)
+	c.env.LeastGeneration = max(least, old.contents.Generation+1)
+	return err
 }
 
 var errNameless = wire.Errorf(wire.Gone, "the file has just been replaced or removed")

@@ -36,6 +36,7 @@ type diff struct {
 	walk
 	older, newer *snapshotReader
 	steady       map[uint64]*pair // nil for a directory that is not
+	goesOn       bool             // as in the request
 }
 
 func (c *call) snapshotDiff(op *wire.SnapshotDiff) error {
@@ -54,7 +55,7 @@ func (c *call) snapshotDiff(op *wire.SnapshotDiff) error {
 		return wire.Errorf(wire.Invalid, "snapshot %q is newer than %q; give the older one first", op.Older, op.Newer)
 	}
 	d := &diff{
-		call: c, walk: walk{budget: visitsPerDiff}, steady: map[uint64]*pair{},
+		call: c, walk: walk{budget: visitsPerDiff}, steady: map[uint64]*pair{}, goesOn: op.GoesOn,
 		older: readSnapshot(c.r, top.ino, older.Number), newer: readSnapshot(c.r, top.ino, newer.Number),
 	}
 	was, _ := d.older.inode(top.ino)
@@ -248,8 +249,13 @@ func (d *diff) compareTrees(p *pair) error {
 	if d.newer.hasEntriesOf(p.is) {
 		sides = append(sides, d.newer.names(entryTable, p.is.ino, 0))
 	}
-	if err := d.compare(p); err != nil || len(sides) == 0 {
+	switch err := d.compare(p); {
+	case err != nil || len(sides) == 0:
 		return err
+	case p.is != nil && d.newer.lacksEntriesOf(p.is): // so the older one has them
+		return d.reportUnknown(p, wire.Errorf(wire.CrossProject, "it has become a project of its own, whose files this one's snapshots no longer have"))
+	case len(d.at) == maxWalked:
+		return d.reportUnknown(p, errTooDeep)
 	}
 	return d.descend(unionOf(sides), func(name []byte) error {
 		if _, err := d.arrive(); err != nil {
@@ -284,6 +290,21 @@ func (d *diff) compare(p *pair) error {
 		!bytes.Equal(d.older.xattrsOf(p.was).encode(), d.newer.xattrsOf(p.is).encode()):
 		return d.report(wire.Difference_MODIFIED, p, p.is)
 	}
+	return nil
+}
+
+// reportUnknown is for a directory below which nothing can be compared.
+func (d *diff) reportUnknown(p *pair, why error) error {
+	const longestShown = 200
+	path := lostPath
+	if p.reached && p.listed {
+		path = p.path[:min(len(p.path), longestShown)]
+	}
+	err := wire.Errorf(wire.KindOf(why), "nothing below %q is listed: %s", path, wire.FailureOf(why).Detail)
+	if !d.goesOn {
+		return err
+	}
+	d.reply.Differences.Unknown = append(d.reply.Differences.Unknown, wire.FailureOf(err))
 	return nil
 }
 

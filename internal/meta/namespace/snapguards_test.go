@@ -26,10 +26,11 @@ func TestX2270ARestoreDoesNotOpenWhatAMemberHasSinceMadePrivate(t *testing.T) {
 
 		totals := owner.restoreFromS("")
 		owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
-		equal(t, "the paths that are reported", int(totals.Left)+len(totals.Moved), 1)
+		equal(t, "the paths that are reported", totals.Left, 1)
+		equal(t, "that the member leaves it too", member.restoreFromS("").Left == 1, dir == "p/d")
+		owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
 		member.wantText(dir+"/secret", "secret")
-		equal(t, "what the member leaves", member.restoreFromS("").Left, 0)
-		equal(t, "the mode", root.stat("p/d").Mode, typeDir|0o755)
+		root.wantText("p/d/f", "old")
 	}
 }
 
@@ -43,10 +44,9 @@ func TestX2271WhatARestoreReplacesStaysAsPrivateAsItWas(t *testing.T) {
 
 	owner.restoreFromS("")
 	owner.wantText("p/f", "old")
-	replaced := member.ok(&wire.HistoryQuery{Dir: member.ref("p"), Name: []byte("f")}).History.Entries[0].Versions[0]
-	open := &wire.OpenVersion{File: owner.ref("p/f"), Version: replaced.Until}
-	owner.refused(wire.AccessDenied, open)
-	equal(t, "the replaced contents", inlineContents(member.ok(open)), "secret")
+	equal(t, "its versions", len(member.historyOf("p/f")[0].Versions), 0)
+	owner.refused(wire.AccessDenied, lookupOf("p/private/f"))
+	member.wantText("p/private/f", "secret")
 }
 
 func TestX2272SnapshotsAreBoundedWhereThereIsNoQuota(t *testing.T) {
@@ -91,13 +91,13 @@ func TestARestoreListsEveryFileThatWasMovedOut(t *testing.T) {
 	owner.create("p/d", typeDir|0o755)
 	const files = visitsPerRestore + 50
 	for i := range files {
-		owner.create(fmt.Sprint("p/d/", i), 0o644)
+		owner.setText(fmt.Sprint("p/d/", i), "old")
 	}
 	owner.snap("s")
 	for i := range files {
 		owner.ok(owner.renameOf(fmt.Sprint("p/d/", i), fmt.Sprint("p/", i)))
 	}
-	equal(t, "the paths to copy", len(owner.restoreFromS("d").Moved), files)
+	equal(t, "the paths to copy", len(owner.restoreFromS("d").Copies), files)
 }
 
 func TestX2390AnOwnerWhoSpendsTheAllowanceStopsNoSchedule(t *testing.T) {

@@ -43,6 +43,7 @@ type seenFile struct {
 	kind            uint32
 	ino, generation uint64
 	lasting, rest   string
+	nested          bool
 }
 
 // A plantedFault breaks one rule, by hiding keys from it or losing its writes.
@@ -149,7 +150,7 @@ func (m *snapModel) walk(c *client, tree map[string]seenFile, path string, ref *
 	got := m.read(c, &wire.GetAttr{File: ref})
 	m.must(got.Failure.Err())
 	a, xattr := got.Attr, m.read(c, &wire.GetXattr{File: ref, Name: []byte("user.a")})
-	seen := seenFile{a.Mode & typeMask, a.Ino, a.Generation, fmt.Sprint(a.Mode, a.Uid, a.Gid, xattr.Data), fmt.Sprint(a.Nlink, a.Mtime, a.Ctime)}
+	seen := seenFile{a.Mode & typeMask, a.Ino, a.Generation, fmt.Sprint(a.Mode, a.Uid, a.Gid, xattr.Data), fmt.Sprint(a.Nlink, a.Mtime, a.Ctime), false}
 	if seen.kind == typeFile {
 		opened := m.read(c, &wire.Open{File: ref, Read: true})
 		seen.lasting += fmt.Sprintf("%d %v %q", a.Mtime, opened.Failure.Err(), inlineContents(opened))
@@ -158,6 +159,9 @@ func (m *snapModel) walk(c *client, tree map[string]seenFile, path string, ref *
 	nested := ref.Snapshot == 0 && err == nil && n.isTop() && path != "."
 	if nested { // a snapshot has only its inode
 		seen.rest = fmt.Sprint(2, n.mtime, n.ctime)
+	}
+	if shown, _ := readSnapshot(m.keys, 0, cmp.Or(ref.Snapshot, wire.SnapshotList)).inode(ref.Ino); shown != nil {
+		seen.nested = shown.isTop() && path != "."
 	}
 	if tree[path] = seen; nested || seen.kind != typeDir {
 		return
@@ -214,9 +218,15 @@ func (m *snapModel) verify() {
 }
 
 func (m *snapModel) verifyDiff(older, newer *treeCopy) {
-	var got, want []string
+	var got, want, unknown []string
+	for path, was := range older.trees[0] {
+		if was.kind == typeDir && !was.nested && newer.trees[0][path].nested {
+			unknown = append(unknown, path+"/")
+		}
+	}
 	for path, was := range older.trees[0] {
 		switch is := newer.trees[0][path]; {
+		case slices.ContainsFunc(unknown, func(top string) bool { return strings.HasPrefix(path, top) }):
 		case is.kind != was.kind:
 			want = append(want, "REMOVED "+path)
 		case is.lasting != was.lasting, is.kind != typeDir && (is.ino != was.ino || is.generation != was.generation):
@@ -228,8 +238,9 @@ func (m *snapModel) verifyDiff(older, newer *treeCopy) {
 			want = append(want, "ADDED "+path)
 		}
 	}
-	reply := m.read(m.root, &wire.SnapshotDiff{Dir: m.refTo(older.top), Older: []byte(older.name), Newer: []byte(newer.name)})
+	reply := m.read(m.root, &wire.SnapshotDiff{Dir: m.refTo(older.top), Older: []byte(older.name), Newer: []byte(newer.name), GoesOn: true})
 	m.must(reply.Failure.Err())
+	equal(m.TB, "the new projects that the diff names", len(reply.Differences.Unknown), len(unknown))
 	for _, d := range reply.Differences.Differences {
 		got = append(got, fmt.Sprintf("%v %s", d.Kind, d.Path))
 	}
@@ -321,7 +332,10 @@ func (m *snapModel) restore(c *client) {
 	s := m.copies[m.random.IntN(len(m.copies))]
 	paths := slices.Sorted(maps.Keys(s.trees[0]))
 	root := paths[m.random.IntN(len(paths))*m.random.IntN(2)]
-	op := &wire.SnapshotRestore{Dir: m.refTo(s.top), Snapshot: []byte(s.name), Names: lookupOf(strings.TrimPrefix(root, ".")).Names}
+	op := &wire.SnapshotRestore{Dir: m.refTo(s.top), Snapshot: []byte(s.name), Names: lookupOf(strings.TrimPrefix(root, ".")).Names, Copies: true}
+	for range visitsPerRestore {
+		op.Inos = append(op.Inos, c.session<<32|c.next())
+	}
 	before, reply := m.treeAt(m.root, op.Dir), m.change(c, op)
 	for path, was := range before {
 		if n, err := loadInode(m.keys, was.ino); err != nil || n.isOrphan() || n.contents.Generation != was.generation && n.kept.count == 0 && !strings.HasSuffix(was.lasting, `""`) {
@@ -335,13 +349,15 @@ func (m *snapModel) restore(c *client) {
 	for path, was := range s.trees[0] {
 		isBelow := func(dir string) bool { return dir == "." || dir == lostPath || strings.HasPrefix(path+"/", dir+"/") }
 		left := slices.ContainsFunc(reply.Restored.GetFirstLeft(), func(l *wire.Restored_LeftOut) bool { return isBelow(string(l.Path)) })
-		left = left || slices.ContainsFunc(reply.Restored.GetMoved(), func(moved []byte) bool { return isBelow(string(moved)) })
+		left = left || slices.ContainsFunc(reply.Restored.GetCopies(), func(c *wire.SnapshotCopy) bool { return isBelow(string(c.Path)) })
 		inside := path != "." && isBelow(root) && !left
-		if is := now[path]; inside && (is.kind != was.kind || was.kind != typeDir && (is.ino != was.ino || c == m.root && is.lasting != was.lasting)) {
+		if is := now[path]; inside && (is.kind != was.kind || was.kind != typeDir && (textIn(is) != textIn(was) || c == m.root && is.lasting != was.lasting)) {
 			m.Fatalf("%s has been restored from %s as %v, and was %v", path, s.name, is, was)
 		}
 	}
 }
+
+func textIn(f seenFile) string { _, text, _ := strings.Cut(f.lasting, `"`); return text }
 
 // chores does one step of each kind of the primary's own work, and reports whether there was any.
 func (m *snapModel) chores(kinds int) (worked bool) {

@@ -24,7 +24,10 @@ const (
 	maxWalked   = 2048 // levels
 )
 
-var errPaused = errors.New("the walk has used up its budget")
+var (
+	errPaused  = errors.New("the walk has used up its budget")
+	errTooDeep = wire.Errorf(wire.NameTooLong, "the tree is more than %d levels deep", maxWalked)
+)
 
 // arrive comes before each visit. It reports false for a directory that is only being passed on the way down.
 func (w *walk) arrive() (fresh bool, err error) {
@@ -44,7 +47,7 @@ type lister func(from []byte) (names [][]byte, next []byte)
 func (w *walk) descend(list lister, visit func(name []byte) error) error {
 	from, depth := []byte{}, len(w.at)
 	if depth == maxWalked {
-		return wire.Errorf(wire.NameTooLong, "the tree is more than %d levels deep", maxWalked)
+		return errTooDeep
 	}
 	if len(w.resume) > 0 {
 		from, w.resume = w.resume[0], w.resume[1:]

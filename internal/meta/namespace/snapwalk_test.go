@@ -25,30 +25,6 @@ func (c *client) diffOf(older, newer string) string {
 	return strings.Join(lines, ", ")
 }
 
-// restoreFromS sends each step twice, and believes the second answer, as after a failover.
-func (c *client) restoreFromS(p string) (totals *wire.Restored) {
-	c.Helper()
-	var moved [][]byte
-	for op := c.restoreFromSOf(p); ; op.Continues = true {
-		req := c.request(op)
-		first, err := c.send(req)
-		c.must(err)
-		req.Retry = true
-		again, err := c.send(req)
-		c.must(err)
-		if again.More != first.More || again.More && !again.Restored.EqualVT(first.Restored) {
-			c.Fatalf("a step was answered with %v, and then with %v", first, again)
-		}
-		if !first.More {
-			equal(c.TB, "what is known to be left if the last answer is lost", totals.GetLeft(), first.Restored.Left)
-			equal(c.TB, "the moved files that only the last answer lists", len(first.Restored.Moved), 0)
-			first.Restored.Moved = moved
-			return first.Restored
-		}
-		totals, moved = first.Restored, append(moved, first.Restored.Moved...)
-	}
-}
-
 func (c *client) restoreFromSOf(p string) *wire.SnapshotRestore {
 	return &wire.SnapshotRestore{Dir: c.ref("p"), Snapshot: []byte("s"), Names: lookupOf(p).Names}
 }
@@ -78,14 +54,17 @@ func TestAStolenAccountThatOverwritesAndDiscardsLeavesAllRecoverable(t *testing.
 	thief.ok(thief.removeOf("p/1", true))
 	root.freeAll()
 	blobs := root.count('Y')
-	if totals := owner.restoreFromS(""); totals.Changed != 1001 || totals.Left != 0 {
+	if totals := owner.restoreFromS(""); totals.Changed != 667 || totals.Left != 334 {
 		t.Errorf("the restore says %v", totals)
+	}
+	equal(t, "the blobs", root.count('Y'), blobs)
+	if totals := root.restoreFromS(""); len(totals.Copies) != 334 || totals.Left != 0 {
+		t.Errorf("the restore of the renamed files, by one who may read them, says %v", totals)
 	}
 	for i := range 1000 {
 		thief.wantText(pathOf(i), fmt.Sprint("result ", i))
 	}
-	equal(t, "the blobs", root.count('Y'), blobs)
-	equal(t, "that a renamed file is left", strings.Contains(thief.namesIn("p/0"), "locked"), false)
+	equal(t, "the renamed files", strings.Count(thief.namesIn("p/0"), "locked"), 334)
 	owner.refused(wire.AccessDenied, lookupOf(pathOf(1)))
 	root.unsnap("s")
 	root.requireNothingKept()
@@ -108,10 +87,10 @@ func TestARestoreKeepsWhatItReplacesAndSaysWhatItLeaves(t *testing.T) {
 	root.freeAll()
 
 	totals := owner.restoreFromS("d")
-	if totals.Left != 0 || len(totals.Moved) != 1 || string(totals.Moved[0]) != "d/moved" {
+	if totals.Left != 0 || len(totals.Copies) != 1 || string(totals.Copies[0].Path) != "d/moved" {
 		t.Errorf("the restore says %v", totals)
 	}
-	equal(t, "the names", owner.namesIn("p/d"), "edited later now-a-directory "+aside+" replaced")
+	equal(t, "the names", owner.namesIn("p/d"), "edited later moved now-a-directory "+aside+" replaced")
 	owner.wantText("p/d/replaced", "old")
 	equal(t, "the trash", len(owner.ok(&wire.TrashQuery{Dir: owner.ref("p")}).Trash.Files), 1)
 	replaced := owner.ok(&wire.HistoryQuery{Dir: owner.ref("p/d"), Name: []byte("edited")}).History.Entries[0].Versions[0]
@@ -138,8 +117,9 @@ func TestARestoreGivesNobodyAFileThatTheyCouldNotRead(t *testing.T) {
 	root.freeAll()
 
 	owner.create("p/private", typeDir|0o700)
-	owner.refused(wire.NotPermitted, owner.restoreFromSOf("private/secret"))
-	root.as(1002, 100).refused(wire.NotPermitted, owner.restoreFromSOf("private/secret"))
+	owner.refused(wire.AccessDenied, owner.restoreFromSOf("private/secret"))
+	member.refused(wire.NotPermitted, owner.restoreFromSOf("private/secret"))
+	root.as(1002, 100).refused(wire.AccessDenied, owner.restoreFromSOf("private/secret"))
 	owner.restoreFromS("private")
 	owner.refused(wire.AccessDenied, lookupOf("p/private/secret"))
 	member.wantText("p/private/secret", "secret")

@@ -201,7 +201,7 @@ func (c *call) restore(n *inode, op *wire.TrashChange) (res result, err error) {
 		if err != nil || p.file == nil || p.file.ino != op.Restore.Replaces {
 			return err
 		}
-		return c.remove(&wire.Remove{Dir: op.Dir, Name: op.Name, Directory: n.isDir(), Recoverable: quota.IsSafetyNet(n.project)})
+		return c.remove(&wire.Remove{Dir: op.Dir, Name: op.Name, Directory: n.isDir(), Recoverable: true})
 	})
 	if err != nil {
 		return result{}, err

@@ -464,26 +464,13 @@ func (c *call) revert(n *inode, until int64) (err error) {
 	// What is replaced is always kept: in the version's own project, if the file's keeps none.
 	project := cmp.Or(k.project, v.project)
 	if until == 0 && k.project == 0 {
-		err = errNoVersion
-	}
-	leases := writers.Load(c.r, n.ino)
-	c.makeWay(leases, n, writers.Whole())
-	if err != nil {
-		return err
-	}
-	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {
-		return err
+		return errNoVersion
 	}
 	c.tx.Lenient = v.uid == n.uid && v.gid == n.gid && v.project == cmp.Or(k.project, n.project)
-	size, emptied := n.contents.Size, []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}
-	err = c.nextGeneration(n, n.kept, project, v.contents.Stored, func(env catalog.Env) error {
-		if until == 0 {
-			return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, nil, emptied)
+	if until == 0 || n.kept.restored != until { // another version of the same bytes would only push older ones out
+		if err := c.putContentsBack(n, project, uint64(until), v.contents); err != nil {
+			return err
 		}
-		return catalog.Revert(c.tx, env, n.ino, uint64(until), v.contents, &n.contents)
-	})
-	if err != nil {
-		return err
 	}
 	n.kept.restored, n.mtime, n.ctime = until, c.env.Now, c.env.Now
 	if c.owns(n) { // who alone may choose a time or a mode
@@ -493,8 +480,31 @@ func (c *call) revert(n *inode, until int64) (err error) {
 	if !c.who.Root() {
 		n.mode = c.unprivileged(n)
 	}
-	leases.Changed(writers.ScopeOf(emptied), size, n.contents.Size, c.session, 0)
-	err = cmp.Or(c.dropWithContents(n), leases.Store(c.tx))
 	n.store(c.tx)
-	return err
+	return nil
+}
+
+// putContentsBack gives a file one of the catalog's versions of it, or with zero empties it. Unless project is
+// zero, what it replaces is kept there, and then in the safety net for the rest of that one's time. The caller stores the file.
+func (c *call) putContentsBack(n *inode, project, number uint64, old catalog.Contents) (err error) {
+	leases := writers.Load(c.r, n.ino)
+	c.makeWay(leases, n, writers.Whole())
+	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {
+		return err
+	}
+	size, newest, emptied := n.contents.Size, n.kept.newest, []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}
+	err = c.nextGeneration(n, n.kept, project, old.Stored, func(env catalog.Env) error {
+		if number == 0 {
+			return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, nil, emptied)
+		}
+		return catalog.Revert(c.tx, env, n.ino, number, old, &n.contents)
+	})
+	if err != nil {
+		return err
+	}
+	if n.kept.newest != newest {
+		c.tx.Put(caughtKey(n.ino, n.kept.newest), nil)
+	}
+	leases.Changed(writers.ScopeOf(emptied), size, n.contents.Size, c.session, 0)
+	return cmp.Or(c.dropWithContents(n), leases.Store(c.tx))
 }

@@ -94,6 +94,9 @@ func TestVersionsAreKeptAndCountedUntilTheyExpire(t *testing.T) {
 	g.env.Now += int64(time.Minute)
 	g.expireHistory()
 	g.projectUses("p", 3, 2)
+	equal(t, "what the restore replaced", c.versionsOf("p/f"), "three!")
+	g.pass(7 * 24 * time.Hour)
+	g.expireHistory()
 	equal(t, "the keys that are left", g.count(versionTable)+g.count(expiryTable)+g.count('V')+g.count('R')+g.count('W'), 0)
 }
 

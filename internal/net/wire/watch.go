@@ -25,7 +25,7 @@ func (s Subject) Watch() (_ Subject, ok bool) {
 func (r *Request) IsTracked() bool {
 	switch op := r.GetOp().(type) {
 	case *Request_Create:
-		return r.Delegated == nil && len(op.Create.GetMultipart()) == 0
+		return r.Delegated == nil && len(op.Create.GetMultipart()) == 0 && op.Create.GetRestores() == nil
 	case *Request_Remove, *Request_SetAttr, *Request_SetXattr, *Request_Save:
 		return r.Delegated == nil
 	case *Request_Link:

@@ -47,3 +47,89 @@ func TestNothingIsBuiltOnALossUnawares(t *testing.T) {
 	}
 	succeed(t, syscall.Unlink(g.Mount(behind)+"/input"), syncDir(dir))
 }
+
+// loseRename loses the rename that was to put a file out of harm's way.
+func loseRename(t *testing.T) (g *gridtest.Grid, dir, strict string) {
+	t.Helper()
+	g = gridtest.Start(t, "--both-kinds", "--stores=2", "--rtt=100ms")
+	succeed(t, os.Mkdir(g.Mount(gridtest.North)+"/elsewhere", 0o755))
+	dir, strict = delegated(t, g)
+	shell(t, dir, "mkdir tree; printf old >tree/part; printf old >results")
+	warmUp(t, g, dir)
+	loseChanges(t, g, strict, func() {
+		succeed(t, syscall.Rename(dir+"/results", dir+"/results.old"))
+	})
+	return g, dir, strict
+}
+
+// warmUp returns once the mount is answering alone in a directory.
+func warmUp(t *testing.T, g *gridtest.Grid, dir string) {
+	t.Helper()
+	gridtest.Eventually(t, "a delegation", func() error {
+		before := answered(g)
+		succeed(t, os.Symlink("x", dir+"/warm"), syscall.Unlink(dir+"/warm"))
+		names(t, dir)
+		if succeed(t, syncDir(dir)); answered(g) != before+2 {
+			return errors.New("the changes were strict")
+		}
+		return nil
+	})
+}
+
+func TestJ33NoWritePassesALostRename(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	_, dir, strict := loseRename(t)
+	f, err := os.OpenFile(dir+"/results", os.O_RDWR|os.O_CREATE, 0o644)
+	if err == nil {
+		_, err = f.WriteString("new")
+		err = errors.Join(err, f.Close())
+	}
+	if got := shell(t, strict, "cat results"); got != "old" || !errors.Is(err, syscall.EIO) {
+		t.Errorf("the only copy has %q, and the write gave %v", got, err)
+	}
+	if err := syncDir(dir); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the directory's fsync gave %v", err)
+	}
+}
+
+func TestJ34ALossStaysUntilItIsReportedInItsDirectory(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, dir, strict := loseRename(t)
+	elsewhere := g.Mount(behind) + "/elsewhere"
+	if err := syncDir(elsewhere); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the user's next fsync gave %v", err)
+	}
+	succeed(t, os.WriteFile(elsewhere+"/log", []byte("another job goes on"), 0o644))
+	for _, name := range []string{"/results", "/tree/part", "/done"} {
+		if err := os.WriteFile(dir+name, []byte("new"), 0o644); !errors.Is(err, syscall.EIO) {
+			t.Errorf("writing %s gave %v", name, err)
+		}
+	}
+	if got := shell(t, strict, "cat results tree/part; ls"); got != "oldoldresults\ntree\n" {
+		t.Errorf("the directory has %q", got)
+	}
+	if err := syncDir(dir); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the directory's fsync gave %v", err)
+	}
+	shell(t, dir, "mv results results.old; printf new >results; printf new >tree/part; sync .")
+}
+
+func TestJ31AFullProjectElsewhereUndoesNoRename(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--both-kinds", "--stores=2")
+	north, work := g.Mount(gridtest.North), g.Mount(behind)+"/work"
+	shell(t, north, "mkdir home work")
+	g.Run("quota", "set", "project", "/home", "--bytes", "3MiB", "--scratch")
+	g.Run("quota", "set", "project", "/work", "--bytes", "1GiB", "--scratch")
+	g.Run("versions", "on", "/home")
+	shell(t, north+"/home", `echo draft >table; sleep 1.2; head -c 2000000 /dev/urandom >table; mv table ../work
+		head -c 2000000 /dev/urandom >thesis; echo new >../work/table.tmp`)
+	warmUp(t, g, work)
+	err := syscall.Rename(work+"/table.tmp", work+"/table")
+	if lost := syncDir(work); lost != nil || err != nil && !errors.Is(err, syscall.EDQUOT) {
+		t.Errorf("the rename gave %v, and the fsync %v", err, lost)
+	}
+}

@@ -20,7 +20,7 @@ func (f *openFile) flush(c *call, lockOwner uint64) error {
 	if f.writable {
 		kind = leases.CloseWritable
 	}
-	earlier := c.barrier(kind, &f.losses)
+	earlier := c.barrier(f.node.Ino, kind, &f.losses)
 	var err error
 	if f.writable {
 		began := time.Now()
@@ -58,7 +58,7 @@ func (f *openFile) saveStores(c *call) error {
 // the caller what others have saved.
 func (f *openFile) sync(c *call) error {
 	defer c.fs.timeSave(f, time.Now())
-	earlier := c.barrier(leases.Sync, &f.losses)
+	earlier := c.barrier(f.node.Ino, leases.Sync, &f.losses)
 	err := f.saveStores(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
 		f.catchUp(c)
@@ -104,9 +104,9 @@ func (l liveChanges) savePagesBeforeChange(c *call, n *node) error {
 	return c.inKernel(n).savePages()
 }
 
-// barrier is the changes that the call is to make safe, if the mount writes behind.
-func (c *call) barrier(kind leases.BarrierKind, mark *leases.Mark) leases.Barrier {
-	return c.fs.router.Leases().Barrier(c.callerWithoutGroups, kind, mark)
+// barrier is the changes that the call is to make safe, if the mount writes behind. An inode of the past is zero.
+func (c *call) barrier(ino uint64, kind leases.BarrierKind, mark *leases.Mark) leases.Barrier {
+	return c.fs.router.Leases().Barrier(c.callerWithoutGroups, ino, kind, mark)
 }
 
 // saveBeforeRename saves the file that has a name, or the open files below the directory

@@ -70,7 +70,7 @@ func (s *dirStream) release() {
 // sync commits the directory's deferred files, and what has been written behind.
 func (s *dirStream) sync(c *call) error {
 	err := c.fs.engine.SyncDir(c, s.node.Ino, &s.unmade)
-	return cmp.Or(c.barrier(leases.Sync, &s.losses).Wait(c), err)
+	return cmp.Or(c.barrier(s.node.Ino, leases.Sync, &s.losses).Wait(c), err)
 }
 
 func (s *dirStream) list(c *call, offset uint64, add func(dirEntry) bool) error {

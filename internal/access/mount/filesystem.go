@@ -98,6 +98,7 @@ func (fs *fileSystem) statOf(n *node, a *wire.Attr) stat {
 func (fs *fileSystem) adapt(kernel Kernel) {
 	settings := kernel.Settings()
 	fs.kernel = kernel
+	fs.router.Leases().FindInodesWith(fs.nodes.IsBelow)
 	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
 	fs.seeSyscall = settings.SupportsVersion(7, 33)

@@ -75,10 +75,10 @@ func (f *frozenFile) seek(c *call, from int64, toHole bool) (int64, error) {
 
 // flush has nothing to save, but a close or an fsync is a barrier like any other.
 func (f *frozenFile) flush(c *call, _ uint64) error {
-	return c.barrier(leases.CloseReadOnly, &f.losses).Wait(c)
+	return c.barrier(0, leases.CloseReadOnly, &f.losses).Wait(c)
 }
 
-func (f *frozenFile) sync(c *call) error { return c.barrier(leases.Sync, &f.losses).Wait(c) }
+func (f *frozenFile) sync(c *call) error { return c.barrier(0, leases.Sync, &f.losses).Wait(c) }
 
 func (f *frozenFile) release(*call) {
 	if f.stale {

@@ -206,7 +206,7 @@ func (s *pastStream) list(_ *call, offset uint64, add func(dirEntry) bool) error
 	return nil
 }
 
-func (s *pastStream) sync(c *call) error { return c.barrier(leases.Sync, &s.losses).Wait(c) }
+func (s *pastStream) sync(c *call) error { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }
 func (s *pastStream) release()           {}
 
 func (p *past) open(c *call, kernelFlags uint32) (file, caching, error) {

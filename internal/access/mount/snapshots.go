@@ -239,5 +239,5 @@ func (s *snapshotStream) readPage(c *call, after []byte) (entries []*wire.Entry,
 	return reply.Entries, reply.More, nil
 }
 
-func (s *snapshotStream) sync(c *call) error { return c.barrier(leases.Sync, &s.losses).Wait(c) }
+func (s *snapshotStream) sync(c *call) error { return c.barrier(0, leases.Sync, &s.losses).Wait(c) }
 func (s *snapshotStream) release()           {}

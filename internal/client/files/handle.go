@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -105,9 +106,7 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		err = errFoundWhileCurrent
 	}
 	if write && (err == nil || errors.Is(err, wire.StaleRefused)) {
-		if readOnly := e.router.Writable(); readOnly != nil {
-			err = readOnly
-		}
+		err = cmp.Or(e.router.Writable(), e.router.Leases().CheckWritable(caller, file.GetIno()), err)
 	}
 	if err == nil && reply.Attr.GetMode()&syscall.S_IFMT == syscall.S_IFDIR {
 		err = wire.IsDirectory

@@ -23,6 +23,7 @@ const (
 type Barrier struct {
 	keeper *Keeper
 	uid    uint32
+	ino    uint64
 	kind   BarrierKind
 	mark   *Mark // nil if nobody is to be told of a loss
 	upTo   []position
@@ -51,7 +52,14 @@ func (b Barrier) Wait(ctx context.Context) error {
 	if b.keeper == nil {
 		return nil
 	}
-	return b.keeper.run(ctx, func() step { return b.pass(b.keeper.losses, nil) }).err
+	err := b.keeper.run(ctx, func() step { return b.pass(b.keeper.losses, nil) }).err
+	switch {
+	case b.mark == nil || b.kind == CloseReadOnly || ctx.Err() != nil:
+		return err
+	case b.kind == Sync:
+		return cmp.Or(b.keeper.closed.report(b.uid, b.ino), err)
+	}
+	return cmp.Or(b.keeper.closed.check(b.uid, b.ino), err)
 }
 
 // pass waits for the first of the barrier's leases, and then for the rest.

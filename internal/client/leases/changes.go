@@ -150,12 +150,13 @@ func (a *attempt) accept(d *delegation, trial *namespace.Trial) step {
 		c.call, d.ahead.credit = "remove", min(d.ahead.credit+creditPerRemoval, maxCredit)
 	case a.req.GetRename() != nil:
 		c.call = "rename " + strings.ToValidUTF8(string(name), "?") + " to"
+		c.in[1] = dir
 		dir, name = parts[1].Ref.Ino, parts[1].Name
 	default:
 		c.call = "setattr"
 		dir, name = d.shadow.Name(dir)
 	}
-	c.dir, c.name = d.dirs[dir], name
+	c.in[0], c.dir, c.name = dir, d.dirs[dir], name
 	switch kind := reply.Attr.GetMode() & syscall.S_IFMT; {
 	case reply.Created && kind == syscall.S_IFDIR:
 		c.made = &delegatedDir{parent: c.dir, name: string(name)}

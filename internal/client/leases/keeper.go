@@ -284,12 +284,13 @@ func Strictly(ctx context.Context) context.Context { return context.WithValue(ct
 
 // Change sends a request that is no read. A change is kept in order with those that its user has been answered.
 func (k *Keeper) Change(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
-	s := step{send: req}
+	var s step
 	switch {
 	case !k.WritesBehind() || req.Class() != wire.Change || req.Effects().Is(wire.Housekeeping):
+		return k.Start(ctx, req).Wait(ctx)
 	case namespace.CanTry(req) && req.Session == 0 && ctx.Value(strictKey{}) == nil:
 		session, lockEpoch, err := k.Session(ctx)
-		if err != nil {
+		if err = cmp.Or(err, k.closed.checkChange(req)); err != nil {
 			return nil, err
 		}
 		s = k.run(ctx, func() step { return k.trees.answer(session, lockEpoch, req) })
@@ -297,7 +298,11 @@ func (k *Keeper) Change(ctx context.Context, req *wire.Request) (*wire.Reply, er
 		s = k.run(ctx, func() step { return k.trees.order(req) })
 	}
 	for s.send != nil {
-		reply, err := k.Start(ctx, s.send).Wait(ctx)
+		var reply *wire.Reply
+		err := k.closed.checkChange(req)
+		if err == nil {
+			reply, err = k.Start(ctx, s.send).Wait(ctx)
+		}
 		if s.outcome == nil {
 			return reply, err
 		}
@@ -409,7 +414,7 @@ func (k *Keeper) CommitAnswered(ctx context.Context) error {
 
 // AwaitOrdered is CommitAnswered for the changes that were written behind.
 func (k *Keeper) AwaitOrdered(ctx context.Context) {
-	_ = k.Barrier(func() *wire.Caller { return nil }, Sync, nil).Wait(ctx) // it fails only with ctx, which the caller can see
+	_ = k.Barrier(func() *wire.Caller { return nil }, 0, Sync, nil).Wait(ctx) // it fails only with ctx, which the caller can see
 }
 
 // BeginCreate notes a regular file that is being made, so that a look-up of its name waits for the outcome. If the creation is plain and may be
@@ -513,8 +518,8 @@ func (k *Keeper) LetPass(caller *wire.Caller, file *wire.Ref, save Work) bool {
 	return k.WritesBehind() && k.trees.letPass(caller, file, save)
 }
 
-// Barrier is for a close or an fsync, as it begins.
-func (k *Keeper) Barrier(caller func() *wire.Caller, kind BarrierKind, mark *Mark) Barrier {
+// Barrier is for a close or an fsync of an inode, as it begins.
+func (k *Keeper) Barrier(caller func() *wire.Caller, ino uint64, kind BarrierKind, mark *Mark) Barrier {
 	if !k.WritesBehind() {
 		return Barrier{}
 	}
@@ -522,7 +527,7 @@ func (k *Keeper) Barrier(caller func() *wire.Caller, kind BarrierKind, mark *Mar
 	k.mu.Lock()
 	defer k.unlock()
 	b := k.trees.barrier(uid, kind, mark)
-	b.keeper = k
+	b.keeper, b.ino = k, ino
 	return b
 }
 
@@ -557,6 +562,13 @@ func (k *Keeper) Drain(ctx context.Context) error {
 // Close gives back all leases, as far as that can be done before ctx ends.
 func (k *Keeper) Close(ctx context.Context) {
 	k.run(ctx, func() step { return endAll(slices.Concat(k.leasesOf(Everything), k.leasesOf(NewNames))) })
+}
+
+// HasLeases reports whether the client has a lease on any directory.
+func (k *Keeper) HasLeases() bool {
+	k.mu.Lock()
+	defer k.unlock()
+	return len(k.names.holds)+len(k.trees.delegations) > 0
 }
 
 // Losses returns the client's table of losses.

@@ -223,6 +223,7 @@ type table struct {
 	cache    *cache.Cache
 	hasRoom  func(bytes int) bool // in the backlog of changes; see metaclient/backlog.go
 	losses   *Losses
+	closed   closedDirs
 	log      *slog.Logger
 
 	errands []errand // that have yet to be started

@@ -66,6 +66,7 @@ type change struct {
 	answered time.Time
 	made     *delegatedDir // the directory that it makes, if any
 	// These say what it was, if it is lost.
+	in   [2]uint64 // the directories that it changes
 	call string
 	dir  *delegatedDir
 	name []byte
@@ -140,6 +141,7 @@ func (t *table) giveUp(l *lease, why error) {
 		t.lost = append(t.lost[max(len(t.lost)+1-wire.MaxLostChanges, 0):], lost)
 	}
 	t.stats.Lost += uint64(len(l.ordered))
+	t.closed.close(l.caller.GetUid(), l.ordered, why)
 	t.losses.addForUser(l.caller.GetUid(), why)
 	l.ordered, l.sent, l.lost = nil, l.committed, why
 	l.end()

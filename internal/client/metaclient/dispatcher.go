@@ -74,7 +74,8 @@ type dispatcher struct {
 	reissueTime time.Duration // see Options
 	changeLimit time.Duration // likewise
 	log         *slog.Logger
-	// These three are called with mu held.
+	// These are called with mu held.
+	answersAlone   func() bool // the client has a lease under which it may have answered calls
 	leases         *leaseChannel
 	onChange       func(*wire.Request) *leases.Flight // as it takes its place in the queue
 	onOutcome      func(*leases.Flight, *wire.Reply, error)

@@ -148,6 +148,7 @@ func start(o Options, conns []*conn) *Router {
 	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, askFollower: d.askFollower, lost: r.leases.LostLately, log: o.Log, wake: wait.NewNotifier()}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
 	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) *leases.Flight { return nil }
+	d.answersAlone = func() bool { return r.ranges.hasAny() || r.leases.HasLeases() }
 	d.onBacklog = r.yieldToAnswered
 	if caches {
 		r.reader.cache = r.cache

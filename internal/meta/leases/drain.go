@@ -68,7 +68,9 @@ func (h *Holder) backlogEnds() time.Duration {
 }
 
 // liveUntil returns when a holder will count as gone, unless it makes progress or renews its lease first.
-func (h *Holder) liveUntil() time.Duration { return max(h.lastLeaseEnd+holdGrace, h.backlogEnds()) }
+func (h *Holder) liveUntil() time.Duration {
+	return max(h.lastLeaseEnd+holdGrace, h.backlogEnds(), h.silence.excused)
+}
 
 // drains reports whether a recall lasts for as long as its holder is live.
 func (r *recall) drains() bool {

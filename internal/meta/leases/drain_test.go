@@ -194,3 +194,17 @@ func TestX1722AChangeOfProjectsWaitsForTheLastPrimarysHolders(t *testing.T) {
 	s.say(ada, &wire.LeaseRequest{Released: projects})
 	s.resumes("project")
 }
+
+func TestJ35ADirectorysHolderIsWaitedForWhileItGoesRound(t *testing.T) {
+	s := newStory(t)
+	ada := s.mount("ada")
+	s.want("granted", s.caches(ada, holdA), true)
+	s.table.Bind(s.now, ada, 7, 1)
+	s.wants("look", "ada")
+	s.wait(wire.CacheLease)
+	s.table.AwaitDetour(s.now, 7)
+	s.wait(detourTime - holdGrace)
+	s.resumes()
+	s.wait(holdGrace)
+	s.resumes("look")
+}

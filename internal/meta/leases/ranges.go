@@ -95,7 +95,7 @@ func (h *Holder) heard(now time.Duration) {
 	h.silence = silence{expected: h.state == departed, since: now, excused: h.silence.excused}
 }
 
-// AwaitDetour keeps a session's range leases from lapsing while its client goes round a cut path. Otherwise:
+// AwaitDetour keeps a session's leases on ranges and directories from lapsing while its client goes round a cut path. Otherwise:
 //  1. A mount has buffered a write when its path to the primary is cut, and another writes the same bytes.
 //  2. The recall goes unanswered for silentFor, and the other write goes ahead.
 //  3. A moment later the mount is back by a detour, and its close fails.
@@ -107,7 +107,7 @@ func (t *Table[C]) AwaitDetour(now time.Duration, session uint64) {
 	}
 }
 
-// Bind says that a session has proved to be a client's, in a change about a range lease. Its
+// Bind says that a session has proved to be a client's, in a change about a lease. Its
 // recalls go to the newest of the streams that have done so.
 func (t *Table[C]) Bind(now time.Duration, h *Holder, session, stream uint64) {
 	t.mu.Lock()

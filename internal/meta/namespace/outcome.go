@@ -100,7 +100,7 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 	if err := c.checkSession(); err != nil {
 		return err
 	}
-	if wire.HearsRecalls(req) {
+	if wire.HearsRecalls(req) || req.GetDelegate() != nil || req.GetCreate().GetHold() { // word of a detour names only the session
 		c.claims.hearsFor = c.session
 	}
 	if kv.IsSpeculative(tx) {

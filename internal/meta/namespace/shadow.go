@@ -291,7 +291,7 @@ func (s *Shadow) Try(who *wire.Principal, now int64, req *wire.Request) *Trial {
 			return c.unlessGuessed(t.change(c, req))
 		})
 	}
-	t.checkWrites()
+	t.checkWrites(req.GetRename() != nil)
 	t.Reply = c.reply
 	if err != nil {
 		t.Reply = &wire.Reply{Failure: wire.FailureOf(err)}
@@ -360,7 +360,7 @@ func (t *Trial) decide(v Verdict) {
 }
 
 // checkWrites finds what the rules allow, and a delegation does not.
-func (t *Trial) checkWrites() {
+func (t *Trial) checkWrites(replaces bool) {
 	s := t.shadow
 	for _, write := range t.writes {
 		if write[0][0] != inodeTable || s.inodes[idOf(write[0])] == nil {
@@ -376,6 +376,8 @@ func (t *Trial) checkWrites() {
 		case was.isTop() && now.links == 0: // it may have snapshots
 			t.decide(ForServer)
 		case now.project != was.project: // a quota may refuse
+			t.decide(ForServer)
+		case replaces && now.links == 0 && was.kept.count > 0: // likewise, as it may go to the trash of its versions' project
 			t.decide(ForServer)
 		case (now.uid != was.uid || now.gid != was.gid) && (now.contents.Stored > 0 || !s.owners[owner{now.uid, now.gid}]): // likewise
 			t.decide(ForServer)

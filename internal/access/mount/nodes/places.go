@@ -158,6 +158,16 @@ func (n *Node) IsBelow(dir uint64) bool {
 	return above != nil
 }
 
+// IsBelow reports whether any node of an inode's is below a directory. Every inode is below the mount's root.
+func (t *Table) IsBelow(ino, dir uint64) bool {
+	if n := t.Get(ino); n != nil && n.IsBelow(dir) || dir == t.Get(wire.RootIno).Ino {
+		return true
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.sisters[ino], func(n *Node) bool { return n.IsBelow(dir) })
+}
+
 // A Name is one in the directory that has an inode number.
 type Name struct {
 	Dir  uint64

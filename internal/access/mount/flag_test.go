@@ -32,7 +32,7 @@ func newFlagScript() *flagScript {
 }
 
 func (s *flagScript) Syscall(uint32, []byte) []byte {
-	return fmt.Append(nil, s.number, " 0x0 0x0 0x0 0x0 0x0 0x0 0x1 0x1")
+	return fmt.Append(nil, s.number, " 0x0 0x0 0x0 0x0 0x0 0x0 0x7ffc00000000 0x7f0000000000")
 }
 
 func (s *flagScript) begin(number int, node uint64) *call {

@@ -72,7 +72,7 @@ func cutParts(c *call, first []byte, cached bool) (parts []ranges.Range, seen bo
 			return nil, true
 		}
 		c.stepAside() // the memory may have to be paged in
-		parts = c.thread().Vector(in.Args[1], in.Args[2])
+		parts = c.thread().Vector(in)
 		return parts, parts != nil
 	}
 	return nil, false

@@ -107,7 +107,7 @@ func (m *fakeMachine) Read(tid uint32, name string) (text []byte) {
 func (m *fakeMachine) Syscall(_ uint32, into []byte) (text []byte) {
 	m.with(func() {
 		if a := m.call.Args; m.call != caller.Unknown {
-			text = fmt.Appendf(into[:0], "%d %d %d %d %d %d %d 0x1 0x1", m.call.Number, a[0], a[1], a[2], a[3], a[4], a[5])
+			text = fmt.Appendf(into[:0], "%d %d %d %d %d %d %d 0x7ffc00000000 0x7f0000000000", m.call.Number, a[0], a[1], a[2], a[3], a[4], a[5])
 		}
 	})
 	return text

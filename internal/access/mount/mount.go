@@ -114,6 +114,9 @@ type Options struct {
 
 // Run mounts the grid on dir and serves it until ctx ends or someone unmounts it.
 func Run(ctx context.Context, dir string, o Options) error {
+	if err := caller.CheckProc(); err != nil && !o.AllowUnseen {
+		return fmt.Errorf("cannot mount: %w", err)
+	}
 	dir, err := mountPoint(dir)
 	if err != nil {
 		return err

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"golang.org/x/sys/unix"
+
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -20,10 +21,8 @@ var errNoTouch = wire.Errorf(wire.Unknown, "the caller may no longer write the f
 // mayUndoWrite reports whether a plain truncation through the file may be an undo.
 func (f *openFile) mayUndoWrite(c *call, size uint64) bool {
 	suspect := f.refused.Explains(&f.node.cache, size)
-	if in := c.systemCall(); in != caller.Unknown {
-		return in.Writes()
-	}
-	return suspect || f.node.cache.MayUndoTo(size)
+	in := c.systemCall()
+	return in.Writes() || in.Number != unix.SYS_FTRUNCATE && (suspect || f.node.cache.MayUndoTo(size))
 }
 
 // answerUndo changes no size. It succeeds if the file surely has that size already, since the truncation may be
@@ -35,7 +34,7 @@ func (f *openFile) answerUndo(c *call, change attrChange) error {
 	if err := f.requireSize(c, *change.Size); err != nil {
 		return err
 	}
-	unseen := c.systemCall() == caller.Unknown
+	unseen := !c.systemCall().Writes()
 	if unseen {
 		// The touch has other machines save what they have written, which a real truncation would cut off.
 		if err := f.touch(c); err != nil {

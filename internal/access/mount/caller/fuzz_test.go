@@ -8,6 +8,6 @@ func FuzzThreadState(f *testing.F) {
 	f.Add("3 0x5 0x0 0x0 0x0 0x0 0x0 0x7ffc 0x7f00\n")
 	f.Fuzz(func(_ *testing.T, text string) {
 		parseSignals([]byte(text))
-		parseCall([]byte(text))
+		parseCall([]byte(text), always)
 	})
 }

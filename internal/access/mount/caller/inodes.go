@@ -136,7 +136,7 @@ func (p *Proc) Among(tid uint32, wanted Wanted) Inode {
 func (p *Proc) Find(path string, wanted Wanted, killAfter time.Duration) Inode {
 	ctx, cancel := context.WithTimeout(context.Background(), killAfter)
 	defer cancel()
-	// The child says where it is in /proc, which may be another namespace's, and then waits for its input to end.
+	// The child says where it is in /proc, and then waits for its input to end.
 	child := exec.CommandContext(ctx, "/bin/sh", "-c", `exec 3<"$0" && cd -P /proc/self && pwd && read end`, filepath.Join(p.dir, path))
 	input, err := child.StdinPipe()
 	if err != nil {

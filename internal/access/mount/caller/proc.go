@@ -3,6 +3,7 @@ package caller
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -32,6 +33,20 @@ type Proc struct {
 	flusher                   flusher
 }
 
+// CheckProc fails if /proc numbers processes otherwise than FUSE will. A caller would be taken for a stranger, so Proc then sees none.
+var CheckProc = sync.OnceValue(func() error {
+	status, _ := os.ReadFile("/proc/self/status") // which is not there in the /proc of an inner namespace
+	return checkOwnStatus(status)
+})
+
+// checkOwnStatus goes by NSpid, which has a number for each namespace from that of /proc inwards. A kernel with no namespaces lacks it.
+func checkOwnStatus(status []byte) error {
+	if len(status) == 0 || len(strings.Fields(field(status, "NSpid"))) > 1 {
+		return errors.New("/proc is not that of this PID namespace; mount its own, as `unshare --mount-proc` does")
+	}
+	return nil
+}
+
 // MountedOn must come before the first request is served. It sends no request itself, as it asks for no attribute.
 func (p *Proc) MountedOn(dir string) error {
 	var stat unix.Statx_t
@@ -55,6 +70,9 @@ func (p *Proc) Close() {
 }
 
 func pathOf(tid uint32, name string) string {
+	if CheckProc() != nil {
+		tid = 0 // which no thread is
+	}
 	return "/proc/" + strconv.FormatUint(uint64(tid), 10) + "/" + name
 }
 
@@ -226,7 +244,7 @@ func (*Proc) UnlessBlocked(call func()) {
 		defer close(done)
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		self, _ := os.Readlink("/proc/thread-self") // /proc may be another namespace's
+		self, _ := os.Readlink("/proc/thread-self")
 		started <- self
 		call()
 	}()

@@ -2,7 +2,7 @@ package caller
 
 import (
 	"bytes"
-	"runtime"
+	"math"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -11,34 +11,41 @@ import (
 // Call is the call that a thread is blocked in. It adds what FUSE withholds. Every
 // method gives the safe answer for a call that is unknown.
 type Call struct {
-	Number int
+	Number int // by the mount's own ABI, whatever the caller's
 	Args   [6]uint64
+	narrow bool // the pointers in the caller's memory have 32 bits
 }
 
 // Unknown is the Call of a thread that cannot be seen or traced.
 var Unknown = Call{Number: -1}
 
-// parseCall reads the call's number, its arguments, the stack pointer and the program counter.
-func parseCall(text []byte) Call {
-	call, i := Unknown, 0
+// parseCall reads the call's number, its arguments, the stack pointer and the program counter. The kernel numbers a
+// call by its program's ABI, and does not say which that is. So is32Bit is asked, unless an address rules that out.
+func parseCall(text []byte, is32Bit func() bool) Call {
+	const stack, counter = 7, 8
+	var words [counter + 1]uint64
+	count := 0
 	for word := range bytes.FieldsSeq(text) {
-		switch {
-		case i == 0:
-			number, err := strconv.Atoi(string(word))
-			if err != nil {
-				return Unknown
-			}
-			call.Number = number
-		case i <= len(call.Args):
-			call.Args[i-1], _ = strconv.ParseUint(string(word), 0, 64)
-		case i > len(call.Args)+1 && string(word) != "0x0":
-			// An io_uring worker has no program counter, and shows the call that its maker was in.
-			return call.modern()
+		value, err := strconv.ParseUint(string(word), 0, 64)
+		if err != nil || count == len(words) {
+			return Unknown
 		}
-		i++
+		words[count] = value
+		count++
 	}
-	return Unknown
+	// An io_uring worker has no program counter, and shows the call that its maker was in.
+	if words[counter] == 0 || words[0] >= foreignCalls {
+		return Unknown
+	}
+	call := Call{Number: int(words[0]), Args: [6]uint64(words[1:stack])}
+	if max(words[stack], words[counter]) <= math.MaxUint32 && is32Bit() {
+		call = call.widened()
+	}
+	return call.modern()
 }
+
+// foreignCalls is where the numbers of the x32 ABI begin.
+const foreignCalls = 1 << 30
 
 // GetsXattrOfPath reports whether the call is getxattr or lgetxattr.
 func (c Call) GetsXattrOfPath() bool {
@@ -120,9 +127,13 @@ func (c Call) MayRename() bool {
 
 // Writes reports whether the call may write to a file, and never truncates one.
 func (c Call) Writes() bool {
+	return c.WritesOpenly() || c.Number == unix.SYS_IO_SUBMIT || c.Number == unix.SYS_IO_URING_ENTER
+}
+
+// WritesOpenly reports whether the call is a write that has no flags but its WriteFlags.
+func (c Call) WritesOpenly() bool {
 	switch c.Number {
-	case unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER, unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2,
-		unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
 		return true
 	}
 	return false
@@ -141,15 +152,12 @@ func (c Call) Reads() bool {
 func (c Call) ReadsLink() bool { return c.Number == unix.SYS_READLINKAT }
 
 // LetsGo reports whether the call is sure to keep no hold on what its path leads to, unless a
-// later request allows that. No 32-bit call that keeps one has any of these numbers.
+// later request allows that.
 func (c Call) LetsGo() bool {
 	switch c.Number {
 	case unix.SYS_OPENAT:
 		return c.Args[2]&unix.O_PATH == 0
-	case unix.SYS_SETXATTR:
-		// Elsewhere, a 32-bit open has the same number.
-		return runtime.GOARCH == "amd64" || c.Args[1]>>32 != 0 || c.Args[1]&unix.O_PATH == 0
-	case unix.SYS_LSETXATTR, unix.SYS_SETXATTRAT, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_REMOVEXATTRAT:
+	case unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_SETXATTRAT, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_REMOVEXATTRAT:
 		return true
 	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_STATFS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT,
 		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_GETXATTRAT, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_LISTXATTRAT,

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"strconv"
@@ -158,7 +159,7 @@ func (t Thread) Call(beforeWaiting func()) Call {
 		line := t.Of.Syscall(t.ID, text[:])
 		switch waited := time.Since(began); {
 		case !bytes.HasPrefix(line, []byte("running")):
-			return parseCall(line)
+			return parseCall(line, t.is32Bit)
 		case waited > sleepWithin:
 			return Unknown
 		case try < quickTries:
@@ -169,6 +170,13 @@ func (t Thread) Call(beforeWaiting func()) Call {
 		}
 	}
 	return Unknown
+}
+
+// is32Bit goes by the program's auxiliary vector, which is pairs of words: a small type, and a value.
+// The first eight bytes are a 64-bit program's first type, or else have a value in them, which is not zero.
+func (t Thread) is32Bit() bool {
+	vector := t.Of.Read(t.ID, "auxv")
+	return len(vector) < 8 || binary.NativeEndian.Uint64(vector) > math.MaxUint32
 }
 
 // PathAt returns a system call's argument, if that can be read.
@@ -189,14 +197,18 @@ func (t Thread) PathAt(address uint64) (_ string, ok bool) {
 }
 
 // Vector returns the parts of a readv or a writev, or nothing.
-func (t Thread) Vector(address, count uint64) (parts []ranges.Range) {
-	const iovec, mostParts = 16, 1024
-	array := make([]byte, iovec*min(count, mostParts))
-	if !t.Of.Memory(t.ID, array, ranges.Of(address, uint64(len(array)))) {
+func (t Thread) Vector(c Call) (parts []ranges.Range) {
+	const mostParts = 1024
+	width, word := 8, binary.NativeEndian.Uint64
+	if c.narrow {
+		width, word = 4, func(b []byte) uint64 { return uint64(binary.NativeEndian.Uint32(b)) }
+	}
+	array := make([]byte, 2*width*int(min(c.Args[2], mostParts)))
+	if !t.Of.Memory(t.ID, array, ranges.Of(c.Args[1], uint64(len(array)))) {
 		return nil
 	}
-	for part := range slices.Chunk(array, iovec) {
-		parts = append(parts, ranges.Of(binary.NativeEndian.Uint64(part), binary.NativeEndian.Uint64(part[8:])))
+	for part := range slices.Chunk(array, 2*width) {
+		parts = append(parts, ranges.Of(word(part), word(part[width:])))
 	}
 	return parts
 }
@@ -209,7 +221,7 @@ func (t Thread) ReadBuffers(c Call) []ranges.Range {
 	case c.Number == unix.SYS_READ || c.Number == unix.SYS_PREAD64:
 		return []ranges.Range{ranges.Of(c.Args[1], c.Args[2])}
 	}
-	return t.Vector(c.Args[1], c.Args[2])
+	return t.Vector(c)
 }
 
 // ReadsFrom returns the offset at which the thread's read began, if that read is of the file with the given st_ino.
@@ -239,10 +251,14 @@ func parseSignals(status []byte) Signals {
 		bits, _ := strconv.ParseUint(field(status, name), 16, 64)
 		return bits
 	}
-	return Signals{
+	s := Signals{
 		pending: (mask("SigPnd") | mask("ShdPnd")) &^ mask("SigBlk") &^ mask("SigIgn"),
 		handled: mask("SigCgt"),
 	}
+	if mask("TracerPid") != 0 { // a debugger sees every other signal first, and may cancel it
+		s.handled = ^signalMask(unix.SIGKILL)
+	}
+	return s
 }
 
 func signalMask(list ...unix.Signal) (mask uint64) {

@@ -28,7 +28,7 @@ func TestOnlyASignalThatWillKillIsFatal(t *testing.T) {
 
 func TestAnUnknownSystemCallIsNeverTakenForAStat(t *testing.T) {
 	for _, text := range []string{"", "running", "-1 0x7ffd 0x7fdc", "x y z w"} {
-		call := parseCall([]byte(text))
+		call := parseCall([]byte(text), always)
 		if mask, known := call.Needs(); mask != 0 || known {
 			t.Errorf("%q was read as %+v", text, call)
 		}
@@ -36,5 +36,23 @@ func TestAnUnknownSystemCallIsNeverTakenForAStat(t *testing.T) {
 	open := Call{Number: unix.SYS_OPENAT, Args: [6]uint64{2: unix.O_WRONLY}}
 	if mask, _ := open.Needs(); mask != unix.W_OK {
 		t.Error("an open for writing was misread")
+	}
+}
+
+func always() bool { return true }
+
+func TestD5UnderADebuggerOnlySIGKILLIsDeath(t *testing.T) {
+	for pending, fatal := range map[string]bool{"2": false, "4000": false, "100": true} {
+		if got := parseSignals([]byte("Name:\tx\nTracerPid:\t71\nShdPnd:\t" + pending + "\n")).Fatal(); got != fatal {
+			t.Errorf("with %s pending, fatal is %v", pending, got)
+		}
+	}
+}
+
+func TestD7AnotherNamespacesProcIsRefused(t *testing.T) {
+	for status, own := range map[string]bool{"Name:\tx\nNSpid:\t71\n": true, "Name:\tx\n": true, "Name:\tx\nNSpid:\t71\t1\n": false, "": false} {
+		if err := checkOwnStatus([]byte(status)); (err == nil) != own {
+			t.Errorf("%q gave %v", status, err)
+		}
 	}
 }

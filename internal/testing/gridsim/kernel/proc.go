@@ -32,7 +32,7 @@ func (k *Kernel) Syscall(tid uint32, into []byte) []byte {
 		return nil
 	}
 	a := t.args
-	return fmt.Appendf(into[:0], "%d %d %d %d %d %d %d 0 0\n", t.number, a[0], a[1], a[2], a[3], a[4], a[5])
+	return fmt.Appendf(into[:0], "%d %d %d %d %d %d %d 0x7ffc00000000 0x7f0000000000\n", t.number, a[0], a[1], a[2], a[3], a[4], a[5])
 }
 
 // Exited implements caller.Threads.

@@ -1,0 +1,7 @@
+# D4: a 32-bit program could not stat another's directory or FIFO
+
+- **Found by:** independent review of the code against the kernel's documentation.
+- **Showed:** `lstat` gave `EACCES`.
+- **Cause:** `/proc` gives a 32-bit program's calls by i386's numbers, and the mount read them as x86-64's.
+- **Fix:** that of [D1](D1-a-32-bit-programs-failed-write-truncates.md).
+- **Test:** `TestD4...`

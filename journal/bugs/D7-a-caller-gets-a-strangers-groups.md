@@ -1,0 +1,7 @@
+# D7: a caller got another process's groups
+
+- **Found by:** independent review of the code against the kernel's documentation.
+- **Showed:** under `unshare --pid --fork`, a user read the file of a group that she was not in.
+- **Cause:** FUSE numbers callers in the mount's PID namespace, and `/proc` was the outer one's.
+- **Fix:** a mount refuses to start unless `/proc` is its own namespace's. With `--allow-unseen` it starts, and reads nothing there about its callers.
+- **Test:** `TestD7...`

@@ -70,7 +70,6 @@ func appendByAIOGoesByThisMachine(t *testing.T, dir twins) {
 	}
 }
 
-// SQLite's WAL mode needs more than this.
 func mappingsAreNotSharedMemory(t *testing.T, dir twins) {
 	file := dir.join("index")
 	save(t, file.there, "0")

@@ -64,6 +64,7 @@ func (l liveChanges) makeRegular(c *call, name string, create *wire.Create) (sta
 		}
 	}
 	n := l.named(c, name, attr)
+	n.foundBy(dir, name)
 	s := fs.statOf(n, c.inKernel(n).tell(attr))
 	if !opens { // or else the OPEN notes it
 		fs.doubts.noteCurrent(c, n.Ino)

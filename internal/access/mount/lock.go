@@ -128,5 +128,5 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	f.noteLock(c, lock)
 	f.catchUp(c)
 	c.inKernel(f.node).shrinkForAppenders(f, f.Attr().Size)
-	return nil
+	return f.coverDatabase(c, lock)
 }

@@ -100,6 +100,14 @@ func (n *node) anyOpen() *openFile {
 	return nil
 }
 
+// lastName returns the name by which a regular file was last found, or nothing.
+func (n *node) lastName() string {
+	if name := n.name.Load(); name != nil {
+		return *name
+	}
+	return ""
+}
+
 func (n *node) foundBy(dir *node, name string) {
 	n.nameIn.Store(dir)
 	if known := n.name.Load(); known == nil || *known != name {

@@ -222,6 +222,11 @@ func (c *call) setLock(op *wire.SetLock) (result, error) {
 	if held&anyOf == 0 && !(anyOf&mayRead != 0 && c.permits(n, mayRead)) && !(anyOf&mayWrite != 0 && c.permits(n, mayWrite)) {
 		return result{}, wire.AccessDenied
 	}
+	if lock.OpensWALIndex(string(n.name)) {
+		if err := locks.CheckAlone(c.r, n.ino, c.session, lock); err != nil {
+			return result{}, err
+		}
+	}
 	res := result{n, showAttr, held}
 	if n.kind() == typeFile {
 		res.show |= showLayout

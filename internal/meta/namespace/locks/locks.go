@@ -160,6 +160,16 @@ func Test(r kv.Reader, ino, session uint64, l *wire.Lock) (*wire.Lock, error) {
 	}, nil
 }
 
+// CheckAlone fails with Locked if another session has any lock on a file that overlaps l.
+func CheckAlone(r kv.Reader, ino, session uint64, l *wire.Lock) error {
+	t, err := load(r, ino)
+	wanted := lock{start: l.GetStart(), end: l.GetEnd()}
+	if slices.ContainsFunc(t, func(held lock) bool { return held.session != session && held.flock == l.GetFlock() && held.overlaps(wanted) }) {
+		return wire.Locked
+	}
+	return err
+}
+
 // Set takes, converts or releases a lock, which counts against uid. On an error the owner keeps what it had.
 func Set(tx kv.Txn, ino, session uint64, uid uint32, l *wire.Lock) error {
 	wanted, err := parse(session, l)

@@ -163,6 +163,9 @@ func (l liveChanges) truncate(c *call, f *openFile, change attrChange) (stat, er
 	if err := n.pages.Load().SaveBeforeResize(c); err != nil {
 		return stat{}, err
 	}
+	if f == nil {
+		change.Under = l.fs.locks.heldOver(c)
+	}
 	attr, err := l.sendAttrs(c, n, change.AttrUpdate)
 	if err == nil && f != nil && change.clearsSetID && f.MayBeSetID() {
 		err = f.clearSetID(c)

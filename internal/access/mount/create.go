@@ -50,7 +50,8 @@ func (l liveChanges) makeRegular(c *call, name string, create *wire.Create) (sta
 		plain = new(fs.locks.openFlags(c, uint32(flags)&^openForExec))
 	}
 	var err error
-	made.Creation, err = fs.engine.Make(c, made.caller, files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: create.Mode & 0o7777, Umask: create.Umask}, plain)
+	file := files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: create.Mode & 0o7777, Umask: create.Umask, Under: fs.locks.heldOver(c)}
+	made.Creation, err = fs.engine.Make(c, made.caller, file, plain)
 	if err != nil {
 		return stat{}, inDir(err)
 	}

@@ -45,6 +45,7 @@ type process struct {
 type lockTable struct {
 	locked fileSet
 	taken  atomic.Uint64 // how many lockFiles there have been
+	notes  *lockNotes
 }
 
 // noteLock follows a lock that has been given.
@@ -60,6 +61,9 @@ func (f *openFile) noteLock(c *call, lock *wire.Lock) {
 		taker, _ := c.thread().Process()
 		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, stIno: c.fs.stIno(f.node.Ino), uid: c.from.Uid, taker: taker})
 		c.fs.locks.taken.Add(1)
+		if err := c.fs.locks.notes.add(f, c.fs.stIno(f.node.Ino)); err != nil {
+			c.fs.log.Warn("cannot note a lock for the next mount", "error", err)
+		}
 	}
 }
 
@@ -119,6 +123,8 @@ func (t *lockTable) locksOver(c *call, wanted func(*files.Guard) bool) (over fil
 	return over
 }
 
+func (t *lockTable) heldOver(c *call) files.Guards { return t.locksOver(c, (*files.Guard).Held) }
+
 // locksOverStores returns the locks that stores to a node's pages may have been made under. The kernel
 // names nobody when it writes a page back, so they are all those of the users who could have mapped it.
 func (t *lockTable) locksOverStores(n *node) (over files.Guards) {
@@ -176,8 +182,8 @@ func (l *lockFile) isOpenIn(p *ancestor) bool {
 
 // guardCaller refuses a change whose caller works under a lock that has been lost.
 func (t *lockTable) guardCaller(c *call) error {
-	if t.locked.empty() {
-		return nil
+	if err := t.notes.check(c); err != nil || t.locked.empty() {
+		return err
 	}
 	return c.guard(func() error { return t.locksOver(c, (*files.Guard).Lost).Check() })
 }
@@ -186,7 +192,7 @@ func (t *lockTable) guardCaller(c *call) error {
 func (t *lockTable) openFlags(c *call, kernelFlags uint32) files.Flags {
 	flags := openFlags(kernelFlags)
 	if flags.Write {
-		flags.Under = t.locksOver(c, (*files.Guard).Held)
+		flags.Under = t.heldOver(c)
 	}
 	return flags
 }
@@ -207,7 +213,7 @@ func (f *openFile) guardWriter(c *call) error {
 	if last := f.lastWriter.Load(); last != nil && *last == now {
 		return nil
 	}
-	locks := c.fs.locks.locksOver(c, (*files.Guard).Held)
+	locks := c.fs.locks.heldOver(c)
 	if err := locks.Check(); err != nil {
 		if f.isNameless(c) {
 			return nil

@@ -126,6 +126,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 	fs := newFileSystem(o, machine)
+	if fs.locks.notes, err = readLockNotes(dir, machine.Device); err != nil {
+		o.Log.Warn("cannot keep notes of locks, so a restart will not stop the jobs that had them", "error", err)
+	}
 	kernel, err := device.Attach(dir, newHandlers(fs), kernelOptions(o), o.Log)
 	if err != nil {
 		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)

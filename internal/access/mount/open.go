@@ -36,6 +36,7 @@ type openFile struct {
 	emptying   atomic.Bool              // its open truncates, and may not have returned
 	locked     atomic.Bool              // a lock has been asked for through it
 	lockFile   atomic.Pointer[lockFile] // the last exclusive one of the whole file
+	lockNote   atomic.Pointer[string]   // see lockNotes
 	lastWriter atomic.Pointer[writerSeen]
 	releasing  atomic.Bool                    // the kernel has let go of it
 	released   chan struct{}                  // closed once its locks have gone too
@@ -214,6 +215,7 @@ func (fs *fileSystem) forgetOpen(f *openFile) {
 	}
 	if f.locked.Load() {
 		fs.locks.locked.remove(f)
+		fs.locks.notes.remove(f)
 		f.node.lockers.Add(-1)
 	}
 	close(f.released)

@@ -45,6 +45,7 @@ type Creation struct {
 	session *metaclient.Session
 	caller  *wire.Caller
 	create  *wire.Create
+	under   Guards
 	attr    *wire.Attr // as it is expected to be
 	handle  *Handle    // nil unless it has been deferred
 	timer   Timer
@@ -77,7 +78,7 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	if err != nil {
 		return nil, err
 	}
-	c := &Creation{engine: e, session: session, caller: caller, done: make(chan struct{}), asked: e.clock.Now()}
+	c := &Creation{engine: e, session: session, caller: caller, under: n.Under, done: make(chan struct{}), asked: e.clock.Now()}
 	c.create = &wire.Create{
 		Dir: n.Dir, Name: n.Name, Ino: session.NewIno(), Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask, Exclusive: true,
 	}
@@ -95,7 +96,7 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	c.withdraw = withdraw
 	e.workers.SpawnAlways(func() {
 		defer withdraw()
-		c.decide(e.router.Leases().Create(wanted, session, caller, c.create))
+		c.decide(e.router.Leases().Create(c.under.Bind(wanted), session, caller, c.create))
 	})
 	return c, nil
 }
@@ -155,7 +156,7 @@ func (c *Creation) send() *setback {
 // attempt sends a deferred creation by itself.
 func (c *Creation) attempt() {
 	c.beginTerm()
-	ctx := metaclient.WithOutlast(c.engine.workers.Context(), c.outlast)
+	ctx := c.under.Bind(metaclient.WithOutlast(c.engine.workers.Context(), c.outlast))
 	reply, err := c.engine.router.Do(ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}})
 	if c.doubt.Note(err); err == nil || !c.keep(metaclient.Refusal(err)) {
 		c.decide(reply, c.doubt.Outcome(err))

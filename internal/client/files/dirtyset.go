@@ -33,6 +33,7 @@ type dirtySet struct {
 	layers     stack
 	buffers    []*writeBuffer
 	writers    []*writer
+	under      Guards         // the locks, on other files, that it was written under, even if they have been let go
 	scatter    int            // see maxScatter
 	written    time.Time      // of the last edit
 	keepsMtime bool           // that has been set since
@@ -85,6 +86,7 @@ func (v *vnode) dirtySetFor(h *writer) *dirtySet {
 		h.last = v.open
 		v.open.writers = append(v.open.writers, h)
 	}
+	v.open.under = v.open.under.Keep(h.flags.Under).Keep(h.under)
 	return v.open
 }
 

@@ -42,6 +42,7 @@ type NewFile struct {
 	Dir         *wire.Ref
 	Name        []byte
 	Mode, Umask uint32 // permission bits
+	Under       Guards // for Make: as in Flags
 }
 
 // Handle is one opening of a regular file. It is safe for concurrent use. It is a writer, which is a reader, and

@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
@@ -156,6 +155,4 @@ func (h *writer) WorkUnder(locks Guards) {
 func (h *writer) checkGuards() error { return cmp.Or(h.flags.Under.Check(), h.under.Check()) }
 
 // unguarded reports whether some of the dirty set was written under a lock, on another file, that has been lost.
-func (d *dirtySet) unguarded() bool {
-	return slices.ContainsFunc(d.writers, func(h *writer) bool { return h.checkGuards() != nil })
-}
+func (d *dirtySet) unguarded() bool { return d.under.Expired() }

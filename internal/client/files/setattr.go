@@ -11,6 +11,7 @@ type AttrUpdate struct {
 	Change *wire.AttrChange
 	Size   *uint64
 	Handle *Handle // through which the call was made, if that is known
+	Under  Guards  // as in Flags, for a change of size with no Handle
 	ByName bool    // as in wire.SetAttr
 
 	ClearSetID bool // as in wire.SetAttr
@@ -24,7 +25,7 @@ func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Re
 		change = u.Change.CloneVT()
 	}
 	if u.Size != nil {
-		attr, err := e.resize(ctx, caller, file, u.Handle, int64(*u.Size))
+		attr, err := e.resize(ctx, caller, file, u)
 		change.MtimeNow = false // resizing does that
 		if err != nil || change.SizeVT() == 0 {
 			return attr, err
@@ -42,15 +43,16 @@ func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Re
 	return e.Overlay(reply.Attr), nil
 }
 
-func (e *Engine) resize(ctx context.Context, caller *wire.Caller, file *wire.Ref, h *Handle, size int64) (*wire.Attr, error) {
+func (e *Engine) resize(ctx context.Context, caller *wire.Caller, file *wire.Ref, u AttrUpdate) (*wire.Attr, error) {
+	h := u.Handle
 	if h == nil {
 		var err error
-		if h, err = e.Open(ctx, caller, file, Flags{Write: true}); err != nil {
+		if h, err = e.Open(ctx, caller, file, Flags{Write: true, Under: u.Under}); err != nil {
 			return nil, err
 		}
 		defer h.Discard()
 	}
-	if err := h.Truncate(ctx, size); err != nil {
+	if err := h.Truncate(ctx, int64(*u.Size)); err != nil {
 		return nil, err
 	}
 	return h.Attr(), nil

@@ -149,6 +149,7 @@ func (v *sharedFile) endSave(s *save, reply *wire.Reply, err error) {
 func (v *sharedFile) dropped(d *dirtySet, err error) {
 	if len(d.buffers) > 0 || d.attrs != nil {
 		v.engine.losses.Add(v.ino, err)
+		d.under.NoteDropped(err)
 	}
 }
 

@@ -170,7 +170,7 @@ func (p *Proc) reopen(link string, wanted Wanted) Inode {
 	if err != nil {
 		return nil
 	}
-	if ino, ok := p.inoAt(fd, ""); ok && ino == wanted.Ino && !isOtherNode(fd, wanted.Node) {
+	if ino, ok := inoAt(p.device, fd, ""); ok && ino == wanted.Ino && !isOtherNode(fd, wanted.Node) {
 		return inode{os.NewFile(uintptr(fd), link), p}
 	}
 	_ = unix.Close(fd) // it was opened for nothing but its path

@@ -175,19 +175,44 @@ func hex(text string) uint64 {
 	return number
 }
 
-// inoAt returns the st_ino of what a path or a descriptor leads to, if that is on the mount. It asks no file system anything.
-func (p *Proc) inoAt(fd int, path string) (ino uint64, ok bool) {
+// inoAt returns the st_ino of what a path or a descriptor leads to, if that is on a device. It asks no file system anything.
+func inoAt(device string, fd int, path string) (ino uint64, ok bool) {
 	var stat unix.Statx_t
 	err := unix.Statx(fd, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-	return stat.Ino, err == nil && deviceName(&stat) == p.device
+	return stat.Ino, err == nil && deviceName(&stat) == device
+}
+
+// Device returns the mount's.
+func (p *Proc) Device() string { return p.device }
+
+// A File is one of any mount's, even one that has died.
+type File struct {
+	Device string
+	Ino    uint64
+}
+
+// IsOpenIn reports whether a process has a descriptor for the file.
+func (f File) IsOpenIn(pid uint32) bool { return openInodes(f.Device, pid)[f.Ino] }
+
+// Openers returns all processes that have.
+func (f File) Openers() (pids []uint32) {
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil && f.IsOpenIn(uint32(pid)) {
+			pids = append(pids, uint32(pid))
+		}
+	}
+	return pids
 }
 
 // OpenInodes implements Threads.
-func (p *Proc) OpenInodes(tid uint32) map[uint64]bool {
+func (p *Proc) OpenInodes(tid uint32) map[uint64]bool { return openInodes(p.device, tid) }
+
+func openInodes(device string, tid uint32) map[uint64]bool {
 	open := map[uint64]bool{}
 	entries, _ := os.ReadDir(pathOf(tid, "fd"))
 	for _, entry := range entries {
-		if ino, ok := p.inoAt(unix.AT_FDCWD, pathOf(tid, "fd/"+entry.Name())); ok {
+		if ino, ok := inoAt(device, unix.AT_FDCWD, pathOf(tid, "fd/"+entry.Name())); ok {
 			open[ino] = true
 		}
 	}

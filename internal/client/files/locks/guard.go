@@ -1,17 +1,20 @@
 package locks
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A Guard is a lock that some work on other files relies on. It can be checked without any mutex.
 type Guard struct {
 	epoch    metaclient.LockEpoch
 	released atomic.Bool
+	dropped  atomic.Pointer[error] // why some bytes that were written under it never will be saved
 	// Writers has, as keys, the open files that have been written to under it.
 	Writers sync.Map
 }
@@ -54,6 +57,50 @@ func (gs Guards) Check() error {
 		return ErrLost
 	}
 	return nil
+}
+
+// Expired reports whether any has.
+func (gs Guards) Expired() bool { return slices.ContainsFunc(gs, (*Guard).Expired) }
+
+// NoteDropped says that bytes which were written under the locks have been dropped. Their unlocks then fail.
+func (gs Guards) NoteDropped(cause error) {
+	for _, g := range gs {
+		g.dropped.Store(&cause)
+	}
+}
+
+func (gs Guards) checkSaved() error {
+	for _, g := range gs {
+		if cause := g.dropped.Load(); cause != nil {
+			return wire.Errorf(wire.Unknown, "what was written under the lock has been lost: %v", *cause)
+		}
+	}
+	return nil
+}
+
+// Bind returns a context whose changes are not sent once one of the locks has expired.
+func (gs Guards) Bind(ctx context.Context) metaclient.LockChecker { return bound{ctx, gs} }
+
+type bound struct {
+	context.Context
+	guards Guards
+}
+
+func (b bound) CheckLocks() error {
+	if b.guards.Expired() {
+		return ErrLost
+	}
+	return nil
+}
+
+// Keep adds those of some locks that are held. Unlike With, it never leaves one out.
+func (gs Guards) Keep(more Guards) Guards {
+	for _, g := range more {
+		if g.Held() && !slices.Contains(gs, g) {
+			gs = append(gs, g)
+		}
+	}
+	return gs
 }
 
 // With adds some locks, and leaves out those that have been let go.

@@ -86,9 +86,7 @@ func (h *Holder) caller() *wire.Caller {
 
 // publish saves what was written under some locks, unless they have been lost.
 func (h *Holder) publish(ctx context.Context, held *heldLock) (kept, err error) {
-	h.table.mu.Lock()
-	guards := held.guards
-	h.table.mu.Unlock()
+	guards := h.table.guardsOf(held)
 	if held.epoch.Ended() {
 		guards = nil
 	}
@@ -134,12 +132,15 @@ func (h *Holder) Lock(ctx context.Context, r Request) error {
 }
 
 // unpublished is for a call that lets others in. It fails if writes that were made under the
-// lock, through any descriptor, have been dropped: they must not pass for published.
+// lock, through any descriptor, have been dropped, or if the lock was lost: they must not pass for published.
 func (h *Holder) unpublished(held *heldLock) error {
 	if err := h.file.Failure(); err != nil || held == nil || !held.exclusive {
 		return err
 	}
-	return held.loss()
+	if held.epoch.Ended() {
+		return ErrLost
+	}
+	return cmp.Or(held.loss(), h.table.guardsOf(held).checkSaved())
 }
 
 // takeLock asks for a lock, of an owner who has those in held.

@@ -141,3 +141,9 @@ func (t *Table) toUnlock(l *wire.Lock) *heldLock {
 	}
 	return held
 }
+
+func (t *Table) guardsOf(held *heldLock) Guards {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return held.guards
+}

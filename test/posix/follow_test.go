@@ -46,6 +46,15 @@ const aioRead, aioWrite = 0, 1
 
 // submitAIO waits for one transfer, whose buffer must not be on the Go heap, and returns its length.
 func submitAIO(t *testing.T, op, flags uint64, f *os.File, buffer []byte, offset int) int64 {
+	result := tryAIO(t, op, flags, f, buffer, offset)
+	if result < 0 {
+		t.Fatal(unix.Errno(-result))
+	}
+	return result
+}
+
+// tryAIO is submitAIO, but returns a failure as a negative errno.
+func tryAIO(t *testing.T, op, flags uint64, f *os.File, buffer []byte, offset int) int64 {
 	var aio uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aio)), 0); errno != 0 {
 		t.Fatal(errno)
@@ -61,9 +70,6 @@ func submitAIO(t *testing.T, op, flags uint64, f *os.File, buffer []byte, offset
 	var event [4]int64
 	for errno := unix.EINTR; errno == unix.EINTR; {
 		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aio, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
-	}
-	if event[2] < 0 {
-		t.Fatal(unix.Errno(-event[2]))
 	}
 	return event[2]
 }

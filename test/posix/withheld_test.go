@@ -15,7 +15,6 @@ import (
 var withheldTests = []twinTest{
 	{"syncfs saves nothing, and close does", syncfsSavesNothing},
 	{"a redirection empties the file as it opens it", redirectionEmptiesAsOnALocalDisk},
-	{"RWF_APPEND by AIO writes at the end that this machine knows", appendByAIOGoesByThisMachine},
 	{"mappings on two machines share stores only through msync", mappingsAreNotSharedMemory},
 	{"a directory's lock excludes only its own machine", directoryLockIsLocal},
 }
@@ -41,19 +40,22 @@ func redirectionEmptiesAsOnALocalDisk(t *testing.T, dir twins) {
 	}
 }
 
-func appendByAIOGoesByThisMachine(t *testing.T, dir twins) {
+func TestZ4AnAppendByAIOOverwritesNoRecord(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	record, err := unix.Mmap(-1, 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	must(t, err)
 	t.Cleanup(func() { must(t, unix.Munmap(record)) })
 	copy(record, "mine")
 	for name, c := range map[string]struct {
-		flags int
-		fstat bool
-		want  string
+		flags   int
+		fstat   bool
+		refused bool // at the first try
 	}{
-		"alone":          {0, false, "startminers"},
-		"after an fstat": {0, true, "starttheirsmine"},
-		"with O_APPEND":  {os.O_APPEND, false, "starttheirsmine"},
+		"alone":          {0, false, true},
+		"after an fstat": {0, true, false},
+		"with O_APPEND":  {os.O_APPEND, false, false},
 	} {
 		file := dir.join(name)
 		save(t, file.there, "start")
@@ -64,9 +66,12 @@ func appendByAIOGoesByThisMachine(t *testing.T, dir twins) {
 			_, err := mine.Stat()
 			must(t, err)
 		}
+		if c.refused {
+			must(t, expect(tryAIO(t, aioWrite, unix.RWF_APPEND, mine, record, 0), -int64(unix.EIO)))
+		}
 		submitAIO(t, aioWrite, unix.RWF_APPEND, mine, record, 0)
 		must(t, mine.Close())
-		wantContents(t, file.there, c.want)
+		wantContents(t, file.there, "starttheirsmine")
 	}
 }
 

@@ -99,11 +99,16 @@ func (f *openFile) writeBytes(c *call, t transfer, data []byte) error {
 		endWatch = pages.Watch(ranges.Of(t.offset, uint64(len(data))))
 	}
 	err, written := pages.Save(c), ranges.Of(t.offset, uint64(len(data)))
-	switch {
+	switch in := c.systemCall(); {
 	case err != nil:
-	case isAppend(c.systemCall(), t.flags):
+	case isAppend(in, t.flags):
 		written = ranges.Range{From: min(t.offset, f.Attr().Size), To: ranges.End}
 		err = f.append(c, t, data)
+	case !in.WritesOpenly() && t.offset == f.node.cache.Bounds().Ceiling:
+		// It may have RWF_APPEND, which FUSE does not pass on. The next try has the right size.
+		if err = f.WriteAtEnd(c, data, int64(t.offset)); err == files.ErrOverUnseen && !t.cached {
+			f.catchUp(c)
+		}
 	default:
 		err = f.WriteAt(c, data, int64(t.offset))
 	}

@@ -19,6 +19,36 @@ func (h *writer) WriteAt(ctx context.Context, p []byte, off int64) error {
 	return h.vnode.kind.edit(ctx, h, h.write(p, off))
 }
 
+// ErrOverUnseen is for a write that may have been meant as an append.
+var ErrOverUnseen = wire.Errorf(wire.Unknown, "another machine has written past what this one took for the end of the file")
+
+var errNotAtEnd = errors.New("the file goes on past the edit's offset")
+
+// WriteAtEnd is WriteAt, at what the caller takes for the end of a shared file. It fails with ErrOverUnseen rather than replace any byte.
+func (h *writer) WriteAtEnd(ctx context.Context, p []byte, off int64) error {
+	if err := checkRange(off, int64(len(p))); err != nil || len(p) == 0 {
+		return err
+	}
+	e := h.write(p, off)
+	e.atEnd = true
+	if err := h.vnode.kind.edit(ctx, h, e); err != errNotAtEnd {
+		return err
+	}
+	if err := h.Refresh(ctx); err != nil {
+		return err
+	}
+	if data, err := h.SeekData(ctx, off); err != nil || data >= 0 && data < off+int64(len(p)) {
+		return cmp.Or[error](err, ErrOverUnseen)
+	}
+	return h.WriteAt(ctx, p, off) // into a hole, as a rank of a parallel job does
+}
+
+// goesPast reports whether the file is longer than an offset, with what its lease has shown. The caller holds v.mu.
+func (v *sharedFile) goesPast(off uint64) bool {
+	found := v.lease.found
+	return uint64(v.size()) > off || found.GetGeneration() > v.base.generation() && found.GetSize() > off
+}
+
 func (h *writer) write(p []byte, off int64) edit {
 	written := need{Range: ranges.Of(uint64(off), uint64(len(p)))}
 	return edit{need: written, data: p, record: func(d *dirtySet, pieces []piece) {
@@ -109,6 +139,7 @@ type edit struct {
 	// granted is a lease that covered the edit at some moment of this very call. The edit
 	// counts as made then, however long ago that was.
 	granted *lease
+	atEnd   bool  // see WriteAtEnd
 	fence   Fence // of an append that may have more to come
 }
 
@@ -160,6 +191,9 @@ func (h *writer) tryEdit(e edit) error {
 	}
 	if err := v.kind.admit(e); err != nil {
 		return err
+	}
+	if e.atEnd && v.shared().goesPast(e.From) {
+		return errNotAtEnd
 	}
 	d := v.dirtySetFor(h)
 	d.beginsLease = d.beginsLease || e.granted != nil && e.need == everything

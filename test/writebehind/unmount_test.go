@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/access/mount"
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -256,4 +257,39 @@ func aCutKeepsItMounted(t *testing.T, g *gridtest.Grid) {
 		t.Errorf("%d of %d directories are left", got, madeKept.Load())
 	}
 	lost.wantRefusal(t, g, "changes may be lost", false)
+}
+
+func TestZ7AnUnmountFailsWhileAChangeIsUnsafe(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--both-kinds", "--stores=2", "--rtt=100ms")
+	dir, strict := delegated(t, g)
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	succeed(t, os.Mkdir(dir+"/result", 0o755))
+	unmount := func() error { return mount.Unmount(g.Mount(behind), false, false) }
+	if unmount() == nil {
+		t.Fatal("the unmount succeeded in the cut")
+	}
+	g.Heal()
+	gridtest.Eventually(t, "the unmount", unmount)
+	if got := names(t, strict); len(got) != 1 {
+		t.Errorf("the grid has %v", got)
+	}
+}
+
+func TestJ22SIGTERMSavesOpenFiles(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	m := startMount(t, g)
+	job := exec.Command("sh", "-c", `exec >"$0/log"; echo unsaved; echo >&2; read end`, m.work)
+	end, inErr := job.StdinPipe()
+	written, outErr := job.StderrPipe()
+	succeed(t, inErr, outErr, job.Start())
+	defer func() { _, _ = end.Close(), job.Wait() }() // its close fails
+	_, err := written.Read(make([]byte, 1))
+	succeed(t, err, m.Process.Signal(syscall.SIGTERM), m.Wait())
+	if got := g.Run("cat", "/"+filepath.Base(m.work)+"/log"); strings.TrimSpace(got) != "unsaved" {
+		t.Errorf("the mount exited 0, and the log has %q", got)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -169,13 +171,20 @@ func (l liveChanges) checkReplacement(c *call, fromDir *node, from string, toDir
 	return loss
 }
 
-// saveUnmapped is for an unmount. Pages that the kernel wrote back at a munmap are saved by the
-// Release that follows, which the kernel drops if the mount ends first.
-func (fs *fileSystem) saveUnmapped(ctx context.Context) error {
-	var failures []error
-	for _, f := range fs.writable.list() {
-		failures = append(failures, f.node.pages.Load().Save(ctx))
+// saveOpenFiles is for the mount's end. It takes in the pages that the kernel wrote back at a munmap,
+// since the kernel drops the Release that would have saved them.
+func (fs *fileSystem) saveOpenFiles(ctx context.Context) error {
+	open := fs.writable.list()
+	failures := make([]error, len(open))
+	var saves sync.WaitGroup
+	for i, f := range open {
+		saves.Go(func() {
+			if err := errors.Join(f.node.pages.Load().Save(ctx), fs.engine.SaveBeforeChange(ctx, f.node.Ino)); err != nil {
+				failures[i] = fmt.Errorf("%q (inode %d) was not saved: %w", f.node.lastName(), f.node.Ino, err)
+			}
+		})
 	}
+	saves.Wait()
 	return errors.Join(failures...)
 }
 

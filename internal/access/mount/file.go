@@ -90,6 +90,9 @@ func (f *openFile) write(c *call, t transfer, data []byte) (err error) {
 
 // writeBytes is write(2).
 func (f *openFile) writeBytes(c *call, t transfer, data []byte) error {
+	if c.fs.stopping.Load() { // the last saves have begun
+		return errno(unix.ENOTCONN)
+	}
 	if err := f.guardWriter(c); err != nil {
 		return err
 	}

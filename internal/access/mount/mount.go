@@ -163,7 +163,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	}
 	last, cancel := context.WithTimeout(context.Background(), LastChangesTime)
 	defer cancel()
-	return errors.Join(err, fs.saveUnmapped(last), o.Router.Leases().Drain(last))
+	return errors.Join(err, fs.saveOpenFiles(last), o.Router.Leases().Drain(last))
 }
 
 // drain lets the calls in progress on a detached mount finish, and reports

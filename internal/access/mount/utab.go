@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/client/agent"
 )
@@ -24,6 +26,7 @@ const (
 // A strict mount puts that off until one of its users has turned write-behind on.
 func prepareForUnmount(ctx context.Context, dir string, o Options) (ended func()) {
 	keeper := o.Router.Leases()
+	keeper.WhileUnsafe(func() func() { return keepBusy(dir) })
 	if keeper.WritesBehind() && !o.ReadOnly {
 		enterInUtab(ctx, o.Name, dir, o.Log)
 		return func() {}
@@ -41,6 +44,15 @@ func prepareForUnmount(ctx context.Context, dir string, o Options) (ended func()
 		return nil
 	})
 	return func() { _ = retract() } // the next mount with this device replaces the note anyway
+}
+
+// keepBusy makes umount(2) fail with EBUSY, since it cannot be made to wait. Neither this nor its end sends the mount a request.
+func keepBusy(dir string) (end func()) {
+	fd, err := unix.Open(dir, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil { // the mount has been detached, and its directory removed
+		return func() {}
+	}
+	return func() { _ = unix.Close(fd) } // it was opened for nothing but its path
 }
 
 // enterInUtab makes sure that umount(8) will find unmountHelper. Given an absolute path that has no entry there, it

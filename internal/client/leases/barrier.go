@@ -3,6 +3,7 @@ package leases
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -92,4 +93,35 @@ func endAll(leases []*lease) step {
 		}
 	}
 	return goOn()
+}
+
+// Barrier is for a close or an fsync of an inode, as it begins.
+func (k *Keeper) Barrier(caller func() *wire.Caller, ino uint64, kind BarrierKind, mark *Mark) Barrier {
+	if !k.WritesBehind() {
+		return Barrier{}
+	}
+	uid := caller().GetUid()
+	k.mu.Lock()
+	defer k.unlock()
+	b := k.trees.barrier(uid, kind, mark)
+	b.keeper, b.ino = k, ino
+	return b
+}
+
+// WhileUnsafe names a function to be called before a change is answered, if all earlier ones had their outcomes.
+// What it returns is called once all have again. Both run under the Keeper's lock.
+func (k *Keeper) WhileUnsafe(begin func() (end func())) {
+	k.mu.Lock()
+	defer k.unlock()
+	k.onUnsafe = begin
+}
+
+func (k *Keeper) noteSafety() {
+	switch unsafe := slices.ContainsFunc(k.trees.delegations, func(d *delegation) bool { return len(d.ordered) > 0 }); {
+	case unsafe && k.onSafe == nil && k.onUnsafe != nil:
+		k.onSafe = k.onUnsafe()
+	case !unsafe && k.onSafe != nil:
+		k.onSafe()
+		k.onSafe = nil
+	}
 }

@@ -57,6 +57,8 @@ type Keeper struct {
 
 	mu sync.Mutex
 	machine
+	onUnsafe func() (safe func()) // see WhileUnsafe
+	onSafe   func()               // nil unless some change is unsafe
 }
 
 // A machine is the leases of both scopes.
@@ -145,6 +147,7 @@ func (k *Keeper) unlock() {
 			e.done(nil, errClosed)
 		}
 	}
+	k.noteSafety()
 	k.mu.Unlock()
 }
 
@@ -516,19 +519,6 @@ func (k *Keeper) LetPass(caller *wire.Caller, file *wire.Ref, save Work) bool {
 	k.mu.Lock()
 	defer k.unlock()
 	return k.WritesBehind() && k.trees.letPass(caller, file, save)
-}
-
-// Barrier is for a close or an fsync of an inode, as it begins.
-func (k *Keeper) Barrier(caller func() *wire.Caller, ino uint64, kind BarrierKind, mark *Mark) Barrier {
-	if !k.WritesBehind() {
-		return Barrier{}
-	}
-	uid := caller().GetUid()
-	k.mu.Lock()
-	defer k.unlock()
-	b := k.trees.barrier(uid, kind, mark)
-	b.keeper, b.ino = k, ino
-	return b
 }
 
 // Suspend keeps any more changes from being written behind, until resume is called.

@@ -123,3 +123,21 @@ print(flush=True); input()' "$2"`, g.Mount("centre"), fmt.Sprint(jobs))
 		wantContents(t, name(i, ".queue"), "the rival's")
 	}
 }
+
+func TestZ10ADeadlockOnOneMountIsReported(t *testing.T) {
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	said := shell(t, `exec timeout 60 python3 -c "$1" "$2/records"`, `import errno, fcntl, multiprocessing, os, sys
+both = multiprocessing.Barrier(2)
+mine = int(os.fork() == 0)
+fd = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+fcntl.lockf(fd, fcntl.LOCK_EX, 1, mine)
+both.wait()
+try: fcntl.lockf(fd, fcntl.LOCK_EX, 1, 1 - mine)
+except OSError as e: print(e.errno == errno.EDEADLK, flush=True)
+os._exit(0)`, g.Mount(gridtest.North))
+	if !strings.HasPrefix(said, "True") {
+		t.Errorf("no waiter was told of the deadlock: %q", said)
+	}
+}

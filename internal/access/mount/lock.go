@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,27 +24,44 @@ func (f *openFile) setLock(c *call, lock *wire.Lock, mayWait bool) error {
 		return err
 	}
 	wait, stop := context.WithCancel(c)
-	watched := make(chan struct{})
+	ended := make(chan errno, 1)
 	go func() {
-		defer close(watched)
-		select {
-		case <-c.interrupted:
-			stop()
-		case <-c.fs.kernel.Ended(): // the holder may be on this mount, and can never let go
-			stop()
-		case <-wait.Done():
-		}
+		defer stop()
+		ended <- f.watchWait(wait, c, lock)
 	}()
 	err := f.lock(wait, c, lock.CloneVT(), true)
 	stop()
-	<-watched
-	if errors.Is(err, wire.Unknown) && c.Err() == nil {
-		// The signal left a request unanswered. Asking again settles it.
+	why := <-ended
+	if (errors.Is(err, wire.Unknown) || err != nil && why == errno(unix.EDEADLK)) && c.Err() == nil {
+		// The end of the wait may have left a request unanswered. Asking again settles it.
 		if err = f.lock(c, c, lock.CloneVT(), false); errors.Is(err, wire.Locked) {
-			return errno(unix.EINTR)
+			return why
 		}
 	}
 	return err
+}
+
+// watchWait returns when a wait for a lock is to end, with what its caller is told if the lock is still taken.
+func (f *openFile) watchWait(wait context.Context, c *call, lock *wire.Lock) errno {
+	t, w := &c.fs.locks, &lockWait{f, lock}
+	ofProcess := !lock.Flock && lock.Pid != 0 && !c.systemCall().LocksOpenFile()
+	if ofProcess {
+		t.waits.Store(lock.Pid, w)
+		defer t.waits.CompareAndDelete(lock.Pid, w)
+	}
+	for {
+		select {
+		case <-time.After(deadlockCheckEvery):
+			if ofProcess && t.isDeadlocked(wait, c.fs.router, w) {
+				return errno(unix.EDEADLK)
+			}
+			continue
+		case <-c.interrupted:
+		case <-c.fs.kernel.Ended(): // the holder may be on this mount, and can never let go
+		case <-wait.Done():
+		}
+		return errno(unix.EINTR)
+	}
 }
 
 // maxLockRaces bounds how often a lock is asked for again, because others keep taking it

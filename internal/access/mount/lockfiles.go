@@ -45,6 +45,7 @@ type process struct {
 type lockTable struct {
 	locked fileSet
 	taken  atomic.Uint64 // how many lockFiles there have been
+	waits  sync.Map      // of *lockWait, by process
 	notes  *lockNotes
 }
 

@@ -93,3 +93,15 @@ func directoryLockIsLocal(t *testing.T, dir twins) {
 	wantError(t, flock(open(t, dir.here, os.O_RDONLY), how), unix.EWOULDBLOCK)
 	must(t, flock(open(t, dir.there, os.O_RDONLY), how))
 }
+
+func TestU2TarArchivesWhatAMappingHasStored(t *testing.T) {
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	archived := shell(t, `cd "$2"; exec python3 -c "$1"`, `import mmap, os, subprocess
+tar = subprocess.Popen("read go; tar --sparse -cf - array | tar -xOf - | tr -cd x | wc -c", shell=True, stdin=subprocess.PIPE)
+fd = os.open("array", os.O_RDWR | os.O_CREAT); os.ftruncate(fd, 65536)
+m = mmap.mmap(fd, 65536); m[:] = b"x" * 65536
+tar.communicate(b"\n")`, g.Mount(gridtest.North))
+	must(t, expect(archived, "65536"))
+}

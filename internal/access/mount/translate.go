@@ -31,7 +31,7 @@ func fillAttr(out *fuse.Attr, c *call, s stat, err error) error {
 	*out = fuse.Attr{
 		Ino:     s.stIno,
 		Size:    s.Size,
-		Blocks:  (s.Stored + 511) / 512,
+		Blocks:  (max(s.Stored, s.mapped) + 511) / 512,
 		Mode:    s.Mode,
 		Nlink:   s.links,
 		Owner:   fuse.Owner{Uid: c.fs.ids.LocalUID(s.Uid), Gid: c.fs.ids.LocalGID(s.Gid)},

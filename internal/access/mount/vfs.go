@@ -73,6 +73,7 @@ type stat struct {
 	node    uint64
 	stIno   uint64
 	links   uint32
+	mapped  uint64 // the bytes that may have been stored to, unknown to the mount
 	standIn uint32 // the kind of file as which the node is shown, unless that is its own
 }
 

@@ -293,3 +293,19 @@ func TestJ22SIGTERMSavesOpenFiles(t *testing.T) {
 		t.Errorf("the mount exited 0, and the log has %q", got)
 	}
 }
+
+func TestX3025AnOldMountLeavesItsSuccessorAlone(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	m := startMount(t, g)
+	inUse, err := os.Open(m.work)
+	succeed(t, err, mount.Detach(m.dir))
+	defer inUse.Close()
+	if err := syscall.Mount("successor", m.dir, "tmpfs", 0, ""); err != nil {
+		gridtest.Skip(t, "it needs root: %v", err)
+	}
+	succeed(t, m.Process.Signal(syscall.SIGTERM), m.Wait())
+	if err := mount.Detach(m.dir); err != nil {
+		t.Errorf("the successor has gone: %v", err)
+	}
+}

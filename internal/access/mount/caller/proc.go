@@ -182,6 +182,12 @@ func inoAt(device string, fd int, path string) (ino uint64, ok bool) {
 	return stat.Ino, err == nil && deviceName(&stat) == device
 }
 
+// IsInPlace reports whether the mount's directory still leads to it. After a lazy unmount, another mount may be there.
+func (p *Proc) IsInPlace() bool {
+	var stat unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, p.dir, unix.AT_STATX_DONT_SYNC, 0, &stat) != nil || deviceName(&stat) == p.device // if unsure, the unmount says why
+}
+
 // Device returns the mount's.
 func (p *Proc) Device() string { return p.device }
 

@@ -156,3 +156,15 @@ func runThroughACut(t *testing.T, g *gridtest.Grid, site string, dir twins, job 
 		t.Fatalf("%v: %s", err, &complaints)
 	}
 }
+
+func TestJ6NoOverwriteIsDatedBeforeAReadThatLackedIt(t *testing.T) {
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("input")
+	save(t, file.there, "old")
+	seen := shell(t, `exec python3 -c "$1" "$2" "$3"`, `import os, sys
+fd = os.open(sys.argv[1], os.O_WRONLY); os.write(fd, b"new"); os.fstat(fd)
+print(open(sys.argv[2]).read())`, file.here, file.there)
+	must(t, expect(seen, "new"))
+}

@@ -3,5 +3,5 @@
 - **Found by:** independent review of the code against the kernel's documentation.
 - **Showed:** under `unshare --pid --fork`, a user read the file of a group that she was not in.
 - **Cause:** FUSE numbers callers in the mount's PID namespace, and `/proc` was the outer one's.
-- **Fix:** a mount refuses to start unless `/proc` is its own namespace's. With `--allow-unseen` it starts, and reads nothing there about its callers.
+- **Fix:** under another namespace's `/proc`, a mount reads nothing there about its callers. All count as unseen, and so are refused by default.
 - **Test:** `TestD7...`

@@ -35,6 +35,7 @@ type fileSystem struct {
 
 	kernelJudges bool // it checks permissions too
 
+	seesNobody    bool
 	allowUnseen   bool
 	refusedUnseen sync.Once // logs it
 
@@ -113,7 +114,7 @@ func (fs *fileSystem) adapt(kernel Kernel) {
 // admits refuses callers that cannot be seen. The kernel gives every caller outside the mount's PID namespace the number zero,
 // so that the look-ups of their renames cannot be told apart.
 func (fs *fileSystem) admits(pid, uid uint32) bool {
-	if pid != 0 || fs.allowUnseen {
+	if pid != 0 && !fs.seesNobody || fs.allowUnseen {
 		return true
 	}
 	fs.refusedUnseen.Do(func() {

@@ -114,9 +114,6 @@ type Options struct {
 
 // Run mounts the grid on dir and serves it until ctx ends or someone unmounts it.
 func Run(ctx context.Context, dir string, o Options) error {
-	if err := caller.CheckProc(); err != nil && !o.AllowUnseen {
-		return fmt.Errorf("cannot mount: %w", err)
-	}
 	dir, err := mountPoint(dir)
 	if err != nil {
 		return err
@@ -126,6 +123,10 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 	fs := newFileSystem(o, machine)
+	if err := caller.CheckProc(); err != nil {
+		fs.seesNobody = true
+		o.Log.Warn("no caller can be seen", "error", err)
+	}
 	if fs.locks.notes, err = readLockNotes(dir, machine.Device); err != nil {
 		o.Log.Warn("cannot keep notes of locks, so a restart will not stop the jobs that had them", "error", err)
 	}

@@ -54,6 +54,9 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 	if kernelAsks {
 		question = files.SizeOnly
 	}
+	if !kernelAsks && n.pages.Load().MayHaveStores() && n.Attr.Load().Stored == 0 && fs.inodes.RoleOf(c.from.Pid) == caller.Program {
+		_ = k.settlePages(caller.Unlocked) // or the first read would, and change the file under its reader. The stores' maker hears of a failure
+	}
 	if expected := fs.engine.Unseen(n.Ino); expected != nil {
 		answer, err := fs.engine.Stat(c, expected, question)
 		if err != nil {

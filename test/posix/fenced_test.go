@@ -43,6 +43,7 @@ func takeOver(t *testing.T, lock, result string) {
 }
 
 func TestJ1BytesDoNotOutliveALostLockThatIsLetGo(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
 	job := func(letGo string) string {
@@ -125,6 +126,7 @@ print(flush=True); input()' "$2"`, g.Mount("centre"), fmt.Sprint(jobs))
 }
 
 func TestZ10ADeadlockOnOneMountIsReported(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")

@@ -158,6 +158,7 @@ func runThroughACut(t *testing.T, g *gridtest.Grid, site string, dir twins, job 
 }
 
 func TestJ6NoOverwriteIsDatedBeforeAReadThatLackedIt(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")

@@ -41,6 +41,7 @@ func redirectionEmptiesAsOnALocalDisk(t *testing.T, dir twins) {
 }
 
 func TestZ4AnAppendByAIOOverwritesNoRecord(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
 	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
@@ -95,6 +96,7 @@ func directoryLockIsLocal(t *testing.T, dir twins) {
 }
 
 func TestU2TarArchivesWhatAMappingHasStored(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")

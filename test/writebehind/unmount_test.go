@@ -279,6 +279,7 @@ func TestZ7AnUnmountFailsWhileAChangeIsUnsafe(t *testing.T) {
 }
 
 func TestJ22SIGTERMSavesOpenFiles(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2")
 	m := startMount(t, g)
@@ -295,6 +296,7 @@ func TestJ22SIGTERMSavesOpenFiles(t *testing.T) {
 }
 
 func TestX3025AnOldMountLeavesItsSuccessorAlone(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2")
 	m := startMount(t, g)

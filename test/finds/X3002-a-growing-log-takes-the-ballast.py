@@ -22,8 +22,10 @@ def story(twinfs: str, trigger: bool) -> None:
 
         for folder in folders:  # In the control, the log's writer gives up at its first error.
             fill = f"cat /dev/zero >>{folder}/other.log"
-            grid.spawn("sh", "-c", f"while :; do {fill}; sleep 1; done" if trigger else fill, stderr=subprocess.DEVNULL)
-        time.sleep(15)
+            grid.spawn("sh", "-c", f"while :; do {fill}; sleep 0.1; done" if trigger else fill, stderr=subprocess.DEVNULL)
+        for _ in range(40):  # Changes that take no room go on meanwhile.
+            error_of(lambda: (grid.north / "old").chmod(0o644))
+            time.sleep(0.5)
         refusal = error_of(lambda: (grid.north / "result").write_text("a week's work"))
 
         grid.lab("wipe", "northgate")

@@ -166,11 +166,17 @@ const (
 // renewal is how a short-lived certificate gets its successor.
 type renewal struct {
 	redeem  Redeemer
-	refused atomic.Bool // a server has turned the certificate down
-	denied  atomic.Bool // and the last attempt to replace it was refused too
+	refused atomic.Bool           // a server has turned the certificate down
+	denied  atomic.Bool           // and the last attempt to replace it was refused too
+	lapsed  atomic.Pointer[lapse] // nil unless it had expired before the last attempt, which was refused
 
 	mu    sync.Mutex
 	tried time.Time
+}
+
+type lapse struct {
+	asked time.Time
+	why   error
 }
 
 // WithShortLived returns a credential of c's grid that holds a short-lived certificate, in memory only. It
@@ -223,6 +229,18 @@ func (c *Credential) Refused() {
 // sees only connections that fail, since TLS cannot say why.
 func (c *Credential) Denied() bool { return c.renewal != nil && c.renewal.denied.Load() }
 
+// Lapse returns why a short-lived certificate that has expired was refused a successor, if that
+// was the outcome of the last attempt, and it began after a time. It never waits.
+func (c *Credential) Lapse(after time.Time) error {
+	if c.renewal == nil {
+		return nil
+	}
+	if l := c.renewal.lapsed.Load(); l != nil && l.asked.After(after) {
+		return l.why
+	}
+	return nil
+}
+
 // renew leaves the old certificate in place if it gets no better one. One for another
 // user or other scopes will not do, since the session and handle signatures are the holder's.
 func (c *Credential) renew() {
@@ -233,11 +251,19 @@ func (c *Credential) renew() {
 	if time.Until(old.Expires) > renewAhead && !r.refused.Load() || time.Since(r.tried) < renewPause {
 		return
 	}
-	refused := r.refused.Swap(false)
+	refused, asked := r.refused.Swap(false), time.Now()
 	next, err := c.redeemed(r.redeem)
 	r.tried = time.Now()
 	r.denied.Store((refused || r.denied.Load()) && errors.Is(err, wire.Unauthorized))
-	if err == nil && next.Identity().Holder() == old.Holder() && (refused || next.Identity().Expires.After(old.Expires)) {
+	if err == nil && next.Identity().Holder() != old.Holder() {
+		err = wire.Errorf(wire.Unauthorized, "the new token is for another user, or has other scopes")
+	}
+	if err == nil && (refused || next.Identity().Expires.After(old.Expires)) {
 		c.held.Store(next.held.Load())
+	}
+	if asked.After(old.Expires) && errors.Is(err, wire.Unauthorized) {
+		r.lapsed.Store(&lapse{asked, err})
+	} else {
+		r.lapsed.Store(nil)
 	}
 }

@@ -27,7 +27,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, tokenLife time.Duration, flags ...string) *world {
-	w := &world{gridtest.Start(t, append(flags, "--mounts=0", "--stores=2", "--rtt=1ms")...), testissuer.Start(t, tokenLife)}
+	w := &world{gridtest.Start(t, append([]string{"--mounts=0", "--stores=2", "--rtt=1ms"}, flags...)...), testissuer.Start(t, tokenLife)}
 	grid := w.Config()
 	grid.Issuers = append(grid.Issuers, w.issuer.Trust("ada"))
 	succeed(t, grid.Save())

@@ -14,7 +14,6 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/gateway/signin"
-	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // An action is what the file browser needs and WebDAV lacks. A request names one in its query, as in ?do=list.
@@ -145,7 +144,7 @@ func (x *exchange) describeRows() error {
 	defer cancel()
 	rows, err := x.rowsOf(ctx, names)
 	if !time.Now().Before(x.identity.Expires) {
-		return wire.Unreachable // unlessExpired gives the reason
+		return errExpired
 	} else if err != nil {
 		return err
 	}

@@ -224,7 +224,12 @@ func (x *exchange) copyHere() error {
 // copyBeside makes a copy under a spare name, and puts it in place only when it is whole.
 func (x *exchange) copyBeside(job *treecopy.Job, from string, to destination) error {
 	spare := spareName(to.path, "partial")
-	err := job.CopyAs(x.ctx, treecopy.Scheme+from, treecopy.Scheme+spare, false)
+	ctx, stop := x.whileDiscardable()
+	defer stop()
+	err := job.CopyAs(ctx, treecopy.Scheme+from, treecopy.Scheme+spare, false)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
 	made, lookErr := x.grid.Lstat(context.WithoutCancel(x.ctx), spare)
 	if lookErr != nil {
 		return cmp.Or(err, lookErr)

@@ -297,6 +297,9 @@ func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
 		return "", err
 	}
 	defer x.pool.leave(v)
+	var stop context.CancelFunc
+	x.ctx, stop = WhileValid(x.ctx, v.Cred)
+	defer stop()
 	x.grid, x.account, x.identity = v.Client, v.Account, v.Cred.Identity()
 	x.tree, x.scratch, x.staleBefore = resolve.Tree{Grid: v.Client.Dir, Root: "/"}, v.Scratch, v.Client.StaleAnswers()
 	switch err = x.ctx.Err(); {
@@ -310,17 +313,15 @@ func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
 	return v.User, x.unlessExpired(err)
 }
 
-// unlessExpired gives the true reason for a failure if the proof ran out in mid-request. The
-// servers then close its connections, which would look like an outage.
+// unlessExpired gives the true reason for a failure if the proof ran out in mid-request.
 func (x *exchange) unlessExpired(err error) error {
-	cutOff := (errors.Is(err, wire.Unreachable) || errors.Is(err, wire.ReadOnly)) && !errors.Is(err, client.ErrUnknownOutcome)
-	switch {
-	case !cutOff || time.Now().Before(x.identity.Expires):
-		return err
-	case x.link != nil:
+	if _, lapsed := errors.AsType[wire.Lapse](err); lapsed && !errors.Is(err, client.ErrUnknownOutcome) {
+		err = errExpired
+	}
+	if err = UnlessExpired(x.ctx, err); x.link != nil && errors.Is(err, errExpired) {
 		return errLinkEnded
 	}
-	return wire.Errorf(wire.Unauthorized, "the token expired before the request was done; repeat it with a new one")
+	return err
 }
 
 // proofOf also takes a token as a password, for clients that know nothing else.

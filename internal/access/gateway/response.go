@@ -135,7 +135,7 @@ func refusesStale(r *http.Request) bool { return r.Header.Get(staleHeader) == "r
 
 // statusOf never lets a change be turned down on the strength of a stale answer.
 func statusOf(r *http.Request, err error) (status int, word string) {
-	kind := wire.KindOf(err)
+	kind := wire.ShownKind(err)
 	own, isOwn := errors.AsType[refusal](err)
 	switch stale := errors.Is(err, client.ErrStale); {
 	case errors.Is(err, client.ErrUnknownOutcome):

@@ -60,7 +60,7 @@ func (h *handlers) status(err error) fuse.Status {
 	if own, ok := err.(errno); ok || err == nil {
 		return fuse.Status(own)
 	}
-	status := fuse.Status(wire.KindOf(err).Errno())
+	status := fuse.Status(wire.ShownKind(err).Errno())
 	callErrors.WithLabelValues(unix.ErrnoName(unix.Errno(status))).Inc()
 	if status == fuse.EIO {
 		h.fs.log.Warn("a call failed", "error", err)

@@ -48,7 +48,7 @@ func translate(err error) (refusal s3err.S3Error, word string) {
 	if own, ok := errors.AsType[s3err.S3Error](err); ok {
 		return own, ""
 	}
-	kind := wire.KindOf(err)
+	kind := wire.ShownKind(err)
 	if errors.Is(err, client.ErrUnknownOutcome) {
 		kind = wire.Unknown
 	}

@@ -134,10 +134,12 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 		cancel()
 		return nil, err
 	}
+	ctx, stop := gateway.WhileValid(ctx, v.Cred)
 	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.Client, root: v.Terms.Root, user: v.User, body: body, staleBefore: v.Client.StaleAnswers()}
 	x.privileged = v.Cred.Identity().Role != auth.RoleUser
 	x.presigned, x.refusesStale, x.staleReads = signature.kind == presigned, refusesStale(c, v.Terms), &s.staleReads
 	x.atEnd(func() {
+		stop()
 		cancel()
 		if errors.Is(x.failure, wire.Unauthorized) {
 			s.pool.Distrust(v)
@@ -220,7 +222,7 @@ func answer[T any](ctx context.Context, do func(*exchange) (T, error)) (result T
 	if err == nil {
 		done, err = do(x)
 	}
-	if errors.Is(err, client.ErrStale) {
+	if err = gateway.UnlessExpired(x.ctx, err); errors.Is(err, client.ErrStale) {
 		x.stale.Store(true)
 	}
 	switch stale := x.isStale(); {

@@ -37,14 +37,18 @@ type keyring struct {
 	limiter    *rate.Limiter
 	discovery  singleflight.Group
 	discovered atomic.Pointer[discovered]
+	fetched    atomic.Pointer[discovered] // the last whose keys have arrived
 	wall       func() time.Time
 	dated      atomic.Pointer[dated]
 }
 
 type discovered struct {
-	*oidc.IDTokenVerifier
+	keys  oidc.KeySet // which fetches them when a token first needs them
 	until time.Time
 }
+
+// errSpared is why the issuer was not asked.
+var errSpared = errors.New("no known key fits, and the issuer was asked for its keys just now")
 
 // dated is what the issuer's last answer said of its clock.
 type dated struct {
@@ -87,7 +91,7 @@ func (k *keyring) noteDate(h http.Header, took time.Duration) {
 // RoundTrip protects the issuer: every forged token asks for its keys afresh.
 func (k *keyring) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !k.limiter.Allow() {
-		return nil, errors.New("no known key fits, and the issuer was asked for its keys just now")
+		return nil, errSpared
 	}
 	asked := time.Now()
 	response, err := http.DefaultTransport.RoundTrip(r)
@@ -101,26 +105,63 @@ func (k *keyring) RoundTrip(r *http.Request) (*http.Response, error) {
 func (k *keyring) verify(ctx context.Context, raw string) (*oidc.IDToken, error) {
 	if d := k.discovered.Load(); d == nil || time.Now().After(d.until) {
 		if _, err, _ := k.discovery.Do("", k.discover); err != nil {
-			return nil, wire.Errorf(wire.Unreachable, "the token's issuer %s: %.300s", k.url, err.Error())
+			return nil, k.unreachable(err)
 		}
 	}
-	verified, err := k.discovered.Load().Verify(ctx, raw)
-	if err != nil {
+	config, check := verifying, &signatureCheck{keyring: k}
+	config.Now = k.now
+	switch verified, err := oidc.NewVerifier(k.url, check, &config).Verify(ctx, raw); {
+	case check.undecided != nil:
+		return nil, k.unreachable(check.undecided)
+	case err != nil:
 		return nil, refusal(err)
+	default:
+		return verified, nil
 	}
-	return verified, nil
+}
+
+func (k *keyring) unreachable(why error) error {
+	return wire.Errorf(wire.Unreachable, "the token's issuer %s: %.300s", k.url, why.Error())
+}
+
+// A signatureCheck tells one token's bad signature from keys that could not be fetched, which a verifier does not.
+type signatureCheck struct {
+	*keyring
+	undecided error
+}
+
+// VerifySignature goes back to the last keys that arrived, while no newer ones can be fetched.
+func (c *signatureCheck) VerifySignature(ctx context.Context, raw string) ([]byte, error) {
+	newest, last := c.discovered.Load(), c.fetched.Load()
+	payload, err := newest.keys.VerifySignature(ctx, raw)
+	if errors.Unwrap(err) == nil { // go-oidc wraps only a failure to fetch
+		c.fetched.CompareAndSwap(last, newest)
+		return payload, err
+	}
+	if last != nil && last.keys != newest.keys {
+		c.discovered.CompareAndSwap(newest, &discovered{last.keys, time.Now().Add(time.Minute)})
+		payload, err = last.keys.VerifySignature(ctx, raw)
+	}
+	if errors.Unwrap(err) != nil && (last == nil || !errors.Is(err, errSpared)) {
+		c.undecided = err
+	}
+	return payload, err
 }
 
 // discover keeps the old keys while the issuer is down, since jobs outlast that.
 func (k *keyring) discover() (any, error) {
 	ctx := oidc.ClientContext(context.Background(), &http.Client{Transport: k, Timeout: fetchTimeout})
 	provider, err := oidc.NewProvider(ctx, k.url)
+	var places struct {
+		Keys string `json:"jwks_uri"`
+	}
 	if err == nil {
-		config := verifying
-		config.Now = k.now
-		k.discovered.Store(&discovered{provider.VerifierContext(ctx, &config), time.Now().Add(keyLife)})
+		err = provider.Claims(&places)
+	}
+	if err == nil {
+		k.discovered.Store(&discovered{oidc.NewRemoteKeySet(ctx, places.Keys), time.Now().Add(keyLife)})
 	} else if old := k.discovered.Load(); old != nil {
-		k.discovered.Store(&discovered{old.IDTokenVerifier, time.Now().Add(time.Minute)})
+		k.discovered.Store(&discovered{old.keys, time.Now().Add(time.Minute)})
 		err = nil
 	}
 	return nil, err

@@ -185,7 +185,7 @@ func (d *dispatcher) whyReadOnly(now time.Time) error {
 	if d.closed {
 		return errClosed
 	}
-	if err := d.servers.rejection(); err != nil {
+	if err := cmp.Or(d.servers.rejection(), d.servers.lapse(wire.ReadOnly, time.Time{})); err != nil {
 		return err
 	}
 	if d.servers.writable.overdue(now) {

@@ -93,7 +93,8 @@ func (d *dispatcher) destination(c *Call, now time.Time) (l *conn, stale bool, e
 
 // fallBack places a read while no server is current.
 func (d *dispatcher) fallBack(c *Call, now time.Time) (*conn, error) {
-	if err := d.servers.rejection(); err != nil {
+	// A read waits for one attempt at renewal, as its user may just have got a new token.
+	if err := cmp.Or(d.servers.rejection(), d.servers.lapse(wire.Unreachable, c.started)); err != nil {
 		return nil, err
 	}
 	if !d.servers.settlesForStale(now) {

@@ -249,6 +249,16 @@ func (s *serverSet) rejection() (err error) {
 	return err
 }
 
+// lapse returns an error like an outage's if the credential has expired, and has been refused a renewal since a time.
+func (s *serverSet) lapse(as wire.Kind, since time.Time) error {
+	if g, ok := s.conns[0].server.(*grpcServer); ok {
+		if why := g.dialer.Cred.Lapse(since); why != nil {
+			return wire.Lapse{As: as, Why: why}
+		}
+	}
+	return nil
+}
+
 // describe says what each server is doing, for an error message.
 func (s *serverSet) describe() string {
 	states := make([]string, len(s.conns))

@@ -39,11 +39,14 @@ func Dialer(ctx context.Context, from *transport.Dialer, source Source) (*transp
 // KeyDialer is Dialer, and if the proof is a signed S3 request also returns the terms of its key.
 func KeyDialer(ctx context.Context, from *transport.Dialer, source Source) (*transport.Dialer, *wire.KeyTerms, error) {
 	var terms atomic.Pointer[wire.KeyTerms]
+	var renewing bool
 	cred, err := from.Cred.WithShortLived(func(key ed25519.PublicKey) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		proof, err := source(ctx)
-		if err != nil {
+		if err != nil && renewing && ctx.Err() == nil { // as when the institution has ended the login
+			return nil, wire.Errorf(wire.Unauthorized, "%v", err)
+		} else if err != nil {
 			return nil, err
 		}
 		proof = proof.CloneVT()
@@ -55,7 +58,7 @@ func KeyDialer(ctx context.Context, from *transport.Dialer, source Source) (*tra
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx = context.WithoutCancel(ctx) // for the renewals
+	ctx, renewing = context.WithoutCancel(ctx), true
 	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site, Place: from.Place}, terms.Load(), nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,7 +26,8 @@ const (
 type Issuer struct {
 	*httptest.Server
 	*Provider
-	Requests atomic.Int64
+	Requests      atomic.Int64
+	OnlyDiscovery atomic.Bool // while set, all other requests fail
 
 	t testing.TB
 }
@@ -38,6 +40,10 @@ func Start(t testing.TB, lifetime time.Duration) *Issuer {
 	i.must(err)
 	i.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		i.Requests.Add(1)
+		if i.OnlyDiscovery.Load() && !strings.HasPrefix(r.URL.Path, "/.well-known/") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		i.ServeHTTP(w, r)
 	})
 	i.Server.Start()

@@ -1,0 +1,28 @@
+package token
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth/token/testissuer"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func TestD8KeysThatCannotBeFetchedRefuseNoToken(t *testing.T) {
+	issuer := testissuer.Start(t, time.Hour)
+	k, good := newKeyring(issuer.URL, nil), issuer.Token(nil)
+	issuer.OnlyDiscovery.Store(true)
+	if _, err := k.verify(t.Context(), good); !errors.Is(err, wire.Unreachable) {
+		t.Errorf("with no keys yet: %v", err)
+	}
+	issuer.OnlyDiscovery.Store(false)
+	if _, err := k.verify(t.Context(), good); err != nil {
+		t.Errorf("once they are back: %v", err)
+	}
+	issuer.OnlyDiscovery.Store(true)
+	k.discovered.Load().until = time.Time{}
+	if _, err := k.verify(t.Context(), good); err != nil {
+		t.Errorf("when they are due to be fetched again: %v", err)
+	}
+}

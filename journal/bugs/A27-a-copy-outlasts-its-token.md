@@ -1,0 +1,8 @@
+# A27. A `COPY` that outlasted its token hung, and left half a tree
+
+- **Found by** independent testing of tokens.
+- **Showed.** After 30 s it got 401 or 504, and a `.twinfs-*.partial` stayed.
+- **Cause.** As A26. The clean-up used the same expired certificate.
+- **Fix.** A tree's copy stops with 401 while the token still has time to remove it.
+- **Test.** `TestA27...` in `test/access`.
+- **Cost.** A copy has the token's time less a tenth and five seconds, and at least a third of it.

@@ -126,6 +126,7 @@ var remedies = []struct {
 	next string
 }{
 	{client.ErrUnknownOutcome, "look whether it happened, or run the command again, once `twinfs status` shows a lease holder"},
+	{wire.Lapse{}, "run `twinfs login`, or get a new token"},
 	{client.ErrReadOnly, "`twinfs status` says why"},
 	{client.ErrStale, "try the other --site, or again when `twinfs status` shows a lease holder"},
 	{client.ErrUnreachable, "`twinfs status` says what is down"},

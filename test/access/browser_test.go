@@ -185,7 +185,7 @@ func TestAResearcherInABrowser(t *testing.T) {
 	p.sees("Sign in through")
 }
 
-func TestThePageBringsBackADeletedFileWhereThereIsNoTrash(t *testing.T) {
+func TestW25ThePageBringsBackAFolderWithItsFilesWhereThereIsNoTrash(t *testing.T) {
 	gridtest.Long(t)
 	gridtest.Need(t, "chromium")
 	t.Parallel()
@@ -200,14 +200,10 @@ func TestThePageBringsBackADeletedFileWhereThereIsNoTrash(t *testing.T) {
 	p.signsIn(w, south.url)
 	p.click("Deleted files")
 	p.sees("run7", "Folder · deleted", "kept for seven days")
+	p.looks("safety-net")
 	p.click("Restore")
 	p.seesNo("Restore")
 	p.click("run7")
-	p.sees("This folder is empty")
-	p.click("Deleted files")
-	p.sees("result.dat", "8 B · deleted")
-	p.looks("safety-net")
-	p.click("Restore")
 	p.sees("1 file, 8 B")
 	north.holds("/run7/result.dat", "precious")
 }
@@ -326,7 +322,7 @@ func bringsBackEarlierVersions(p *person, _ *world, south *visitor) {
 	p.click("Actions for result.dat")
 	p.click("Earlier versions")
 	p.click("Restore")
-	p.sees("A newer file has this name")
+	p.sees("A file has this name now")
 	south.holds(path, "a mistake")
 	p.click("Replace")
 	p.seesNo("Replace")

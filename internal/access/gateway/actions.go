@@ -93,6 +93,7 @@ type row struct {
 	// Name is escaped as in an address, since JSON cannot carry one that is not UTF-8.
 	Name     string   `json:"name"`
 	Dir      bool     `json:"dir,omitempty"`
+	Link     bool     `json:"link,omitempty"` // the name is a symbolic link
 	Size     int64    `json:"size"`
 	Modified int64    `json:"modified"` // in milliseconds
 	ETag     string   `json:"etag,omitempty"`
@@ -114,6 +115,7 @@ func (x *exchange) listRows() error {
 		rows := make([]row, len(l.entries))
 		for i, e := range l.entries {
 			rows[i] = rowOf(e.name, e.Info)
+			rows[i].Link = e.isLink
 		}
 		return x.reply(map[string]any{"self": rowOf(path.Base(x.path), l.self), "rows": rows, "stale": x.w.Header().Get(staleHeader) == "1"})
 	})

@@ -168,6 +168,7 @@ type listing struct {
 type entry struct {
 	name string
 	*client.Info
+	isLink bool
 }
 
 func (x *exchange) list(withEntries bool, use func(*listing) error) error {
@@ -214,7 +215,7 @@ func (x *exchange) gather(l *listing) error {
 		if shown, err := x.shownAs(dir, info); err != nil {
 			return err
 		} else if shown != nil {
-			l.entries = append(l.entries, entry{info.Name(), shown})
+			l.entries = append(l.entries, entry{info.Name(), shown, info.Type() == fs.ModeSymlink})
 			if info.Type() == fs.ModeSymlink && !shown.IsDir() { // a directory is noted when it is listed
 				x.noteAlias(shown, path.Join(x.path, info.Name()), true)
 			}

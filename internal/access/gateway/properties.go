@@ -107,7 +107,7 @@ type snapshot struct {
 
 func (s snapshot) Stat(_ context.Context, name string) (fs.FileInfo, error) {
 	if name == s.top {
-		return resource{entry: entry{path.Base(name), s.self}, children: s.entries}, nil
+		return resource{entry: entry{name: path.Base(name), Info: s.self}, children: s.entries}, nil
 	}
 	i, found := slices.BinarySearchFunc(s.entries, path.Base(name), func(e entry, name string) int { return strings.Compare(e.name, name) })
 	if !found {

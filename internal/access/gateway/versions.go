@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -38,7 +40,7 @@ func (x *exchange) listVersions() error {
 		}
 		shown, stale := []version{}, x.w.Header().Get(staleHeader) == "1"
 		for _, v := range versions[:min(len(versions), maxVersions)] {
-			r := row{Name: url.PathEscape(v.Name), Dir: v.Mode.IsDir(), Size: v.Size, Modified: v.ModTime.UnixMilli()}
+			r := row{Name: url.PathEscape(v.Name), Dir: v.Mode.IsDir(), Link: v.Mode.Type() == fs.ModeSymlink, Size: v.Size, Modified: v.ModTime.UnixMilli()}
 			shown, stale = append(shown, version{r, url.PathEscape(v.Label), v.Until.UnixMilli()}), stale || v.Stale
 		}
 		answer["versions"], answer["stale"], answer["more"] = shown, stale, len(versions) > maxVersions
@@ -55,7 +57,7 @@ func (x *exchange) versionsOf(l *listing) (versions []client.Earlier, err error)
 		return err
 	})
 	return slices.DeleteFunc(versions, func(v client.Earlier) bool {
-		return !v.Deleted || v.Overwritten || v.Mode.Type()&^fs.ModeDir != 0
+		return !v.Deleted || v.Overwritten || v.Mode.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0
 	}), err
 }
 
@@ -112,6 +114,22 @@ func (x *exchange) downloadEarlier() error {
 }
 
 func (x *exchange) restore() error {
+	var done client.Restored
+	err := x.onTree(func() (err error) {
+		done, err = x.grid.RestoreEarlierTree(x.ctx, x.path)
+		return err
+	})
+	back := fmt.Sprintf("the folder is back with %s, but ", human.Count(done.Files-1, "file"))
+	switch {
+	case err != nil && done.Files > 0 && !errors.Is(err, client.ErrUnknownOutcome):
+		return refuse(http.StatusConflict, fmt.Sprintf("%sthe rest are still among its deleted files: %v", back, wire.ShownKind(err)))
+	case err != nil:
+		return err
+	case done.Left > 0:
+		return refuse(http.StatusConflict, fmt.Sprintf("%swithout %d that only others can restore, or that were not kept", back, done.Left))
+	case done.Partial:
+		return refuse(http.StatusConflict, back+"it may have had more, which were not kept")
+	}
 	x.w.WriteHeader(http.StatusNoContent)
-	return x.grid.RestoreEarlier(x.ctx, x.path)
+	return nil
 }

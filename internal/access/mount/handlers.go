@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"errors"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -62,7 +64,7 @@ func (h *handlers) status(err error) fuse.Status {
 	}
 	status := fuse.Status(wire.ShownKind(err).Errno())
 	callErrors.WithLabelValues(unix.ErrnoName(unix.Errno(status))).Inc()
-	if status == fuse.EIO {
+	if status == fuse.EIO || errors.Is(err, wire.Lapse{}) {
 		h.fs.log.Warn("a call failed", "error", err)
 	}
 	return status

@@ -84,3 +84,15 @@ func (s Share) describe(repairPercent int) string {
 	}
 	return text.String()
 }
+
+// repairRate returns how many bytes repair sends across the link in a second.
+func (l Link) repairRate() (rate float64) {
+	for _, d := range l.Directions {
+		for _, share := range d.Shares {
+			if share.Class == pace.Repair.String() {
+				rate += share.BytesPerSecond
+			}
+		}
+	}
+	return rate
+}

@@ -119,7 +119,8 @@ type Node struct {
 
 	// For a metadata server.
 	InSync  bool    `json:"in_sync,omitempty"`
-	Slow    bool    `json:"slow,omitempty"` // far slower than the others, whether or not it could be left out
+	Silent  bool    `json:"silent,omitempty"` // a metadata server that did not answer, so its state is what others last heard
+	Slow    bool    `json:"slow,omitempty"`   // far slower than the others, whether or not it could be left out
 	Journal uint64  `json:"journal_seq,omitempty"`
 	LagMs   float64 `json:"lag_ms,omitempty"`
 
@@ -187,6 +188,7 @@ func (s *survey) report() *Report {
 	if r.Mode == TwoSite && r.unproven(s.otherSite(r.LeaseSite)) {
 		r.Mode = SingleSite
 	}
+	r.CatchUp = r.CatchUp.atLeast(r.Link.repairRate())
 	if r.Mode != TwoSite {
 		// What moves meanwhile is within one site, and does not pay what the other is owed.
 		r.CatchUp = CatchUp{Files: r.CatchUp.Files, Bytes: r.CatchUp.Bytes}
@@ -220,10 +222,22 @@ func catchUpOf(d *wire.Backlog) CatchUp {
 	return c
 }
 
+// atLeast corrects the estimate by the rate that the link shows. Repair counts only finished
+// batches, over several seconds, so its own rates are far too low as a catch-up begins.
+func (c CatchUp) atLeast(bytesPerSecond float64) CatchUp {
+	if c.Bytes == 0 || bytesPerSecond <= c.BytesPerSecond {
+		return c
+	}
+	c.BytesPerSecond, c.SecondsLeft = bytesPerSecond, float64(c.Bytes)/bytesPerSecond
+	c.FilesPerSecond = float64(c.Files) / c.SecondsLeft
+	return c
+}
+
 func (s *survey) voter(n config.Node) Node {
 	node := Node{Name: n.Name, Site: n.Site, Role: n.Role, State: Up}
 	seen, hearer := voterIn(s.best, n.Name), s.hearerOf(n.Name)
 	isMeta := n.Role == "meta"
+	node.Silent = isMeta && s.answerOf(n.Name) == nil
 	node.InSync, node.Slow = isMeta && seen.GetInSync(), seen.GetLimping() && seen.GetHeard()
 	node.Journal = max(seen.GetLast().GetSeq(), voterIn(hearer, n.Name).GetLast().GetSeq())
 	node.LagMs = float64(seen.GetLagNanos()/1000) / 1000

@@ -16,8 +16,10 @@ func (l Lapse) Error() string {
 
 func (l Lapse) Unwrap() error { return l.As }
 
-// Is makes it match syscall.EACCES and fs.ErrPermission.
-func (l Lapse) Is(target error) bool { return errors.Is(Unauthorized.Errno(), target) }
+// Is makes it match the zero Lapse, syscall.EACCES and fs.ErrPermission.
+func (l Lapse) Is(target error) bool {
+	return target == error(Lapse{}) || errors.Is(Unauthorized.Errno(), target)
+}
 
 // ShownKind is KindOf, for where an error becomes an errno or a status.
 func ShownKind(err error) Kind {

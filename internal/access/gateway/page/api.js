@@ -51,10 +51,20 @@ async function keepSignedIn() {
   await (Date.now() > login.renewAt ? renew() : login.renewing);
 }
 
+// The page says so once a request has had no answer for this many milliseconds.
+const patience = 4000;
+const overdue = new Set();
+
+function watched(answer) {
+  const draw = () => { $("waiting").textContent = overdue.size > 0 ? "Still waiting for the gateway. It may be busy, or out of reach." : ""; };
+  const timer = setTimeout(() => { overdue.add(answer); draw(); }, patience);
+  return answer.finally(() => { clearTimeout(timer); overdue.delete(answer); draw(); });
+}
+
 async function attempt(method, address, options) {
   let response;
   try {
-    response = await fetch(address, { method, cache: "no-store", ...options });
+    response = await watched(fetch(address, { method, cache: "no-store", ...options }));
   } catch (error) {
     throw error.name === "AbortError" ? error : new Failure(0, "", "");
   }

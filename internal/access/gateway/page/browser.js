@@ -3,6 +3,9 @@
 // So many rows are drawn, and looked up, at a time. The gateway describes no more at once.
 const rowsAtOnce = 200;
 
+// In milliseconds, for a file that is not yet at both sites.
+const describeAgainAfter = 15_000;
+
 const here = () => "/" + location.pathname.split("/").filter(Boolean).join("/");
 
 // A link's address is /.gateway/link/SECRET/NAME, and nothing above NAME can be seen.
@@ -105,6 +108,9 @@ function fileCard(path, row) {
 
 const byName = new Intl.Collator(undefined, { numeric: true }).compare;
 
+// folded is for matching text whatever its case, and whichever way its accents are encoded.
+const folded = text => text.toLowerCase().normalize();
+
 // A Folder has the whole listing, so that it can sort and filter at once, and draws the start of it.
 class Folder {
   constructor(path, { self, rows }, previous) {
@@ -148,8 +154,8 @@ class Folder {
   }
 
   draw() {
-    const wanted = this.filter.value.toLowerCase();
-    const matching = this.rows.filter(row => row.text.toLowerCase().includes(wanted)), shown = matching.slice(0, this.limit);
+    const wanted = folded(this.filter.value);
+    const matching = this.rows.filter(row => folded(row.text).includes(wanted)), shown = matching.slice(0, this.limit);
     const files = matching.filter(row => !row.dir), folders = matching.length - files.length;
     fill(this.card, shown.length === 0
       ? el("div.middle", el("p.soft", wanted ? "No name matches." : "This folder is empty." + (byLink ? "" : " Drop files here to upload them.")))
@@ -179,6 +185,8 @@ class Folder {
       await betweenClicks();
       some.forEach((row, i) => answers[i] && this.drawRow(Object.assign(row, { stale: false, described: true }, answers[i])));
     }
+    const owed = rows.filter(row => row.described && !(row.sites?.length > 1));
+    if (owed.length > 0) setTimeout(() => view.folder === this && this.describe(owed), describeAgainAfter);
   }
 }
 

@@ -57,7 +57,7 @@ function askToRename(path, row) {
 function askToDelete(path, row) {
   const dialog = new Dialog("Delete ", shownName(row.name), "?");
   dialog.show(
-    el("p", row.dir ? "The folder and everything in it" : "The file", " will be deleted at both sites. “Deleted files” can bring it back, usually for seven days."),
+    el("p", row.link ? "The symbolic link, but not what it leads to," : row.dir ? "The folder and everything in it" : "The file", " will be deleted at both sites. “Deleted files” can bring it back, usually for seven days."),
     dialog.choices(".danger", "Delete", async () => {
       try {
         await send("DELETE", path);
@@ -83,12 +83,14 @@ function askToShare(path, row) {
   const list = async () => {
     const answer = await ask(path, "links");
     fill(existing, answer.links.map(link => el("li",
-      el("div", "Until ", dateOf(link.expires), el("small", "Made by " + link.by, link.path !== answer.path && `, and works only at ${link.path}`)),
+      el("div", "Until ", dateOf(link.expires), el("small", link.id === made.dataset.id ? "The link above" : "Made by " + link.by, link.path !== answer.path && `, and works only at ${link.path}`)),
       dialog.button(".small", "Withdraw", withdraw(link)))));
   };
   const create = async () => {
     const link = await (await post(path, "share", { for: lifetime.value })).json();
     const address = el("input", { value: link.url, readOnly: true, ariaLabel: "The link", onfocus: () => address.select() });
+    // Enter would press the form's first button, which makes another link.
+    address.onkeydown = event => { if (event.key === "Enter") { event.preventDefault(); copy.click(); } };
     const copy = dialog.button("", "Copy", async () => { await navigator.clipboard.writeText(link.url); copy.textContent = "Copied"; });
     fill(made, el("p.buttons", address, copy), el("p.hint", "Copy it now: it cannot be shown again.")).dataset.id = link.id;
     address.focus();
@@ -106,8 +108,8 @@ function showVersions(path, row) {
   const dir = row.dir ? path : parentOf(path), all = [], inSnapshots = snapshotsOf(path, dialog);
   const item = version => el("li",
     el("div", row.dir ? shownName(version.name) : exactTimes.format(version.modified),
-      el("small", (version.dir ? "Folder" : sizeOf(version.size)) + " · ", row.dir ? "deleted " : "replaced ", dateOf(version.until))),
-    !version.dir && iconButton("down", "Download", () => { dialog.close(); download(join(dir, version.label), version, "earlier"); }),
+      el("small", (version.link ? "Symbolic link" : version.dir ? "Folder" : sizeOf(version.size)) + " · ", row.dir ? "deleted " : "replaced ", dateOf(version.until))),
+    !version.dir && !version.link && iconButton("down", "Download", () => { dialog.close(); download(join(dir, version.label), version, "earlier"); }),
     dialog.button(".small", "Restore", async () => { await restore(dir, version); dialog.close(); }));
   const lookIn = (folder, label) => button(".small", () => { dialog.close(); showVersions(folder, { dir: true }); }, label);
   const showMore = async () => {
@@ -121,7 +123,6 @@ function showVersions(path, row) {
       answer.remade && el("p.hint", "An earlier folder named ", shownName(answer.remade.split("/").at(-1)), " was deleted, with what it had. ", lookIn(parentOf(answer.remade), "Show it")),
       !row.dir && el("p.hint", "If it has been renamed or moved, look for its old name among that folder’s deleted files. ", lookIn(dir, "Deleted files")),
       el("p.hint", whatIsKept(answer)),
-      all.some(version => version.dir) && el("p.hint", "A folder comes back empty. What it had is then among its own deleted files."),
       inSnapshots);
   };
   dialog.run(showMore);
@@ -129,7 +130,7 @@ function showVersions(path, row) {
 
 function whatIsKept({ trash, keepsVersions }) {
   if (trash === undefined) return "";
-  if (trash === 0) return "There is no trash here. What is deleted here or through WebDAV is kept for seven days while there is room, and so is what is replaced in an outage.";
+  if (trash === 0) return "There is no trash here. What is deleted or replaced here, or through WebDAV or S3, is kept for seven days while there is room, and so is what is replaced in an outage.";
   const time = lengthOf(trash);
   return keepsVersions
     ? `This project keeps deleted files and earlier versions for ${time}.`
@@ -138,12 +139,12 @@ function whatIsKept({ trash, keepsVersions }) {
 
 // restore asks first if something has the name now.
 async function restore(dir, version) {
-  const putBack = async () => { await post(join(dir, version.label), "restore"); refresh(); };
+  const putBack = () => post(join(dir, version.label), "restore").finally(refresh); // part of a folder may be back even so
   const now = await send("HEAD", join(dir, version.name)).catch(error => { if (error.status !== 404) throw error; });
   if (!now) return putBack();
   if (version.dir || !now.headers.get("ETag")) throw new Error("Something else has that name now. Rename it first.");
   const dialog = new Dialog("Replace ", shownName(version.name), "?");
   dialog.show(
-    el("p", "A newer file has this name. It was last changed ", dateOf(now.headers.get("Last-Modified")), ", and will become an earlier version."),
+    el("p", "A file has this name now. It was last changed ", dateOf(now.headers.get("Last-Modified")), ", and will become an earlier version."),
     dialog.choices(".primary", "Replace", putBack));
 }

@@ -64,7 +64,7 @@ async function restoreSnapshot(path, row) {
   const dialog = new Dialog("Replace ", shownName(now.split("/").at(-1) || "/"), "?");
   dialog.show(
     present.headers.get("ETag")
-      ? el("p", "A newer file has this name. It was last changed ", dateOf(present.headers.get("Last-Modified")), ".")
+      ? el("p", "A file has this name now. It was last changed ", dateOf(present.headers.get("Last-Modified")), ".")
       : el("p", "This folder may have newer files. All that ", shownName(name), " has will be put back over them. Those that it lacks will stay."),
     el("p.hint", "What is replaced can be brought back, usually for seven days."),
     dialog.choices(".primary", "Replace", putBack));

@@ -45,7 +45,10 @@ class Transfer {
     this.began = Date.now();
     this.progress(0);
     try {
-      if (this.size > largestInPage && login.me.signedIn) await renew(); // so that it has a whole token's time
+      const { signal } = this.abort, cancelled = new Promise(resolve => signal.addEventListener("abort", resolve));
+      const needsWholeToken = this.size > largestInPage && login.me.signedIn;
+      await Promise.race([cancelled, needsWholeToken ? renew() : keepSignedIn()]);
+      signal.throwIfAborted();
       await this.work(this);
     } catch (error) {
       const cancelled = error.name === "AbortError";
@@ -94,14 +97,16 @@ function upload(file, path, whenSaved) {
   let replacing = null;
   new Transfer("up", file.name, file.size, async transfer => {
     // Asking first spares sending a large file in vain. The condition has the last word.
-    const old = await send("HEAD", path).catch(() => null);
+    const old = await send("HEAD", path, { signal: transfer.abort.signal }).catch(() => null);
     const etag = old?.headers.get("ETag");
     if (old && !etag) throw new Error("A folder has that name.");
     if (etag && etag !== replacing) {
-      return transfer.set("failed", "warn", "A file with this name is already there.", transfer.again("Replace", () => { replacing = etag; }));
+      return transfer.set("failed", "warn", "A file with this name is already there. If replaced, it becomes an earlier version.", transfer.again("Replace", () => { replacing = etag; }));
     }
     const condition = etag ? { "If-Match": etag } : { "If-None-Match": "*" };
-    const sites = await withLogin(() => put(transfer, file, path, { ...condition, "X-OC-Mtime": Math.floor(file.lastModified / 1000) }));
+    const sites = await withLogin(() => put(transfer, file, path, { ...condition, "X-OC-Mtime": Math.floor(file.lastModified / 1000) })).catch(error => {
+      throw error.status === 412 ? new Error("Nothing was saved: another file has just taken that name, or a link that leads nowhere has it.") : error;
+    });
     const [tone, , sentence] = safetyOf({ sites, described: true });
     transfer.set("done", tone, sentence);
     whenSaved();

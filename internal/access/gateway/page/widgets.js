@@ -75,15 +75,19 @@ function whereOf(row) {
   return tone && el("span.where." + tone, { title: sentence }, words);
 }
 
-// A Dialog is a form that stays open, and says why, when what it was asked to do fails.
+// A Dialog is a form that says why when what it was asked to do fails. It opens again for that if it has been closed.
 class Dialog {
   constructor(...title) {
     this.body = el("form", { onsubmit: event => event.preventDefault() });
     this.heading = el("h2", el("span", ...title), iconButton("close", "Close", () => this.close()));
     this.problem = el("p.notice.bad", { role: "alert" });
-    this.node = el("dialog", { onclose: () => this.node.remove(), onmousedown: event => event.target === this.node && this.close() }, this.body);
+    this.node = el("dialog", { onclose: () => this.node.open || this.node.remove(), onmousedown: event => event.target === this.node && this.close() }, this.body);
+    this.show().open();
+  }
+
+  open() {
+    if (this.node.open) return;
     document.body.append(this.node);
-    this.show();
     this.node.showModal();
   }
 
@@ -101,6 +105,7 @@ class Dialog {
       await work();
     } catch (error) {
       this.problem.textContent = error.message;
+      this.open();
     }
     if (control) control.disabled = false;
   }

@@ -9,6 +9,7 @@ function standing(report, site) {
   const servers = report.nodes.filter((n) => n.site === site && n.role === "meta");
   const any = (state) => servers.some((n) => n.state === state);
   if (report.lease_site === site) return { tone: "first", words: "holds the lease", reached: true };
+  if (any("up") && !report.lease_site && servers.every((n) => n.silent)) return { tone: "idle", words: "not answering" };
   if (any("up") && !report.lease_site) return { tone: "warn", words: "reads only", reached: true };
   if (any("up")) return { tone: "good", words: "in sync", reached: true };
   if (any("catching-up")) return { tone: "warn", words: "catching up", reached: true };

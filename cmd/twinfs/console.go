@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/admin/status/console"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
@@ -63,7 +63,7 @@ a password and a TLS certificate.`,
 
 func (f consoleFlags) login() (login console.Login, err error) {
 	if f.passwordFile != "" {
-		text, err := os.ReadFile(f.passwordFile)
+		text, err := human.ReadText(f.passwordFile)
 		if err != nil {
 			return login, fmt.Errorf("the password: %w", err)
 		}

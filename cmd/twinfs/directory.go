@@ -183,9 +183,12 @@ func (s *userSync) readFiles(stdin io.Reader) (*directory.Listing, error) {
 		if err != nil {
 			return nil, err
 		}
+		if text, err = human.Text(text); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
 		files = append(files, directory.File{Name: name, Text: string(text)})
 	}
-	if strings.Trim(files[1].Text, "\ufeff \t\r\n") == "" {
+	if strings.TrimSpace(files[1].Text) == "" {
 		return nil, fmt.Errorf("%s is empty, as a failed export leaves it; if there truly are no groups, give it a comment such as \"# none\"", s.group)
 	}
 	return directory.ReadFiles(files[0], files[1])
@@ -193,14 +196,14 @@ func (s *userSync) readFiles(stdin io.Reader) (*directory.Listing, error) {
 
 func (s *userSync) readLDAP(r *registry) (*directory.Listing, error) {
 	if s.password != "" {
-		text, err := os.ReadFile(s.password)
+		text, err := human.ReadText(s.password)
 		if err != nil {
 			return nil, err
 		}
 		s.ldap.Password = strings.TrimRight(string(text), "\r\n")
 	}
 	if s.caFile != "" {
-		text, err := os.ReadFile(s.caFile)
+		text, err := human.ReadText(s.caFile)
 		if err != nil {
 			return nil, err
 		}

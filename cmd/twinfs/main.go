@@ -15,12 +15,14 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/auth/token/login"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/client/agent"
@@ -58,6 +60,7 @@ func register(group string, build func(*app) *cobra.Command) {
 func main() {
 	procs.PaceCollector()
 	procs.Most()
+	time.Local = human.Zone(os.Getenv("TZ"))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly end. A second one is not caught.
 	context.AfterFunc(ctx, stop)

@@ -206,7 +206,7 @@ func (k keyring) printNew(key *wire.AccessKey, asJSON bool) error {
 		}
 	}
 	if asJSON {
-		return json.NewEncoder(k.out).Encode(fields)
+		return writeJSON(k.out, fields)
 	}
 	return nil
 }
@@ -251,7 +251,7 @@ func keyListCommand(a *app) *cobra.Command {
 			rows = append(rows, keyRowOf(key))
 		}
 		if *asJSON {
-			return json.NewEncoder(k.out).Encode(rows)
+			return writeJSON(k.out, rows)
 		}
 		w := tabwriter.NewWriter(k.out, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(w, "ID\tROOT\tMADE\tBY\tEXPIRES\tSTATE\tNOTE")

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -116,7 +115,7 @@ func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History,
 			line += "  NOT RECOVERED: " + human.Printable(item.Error)
 		}
 		if asJSON {
-			printErr = cmp.Or(printErr, json.NewEncoder(out).Encode(item))
+			printErr = cmp.Or(printErr, writeJSON(out, item))
 		} else if _, err := fmt.Fprintln(out, line); err != nil {
 			printErr = err
 		}

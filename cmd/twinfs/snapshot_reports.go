@@ -13,7 +13,6 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -183,7 +182,6 @@ func snapshotDiffCommand(a *app) *cobra.Command {
 type differenceRow struct {
 	Change client.Change `json:"change"`
 	Path   string        `json:"path"`
-	Exact  []byte        `json:"path_base64,omitempty"` // if JSON cannot carry the path
 	Type   string        `json:"type"`
 }
 
@@ -196,11 +194,7 @@ func writeDifference(out io.Writer, d client.Difference, as format) (err error) 
 	case as.null:
 		_, err = fmt.Fprintf(out, "%s\x00", d.Path)
 	case as.json:
-		row := differenceRow{Change: d.Change, Path: d.Path, Type: typeWord(d.Type)}
-		if !utf8.ValidString(d.Path) {
-			row.Exact = []byte(d.Path)
-		}
-		err = writeJSON(out, row)
+		err = writeJSON(out, differenceRow{Change: d.Change, Path: d.Path, Type: typeWord(d.Type)})
 	default:
 		_, err = fmt.Fprintf(out, "%-8s  %s\n", d.Change, human.Printable(d.Path))
 	}

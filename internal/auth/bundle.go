@@ -9,6 +9,9 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"regexp"
+
+	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 // bundle is the contents of a credential's file, or of the authority's: a line
@@ -65,7 +68,15 @@ func (b *bundle) encode() ([]byte, error) {
 
 var errDamaged = errors.New("it is damaged or incomplete; copy it again, or have a new one issued")
 
+// indents are what pasting may put before a line.
+var indents = regexp.MustCompile(`(?m)^\s+`)
+
 func decodeBundle(text []byte) (*bundle, error) {
+	text, err := human.Text(text)
+	if err != nil {
+		return nil, err
+	}
+	text = indents.ReplaceAll(text, nil)
 	var version int
 	if _, err := fmt.Fscanf(bytes.NewReader(text), bundleHeading, &version); err != nil {
 		return nil, errors.New("it is not a twinfs credential")

@@ -189,3 +189,16 @@ func TestX700AFileDoesNotReplaceAnExcludedDirectory(t *testing.T) {
 	_, err := os.Stat("dst/build/result")
 	must(t, err)
 }
+
+func TestJ21ACopyThatStopsLeavesADirectoryReadOnly(t *testing.T) {
+	plant(t, "src/a", "src/b", "dst/src/old")
+	must(t, os.Chmod("dst/src", 0o555))
+	defer func() { must(t, os.Chmod("dst/src", 0o755)) }()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	_ = New(nil, Options{Recursive: true, Changed: func(Change) { stop() }}).Copy(ctx, []string{"src"}, "dst") // it is stopped
+	info, err := os.Stat("dst/src")
+	if must(t, err); info.Mode().Perm() != 0o555 {
+		t.Errorf("it now has the mode %v", info.Mode())
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"iter"
 	"path"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,6 +65,9 @@ const (
 	markXattr  = "user.twinfs-unfinished" // on the grid
 	markPrefix = ".twinfs-unfinished-"    // of a local file's name
 	markBytes  = 12
+
+	// modeXattr has the mode of a directory that a plain copy has made writable, until that is put back.
+	modeXattr = "user.twinfs-mode"
 )
 
 func (j *Job) markOf(source file) string {
@@ -213,7 +217,7 @@ func (j *Job) enterToEmpty(ctx context.Context, e entry) (d dir, leave func(), e
 		return d, d.close, nil
 	}
 	return d, func() {
-		_ = f.set(ctx, client.Attrs{Mode: &mode}) // it has usually gone
+		_ = f.set(context.WithoutCancel(ctx), client.Attrs{Mode: &mode}) // it has usually gone
 		d.close()
 		f.close()
 	}, nil
@@ -305,6 +309,9 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 		err = j.checkWhole(ctx, from, source, before)
 	}
 	if err != nil || ctx.Err() != nil {
+		if dest.widened {
+			_ = j.finish(context.WithoutCancel(ctx), dest) // or else the next run does
+		}
 		return err
 	}
 	if err = j.finish(ctx, dest); err == nil && from.depth == 0 {
@@ -332,6 +339,7 @@ type destDir struct {
 	dir
 	self    entry  // with the work and the default ACL that hold inside it
 	marked  bool   // it is the top of its work
+	widened bool   // it is not the copy's own, and final is the mode that it had
 	final   *attrs // to be given when it is full, if any
 	refusal error  // why it cannot be given its source's attributes
 }
@@ -392,13 +400,31 @@ func (j *Job) reopen(ctx context.Context, to entry, want attrs, mark string) (_ 
 			return dest, nil
 		}
 		dest.final, mode = &want, want.mode
-	case mode&ownerOnly != ownerOnly:
-		dest.final = &attrs{mode: mode}
+	case !j.DryRun:
+		return dest, dest.widen(ctx, f)
 	}
 	if mode&ownerOnly == ownerOnly || j.DryRun {
 		return dest, nil
 	}
 	return dest, f.set(ctx, client.Attrs{Mode: new(mode | ownerOnly)})
+}
+
+// widen lets a directory's owner write to it until it is finished. Its mode is noted on it, for a run that does not get so far.
+func (dest *destDir) widen(ctx context.Context, f file) error {
+	now := f.info().mode &^ fs.ModeType
+	note, _ := f.xattr(ctx, modeXattr) // not every file system has attributes
+	if was, err := strconv.ParseUint(string(note), 8, 32); err == nil && fs.FileMode(was)|ownerOnly == now {
+		dest.widened, dest.final = true, &attrs{mode: fs.FileMode(was)}
+	}
+	if now&ownerOnly == ownerOnly {
+		return nil
+	}
+	if err := f.set(ctx, client.Attrs{Mode: new(now | ownerOnly)}); err != nil {
+		return err
+	}
+	dest.widened, dest.final = true, &attrs{mode: now}
+	_ = f.setXattr(ctx, modeXattr, strconv.AppendUint(nil, uint64(now), 8)) // likewise
+	return nil
 }
 
 // forbiddenIn returns the permissions that a directory withholds from new files.
@@ -491,5 +517,8 @@ func (j *Job) finish(ctx context.Context, dest *destDir) error {
 		return err
 	}
 	defer f.close()
+	if dest.widened {
+		_ = f.removeXattr(ctx, modeXattr) // it may never have been set
+	}
 	return update(ctx, f, *dest.final)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth/token"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -111,7 +112,7 @@ func named() (string, error) {
 	if raw := strings.TrimSpace(os.Getenv("BEARER_TOKEN")); raw != "" || path == "" {
 		return raw, nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := human.ReadText(path)
 	if err != nil {
 		return "", fmt.Errorf("BEARER_TOKEN_FILE: %w; get a token, or unset it", err)
 	}
@@ -126,6 +127,6 @@ func lying() string {
 	if err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
 		return ""
 	}
-	text, _ := os.ReadFile(path)
+	text, _ := human.ReadText(path)
 	return strings.TrimSpace(string(text))
 }

@@ -3,6 +3,6 @@
 - **Found by** independent testing of the file browser.
 - **Showed.** Both were live, and listed in the same words.
 - **Cause.** Enter presses a form's first button.
-- **Fix.** There it copies the link. The list says which link is the one shown.
+- **Fix.** The box is no part of the form. The list says which link is the one shown.
 - **Test.** `TestW29...` in `test/access`.
 - **Cost.** None.

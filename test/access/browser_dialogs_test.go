@@ -65,15 +65,15 @@ func TestW24ADialogThatWasClosedStillShowsItsFailure(t *testing.T) {
 func TestW25AFolderThatComesBackInPartSaysHowManyItLacks(t *testing.T) {
 	w, ada, files := adasWorld(t)
 	ctx, admin := t.Context(), w.Client(gridtest.North)
-	ada.makes("/p/", "/p/run/", "/p/run/deep/", "/p/run/deep/own")
-	succeed(t, errors.Join(admin.SetTrash(ctx, "/p", time.Hour), admin.Chown(ctx, "/p", 0, 0), admin.Chmod(ctx, "/p", 0o777)))
+	succeed(t, errors.Join(admin.Mkdir(ctx, "/p", 0o777), admin.SetTrash(ctx, "/p", time.Hour)))
+	ada.makes("/p/run/", "/p/run/deep/", "/p/run/deep/own")
 	for _, name := range []string{"/p/run/a", "/p/run/b", "/p/run/c"} {
 		succeed(t, errors.Join(admin.WriteFile(ctx, name, []byte("x"), 0o644), admin.Remove(ctx, name)))
 	}
 	ada.want(204, "DELETE /p/run", "")
 	deleted, err := files.EarlierVersions(ctx, "/p/run")
 	succeed(t, err)
-	if said := ada.want(409, "POST /p/"+deleted[0].Label+"?do=restore", "").body; !strings.Contains(said, "with 2 files, but without 3") {
+	if said := ada.want(409, "POST /p/"+deleted[0].Label+"?do=restore", "").body; !strings.Contains(said, "with 2 of its files and folders, but without 3") {
 		t.Errorf("it said %q", said)
 	}
 	ada.holds("/p/run/deep/own", "/p/run/deep/own")

@@ -118,7 +118,11 @@ func (x *exchange) restoreSnapshot() error {
 	}
 	why := []string{}
 	for _, left := range done.FirstLeft {
-		why = append(why, left.Path+": "+left.Err.Error())
+		reason := left.Err.Error()
+		if errors.Is(left.Err, wire.OverQuota) { // whose own words name the quota by number
+			reason = "that would go over a quota"
+		}
+		why = append(why, left.Path+": "+reason)
 	}
 	return x.reply(map[string]any{"restored": done.Changed, "left": done.Left, "why": why})
 }

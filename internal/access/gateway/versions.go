@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -119,7 +118,7 @@ func (x *exchange) restore() error {
 		done, err = x.grid.RestoreEarlierTree(x.ctx, x.path)
 		return err
 	})
-	back := fmt.Sprintf("the folder is back with %s, but ", human.Count(done.Files-1, "file"))
+	back := fmt.Sprintf("the folder is back with %d of its files and folders, but ", done.Files-1)
 	switch {
 	case err != nil && done.Files > 0 && !errors.Is(err, client.ErrUnknownOutcome):
 		return refuse(http.StatusConflict, fmt.Sprintf("%sthe rest are still among its deleted files: %v", back, wire.ShownKind(err)))

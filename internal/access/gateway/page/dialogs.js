@@ -83,14 +83,13 @@ function askToShare(path, row) {
   const list = async () => {
     const answer = await ask(path, "links");
     fill(existing, answer.links.map(link => el("li",
-      el("div", "Until ", dateOf(link.expires), el("small", link.id === made.dataset.id ? "The link above" : "Made by " + link.by, link.path !== answer.path && `, and works only at ${link.path}`)),
+      el("div", "Until ", dateOf(link.expires), el("small", link.id === made.dataset.id && "The link above · ", "Made by " + link.by, link.path !== answer.path && `, and works only at ${link.path}`)),
       dialog.button(".small", "Withdraw", withdraw(link)))));
   };
   const create = async () => {
     const link = await (await post(path, "share", { for: lifetime.value })).json();
     const address = el("input", { value: link.url, readOnly: true, ariaLabel: "The link", onfocus: () => address.select() });
-    // Enter would press the form's first button, which makes another link.
-    address.onkeydown = event => { if (event.key === "Enter") { event.preventDefault(); copy.click(); } };
+    address.setAttribute("form", "none"); // in the dialog's form, Enter would make another link
     const copy = dialog.button("", "Copy", async () => { await navigator.clipboard.writeText(link.url); copy.textContent = "Copied"; });
     fill(made, el("p.buttons", address, copy), el("p.hint", "Copy it now: it cannot be shown again.")).dataset.id = link.id;
     address.focus();

@@ -56,7 +56,7 @@ async function restoreSnapshot(path, row) {
   const { name, now } = splitAtSnapshot(path);
   const putBack = async () => {
     const { restored, left, why } = await (await post(path, "restore-snapshot").finally(refresh)).json();
-    if (left > 0) throw new Error(`${count(restored, "file")} came back, but ${left.toLocaleString()} could not. ${why[0] ?? ""}`);
+    if (left > 0) throw new Error(`Of the files and folders, ${restored.toLocaleString()} came back, but ${left.toLocaleString()} could not, nor anything in them. ${why[0] ?? ""}`);
     if (here().includes(snapshotsDir)) go(row.dir ? now : parentOf(now));
   };
   const present = await send("HEAD", now).catch(error => { if (error.status !== 404) throw error; });

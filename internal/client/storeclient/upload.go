@@ -220,10 +220,7 @@ func (u *uploader) missing(l *listing, sites wire.Sites) (missing []int) {
 		first = 1 - first
 	}
 	for _, site := range []int{first, 1 - first} {
-		if !sites.Has(site) {
-			continue
-		}
-		for range 2/sites.Count() - machines.At(site) {
+		for range sites.Lacks(machines, site) {
 			missing = append(missing, site)
 		}
 	}

@@ -256,10 +256,12 @@ type QueueEntry struct {
 	Bytes []byte // if it is inline
 	// Comparing says that a copy is in doubt only until a running store's inventory is compared.
 	Comparing bool
+	// doubled has the sites that must go on being safe by themselves, as the rest of the file is only there.
+	doubled wire.Sites
 }
 
 func (f *file) entry(b *Blob) QueueEntry {
-	entry := QueueEntry{Blob: f.asKnown(b), Place: b.place}
+	entry := QueueEntry{Blob: f.asKnown(b), Place: b.place, doubled: f.doubledAt(b)}
 	entry.Comparing = entry.Blob != b && slices.ContainsFunc(b.Copies, func(c Copy) bool {
 		s := f.store(c.Store)
 		return s != nil && s.State == Up && s.doubts(c.Serial)

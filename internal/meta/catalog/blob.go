@@ -65,6 +65,8 @@ type Blob struct {
 	born  uint64 // the version of the first layout that lists it; zero for a file's first blobs
 	live  uint64 // bytes that extents use
 	place uint64 // in the queue for its need
+	// thinned says that it has lost a second copy at a site, and has not been settled since.
+	thinned bool
 
 	retiredUnder uint64 // the version whose deadlist has it, or zero
 	payer        uint64 // of a retired blob, or zero; see pinned.go
@@ -109,7 +111,7 @@ func (b *Blob) Need() Need {
 		return Endangered
 	case !both:
 		return OneSite
-	case good != 2 || len(b.Copies) != 2:
+	case good != 2 || len(b.Copies) != 2 || b.thinned:
 		return Untidy
 	}
 	return Nothing
@@ -168,7 +170,7 @@ func (b *Blob) Wire() *wire.Blob {
 
 func (b *Blob) append(v []byte) []byte {
 	v = b.ID.append(v, b.Ino)
-	v = appendUints(v, b.Size, b.Size-b.live, uint64(b.Checksum), packBits(b.Inline.Has(0), b.Inline.Has(1), b.born != 0))
+	v = appendUints(v, b.Size, b.Size-b.live, uint64(b.Checksum), packBits(b.Inline.Has(0), b.Inline.Has(1), b.born != 0, b.thinned))
 	if b.born != 0 {
 		v = appendUints(v, b.born)
 	}
@@ -185,7 +187,7 @@ func (d *decoder) blob(ino uint64) *Blob {
 	b.live = b.Size - d.Uint() // a range used twice makes live the larger, and the difference wraps
 	b.Checksum = uint32(d.upTo(math.MaxUint32))
 	var site0, site1, later bool
-	d.bits(&site0, &site1, &later)
+	d.bits(&site0, &site1, &later, &b.thinned)
 	if later {
 		b.born = d.Uint()
 	}

@@ -114,8 +114,8 @@ func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 		enough = largePart
 	}
 	f.eachBlob(func(b *Blob) bool {
-		// A merge at one site must not take bytes away from the other.
-		if b.Inline != 0 || b.sites() != sites || !f.covers(b, sites, f.available) {
+		// A merge at one site must not take bytes away from the other, nor one at both a second copy that is still needed.
+		if b.Inline != 0 || b.Need() == Untidy || b.sites() != sites || !f.covers(b, sites, f.available) {
 			waiting++
 			m.Later = m.Later || waiting >= fanIn || b.mostlyDead() || f.root.level > 0
 			return true
@@ -239,13 +239,13 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 			b.Copies = append(b.Copies, c)
 		}
 	}
-	sites := env.Sites
+	sites, doubled := env.Sites, wire.Sites(0)
 	for _, planned := range m.Sources {
 		if source := f.blob(planned.ID); source != nil {
-			sites |= source.sites()
+			sites, doubled = sites|source.sites(), doubled|f.doubledAt(source)
 		}
 	}
-	if !f.covers(b, sites, f.available) {
+	if !f.covers(b, sites, f.available) || !f.covers(b, env.Sites, f.available) || doubled != 0 {
 		return wire.Errorf(wire.NeedsCopy, "merged blob %v of inode %d is less safe than its sources", b.ID, m.Ino)
 	}
 

@@ -143,7 +143,7 @@ func Tidy(tx kv.Txn, env Env, names []BlobName, answered Answered) error {
 		if b == nil {
 			continue
 		}
-		if _, drop := f.needless(env, b); len(drop) > 0 || f.destaged(env, b, answered) {
+		if _, drop := f.needless(env, b); len(drop) > 0 || b.thinned && f.settled(env.Sites, b) || f.destaged(env, b, answered) {
 			f.change(b, func() { f.tidy(env, b, answered) })
 			f.flush()
 		}
@@ -157,6 +157,7 @@ func (f *file) tidy(env Env, b *Blob, answered Answered) {
 		b.Inline = 0
 		f.tx.Delete(inlineKey(f.ino, b.ID))
 	}
+	b.thinned = b.thinned && !f.settled(env.Sites, b)
 	keep, drop := f.needless(env, b)
 	if len(drop) > 0 {
 		f.version++ // so that a reader's hold protects the copies that it knows of
@@ -176,45 +177,6 @@ func (f *file) destaged(env Env, b *Blob, answered Answered) bool {
 
 // trusted reports whether a copy is available, sound, and will stay.
 func (k *txnContext) trusted(c Copy) bool { return c.Good() && k.available(c) }
-
-// trustedAt counts machines, as far as two.
-func (k *txnContext) trustedAt(b *Blob, site int) int { return k.spread(b, k.trusted).At(site) }
-
-// wants reports whether a blob has use for another copy at a site, even a doubtful
-// one: the site needs one that can be trusted, and two if it is the only site.
-func (k *txnContext) wants(b *Blob, site int) bool {
-	have := k.trustedAt(b, site)
-	return have == 0 || have == 1 && k.asKnown(b).sites() != wire.BothSites
-}
-
-// wantsOn is wants for a copy on a given store. One beside a trusted copy, on the same
-// machine, would pass for the second and keep repair from making that.
-func (k *txnContext) wantsOn(b *Blob, s *Store) bool {
-	beside := func(c Copy) bool {
-		return c.Store != s.ID && c.Site == s.Site && k.trusted(c) && k.store(c.Store).Machine() == s.Machine()
-	}
-	return k.wants(b, s.Site) && !slices.ContainsFunc(b.Copies, beside)
-}
-
-// needless divides a blob's copies into those to keep and those to give up. A
-// copy goes only if trusted ones at its own site replace it, and a good one only
-// while the other site is in sync and has one too.
-func (f *file) needless(env Env, b *Blob) (keep, drop []Copy) {
-	safe := env.Sites == wire.BothSites && f.trustedAt(b, 0) > 0 && f.trustedAt(b, 1) > 0
-	var kept wire.Sites
-	for _, c := range b.Copies {
-		switch {
-		case safe && f.trusted(c) && !kept.Has(c.Site):
-			kept |= wire.SiteSet(c.Site)
-			keep = append(keep, c)
-		case safe || !c.Good() && !f.wants(b, c.Site):
-			drop = append(drop, c)
-		default:
-			keep = append(keep, c)
-		}
-	}
-	return keep, drop
-}
 
 // HasSoundCopy reports whether the catalog counts on the given copy, or would if a save
 // brought its receipt.

@@ -127,7 +127,7 @@ func (k *txnContext) judge(sites wire.Sites, s *Store, c *Candidate) Verdict {
 	case s.State != Up || c.Serial > s.Compared:
 		// Above that serial, a receipt for a deleted copy would still be believed.
 		return Keep
-	case alive && f.wantsOn(b, s):
+	case alive && f.wantsOn(sites, b, s):
 		return TakeBack
 	case alive && !k.covers(b, sites, answered):
 		return Keep

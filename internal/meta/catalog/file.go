@@ -81,6 +81,10 @@ type file struct {
 	numberedLater bool
 	hadPages      bool // below its root, when asVersion was called
 
+	// During change, the blob that is being changed, and what the tallies still have for it.
+	changing *Blob
+	wasShort tally
+
 	// What splice has done and flush has yet to write.
 	freed    []uint64 // pages that are empty
 	detached []uint64 // subtrees that were cut out unread
@@ -227,7 +231,9 @@ func (f *file) add(b *Blob, inline []byte) {
 // change runs do, which alters a blob's copies, and keeps the queues in step.
 func (f *file) change(b *Blob, do func()) {
 	before := b.condition()
+	f.changing, f.wasShort = b, before.short
 	do()
+	f.changing = nil
 	f.requeue(b, before, b.condition())
 	f.checkSurvey(b)
 	f.put(b)

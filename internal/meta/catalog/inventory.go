@@ -184,7 +184,7 @@ func (k *txnContext) forget(s *Store, serial uint64) {
 		if s.GivenUp() {
 			f.noteFormer(b, b.Copies[i])
 		}
-		f.change(b, func() { b.Copies = slices.Delete(b.Copies, i, i+1) })
+		f.loseCopy(b, i)
 		f.flush()
 	}
 }
@@ -206,7 +206,7 @@ func (k *txnContext) discover(s *Store, l *wire.ListedCopy) {
 	if d.Serial <= max(s.Compared, s.Began()) {
 		d.Version = f.version // it is no new upload, so an older layout may have listed it
 	}
-	if d.isOf(b) && f.wantsOn(b, s) {
+	if d.isOf(b) && f.wantsOn(wire.BothSites, b, s) { // judge knows the mode, and takes back what that calls for
 		f.takeBack(b, s.copy(d.Serial))
 	} else if !s.GivenUp() { // it can delete nothing, and is compared again when it registers
 		k.bury(s.ID, d)

@@ -53,13 +53,9 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 }
 
 // Confirm fails with NeedsRepair unless a file's newest generation is where the mode
-// requires, as a save that built on all of it would. While a site is away, it is also enough
-// that the generation had reached both.
+// requires, as a save that built on all of it would.
 func Confirm(tx kv.Txn, env Env, ino uint64, c Contents) error {
 	s := saving{file: writing(tx).openContents(ino, c), env: env}
-	if env.Sites != wire.BothSites && s.sites(env) == wire.BothSites {
-		return s.err
-	}
 	return s.checkSafety(c.Stored)
 }
 

@@ -133,7 +133,7 @@ func (p *planner) plan(ctx context.Context, d catalog.QueueEntry) (lacks bool) {
 	var targets []uint32
 	p.cohort = p.cohortOf(d.Blob)
 	for _, site := range [...]int{p.near, 1 - p.near} {
-		for range p.wants(d.Blob, site) {
+		for range p.wants(d, site) {
 			lacks = true
 			if store := p.target(ctx, d.Blob, site, targets); store != nil {
 				targets = append(targets, store.Id)
@@ -144,28 +144,11 @@ func (p *planner) plan(ctx context.Context, d catalog.QueueEntry) (lacks bool) {
 	return lacks
 }
 
-// wants returns how many more copies a blob should have at a site. In the
-// background, a copy on a silent store or at a site that is away is expected
-// back. A save that waits cannot count on it.
-func (p *planner) wants(b *catalog.Blob, site int) int {
-	if !p.mode.Has(site) {
-		return 0
-	}
-	var machines wire.Spread
-	elsewhere := p.mode == wire.BothSites
-	for _, c := range b.Copies {
-		switch {
-		case c.Site != site:
-			elsewhere = elsewhere || !p.pressing(b) && !c.Damaged
-		case p.counts(b, c):
-			machines.Add(site, p.clusterState.machineOf(c.Store))
-		}
-	}
-	have := machines.At(site)
-	if elsewhere {
-		return max(1-have, 0)
-	}
-	return max(2-have, 0)
+// wants returns how many more copies a blob should have at a site.
+func (p *planner) wants(d catalog.QueueEntry, site int) int {
+	return d.Lacks(p.mode, site, p.pressing(d.Blob), func(store uint32) (string, bool) {
+		return p.clusterState.machineOf(store), p.clusterState.up(store)
+	})
 }
 
 func (p *planner) pressing(b *catalog.Blob) bool { return p.urgent || b.Inline != 0 }

@@ -125,7 +125,7 @@ func (p *planner) fit(short []catalog.QueueEntry, room map[uint32]uint64) (*book
 			continue // a copy that was taken back may be all that it lacks
 		}
 		for site := range p.sites {
-			for range p.wants(d.Blob, site) {
+			for range p.wants(d, site) {
 				var best uint32
 				var most uint64
 				for id, free := range room {

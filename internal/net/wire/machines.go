@@ -41,11 +41,16 @@ func (s *Spread) Add(site int, machine string) {
 // At returns 0, 1 or 2.
 func (s Spread) At(site int) int { return s.count[site] }
 
-// CoveredBy reports whether copies on these machines are enough for a save that must
-// reach the sites: one at each of two, or two at one.
-func (s Sites) CoveredBy(machines Spread) bool {
-	if s == BothSites {
-		return machines.At(0) > 0 && machines.At(1) > 0
+// Lacks returns how many more machines at a site must have a copy, for contents to be safe while these are the
+// sites in sync: one at each of two, or two at one. Whatever counts copies comes down to this.
+func (s Sites) Lacks(machines Spread, site int) int {
+	if !s.Has(site) {
+		return 0
 	}
-	return s.Has(0) && machines.At(0) > 1 || s.Has(1) && machines.At(1) > 1
+	return max(2/s.Count()-machines.At(site), 0)
+}
+
+// CoveredBy reports whether copies on these machines are safe while these are the sites in sync.
+func (s Sites) CoveredBy(machines Spread) bool {
+	return s != 0 && s.Lacks(machines, 0)+s.Lacks(machines, 1) == 0
 }

@@ -276,7 +276,7 @@ func (u *upkeep) orderCopies(backlog []catalog.QueueEntry, urgent bool) {
 	sites, first := u.availability().Sites, u.world.random.IntN(storeCount)
 	for _, d := range backlog {
 		u.prove(d.Blob)
-		want := wants(d.Blob, table, sites, urgent)
+		want := wants(d, table, sites, urgent)
 		if want == [2]int{} {
 			surplus = append(surplus, d.BlobName)
 		}
@@ -333,25 +333,11 @@ func (u *upkeep) replicate(id uint32, blobs []*catalog.Blob) {
 }
 
 // wants returns how many more copies a blob should have at each site.
-func wants(b *catalog.Blob, table []*catalog.Store, sites wire.Sites, urgent bool) (want [2]int) {
-	now := urgent || b.Inline != 0
+func wants(d catalog.QueueEntry, table []*catalog.Store, sites wire.Sites, urgent bool) (want [2]int) {
 	for site := range want {
-		have, elsewhere := 0, sites == wire.BothSites
-		for _, c := range b.Copies {
-			switch {
-			case c.Site != site:
-				elsewhere = elsewhere || !now && !c.Damaged
-			case c.Good() && (!now || table[c.Store-1].State == catalog.Up):
-				have++
-			}
-		}
-		switch {
-		case !sites.Has(site):
-		case elsewhere:
-			want[site] = max(1-have, 0)
-		default:
-			want[site] = max(2-have, 0)
-		}
+		want[site] = d.Lacks(sites, site, urgent || d.Inline != 0, func(id uint32) (string, bool) {
+			return table[id-1].Machine(), table[id-1].State == catalog.Up
+		})
 	}
 	return want
 }

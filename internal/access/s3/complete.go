@@ -55,10 +55,22 @@ func (x *exchange) completed(in *awss3.CompleteMultipartUploadInput, otherwise e
 	if etag, _ := vgw.ComputeMultipartETagFromPartETags(in.MultipartUpload.Parts); o == nil || uploadID(o.Upload) != *in.UploadId || cmp.Or(o.PartsETag, o.ETag) != etag {
 		return record{}, otherwise
 	}
-	if x.isStale() && errors.Is(otherwise, client.ErrUnknownOutcome) {
+	if err = x.unlessStale(nil); err == nil {
+		err = x.confirm(o)
+	}
+	if err != nil && errors.Is(otherwise, client.ErrUnknownOutcome) {
 		return record{}, otherwise // a refusal would say that nothing has changed
 	}
-	return o.record, x.unlessStale(nil)
+	return o.record, err
+}
+
+// confirm waits until an object is safe, as an fsync does. The request that made it may never have got so far.
+func (x *exchange) confirm(o *object) error {
+	file, err := o.entry.Open(x.ctx)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Sync(), file.Close())
 }
 
 func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (record, error) {

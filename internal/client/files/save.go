@@ -117,10 +117,11 @@ type save struct {
 	deferred *Creation
 	lease    *wire.RangeLease // nil for a private vnode's, unless that merges pages
 
-	demand saveplan.Demand // when the present attempt began
-	term   metaclient.Term // of the last request
-	asked  time.Time       // likewise
-	doubt  metaclient.Doubt
+	demand     saveplan.Demand // when the present attempt began
+	term       metaclient.Term // of the last request
+	asked      time.Time       // likewise
+	asksStores bool            // likewise
+	doubt      metaclient.Doubt
 	// tried says that a round has begun. A later one could meet, at the primary, the receipt of a store that has long since died.
 	tried bool
 }
@@ -130,8 +131,12 @@ func (s *save) takeReply(reply *wire.Reply) {
 	v, d := s.vnode, s.dirty
 	d.made = reply.Made
 	v.unfinished = d.demanded() < saveplan.Writer
-	if len(s.buffers) > 0 { // any other save may have changed nothing, and so checked nothing
-		v.confirmed, v.copiesInDoubt = confirmationIn(reply, v.engine.clock.Now()), false
+	switch {
+	case len(s.buffers) == 0: // it may have changed nothing, and so checked nothing
+	case s.demand == saveplan.Background || v.unfinished || v.unasked != 0 && !s.asksStores:
+		v.unasked = reply.Attr.GetGeneration()
+	default:
+		v.confirmed, v.copiesInDoubt, v.unasked = confirmationIn(reply, v.engine.clock.Now()), false, 0
 	}
 	// Only a save of bytes is sure to make a generation. After any other, the next one may be another's.
 	if reply.Attr.GetGeneration() != v.base.generation()+1 || v.base.unsure || reply.Made != nil || len(s.buffers) == 0 {
@@ -308,6 +313,8 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	}
 	body := &wire.Save{Edits: s.edits, Lease: s.lease, KeepMtime: d.keepsMtime}
 	body.Background, body.Continues = s.demand == saveplan.Background, v.unfinished
+	s.asksStores = v.unasked != 0 && len(uploads) > 0 && d.demanded() == saveplan.Writer
+	body.AskStores = s.asksStores
 	body.ShownMtime, body.ShownCtime = d.shown.mtime, d.shown.ctime
 	s.term, s.asked = v.engine.router.BeginTerm(), v.engine.clock.Now()
 	for _, u := range uploads {

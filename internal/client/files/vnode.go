@@ -43,6 +43,9 @@ type vnode struct {
 
 	confirmed     confirmation
 	copiesInDoubt bool // a primary has since been asked for another, and has not given it
+	// unasked is the newest generation with bytes that no writer asked to have saved, until its stores have been asked.
+	unasked uint64
+	heard   time.Time // when a current server last showed the base
 }
 
 // A fileKind is all that a sharedFile and a pinnedFile do differently.
@@ -172,6 +175,9 @@ func (v *vnode) adopt(s openReply) {
 		v.moves++
 	}
 	if b.attr == nil || !s.stale && (rewound || generation >= b.generation() && !rival) {
+		if !s.stale {
+			v.heard = v.engine.clock.Now()
+		}
 		v.epoch = v.engine.router.Epoch()
 	}
 	switch {

@@ -119,8 +119,9 @@ func (e *Engine) SyncDir(ctx context.Context, dir uint64, mark *leases.Mark) err
 func (h *Handle) confirm(ctx context.Context, began time.Time) error {
 	v, router := h.vnode, h.vnode.engine.router
 	v.mu.Lock()
-	needless := v.base.attr.GetStored() == 0 || v.confirmed.serves(v.base.generation(), began, v.engine.clock.Now()) || h.flags.Version != 0
-	generation, inDoubt := v.base.generation(), v.copiesInDoubt
+	needless := v.isConfirmed(began) || h.flags.Version != 0 || h.access.ref().GetSnapshot() != 0
+	generation, empty, unasked := v.base.generation(), v.base.attr.GetStored() == 0, v.unasked
+	inDoubt := v.copiesInDoubt || unasked != 0 && !empty
 	v.mu.Unlock()
 	if needless {
 		return nil
@@ -128,11 +129,11 @@ func (h *Handle) confirm(ctx context.Context, began time.Time) error {
 	var reply *wire.Reply
 	err := router.Writable()
 	if err == nil {
-		body := &wire.Save{File: h.access.ref(), Grant: h.access.held(), Brief: true}
+		body := &wire.Save{File: h.access.ref(), Grant: h.access.held(), Brief: true, AskStores: unasked != 0}
 		reply, err = router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_Save{Save: body}})
 	}
 	readOnly := errors.Is(err, wire.ReadOnly)
-	if readOnly && !inDoubt && h.wasSafeWhenParted(ctx, generation) {
+	if readOnly && !inDoubt && h.wasSafeWhenParted(ctx, generation) || empty && errors.Is(err, wire.Gone) {
 		return nil
 	}
 	if err == nil && reply.Attr.GetGeneration() < generation {
@@ -145,14 +146,29 @@ func (h *Handle) confirm(ctx context.Context, began time.Time) error {
 		return wire.Errorf(wire.Unknown, "the file cannot be shown to be safe: %v", err)
 	}
 	v.confirmed, v.copiesInDoubt = confirmationIn(reply, v.engine.clock.Now()), false
+	if v.unasked == unasked {
+		v.unasked = 0
+	}
 	return nil
 }
 
+// isConfirmed reports whether a recent answer spares a call another. That the file is
+// empty is such an answer too: another machine may have written it since. The caller holds v.mu.
+func (v *vnode) isConfirmed(began time.Time) bool {
+	now := v.engine.clock.Now()
+	if v.base.attr.GetStored() == 0 {
+		if put, deferred := v.kind.making(); put != nil || deferred != nil || now.Sub(v.heard) <= reconfirmAfter {
+			return true
+		}
+	}
+	return v.unasked == 0 && v.confirmed.serves(v.base.generation(), began, now)
+}
+
 // wasSafeWhenParted is for a client that can reach no primary, which may be its own trouble. It reports whether
-// a server shows that the sites are not working together, and that the generation had reached both by then.
+// a server shows that the sites are not working together, and that the generation had reached both by then, or is empty.
 func (h *Handle) wasSafeWhenParted(ctx context.Context, generation uint64) bool {
 	router := h.vnode.engine.router
 	reply, err := router.DoAfresh(ctx, openRequest(h.access.caller, &wire.Open{File: h.access.ref(), Held: h.access.held()}, 0))
 	return err == nil && (reply.Stale || router.Sites() != wire.BothSites) &&
-		reply.Attr.GetGeneration() >= generation && wire.Sites(reply.Layout.GetSites()) == wire.BothSites
+		reply.Attr.GetGeneration() >= generation && (wire.Sites(reply.Layout.GetSites()) == wire.BothSites || reply.Attr.GetStored() == 0)
 }

@@ -37,6 +37,16 @@ func (t tally) asOne() tally {
 	return t
 }
 
+// seenFrom returns how many are at one site at most, and how many cannot be read, while only the given sites are in sync.
+func (t *tally) seenFrom(sites wire.Sites) (single, unreachable uint64) {
+	for site, lacking := range t.lacking {
+		if sites == wire.SiteSet(site) {
+			return t.exposed, lacking
+		}
+	}
+	return t.single, t.lost
+}
+
 func (t *tally) append(v []byte) []byte {
 	for _, n := range t.fields() {
 		v = appendUints(v, *n)
@@ -205,13 +215,11 @@ func BacklogFor(r kv.Reader, sites wire.Sites) (*wire.Backlog, error) {
 	k := reading(r)
 	t := k.totals()
 	backlog := &wire.Backlog{
-		SingleSiteFiles: t.files.single, Files: t.files.underReplicated, Bytes: t.bytes, UnreachableFiles: t.files.lost,
+		Files: t.files.underReplicated, Bytes: t.bytes,
 		InlineFiles: t.files.undestaged, InlineBytes: t.inline, UntidyBlobs: t.untidy, DeadCopies: t.dead,
 	}
+	backlog.SingleSiteFiles, backlog.UnreachableFiles = t.files.seenFrom(sites)
 	for site := range 2 {
-		if sites == wire.SiteSet(site) {
-			backlog.SingleSiteFiles, backlog.UnreachableFiles = t.files.exposed, t.files.lacking[site]
-		}
 		if Kept(r, site) {
 			backlog.KeptSites |= uint32(wire.SiteSet(site))
 		}
@@ -224,6 +232,12 @@ func BacklogFor(r kv.Reader, sites wire.Sites) (*wire.Backlog, error) {
 func InlineBytes(r kv.Reader) (uint64, error) {
 	k := reading(r)
 	return k.totals().inline, k.close()
+}
+
+// AnySingleSite reports whether any file's contents may be at only one site.
+func AnySingleSite(r kv.Reader) bool {
+	k := reading(r)
+	return k.totals().files.single > 0 || k.err != nil
 }
 
 // LastPlace returns the last place that any queue has given out.

@@ -132,7 +132,22 @@ func (f *file) sites(env Env) wire.Sites {
 	return held
 }
 
-// recordedAt returns the sites that have the record of the file's last save, and so
+// NoteAltered is for files whose names or attributes a site that is away may not know. Their marks leave it out until it is back.
+func NoteAltered(tx kv.Txn, env Env, inos []uint64) error {
+	if env.Parted == 0 {
+		return nil
+	}
+	k := writing(tx)
+	for _, ino := range inos {
+		if f, ok := k.open(ino); ok && f.version < env.Parted {
+			f.version = env.Parted
+			f.flush()
+		}
+	}
+	return k.close()
+}
+
+// recordedAt returns the sites that have the record of the file's last change, and so
 // its inline blobs too. The mode that it was numbered in does not tell: a record that
 // was meant for both sites can be committed after one has been dropped.
 func (f *file) recordedAt(env Env) wire.Sites {

@@ -54,8 +54,8 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 
 // Confirm fails with NeedsRepair unless a file's newest generation is where the mode
 // requires, as a save that built on all of it would.
-func Confirm(tx kv.Txn, env Env, ino uint64, c Contents) error {
-	s := saving{file: writing(tx).openContents(ino, c), env: env}
+func Confirm(r kv.Reader, env Env, ino uint64, c Contents) error {
+	s := saving{file: reading(r).openContents(ino, c), env: env}
 	return s.checkSafety(c.Stored)
 }
 

@@ -185,3 +185,36 @@ func Shortfalls(r kv.Reader, ino uint64, sites wire.Sites, limit int) (backlog [
 	}
 	return backlog, f.close()
 }
+
+// AllShortfalls is Shortfalls for a file and all its earlier versions.
+func AllShortfalls(r kv.Reader, ino uint64, sites wire.Sites, limit int) ([]QueueEntry, error) {
+	backlog, err := Shortfalls(r, ino, sites, limit)
+	if err != nil || len(backlog) == limit {
+		return backlog, err
+	}
+	f, _ := reading(r).open(ino)
+	f.eachRetired(func(b *Blob) bool {
+		if len(b.Copies) > 0 && !f.whole(b, sites) {
+			backlog = append(backlog, f.entry(b))
+		}
+		return len(backlog) < limit
+	})
+	return backlog, f.close()
+}
+
+// Holders returns the stores that may have a part of a file.
+func Holders(r kv.Reader, ino uint64) (stores []uint32, err error) {
+	f, _ := reading(r).open(ino)
+	all := f.holders
+	if f.first != nil {
+		for _, c := range f.first.Copies {
+			all = all.with(c.Store, true)
+		}
+	}
+	for id := range uint32(8 * len(all)) {
+		if all.has(id) {
+			stores = append(stores, id)
+		}
+	}
+	return stores, f.close()
+}

@@ -109,6 +109,7 @@ func (c *call) save(op *wire.Save) (result, error) {
 			c.reply.Attr = &wire.Attr{Ino: n.ino}
 			return result{}, err
 		}
+		c.vouchForConfirmed(n, op)
 	}
 	return res, c.saveAgain(n, op, writable, privileged)
 }

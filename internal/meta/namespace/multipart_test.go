@@ -288,11 +288,9 @@ func TestAJoinWaitsForASiteThatReturnsBeforeItIsConfirmed(t *testing.T) {
 	g.leave()
 	upload := g.beginUpload("d", "joined")
 	g.addTo(upload, 7)
-	req := g.request(g.joinOf(upload, "d", "joined", 1, &wire.Join_Range{Length: 7}))
-	reply, err := g.send(req)
-	g.must(err)
-	equal(t, "its being overtaken with one site", Overtaken(req, reply, wire.SiteSet(0)), false)
-	equal(t, "its being overtaken with both", Overtaken(req, reply, wire.BothSites), true)
+	v := g.vouchedBy(g.request(g.joinOf(upload, "d", "joined", 1, &wire.Join_Range{Length: 7})))
+	equal(t, "its being safe with one site", v.Safe(wire.SiteSet(0)), true)
+	equal(t, "its being safe with both", v.Safe(wire.BothSites), false)
 }
 
 func TestX233AFormerMemberCannotKeepAProjectsQuotaInUse(t *testing.T) {

@@ -50,6 +50,8 @@ type Env struct {
 	Waited bool
 	// RepairsFirst says that a change which fails with NeedsRepair will be run again once the copies have been made.
 	RepairsFirst bool
+	// Vouched, if set, is where a change says which contents its success would confirm.
+	Vouched *Vouched
 	// StoresSaved has the mapping leases whose holders have saved all their stores at this change's request.
 	StoresSaved map[uint64]bool
 

@@ -40,6 +40,10 @@ const (
 	showCreated
 	showAccount
 	showRestored
+	// These say what it confirms; see vouched.go.
+	vouchesForFile
+	vouchesForList
+	vouchesForProject
 )
 
 // A result is what a change that succeeded lets its caller see.
@@ -58,7 +62,8 @@ type outcome struct {
 	rights  rights
 	ino     uint64
 
-	generation, size uint64 // as the change left the file
+	generation, size uint64   // as the change left the file
+	vouched          []uint64 // with vouchesForList
 }
 
 func decodeOutcomes(value []byte) ([]outcome, error) {
@@ -72,6 +77,11 @@ func decodeOutcomes(value []byte) ([]outcome, error) {
 				o.generation, o.size = r.Uint(), r.Uint()
 			}
 		}
+		if o.show&vouchesForList != 0 {
+			for n := r.Uint(); n > 0 && !r.Failed(); n-- {
+				o.vouched = append(o.vouched, r.Ino())
+			}
+		}
 		outcomes = append(outcomes, o)
 	}
 	return outcomes, r.Close("outcome")
@@ -83,6 +93,12 @@ func encodeOutcomes(outcomes []outcome) []byte {
 		w = w.Uint(o.id).Uint32(o.failure).Uint32(uint32(o.show))
 		if o.show&showAttr != 0 {
 			w = w.Uint32(uint32(o.rights)).Ino(o.ino).Uint(o.generation).Uint(o.size)
+		}
+		if o.show&vouchesForList != 0 {
+			w = w.Uint(uint64(len(o.vouched)))
+			for _, ino := range o.vouched {
+				w = w.Ino(ino)
+			}
 		}
 	}
 	return w
@@ -204,6 +220,9 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		if res.file != nil {
 			o.ino, o.generation, o.size = res.file.ino, res.file.contents.Generation, res.file.contents.Size
 		}
+		if err := c.vouchForWrites(tx, req, &o); err != nil {
+			return err
+		}
 		if err := cmp.Or(c.present(res, req), c.noteDate()); err != nil {
 			return err
 		}
@@ -244,6 +263,7 @@ func (c *call) repeat(o outcome, req *wire.Request) error {
 	if o.failure != 0 {
 		return wire.Kind(o.failure - 1)
 	}
+	c.vouchAgain(o, req)
 	if o.show&showRestored != 0 {
 		return c.repeatRestore(req.GetSnapshotRestore())
 	}

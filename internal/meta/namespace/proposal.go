@@ -35,6 +35,8 @@ type claims struct {
 	touched     []wire.Subject
 	targets     []Target
 	endedLeases []*wire.RangeLeaseName
+
+	vouched Vouched // which is for the primary, and not for the table
 }
 
 // A writeClaim is for a file on which others have range leases.
@@ -63,7 +65,9 @@ func (c *call) mayLease(dir uint64) bool {
 // Change makes a request of the class wire.Change happen exactly once.
 func Change(tx kv.Txn, env Env, req *wire.Request) *wire.Reply {
 	if env.Callbacks == nil {
-		return propose(tx, env, req).Reply
+		p := propose(tx, env, req)
+		env.report(p.claims.vouched)
+		return p.Reply
 	}
 	draft := kv.NewDraft(tx)
 	p := Propose(draft, env, req)
@@ -107,6 +111,7 @@ func (p *Proposal) Make(tx kv.Txn, writes *kv.Draft, env Env, req *wire.Request)
 		again(leaseFacts{refusal: err})
 	}
 	writes.MergeInto(tx)
+	env.report(p.claims.vouched)
 	return p.Reply
 }
 

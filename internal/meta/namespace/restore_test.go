@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func TestX1125ARestoreHappensWhollyOrNotAtAll(t *testing.T) {
 	c.must(err)
 	equal(t, "the contents", textOf(reply.Layout), "one")
 	equal(t, "the file", c.stat("p/f").Ino, change.Restore.Ino)
-	equal(t, "whether it is confirmed as a save is", saved(req, reply), true)
+	equal(t, "whether it is confirmed as a save is", slices.Contains(c.vouchedBy(req).Files, change.Restore.Ino), true)
 	c.ok(&wire.TrashChange{Ino: change.Restore.Replaces, Dir: change.Dir, Name: []byte("kept")})
 	c.check()
 }

@@ -3,7 +3,7 @@ package namespace
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"reflect"
 	"testing"
 	"time"
 
@@ -61,7 +61,7 @@ func TestARepeatedSaveSaysWhatItMade(t *testing.T) {
 func TestOutcomesOfTheFirstVersionAreRead(t *testing.T) {
 	old := codec.NewWriter(0).Uint(7).Uint32(0).Uint32(uint32(showAttr)).Uint32(uint32(mayRead)).Ino(9).Uint(8).Uint32(0).Uint32(0)
 	got, err := decodeOutcomes(old)
-	if want := []outcome{{id: 7, show: showAttr, rights: mayRead, ino: 9}, {id: 8}}; err != nil || !slices.Equal(got, want) {
+	if want := []outcome{{id: 7, show: showAttr, rights: mayRead, ino: 9}, {id: 8}}; err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("the bucket reads as %v, %v", got, err)
 	}
 	_, err = decodeOutcomes([]byte{bucketVersion + 1})

@@ -93,6 +93,7 @@ func (c *call) takeSnapshot(top *inode, p *snapshots.Policy, op *wire.SnapshotCh
 		return err
 	}
 	c.awaitWrittenBehind(top.ino)
+	c.vouchForProject(top.ino)
 	s.Name = string(op.Name)
 	return p.Take(c.tx, c.actor(), s, op.KeepNanos)
 }

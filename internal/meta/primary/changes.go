@@ -88,8 +88,9 @@ type change struct {
 	proposal namespace.Proposal // of that run
 
 	// Of its last run.
-	reply *wire.Reply
-	sites wire.Sites
+	reply   *wire.Reply
+	sites   wire.Sites
+	vouched namespace.Vouched
 }
 
 func (p *Primary) newChange(call Call) *change {
@@ -126,7 +127,7 @@ func (c *change) submit() {
 
 func (c *change) runRules(tx kv.Txn, env namespace.Env) {
 	p := c.primary
-	env.Peer, env.RepairsFirst = c.From.Peer, c.repairs > 0
+	env.Peer, env.RepairsFirst, env.Vouched = c.From.Peer, c.repairs > 0, &c.vouched
 	if c.From.hasWithdrawn(c.Id) {
 		lockEpoch := p.rules.Change(tx, env, wire.InPlaceOf(c.Request)).LockEpoch
 		c.reply = &wire.Reply{Failure: wire.FailureOf(wire.ErrWithdrawn), LockEpoch: lockEpoch}
@@ -163,7 +164,7 @@ func (c *change) conclude(err error) {
 	case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && errors.Is(c.unrepaired, wire.NoSpace):
 		reply.Failure = wire.FailureOf(c.unrepaired)
 		c.answer(reply)
-	case namespace.Overtaken(c.Request, reply, now), namespace.Stranded(c.Request, reply, c.sites, now):
+	case reply.Failure == nil && !c.mayConfirm(now):
 		c.waiting = forCopy
 		p.spawn(c.copyFirst)
 	case c.GetOpenSession() != nil && reply.Failure == nil:
@@ -179,7 +180,7 @@ func (c *change) conclude(err error) {
 // answerProvisionally sends a reply that will be final if its record is committed. That is not
 // so of one which the primary has yet to act on, or whose contents may be at only one site.
 func (c *change) answerProvisionally(record *wire.Position) {
-	if c.reply.Failure == nil && c.sites == wire.BothSites && !takesRange(c.Request) && !namespace.Overtaken(c.Request, c.reply, c.sites) {
+	if c.reply.Failure == nil && c.sites == wire.BothSites && !takesRange(c.Request) && c.mayConfirm(c.sites) {
 		early := c.reply.CloneVT()
 		early.Id, early.OnceCommitted = c.Id, record
 		c.From.Replies.AnswerProvisionally(early)
@@ -230,31 +231,5 @@ func (c Call) tellOfCopy(ctx context.Context, progress func() uint64) {
 			last = now
 			c.From.Replies.AnswerProvisionally(&wire.Reply{Id: c.Id, AwaitsCopy: true})
 		}
-	}
-}
-
-// copyFirst confirms a save once its contents are where the mode requires, which has changed
-// since it ran: at a site that has joined, or on two machines of the one that is left.
-func (c *change) copyFirst() {
-	p, reply, ranWith := c.primary, c.reply, c.sites
-	ctx, cancel := p.during(c.From.Ctx)
-	defer cancel()
-	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
-	var err error
-	var sites wire.Sites
-	for settled := false; !settled; ranWith |= sites {
-		sites = p.lease.sites()
-		reply.Narrow(ranWith, sites)
-		err = p.repairer.Expedite(ctx, reply.Attr.GetIno())
-		settled = ctx.Err() != nil && err != nil || sites == p.lease.sites()
-	}
-	switch {
-	case err == nil:
-		reply.Layout.Sites |= uint32(sites)
-		c.answer(reply)
-	case p.lease.holds():
-		c.refuse(wire.Errorf(wire.Unknown, "the save is short of a copy so far: %v", err))
-	default:
-		c.TurnAway(wire.Deposed)
 	}
 }

@@ -30,7 +30,7 @@ const (
 	forAnothersEcho                // likewise
 	forCommit                      // of its record, or of what it read; a batch has it
 	forBaseRepair                  // of the generation that it builds on; see repairFirst
-	forCopy                        // of what it saved, as the mode has changed; see copyFirst
+	forCopy                        // of what it vouches for; see copyFirst
 )
 
 // A job is one transaction.

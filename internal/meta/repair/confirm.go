@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -25,8 +27,7 @@ func (r *Repairer) askAgain(ctx context.Context, sc *clusterState, stores map[ui
 				if s == nil {
 					return wire.Errorf(wire.Changed, "store %d has only just registered", id)
 				}
-				_, err := r.order(ctx, s, 0, &wire.StoreCommand{List: &wire.ListCopies{After: s.Compared, Limit: 1}})
-				return err
+				return r.ping(ctx, s)
 			})
 			mu.Lock()
 			defer mu.Unlock()
@@ -35,6 +36,49 @@ func (r *Repairer) askAgain(ctx context.Context, sc *clusterState, stores map[ui
 	}
 	group.Wait()
 	return answered, failure
+}
+
+// AskStores returns once each store that the catalog counts on for a file has answered, or has been missed.
+// What the catalog then says of the file's copies is no older than the call.
+func (r *Repairer) AskStores(ctx context.Context, ino uint64) error {
+	stores, err := view(ctx, r, func(rd kv.Reader) ([]uint32, error) { return catalog.Holders(rd, ino) })
+	errs := make([]error, len(stores))
+	var group sync.WaitGroup
+	for i, id := range stores {
+		group.Go(func() { errs[i] = r.contain(func() error { return r.hearFrom(ctx, id) }) })
+	}
+	group.Wait()
+	return cmp.Or(append(errs, err)...)
+}
+
+// hearFrom settles for a heartbeat if its request fails, or takes longer than one would.
+func (r *Repairer) hearFrom(ctx context.Context, id uint32) error {
+	const askFor, lookEvery = time.Second, 50 * time.Millisecond
+	for began, asked := r.clock.now(), false; ; asked = true {
+		s, err := view(ctx, r, func(rd kv.Reader) (*catalog.Store, error) { return catalog.StoreByID(rd, id) })
+		if err != nil || s.State != catalog.Up || !r.primary.Sites().Has(s.Site) {
+			return err
+		}
+		if h, _ := r.heartbeats.last(s); h.heard > began+watchEvery && h.incarnation == s.Incarnation && !h.failing {
+			return nil
+		}
+		if !asked {
+			brief, cancel := context.WithTimeout(ctx, askFor)
+			err := r.ping(brief, s)
+			if cancel(); err == nil {
+				return nil
+			}
+		}
+		if !wait.Sleep(ctx, lookEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// ping fails unless a store runs in the given incarnation, and its disk works.
+func (r *Repairer) ping(ctx context.Context, s *catalog.Store) error {
+	_, err := r.order(ctx, s, 0, &wire.StoreCommand{List: &wire.ListCopies{After: s.Compared, Limit: 1}})
+	return err
 }
 
 // A copyID names a copy, whatever its state.

@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +26,9 @@ type expeditedFiles struct {
 type target struct {
 	ino, version uint64
 }
+
+// AllVersions stands for a file's newest generation and all its earlier versions.
+const AllVersions = math.MaxUint64
 
 type expeditedFile struct {
 	done      chan struct{}
@@ -87,67 +92,118 @@ func (r *Repairer) ExpediteVersion(ctx context.Context, ino, version uint64) err
 	}
 }
 
+// A stall is a run of tries that have made nothing. The zero value is none.
+type stall struct {
+	tries int
+	since time.Time // the end of the first
+	err   error     // of the last. It may have met none, if the cluster state had yet to show that a store is down
+}
+
+func (s *stall) add(err error) {
+	if s.tries == 0 {
+		s.since = time.Now()
+	}
+	s.tries, s.err = s.tries+1, err
+}
+
+// hopeless reports whether to give up. A site counts as up a moment before its stores have registered, and our own
+// connections to them may come back later still. A site that has died counts as up for a moment too. All are waited out.
+func (s *stall) hopeless(sc *clusterState) bool {
+	const tries, settling = 5, 5 * time.Second
+	patience := settling
+	if sc.awaitsDrop() {
+		patience = wire.StorelessWait
+	} else if s.err != nil && !errors.Is(s.err, wire.Unreachable) {
+		patience = 0
+	}
+	return s.tries >= tries && time.Since(s.since) > patience
+}
+
 func (r *Repairer) makeWhole(ctx context.Context, t target) error {
-	// A site counts as up a moment before its stores have registered, and until then a try makes
-	// nothing, with no error. Our own connections to them may come back later still. Both are waited out.
-	const tries, registering = 4, 5 * time.Second
-	began := time.Now()
-	var before []catalog.QueueEntry
+	var tried []catalog.QueueEntry
+	var triedFor wire.Sites
+	var stalled stall
 	var booked *booking
 	release := func() {}
-	defer func() { release() }()
-	for failures, rested := 0, true; ; {
+	defer func() {
+		release()
+		for _, d := range tried {
+			r.expedited.drop(d.BlobName)
+		}
+	}()
+	for rested := true; ; {
 		sc := r.clusterState.Load() // before the look, so that no later news is missed
 		short, err := r.survey(ctx, t)
 		if err != nil || len(short) == 0 {
 			return err
 		}
-		if len(before) > 0 && before[0].ID != short[0].ID {
-			failures = 0
+		if len(short) < len(tried) || len(tried) > 0 && tried[0].ID != short[0].ID || triedFor != sc.sites {
+			stalled = stall{}
 		}
-		before = short
-		// A try that met no error may still have made nothing, if the cluster state had yet to
-		// show that a store is down.
-		if failures > 0 && !rested {
-			rested = wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond)
-			if !rested {
-				return ctx.Err()
-			}
-			continue
+		tried, triedFor = short, sc.sites
+		if stalled.hopeless(sc) {
+			return cannotRepair(t.ino, stalled.err)
 		}
-		// A small blob is copied again rather than wait for a batch in the background.
-		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.QueueEntry) bool { return d.Size > batchBytes && r.busy.has(d.BlobName) })
-		if len(mine) == 0 {
-			select {
-			case <-r.busy.dropped(short[0].BlobName):
-			case <-sc.outdated:
-			case <-ctx.Done():
+		if stalled.tries > 0 && !rested {
+			if rested = wait.Sleep(ctx, time.Duration(min(stalled.tries, 4))*100*time.Millisecond); !rested {
 				return ctx.Err()
 			}
 			continue
 		}
 		if booked == nil {
 			release()
-			if booked, release, err = r.book(ctx, t, short); err != nil {
+			if booked, release, err = r.takeOverAndBook(ctx, t, short); err != nil {
 				release = func() {}
 				return err
 			}
 		}
-		err = r.copyUntilWhole(ctx, sc, t, mine, booked)
+		err = r.copyUntilWhole(ctx, sc, t, short, booked)
 		if err != nil || r.clusterState.Load().news != sc.news {
 			booked = nil // the stores or the mode may not be those that it was made for
 		}
-		if sc.awaitsDrop() && time.Since(began) < wire.StorelessWait {
-			failures, rested = max(failures, 1), false
-			continue
-		}
-		why, unplaced := errors.AsType[noTarget](err)
-		mayPass := err == nil || unplaced && errors.Is(why, wire.Unreachable)
-		if failures == tries && (!mayPass || time.Since(began) > registering) {
-			return cannotRepair(t.ino, err)
-		}
-		failures, rested = min(failures+1, tries), false
+		stalled.add(err)
+		rested = false
 	}
+}
+
+// takeOver claims blobs for a save that waits. A copy in the background has only a small share of the link, so a large
+// one is called off, to be begun again. A small one is merely made twice. It reports whether any was called off.
+func (r *Repairer) takeOver(backlog []catalog.QueueEntry) (calledOff bool) {
+	for _, d := range backlog {
+		r.expedited.take(d.BlobName)
+		if callOff, ok := r.callOffs.Load(d.BlobName); ok {
+			callOff.(context.CancelFunc)()
+			calledOff = true
+		}
+	}
+	return calledOff
+}
+
+// untilTakenOver returns the context for copies in the background.
+func (r *Repairer) untilTakenOver(ctx context.Context, backlog []catalog.QueueEntry) (_ context.Context, done func()) {
+	ctx, callOff := context.WithCancel(ctx)
+	large := slices.DeleteFunc(slices.Clone(backlog), func(d catalog.QueueEntry) bool { return d.Size <= batchBytes })
+	for _, d := range large {
+		if r.callOffs.Store(d.BlobName, callOff); r.expedited.has(d.BlobName) {
+			callOff()
+		}
+	}
+	return ctx, func() {
+		for _, d := range large {
+			r.callOffs.Delete(d.BlobName)
+		}
+		callOff()
+	}
+}
+
+// takeOverAndBook is book, but allows for the room that copies which it calls off have yet to give back.
+func (r *Repairer) takeOverAndBook(ctx context.Context, t target, short []catalog.QueueEntry) (*booking, func(), error) {
+	calledOff := r.takeOver(short)
+	booked, release, err := r.book(ctx, t, short)
+	if calledOff && errors.Is(err, wire.NoSpace) && wait.Sleep(ctx, bookingLingers) {
+		booked, release, err = r.book(ctx, t, short)
+	}
+	return booked, release, err
 }
 
 func (r *Repairer) shortfalls(ctx context.Context, t target, sites wire.Sites) ([]catalog.QueueEntry, error) {
@@ -155,6 +211,9 @@ func (r *Repairer) shortfalls(ctx context.Context, t target, sites wire.Sites) (
 }
 
 func (t target) shortfalls(rd kv.Reader, sites wire.Sites, limit int) ([]catalog.QueueEntry, error) {
+	if t.version == AllVersions {
+		return catalog.AllShortfalls(rd, t.ino, sites, limit)
+	}
 	if t.version != 0 {
 		return catalog.VersionShortfalls(rd, t.ino, t.version, sites, limit)
 	}
@@ -191,9 +250,7 @@ func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, t targe
 	sites := r.primary.Sites()
 	copying, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, d := range backlog {
-		r.expedited.take(d.BlobName)
-	}
+	r.takeOver(backlog)
 	done := make(chan error, 1)
 	parts := slices.Collect(slices.Chunk(backlog, (len(backlog)+workers-1)/workers))
 	go func() {
@@ -225,4 +282,43 @@ func cannotRepair(ino uint64, cause error) error {
 		return wire.Errorf(wire.Unreachable, "inode %d is short of a copy, and new ones do not count", ino)
 	}
 	return wire.Errorf(wire.KindOf(cause), "inode %d is short of a copy that cannot be made: %v", ino, cause)
+}
+
+// EachSingleSite visits the chosen files that are queued for a copy at the other site, some perhaps twice. visit may wait.
+func (r *Repairer) EachSingleSite(ctx context.Context, chosen func(r kv.Reader, ino uint64) bool, visit func(ino uint64)) error {
+	// A blob that passes from one queue to the other gets a new place, which a second round finds.
+	var after uint64
+	for range 2 {
+		last, err := view(ctx, r, catalog.LastPlace)
+		for _, need := range []catalog.Need{catalog.Endangered, catalog.OneSite} {
+			for span := (catalog.Span{After: after, Through: last}); err == nil && !empty(span); {
+				var page []uint64
+				page, err = view(ctx, r, func(rd kv.Reader) ([]uint64, error) { return queuedFiles(rd, need, &span, chosen) })
+				for _, ino := range page {
+					visit(ino)
+				}
+				err = cmp.Or(err, ctx.Err())
+			}
+		}
+		if after = last; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queuedFiles returns the chosen files in the first page of a span, and takes that page off it.
+func queuedFiles(rd kv.Reader, need catalog.Need, span *catalog.Span, chosen func(kv.Reader, uint64) bool) (inos []uint64, err error) {
+	whole, seen := *span, 0
+	span.After = span.Through
+	err = catalog.EachQueued(rd, need, whole, func(d catalog.QueueEntry) bool {
+		if chosen(rd, d.Ino) {
+			inos = append(inos, d.Ino)
+		}
+		if seen++; seen == batchBlobs {
+			span.After = d.Place
+		}
+		return seen < batchBlobs
+	})
+	return slices.Compact(inos), err
 }

@@ -79,3 +79,25 @@ func TestY22SecondCopiesStayUntilTheWholeFileHasCrossed(t *testing.T) {
 		g.wantCopies(2, 2)
 	})
 }
+
+func TestQ1CopiesOnStoresThatAreDownAreNotCounted(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "unreachable", north1, south1)
+		g.must(g.save(file, g.upload(file, "twice", north1, south1)))
+		g.write(file+1, "single-site", north2, south1)
+		g.write(file+2, "whole", north2, south2)
+		want := func(short, unreachable uint64) {
+			g.Helper()
+			time.Sleep(2 * downAfter)
+			if got := g.backlog(); got.Files != short || got.SingleSiteFiles != short || got.UnreachableFiles != unreachable || got.StoresInSurvey != 0 {
+				g.Errorf("%d files are short of a copy and %d cannot be read, but the backlog is %v", short, unreachable, got)
+			}
+		}
+		g.power(false, north1, south1)
+		want(2, 1)
+		g.power(true, south1)
+		want(1, 0)
+		g.power(true, north1)
+		want(0, 0)
+	})
+}

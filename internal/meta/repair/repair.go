@@ -99,7 +99,9 @@ type Repairer struct {
 	busy               claims[catalog.BlobName] // being copied or composed in the background
 	expedited          claims[catalog.BlobName] // being copied for a save that waits
 	expeditedFiles     expeditedFiles
+	callOffs           sync.Map // a context.CancelFunc by blob, for the large ones that are being copied in the background
 	bookings           bookings
+	census             atomic.Pointer[census]
 	recordingStoreless atomic.Bool
 	hurries            timeBudget // for audits that find nothing
 	retries            timeBudget
@@ -134,7 +136,7 @@ func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slo
 
 // Run works until ctx ends, and returns when all its work has stopped.
 func (r *Repairer) Run(ctx context.Context) {
-	for _, task := range []func(context.Context){r.watch, r.workOffBacklog, r.destage, r.compact, r.release, r.verify, r.fill} {
+	for _, task := range []func(context.Context){r.watch, r.workOffBacklog, r.destage, r.compact, r.release, r.verify, r.fill, r.keepCensus} {
 		r.tasks.Go(func() { r.keepRunning(ctx, task) })
 	}
 	r.tasks.Wait()
@@ -170,6 +172,7 @@ func (r *Repairer) Backlog(ctx context.Context) (*wire.Backlog, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.addCensus(backlog)
 	backlog.BytesPerSecond, backlog.FilesPerSecond = r.progress.rates()
 	return backlog, nil
 }

@@ -48,10 +48,15 @@ func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, 
 			surplus = append(surplus, d.BlobName)
 		}
 	}
-	ordered := time.Now()
+	ordered, copying := time.Now(), ctx
+	if !urgent {
+		var done func()
+		copying, done = r.untilTakenOver(ctx, short)
+		defer done()
+	}
 	var group sync.WaitGroup
 	for _, o := range p.orders {
-		group.Go(func() { o.err = r.contain(func() error { return r.carryOut(ctx, p.clusterState, o, urgent) }) })
+		group.Go(func() { o.err = r.contain(func() error { return r.carryOut(copying, p.clusterState, o, urgent) }) })
 	}
 	group.Wait()
 

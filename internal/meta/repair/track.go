@@ -41,7 +41,7 @@ func (d *delay) observe(now time.Duration, value uint64, period time.Duration) u
 // claims is a set of things that somebody is working on.
 type claims[K comparable] struct {
 	mu   sync.Mutex
-	held map[K]chan struct{} // nil until somebody waits
+	held map[K]struct{}
 }
 
 func (c *claims[K]) take(key K) bool {
@@ -51,9 +51,9 @@ func (c *claims[K]) take(key K) bool {
 		return false
 	}
 	if c.held == nil {
-		c.held = make(map[K]chan struct{})
+		c.held = make(map[K]struct{})
 	}
-	c.held[key] = nil
+	c.held[key] = struct{}{}
 	return true
 }
 
@@ -64,28 +64,9 @@ func (c *claims[K]) has(key K) bool {
 	return taken
 }
 
-// dropped returns a channel that is closed once the present claim, if any, is dropped.
-func (c *claims[K]) dropped(key K) <-chan struct{} {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	ch, taken := c.held[key]
-	if ch == nil {
-		ch = make(chan struct{})
-	}
-	if taken {
-		c.held[key] = ch
-	} else {
-		close(ch)
-	}
-	return ch
-}
-
 func (c *claims[K]) drop(key K) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if ch := c.held[key]; ch != nil {
-		close(ch)
-	}
 	delete(c.held, key)
 }
 

@@ -56,12 +56,14 @@ func (p *process) read(req *wire.Request, answer func(*wire.Reply)) {
 
 func (p *process) change(req *wire.Request, answer func(*wire.Reply)) {
 	var reply *wire.Reply
+	var vouched namespace.Vouched
 	accepted := p.update(func(tx kv.Txn, env namespace.Env) {
+		env.Vouched = &vouched
 		reply = namespace.Change(tx, env, req)
 		p.world.referee.noteCopies(reply)
 		p.world.referee.ran(req, reply, env.Sites)
 	}, func(epoch, seq uint64) {
-		if errors.Is(reply.Failure.Err(), wire.NeedsRepair) || namespace.Overtaken(req, reply, p.availability().Sites) {
+		if errors.Is(reply.Failure.Err(), wire.NeedsRepair) || reply.Failure == nil && !vouched.Safe(p.availability().Sites) {
 			p.upkeep.urge(reply.Attr.Ino) // the client will ask again
 			return
 		}

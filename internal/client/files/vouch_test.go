@@ -1,0 +1,66 @@
+package files
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// holdersAt names a site's stores that have the start of a saved file.
+func holdersAt(t *testing.T, h *Handle, site uint32) (names []string) {
+	s, err := h.access.reopen(t.Context(), 0)
+	check(t, err)
+	stores, err := h.vnode.engine.Stores(t.Context())
+	check(t, err)
+	for _, store := range stores {
+		if store.Site == site && slices.ContainsFunc(s.layout.Blobs[0].Copies, func(c *wire.Copy) bool { return c.Store == store.Id }) {
+			names = append(names, store.Name)
+		}
+	}
+	return names
+}
+
+func awaitSites(t *testing.T, e *Engine, sites wire.Sites) {
+	waitUntil(t, "the mode to change", func() bool { return e.router.Sites() == sites && e.router.Writable() == nil })
+}
+
+func TestY23ACloseVouchesForAFileThatItLastSawEmpty(t *testing.T) {
+	g := startGrid(t)
+	ctx, first := t.Context(), g.engine(t)
+	awaitSites(t, first, wire.BothSites)
+	h := g.create(t, first, nil)
+	other := reopen(t, g.engine(t), h, readWrite)
+	check(t, other.WriteAt(ctx, noise(1, 3<<20), 0))
+	check(t, other.Flush(ctx))
+	dead := holdersAt(t, other, 1)[0]
+	g.stop[dead]()
+	waitUntil(t, "the store to be missed", func() bool {
+		reply, _ := first.router.Do(ctx, &wire.Request{Op: &wire.Request_ListStores{ListStores: new(wire.ListStores)}})
+		return slices.ContainsFunc(reply.GetStores(), func(s *wire.StoreInfo) bool { return s.Name == dead && s.State == wire.StoreInfo_DOWN })
+	})
+	time.Sleep(reconfirmAfter)
+	check(t, h.Flush(ctx))
+	wantCopyBeside(t, other, dead)
+}
+
+func TestQ32ACloseAsksTheStoresOfWhatWasSavedUnasked(t *testing.T) {
+	g := startGrid(t)
+	ctx, e := t.Context(), g.engine(t)
+	awaitSites(t, e, wire.BothSites)
+	h := g.create(t, e, nil)
+	check(t, h.WriteAt(ctx, noise(1, 3<<20), 0))
+	check(t, h.vnode.sync(ctx))
+	dead := holdersAt(t, h, 1)[0]
+	g.stop[dead]()
+	check(t, h.Flush(ctx))
+	wantCopyBeside(t, h, dead)
+}
+
+func wantCopyBeside(t *testing.T, h *Handle, dead string) {
+	t.Helper()
+	if holders := holdersAt(t, h, 1); !slices.ContainsFunc(holders, func(name string) bool { return name != dead }) {
+		t.Errorf("the close succeeded with the second site's copies on %v, and %s is dead", holders, dead)
+	}
+}

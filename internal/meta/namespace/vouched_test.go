@@ -1,0 +1,109 @@
+package namespace
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// vouchedBy makes a change, which must succeed.
+func (c *client) vouchedBy(req *wire.Request) *Vouched {
+	c.Helper()
+	c.env.Now += 1000
+	v := new(Vouched)
+	c.update(func(tx kv.Txn) error {
+		return Change(tx, Env{Env: c.env, Peer: c.peer, Vouched: v}, req).Failure.Err()
+	})
+	return v
+}
+
+// wantWaitFor checks that a change, and a retry of it, would wait for the files once these are the sites in sync.
+func (g *returning) wantWaitFor(op any, now wire.Sites, paths ...string) {
+	g.Helper()
+	req := g.request(op)
+	for _, attempt := range []string{"first attempt", "retry"} {
+		v := g.vouchedBy(req)
+		var inos []uint64
+		for _, p := range paths {
+			inos = append(inos, g.stat(p).Ino)
+		}
+		equal(g, "the files of the "+attempt, fmt.Sprint(v.Files), fmt.Sprint(inos))
+		equal(g, "the safety of the "+attempt, v.Safe(now), false)
+		req.Retry, g.env.Sites = true, now
+	}
+}
+
+func TestY28ARestoreInAnOutageWaitsForASecondMachine(t *testing.T) {
+	g := newReturning(t)
+	g.stores[0][1] = g.stores[0][0] // so a save leaves one copy at each site
+	g.keepTrash("d", time.Hour)
+	made := g.create("d/deleted", 0o644)
+	g.add("d/deleted", 100)
+	g.ok(g.removeOf("d/deleted", false))
+	g.leave()
+	g.wantWaitFor(g.restoreOf(made, "d/deleted"), wire.SiteSet(0), "d/deleted")
+}
+
+func TestY29ARestoreAfterAReturnWaitsForTheOtherSite(t *testing.T) {
+	g := newReturning(t)
+	g.keepTrash("d", time.Hour)
+	g.leave()
+	made := g.create("d/deleted", 0o644)
+	g.add("d/deleted", 100)
+	g.ok(g.removeOf("d/deleted", false))
+	g.rejoin()
+	g.wantWaitFor(g.restoreOf(made, "d/deleted"), wire.BothSites, "d/deleted")
+}
+
+func TestY25ASnapshotsRestoreThatMeetsASitesDeathWaitsForAllItsFiles(t *testing.T) {
+	g := newReturning(t)
+	g.stores[0][1] = g.stores[0][0]
+	g.project("p", 1<<30, 100)
+	for _, p := range []string{"p/a", "p/b"} {
+		g.create(p, 0o644)
+		g.add(p, 100)
+	}
+	g.snap("s")
+	g.overwrite("p/a", 1)
+	g.overwrite("p/b", 1)
+	g.wantWaitFor(g.restoreFromSOf(""), wire.SiteSet(0), "p/a", "p/b")
+}
+
+func TestY27ASnapshotWaitsForItsProject(t *testing.T) {
+	g := newReturning(t)
+	g.project("p", 1<<30, 100)
+	g.leave()
+	g.create("p/result", 0o644)
+	g.add("p/result", 100)
+	g.rejoin()
+	g.wantWaitFor(g.snapOf(wire.SnapshotChange_CREATE, "s", 0), wire.BothSites)
+}
+
+func TestY33NoAnswerToABackgroundSaveWaitsForACopy(t *testing.T) {
+	g := newReturning(t)
+	save := g.appendOf(g.ref("d/f"), nil, "a line")
+	save.Background = true
+	equal(t, "its being answered after a site's death", g.vouchedBy(g.request(save)).Safe(wire.SiteSet(0)), true)
+}
+
+func TestY26TheMarkFollowsNamesAndAttributes(t *testing.T) {
+	for name, change := range map[string]func(*returning) any{
+		"rename": func(g *returning) any { return g.renameOf("d/f", "d/g") },
+		"link":   func(g *returning) any { return g.linkOf("d/f", "d/g") },
+		"chmod":  func(g *returning) any { return g.chmodOf("d/f", 0o600) },
+	} {
+		g := newReturning(t)
+		ask := &wire.GetAttr{File: g.ref("d/f"), Sites: true}
+		g.leave()
+		g.env.Parted = 1000
+		equal(t, "the mark before a "+name, wire.Sites(g.ok(ask).Layout.Sites), wire.BothSites)
+		g.ok(change(g))
+		equal(t, "the mark after a "+name, wire.Sites(g.ok(ask).Layout.Sites), wire.SiteSet(0))
+		g.rejoin()
+		g.env.Parted = 0
+		equal(t, "the mark after the site's return", wire.Sites(g.ok(ask).Layout.Sites), wire.BothSites)
+	}
+}

@@ -1,0 +1,107 @@
+package primary
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/repair"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Every answer that confirms contents passes mayConfirm, or else waits in copyFirst. Neither
+// knows any kind of request: the rules say what a change vouches for.
+// See journal/331-one-gate-for-confirmations.md.
+
+const (
+	// filesAtOnce is how many of one change's files are copied together.
+	filesAtOnce = 32
+	// copyPatience is how long a committed change outlasts attempts that make nothing. It is
+	// longer than the grid takes to drop a site whose stores have all died.
+	copyPatience = wire.StorelessWait
+	// attemptCharge is the most patience that one attempt uses up: a longer one was making progress.
+	attemptCharge = 6 * time.Second
+	attemptPause  = time.Second
+)
+
+// mayConfirm reports whether a change that has succeeded can be answered at once, given the sites in sync.
+func (c *change) mayConfirm(now wire.Sites) bool {
+	return c.vouched.Safe(now) && !c.vouched.MarksAreBehind(now) && !c.save.GetAskStores()
+}
+
+// copyFirst answers a committed change once what it vouches for is where the mode requires.
+func (c *change) copyFirst() {
+	p, reply, ranWith := c.primary, c.reply, c.sites
+	ctx, cancel := p.during(c.From.Ctx)
+	defer cancel()
+	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
+	var err error
+	var sites wire.Sites
+	for patience := copyPatience; ; ranWith |= sites {
+		sites = p.lease.sites()
+		reply.Narrow(ranWith, sites)
+		began := time.Now()
+		err = c.makeSafe(ctx, sites)
+		if sites != p.lease.sites() {
+			if err = ctx.Err(); err == nil {
+				continue
+			}
+		}
+		patience -= min(time.Since(began)+attemptPause, attemptCharge)
+		if !mayPass(err) || patience <= 0 || !wait.Sleep(ctx, attemptPause) {
+			break
+		}
+	}
+	switch {
+	case err == nil:
+		if reply.Layout != nil && len(c.vouched.Files) > 0 {
+			reply.Layout.Sites |= uint32(sites)
+		}
+		c.answer(reply)
+	case p.lease.holds():
+		c.refuse(wire.Errorf(wire.Unknown, "the change was made, but its contents are short of a copy so far: %v", err))
+	default:
+		c.TurnAway(wire.Deposed)
+	}
+}
+
+// mayPass reports whether a copy has failed for a reason that a store's return or a change of mode would end.
+func mayPass(err error) bool {
+	kind := wire.KindOf(err)
+	return err != nil && kind != wire.NoSpace && kind != wire.Damaged && kind != wire.Internal
+}
+
+func (c *change) makeSafe(ctx context.Context, sites wire.Sites) error {
+	p, v := c.primary, &c.vouched
+	if v.MarksAreBehind(sites) {
+		err := p.own.Update(ctx, func(tx kv.Txn, env catalog.Env) error { return catalog.NoteAltered(tx, env, v.Altered) })
+		if err != nil {
+			return err
+		}
+	}
+	files, ctx := errgroup.WithContext(ctx)
+	files.SetLimit(filesAtOnce)
+	for _, ino := range v.Files {
+		files.Go(func() error {
+			if c.save.GetAskStores() {
+				if err := p.repairer.AskStores(ctx, ino); err != nil {
+					return err
+				}
+			}
+			return p.repairer.Expedite(ctx, ino)
+		})
+	}
+	if v.Project != 0 && sites == wire.BothSites {
+		shown := func(r kv.Reader, ino uint64) bool { return namespace.MayBeInSnapshotOf(r, v.Project, ino) }
+		err := p.repairer.EachSingleSite(ctx, shown, func(ino uint64) {
+			files.Go(func() error { return p.repairer.ExpediteVersion(ctx, ino, repair.AllVersions) })
+		})
+		files.Go(func() error { return err })
+	}
+	return files.Wait()
+}

@@ -1,0 +1,70 @@
+package repair
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// withoutBackground runs a test with a file whose copy only a save would ask for: its store at Southmere has just died.
+func withoutBackground(t *testing.T, test func(*rig)) {
+	withRig(t, func(g *rig) {
+		g.write(file, "base", north1, south1)
+		g.power(false, south1)
+		time.Sleep(2 * downAfter)
+		g.locked(func() { g.copying = 8 * time.Second })
+		test(g)
+	})
+}
+
+func TestY31ACopyThatSucceedsLateIsNoFailure(t *testing.T) {
+	withoutBackground(t, func(g *rig) {
+		g.locked(func() { g.connectsAt = time.Now().Add(800 * time.Millisecond) })
+		g.must(g.repairer.Expedite(g.Context(), file))
+	})
+}
+
+func TestY21ALongCopyOutlastsTheDeathOfItsSite(t *testing.T) {
+	withoutBackground(t, func(g *rig) {
+		time.AfterFunc(7900*time.Millisecond, func() {
+			g.power(false, south2, south3)
+			g.locked(func() { g.connectsAt = time.Now().Add(3 * time.Second) })
+		})
+		drop := time.AfterFunc(11*time.Second, func() { g.setSites(northOnly) })
+		defer drop.Stop()
+		g.must(g.repairer.Expedite(g.Context(), file))
+	})
+}
+
+func TestY30ASaveTakesOverACopyFromTheCatchUp(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.setSites(northOnly)
+		g.write(file, string(make([]byte, 2*batchBytes)), north1, north2)
+		g.locked(func() { g.copying = time.Hour })
+		g.setSites(wire.BothSites)
+		time.Sleep(aMoment)
+		g.locked(func() { g.copying = time.Second })
+		ctx, cancel := context.WithTimeout(g.Context(), 2*time.Second)
+		defer cancel()
+		g.must(g.repairer.Expedite(ctx, file))
+		if time.Sleep(2 * time.Hour); len(g.copiesMade()) != 1 {
+			g.Errorf("the file crossed %d times", len(g.copiesMade()))
+		}
+	})
+}
+
+func TestQ32AskingStoresEndsOnlyOnceADeadOneIsMissed(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "saved unasked", north1, south1)
+		began := time.Now()
+		if g.must(g.repairer.AskStores(g.Context(), file)); time.Since(began) > roundTrip {
+			g.Errorf("asking live stores took %v", time.Since(began))
+		}
+		g.power(false, south1)
+		if g.must(g.repairer.AskStores(g.Context(), file)); g.state(south1) != wire.StoreInfo_DOWN {
+			g.Errorf("the dead store is still %v", g.state(south1))
+		}
+	})
+}

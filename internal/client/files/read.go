@@ -121,11 +121,17 @@ func (h *reader) locate(ctx context.Context, off, length int64) (pieces []piece,
 		if gap < 0 {
 			return pieces, end, nil
 		}
-		if gap <= last {
+		again := gap <= last
+		if again {
 			chases++
 		}
 		last = gap
-		if err := h.relocate(ctx, gap); err != nil {
+		// Each reply may be of a newer generation, so whoever has had to start again asks for all at once.
+		whole := chases > 0 && !v.private
+		if whole && again {
+			gap = off
+		}
+		if err := h.askWhere(ctx, gap, whole); err != nil {
 			return nil, 0, err
 		}
 	}

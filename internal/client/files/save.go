@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
@@ -168,7 +170,7 @@ func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 			return nil, work.Interrupted(ctx)
 		}
 		if step.TopUp {
-			s.topUp(uploads)
+			s.topUp(ctx, uploads)
 		}
 	}
 }
@@ -329,19 +331,33 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	return req, nil
 }
 
-// topUp starts more copies of the uploads that were made for another mode. If
-// none was, a store has lost one of them, and there is no telling which.
-func (s *save) topUp(uploads []*upload) {
+// topUp starts more copies of the uploads that were made for another mode, or have a copy
+// on a store that has failed. If there are none such, there is no telling which was refused.
+func (s *save) topUp(ctx context.Context, uploads []*upload) {
 	v, e := s.vnode, s.vnode.engine
 	v.mu.Lock()
 	t := v.target(s.author)
 	v.mu.Unlock()
 	sites := e.router.Sites()
-	outdated := func(u *upload) bool { return u.sites != sites }
-	some := slices.ContainsFunc(uploads, outdated)
+	sound, suspect := make([][]*wire.Receipt, len(uploads)), make([]bool, len(uploads))
+	var asking errgroup.Group
+	asking.SetLimit(parallelFetches)
 	for i, u := range uploads {
-		if !some || outdated(u) {
-			e.uploads.topUp(s.buffers[i], t, u)
+		if suspect[i] = u.sites != sites; suspect[i] {
+			continue
+		}
+		asking.Go(func() error {
+			if left := e.uploads.blobs.Sound(ctx, e.uploads.job(ctx, u, nil, t), u.result); len(left) < len(u.result.Receipts) {
+				sound[i], suspect[i] = left, true
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	some := slices.Contains(suspect, true)
+	for i, u := range uploads {
+		if !some || suspect[i] {
+			e.uploads.topUp(s.buffers[i], t, u, sound[i])
 		}
 	}
 }

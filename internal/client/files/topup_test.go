@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -80,5 +81,97 @@ func TestX1323AnUnsavedUploadGetsBackACopyThatWasLostWithItsDisk(t *testing.T) {
 		return c != nil && !c.EqualVT(lost)
 	})
 	check(t, h.Flush(ctx))
+	wantSaved(t, g.engine(t), h, want)
+}
+
+// stopStoresAt stops every store of a site, and returns the way to start them again.
+func (g *grid) stopStoresAt(t *testing.T, site int) (start func()) {
+	stores := slices.DeleteFunc(slices.Clone(g.Stores()), func(n config.Node) bool { return n.Site != g.Sites[site] })
+	for _, n := range stores {
+		g.stop[n.Name]()
+	}
+	return func() {
+		for _, n := range stores {
+			g.start(t, n.Name, n.Role)
+		}
+	}
+}
+
+// interrupt ends a buffer's upload, which cannot finish, once it has had time to do what it can.
+func interrupt(t *testing.T, buf *writeBuffer) *upload {
+	time.Sleep(5 * time.Second)
+	buf.mu.Lock()
+	u := buf.upload
+	buf.mu.Unlock()
+	u.cancel()
+	if <-u.done; u.err == nil {
+		t.Fatal("the upload succeeded without one site's stores")
+	}
+	return u
+}
+
+func targetOf(h *Handle) target { return target{ino: h.vnode.ino, access: h.access, user: h.user()} }
+
+func TestY4AFailedTopUpKeepsTheCopiesOfAFreedBuffer(t *testing.T) {
+	g := startGrid(t)
+	ctx, writer := t.Context(), g.patientEngine(t)
+	awaitSites(t, writer, wire.BothSites)
+	h, want := g.create(t, writer, nil), noise(1, 3<<20)
+	check(t, h.WriteAt(ctx, want, 0))
+	check(t, h.emptySpool(ctx))
+	buf, restart := h.last.buffers[0], g.stopStoresAt(t, 1)
+	writer.uploads.topUp(buf, targetOf(h), writer.uploads.uploading(buf, targetOf(h)), nil)
+	interrupt(t, buf)
+	restart()
+	check(t, h.Flush(ctx))
+	wantSaved(t, g.engine(t), h, want)
+}
+
+func TestY1ARetryGoesOnFromTheCopyThatWasMade(t *testing.T) {
+	g := startGrid(t)
+	ctx, writer := t.Context(), g.patientEngine(t)
+	awaitSites(t, writer, wire.BothSites)
+	h, want := g.create(t, writer, nil), noise(1, 3<<20)
+	restart := g.stopStoresAt(t, 1)
+	check(t, h.WriteAt(ctx, want, 0))
+	buf := h.last.buffers[0]
+	buf.seal(bufferSealed)
+	writer.uploads.uploading(buf, targetOf(h))
+	made := interrupt(t, buf).result.GetReceipts()
+	if len(made) != 1 {
+		t.Fatalf("the failed upload kept %d receipts, and one site had taken it", len(made))
+	}
+	restart()
+	check(t, h.Flush(ctx))
+	saved, err := h.access.reopen(ctx, 0)
+	check(t, err)
+	if copies := saved.layout.Blobs[0].Copies; !slices.ContainsFunc(copies, made[0].Copy.EqualVT) {
+		t.Errorf("the file has %v, and the first attempt's %v is wasted", copies, made[0].Copy)
+	}
+	wantSaved(t, g.engine(t), h, want)
+}
+
+func TestY6OnlyADeadStoresCopiesAreMadeAgain(t *testing.T) {
+	g := startGrid(t)
+	ctx, writer := t.Context(), g.patientEngine(t)
+	awaitSites(t, writer, wire.BothSites)
+	h, want := g.create(t, writer, nil), noise(1, 3<<20)
+	var uploaded []*wire.Copy
+	for part := range 3 { // too few to be merged
+		check(t, h.WriteAt(ctx, want[part<<20:][:1<<20], int64(part)<<20))
+		check(t, h.emptySpool(ctx))
+		uploaded = append(uploaded, h.last.buffers[part].stored(ctx).Copies...)
+	}
+	_, dead := copyAt(t, writer, h.last.buffers[0], 1)
+	g.stopAndMiss(t, writer, dead.Name)
+	check(t, h.Flush(ctx))
+	saved, err := h.access.reopen(ctx, 0)
+	check(t, err)
+	for _, blob := range saved.layout.Blobs {
+		uploaded = slices.DeleteFunc(uploaded, func(c *wire.Copy) bool { return c.Store == dead.Id || slices.ContainsFunc(blob.Copies, c.EqualVT) })
+	}
+	if len(uploaded) > 0 {
+		t.Errorf("these sound copies were made again: %v", uploaded)
+	}
 	wantSaved(t, g.engine(t), h, want)
 }

@@ -45,13 +45,15 @@ type upload struct {
 	// of that request and the next one then cannot both be committed.
 	offered *wire.BlobID
 	awaited bool // a save may wait at the primary for the receipts
-	cancel  context.CancelFunc
-	clock   stages.Clock
-	done    chan struct{}
+	// sound, in an attempt that goes on from another, has the receipts that count. It is nil if there is no telling.
+	sound  []*wire.Receipt
+	cancel context.CancelFunc
+	clock  stages.Clock
+	done   chan struct{}
 
 	session *metaclient.Session
-	sites   wire.Sites // that the copies were made for; zero if that changed meanwhile
-	result  *wire.Upload
+	sites   wire.Sites   // that the copies were made for; zero if that changed meanwhile
+	result  *wire.Upload // after a failure, the copies that there are so far, or nil
 	err     error
 }
 
@@ -65,7 +67,11 @@ func (u *upload) usable(ino uint64) bool {
 func (up *uploader) uploading(buf *writeBuffer, t target) *upload {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if !buf.upload.usable(t.ino) {
+	switch last := buf.upload; {
+	case last.usable(t.ino):
+	case last != nil && last.ino == t.ino && last.result != nil: // it goes on under the same name, from the copies that were made
+		up.startUpload(buf, t, &upload{sound: last.result.Receipts}, last)
+	default:
 		up.startUpload(buf, t, &upload{}, nil)
 	}
 	return buf.upload
@@ -93,11 +99,11 @@ func (up *uploader) uploadEarly(buf *writeBuffer, t target, pinned bool) {
 
 // topUp replaces a finished upload with one that has the copies now required. One that has been moved
 // meanwhile is left for the next round to try, since its old stores may be gone.
-func (up *uploader) topUp(buf *writeBuffer, t target, have *upload) {
+func (up *uploader) topUp(buf *writeBuffer, t target, have *upload, sound []*wire.Receipt) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if !buf.upload.movedFrom(have) {
-		up.startUpload(buf, t, &upload{}, have)
+		up.startUpload(buf, t, &upload{sound: sound}, have)
 	}
 }
 
@@ -145,8 +151,8 @@ func (up *uploader) startUpload(buf *writeBuffer, t target, u, have *upload) {
 func (buf *writeBuffer) finishUpload(u *upload) (relied bool) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	good := u.err == nil && buf.upload == u && !u.session.Ended()
-	if good && buf.state == bufferEvicting {
+	good := u.result != nil && buf.upload == u && !u.session.Ended()
+	if good && u.err == nil && buf.state == bufferEvicting {
 		buf.free()
 	}
 	if relied = good && buf.state == bufferFreed; relied {
@@ -179,10 +185,15 @@ func (up *uploader) send(ctx context.Context, u *upload, source *writeBuffer, t 
 	switch {
 	case have != nil && !have.session.Ended():
 		u.session, job.ID = have.session, have.result.Id
-		u.result, err = up.blobs.TopUp(ctx, job, have.result)
+		if u.sound == nil {
+			u.result, err = up.blobs.TopUp(ctx, job, have.result)
+		} else {
+			u.result, err = up.blobs.Complete(ctx, job, have.result, u.sound)
+		}
 	case source == nil:
 		return wire.Errorf(wire.SessionExpired, "what was uploaded can no longer be committed, and was too large to keep")
 	default:
+		u.result = nil // that of a try with an older grant, and perhaps another session
 		if u.session, err = up.router.Session(ctx); err != nil {
 			return err
 		}
@@ -294,7 +305,7 @@ func (buf *writeBuffer) stored(ctx context.Context) *wire.Blob {
 	buf.mu.Lock()
 	u := buf.upload
 	buf.mu.Unlock()
-	if u == nil || work.Await(ctx, u.done) != nil || u.err != nil {
+	if u == nil || work.Await(ctx, u.done) != nil || u.result == nil {
 		return nil
 	}
 	return storeclient.BlobOf(u.result)

@@ -253,8 +253,11 @@ func (h *reader) moveTo(ctx context.Context, s openReply) error {
 }
 
 // relocate asks again where the bytes from an offset on are.
-func (h *reader) relocate(ctx context.Context, from int64) error {
-	s, err := h.access.reopen(ctx, from)
+func (h *reader) relocate(ctx context.Context, from int64) error { return h.askWhere(ctx, from, false) }
+
+// askWhere is relocate, for one page or for as much as a reply can hold.
+func (h *reader) askWhere(ctx context.Context, from int64, whole bool) error {
+	s, err := h.access.fetchLayout(ctx, from, whole)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,15 @@ func awaitSites(t *testing.T, e *Engine, sites wire.Sites) {
 	waitUntil(t, "the mode to change", func() bool { return e.router.Sites() == sites && e.router.Writable() == nil })
 }
 
+// stopAndMiss stops a store, and waits until the primary knows.
+func (g *grid) stopAndMiss(t *testing.T, e *Engine, name string) {
+	g.stop[name]()
+	waitUntil(t, "the store to be missed", func() bool {
+		reply, _ := e.router.Do(t.Context(), &wire.Request{Op: &wire.Request_ListStores{ListStores: new(wire.ListStores)}})
+		return slices.ContainsFunc(reply.GetStores(), func(s *wire.StoreInfo) bool { return s.Name == name && s.State == wire.StoreInfo_DOWN })
+	})
+}
+
 func TestY23ACloseVouchesForAFileThatItLastSawEmpty(t *testing.T) {
 	g := startGrid(t)
 	ctx, first := t.Context(), g.engine(t)
@@ -35,11 +44,7 @@ func TestY23ACloseVouchesForAFileThatItLastSawEmpty(t *testing.T) {
 	check(t, other.WriteAt(ctx, noise(1, 3<<20), 0))
 	check(t, other.Flush(ctx))
 	dead := holdersAt(t, other, 1)[0]
-	g.stop[dead]()
-	waitUntil(t, "the store to be missed", func() bool {
-		reply, _ := first.router.Do(ctx, &wire.Request{Op: &wire.Request_ListStores{ListStores: new(wire.ListStores)}})
-		return slices.ContainsFunc(reply.GetStores(), func(s *wire.StoreInfo) bool { return s.Name == dead && s.State == wire.StoreInfo_DOWN })
-	})
+	g.stopAndMiss(t, first, dead)
 	time.Sleep(reconfirmAfter)
 	check(t, h.Flush(ctx))
 	wantCopyBeside(t, other, dead)

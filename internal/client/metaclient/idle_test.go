@@ -51,6 +51,23 @@ func TestAnIdleClientSeldomDialsAServerThatItCanDoWithout(t *testing.T) {
 	})
 }
 
+func TestE2AQuietClientWithARangeLeaseKeepsDiallingTheStandby(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		r.NewRangeLease(7, false, func() {})
+		g.kill(north2)
+		time.Sleep(time.Minute)
+		for range 20 { // a new primary gives it 1.5 s to come
+			g.set(func() { g.servers[north2].dials = 0 })
+			time.Sleep(1500 * time.Millisecond)
+			g.set(func() {
+				if g.servers[north2].dials == 0 {
+					t.Error("it let 1.5 s pass without dialling")
+				}
+			})
+		}
+	})
+}
+
 func TestAnIdleClientLeavesTheServersAloneDuringAFailover(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		time.Sleep(10*idlePing + time.Second) // between two pings

@@ -72,6 +72,12 @@ func newRangeLeases(c *cache.Cache, grantor *atomic.Pointer[grantor]) *rangeLeas
 	}
 }
 
+func (t *rangeLeases) isEmpty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.byFile) == 0
+}
+
 // NewRangeLease numbers a lease, which a change is then to begin. It replaces any of its kind that the
 // client has on the file. If it is recalled, onRecall is called once, and must only start a
 // goroutine. End or Forget must follow.

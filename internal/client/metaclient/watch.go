@@ -134,8 +134,9 @@ func (d *dispatcher) wakeWatcher() {
 	}
 }
 
+// idle reports whether the client can take its time to find a new primary. That would let a range lease lapse.
 func (d *dispatcher) idle(now time.Time) bool {
-	return now.Sub(d.worked) > workLasts && len(d.changes.pending) == 0
+	return now.Sub(d.worked) > workLasts && len(d.changes.pending) == 0 && d.leases.ranges.isEmpty()
 }
 
 // work notes that a call has begun.

@@ -85,11 +85,10 @@ func (c *Client) Move(ctx context.Context, u Upload, have *wire.Upload) (*wire.U
 	}
 	up.donors = slices.Concat(draining, up.receipts, gone) // the first spares the link between the sites
 	up.preferDonorAt(l, c.opts.Sites())
-	moved, err := up.run(ctx)
-	if err != nil {
+	if err := up.run(ctx); err != nil {
 		return l.partlyMoved(have, up.receipts), err
 	}
-	return moved, nil
+	return uploadOf(u.ID, up.receipts), nil
 }
 
 // partlyMoved returns an upload with new copies in the place of those that are leaving their sites, or nil if there are none.

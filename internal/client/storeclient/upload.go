@@ -44,30 +44,20 @@ type Upload struct {
 // Upload returns once the source is final, and the blob has the copies that the
 // required sites call for. It sends a source as it grows, once that is too large
 // for one request. It fails with NoSpace if a needed site is full, and with
-// Unreachable when it runs out of patience.
+// Unreachable when it runs out of patience. If it fails after making a copy, it returns
+// that with the error, so that Complete can go on from there.
 func (c *Client) Upload(ctx context.Context, u Upload) (*wire.Upload, error) {
-	return (&uploader{Upload: u, client: c}).run(ctx)
+	up := &uploader{Upload: u, client: c}
+	err := up.run(ctx)
+	return uploadOf(u.ID, up.receipts), err
 }
 
-// TopUp adds the copies that an upload lacks, after NeedsCopy. It copies from store
-// to store where it can, and u.Source may be nil. If the upload seems to lack
-// none, then some receipt is no longer good, and all are replaced.
-func (c *Client) TopUp(ctx context.Context, u Upload, have *wire.Upload) (*wire.Upload, error) {
-	up := &uploader{Upload: u, client: c, receipts: slices.Clone(have.Receipts), donors: slices.Clone(have.Receipts)}
-	up.size, up.final = int64(have.Size), true
-	l, err := c.listing(ctx, up.holders()...)
-	if err != nil {
-		return nil, err
+// uploadOf returns nil if there are no receipts.
+func uploadOf(id *wire.BlobID, receipts []*wire.Receipt) *wire.Upload {
+	if len(receipts) == 0 {
+		return nil
 	}
-	sites := c.opts.Sites()
-	up.preferDonorAt(l, sites)
-	if sites != 0 && len(up.missing(l, sites)) == 0 {
-		up.receipts = nil
-		if u.Source != nil {
-			up.donors = nil
-		}
-	}
-	return up.run(ctx)
+	return &wire.Upload{Id: id, Size: receipts[0].Size, Checksum: receipts[0].Checksum, Receipts: receipts}
 }
 
 // preferDonorAt puts a donor at one of the sites first. A store at a site that has just
@@ -115,21 +105,20 @@ type uploader struct {
 // A finalError ends an upload, where others lead to another attempt.
 type finalError struct{ error }
 
-func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
+func (u *uploader) run(ctx context.Context) error {
 	if err := u.awaitSource(ctx, SmallBlob); err != nil {
-		return nil, err
+		return err
 	}
 	left, atFirst := patience{limit: u.client.opts.Patience}, len(u.receipts)
 	for {
 		began, had := time.Now(), len(u.receipts)
 		done, err := u.attempt(ctx)
 		if done {
-			r := u.receipts[0]
 			u.client.uploaded(u.size)
-			return &wire.Upload{Id: u.ID, Size: r.Size, Checksum: r.Checksum, Receipts: u.receipts}, nil
+			return nil
 		}
 		if final, ok := err.(finalError); ok {
-			return nil, final.error
+			return final.error
 		}
 		if err == nil || len(u.receipts) > had {
 			continue
@@ -140,19 +129,19 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 			// Turns for whole blobs come by themselves. Those that growing ones hold may
 			// never be given up, if their program is waiting for this one.
 			if err := u.postpone(ctx); err != nil {
-				return nil, err
+				return err
 			}
 			continue
 		case overLimit:
 			pause = turnPause/2 + rand.N(turnPause)
 		case u.moving && len(u.receipts) > atFirst:
-			return nil, u.exhausted(err)
+			return u.exhausted(err)
 		case !u.moving && u.awaitsDrop() && left.awaitDrop(time.Since(began)+pause):
 		case !left.spend(time.Since(began), pause, u.waitsForSlowStore()):
-			return nil, u.exhausted(err)
+			return u.exhausted(err)
 		}
 		if err := u.client.pause(ctx, pause); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (c *call) changeIfNew(tx kv.Txn, req *wire.Request) error {
 // A bucket is where one change's outcome belongs.
 type bucket struct {
 	key, lowWaterKey         []byte
-	lowWater, storedLowWater uint64
+	lowWater, storedLowWater lowWater
 	outcomes                 []outcome
 	earlier                  *outcome // of that change, if it has happened already
 }
@@ -170,11 +170,14 @@ type bucket struct {
 // loadBucket fails if the change is too old to be known, or if there is no room for its outcome.
 func loadBucket(r kv.Reader, req *wire.Request) (b bucket, err error) {
 	b.lowWaterKey, b.key = key(lowWaterTable, req.Session, nil), key(outcomeTable, req.Session, []byte{byte(req.Id)})
-	if b.storedLowWater, err = loadNumber(r, b.lowWaterKey); err != nil {
+	if b.storedLowWater, err = loadLowWater(r, b.lowWaterKey); err != nil {
 		return b, err
 	}
-	if b.lowWater = max(b.storedLowWater, req.LowWater); req.Id < b.lowWater {
-		return b, wire.Errorf(wire.Invalid, "change %d is below its session's low-water mark of %d", req.Id, b.lowWater)
+	if b.lowWater, err = b.storedLowWater.raisedBy(req); err != nil {
+		return b, err
+	}
+	if b.lowWater.hasPassed(req.Id) {
+		return b, wire.Errorf(wire.Invalid, "change %d is below its session's low-water mark of %d", req.Id, b.lowWater.mark)
 	}
 	if value, ok := r.Get(b.key); ok {
 		if b.outcomes, err = decodeOutcomes(value); err != nil {
@@ -185,8 +188,8 @@ func loadBucket(r kv.Reader, req *wire.Request) (b bucket, err error) {
 		b.earlier = &b.outcomes[i]
 		return b, nil
 	}
-	b.outcomes = slices.DeleteFunc(b.outcomes, func(o outcome) bool { return o.id < b.lowWater })
-	if len(b.outcomes) >= bucketLimit {
+	b.outcomes = slices.DeleteFunc(b.outcomes, func(o outcome) bool { return b.lowWater.hasPassed(o.id) })
+	if len(b.outcomes) >= bucketLimit+len(b.lowWater.setAside) {
 		return b, wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", wire.MaxOutcomes)
 	}
 	return b, nil
@@ -194,8 +197,8 @@ func loadBucket(r kv.Reader, req *wire.Request) (b bucket, err error) {
 
 func (b *bucket) add(tx kv.Txn, o outcome) {
 	tx.Put(b.key, encodeOutcomes(append(b.outcomes, o)))
-	if b.lowWater > b.storedLowWater {
-		storeNumber(tx, b.lowWaterKey, b.lowWater)
+	if b.lowWater.mark != b.storedLowWater.mark || len(b.lowWater.setAside) != len(b.storedLowWater.setAside) {
+		tx.Put(b.lowWaterKey, b.lowWater.encode())
 	}
 }
 

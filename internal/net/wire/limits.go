@@ -17,6 +17,8 @@ const (
 	// MaxOutcomes is how far the ids of a session's changes may run ahead of its low-water mark,
 	// and so how many outcomes a primary remembers for it.
 	MaxOutcomes = 1 << 17
+	// MaxSetAside is how many slow changes that mark may pass.
+	MaxSetAside = 512
 	// MaxWithdrawn bounds Requests.Withdrawn. A client that has more ends the stream.
 	MaxWithdrawn = 1 << 10
 	// ChangeWindow is how much a client's unanswered changes may cost in all, each its size

@@ -35,6 +35,20 @@ func newSitting(t *testing.T, paths ...string) sitting {
 
 func (s sitting) opens(p string) { s.do(chromedp.Navigate(s.web.url + p)) }
 
+func TestW21NamesThatASnapshotLacksStay(t *testing.T) {
+	w, ada, _ := adasWorld(t)
+	ada.makes("/p/", "/p/draft.txt", "/p/data/", "/p/data/f")
+	admin := w.Client(gridtest.North)
+	succeed(t, errors.Join(admin.SetTrash(t.Context(), "/p", time.Hour), admin.CreateSnapshot(t.Context(), "/p", "monday", 0)))
+	ada.want(201, "MOVE /p/draft.txt", "", "Destination: /p/final.txt")
+	ada.want(201, "MOVE /p/data", "", "Destination: /p/results")
+	ada.want(200, "POST /p/"+client.SnapshotsDir+"/monday?do=restore-snapshot", "")
+	ada.holds("/p/draft.txt", "/p/draft.txt")
+	ada.holds("/p/final.txt", "/p/draft.txt")
+	ada.holds("/p/data/f", "/p/data/f")
+	ada.holds("/p/results/f", "/p/data/f")
+}
+
 func TestW23AFileThatAnUploadReplacesIsKept(t *testing.T) {
 	s := newSitting(t, "/ada/notes.txt")
 	s.opens("/ada")

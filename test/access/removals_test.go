@@ -85,12 +85,14 @@ func TestW2ACopyHasFilesOfItsOwnForLinksThatLeadOut(t *testing.T) {
 
 func TestA24ACopyDoesNotOpenAFileToItsMakersGroup(t *testing.T) {
 	w, ada, files := adasWorld(t)
-	ada.makes("/reviews")
+	ada.makes("/reviews", "/open")
 	succeed(t, errors.Join(files.Chmod(t.Context(), "/reviews", 0o640), w.Client(gridtest.North).Chown(t.Context(), "/reviews", -1, 4242)))
-	ada.want(201, "COPY /reviews", "", "Destination: /copy")
-	made, err := files.Stat(t.Context(), "/copy")
-	succeed(t, err)
-	equal(t, "the mode of a copy that cannot have its source's group", made.Mode(), 0o600)
+	for to, status := range map[string]int{"/copy": 201, "/open": 204} {
+		ada.want(status, "COPY /reviews", "", "Destination: "+to)
+		made, err := files.Stat(t.Context(), to)
+		succeed(t, err)
+		equal(t, "the mode of "+to+", which cannot have its source's group,", made.Mode(), 0o600)
+	}
 }
 
 func TestW16AConditionOnALinkIsJudgedByWhatItShows(t *testing.T) {

@@ -208,6 +208,11 @@ func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fi
 	if n.attrs, err = j.attrsFor(ctx, source, from, to); err != nil {
 		return ref, err
 	}
+	if j.Guarded && n.attrs.exactACLs && n.replace == client.Overwrite {
+		if n.ownRights, err = mayLetInMore(ctx, to, n.attrs); err != nil {
+			return ref, err
+		}
+	}
 	if err := checkKept(ctx, to, n.attrs); err != nil {
 		return ref, err
 	}

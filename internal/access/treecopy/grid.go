@@ -151,6 +151,10 @@ func (d *gridDir) put(ctx context.Context, name string, n newFile) (file, error)
 	if err := n.fill(upload); err != nil {
 		return nil, err
 	}
+	if n.ownRights {
+		n.replace = client.Unlink
+		return d.fileOf(upload.CommitAs(d.Dir, name, describeNew(n), client.Version{}))
+	}
 	return d.fileOf(upload.Commit())
 }
 

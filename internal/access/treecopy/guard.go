@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"maps"
+	"slices"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
@@ -37,6 +38,20 @@ func (a attrs) fitTo(ctx context.Context, d dir) (attrs, error) {
 		a = a.withoutGroup()
 	}
 	return a, err
+}
+
+// mayLetInMore is false if a file that is to be overwritten has a guard already, or is its owner's alone.
+func mayLetInMore(ctx context.Context, old entry, guard attrs) (bool, error) {
+	f, err := old.dir.listed(ctx, old.info)
+	if err != nil {
+		return false, err
+	}
+	has, err := rightsOf(ctx, f)
+	if err != nil {
+		return false, err
+	}
+	same := slices.Equal(has.wholeACL(), guard.wholeACL()) && (guard.gid == nil || *guard.gid == *has.gid)
+	return !same && has.mode&0o077 != 0, nil
 }
 
 // A Guard is what keeps people out of a file or directory on the grid, for a copy that is made without a Job.

@@ -101,6 +101,8 @@ type newFile struct {
 	fill    func(sink) error // of a regular file
 	replace client.Replace   // with Overwrite, only the times of the attributes are used
 	attrs   attrs
+	// ownRights, on the grid, makes an Overwrite use all the attributes. It takes the same permissions.
+	ownRights bool
 }
 
 // A sink takes a new file's contents, from start to end.

@@ -2,17 +2,13 @@ package client
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"os"
 	"path"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/base/paths"
 	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -177,69 +173,6 @@ func (d *Dir) undelete(ctx context.Context, f history.File, replaced *wire.Attr)
 
 func (c *Client) changeVersion(ctx context.Context, change *wire.VersionChange) (*wire.Reply, error) {
 	return c.do(ctx, &wire.Request{Op: &wire.Request_VersionChange{VersionChange: change}})
-}
-
-// DiscardVersions deletes for good the earlier versions of the caller's files at or below a path, and
-// says how many files had some. Quotas fall at once. Those of deleted files go with [Dir.EmptyTrash].
-func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, err error) {
-	defer d.describe(ctx, &err, "discard the versions of", name)
-	at, err := d.toChange().walk(ctx, name, true)
-	if err != nil {
-		return 0, err
-	}
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	job := &discarding{from: &at.Dir, workers: parallel.New(), fail: fail}
-	if at.kind == syscall.S_IFDIR {
-		job.below(ctx, at.ref)
-	} else if err := job.file(ctx, at.ref); err != nil {
-		fail(err)
-	}
-	return job.files.Load(), context.Cause(ctx)
-}
-
-// A discarding is one call of DiscardVersions.
-type discarding struct {
-	from    *Dir
-	workers *parallel.Group
-	fail    context.CancelCauseFunc
-	files   atomic.Int64
-}
-
-func (j *discarding) file(ctx context.Context, file *wire.Ref) error {
-	for first := true; ; first = false {
-		if _, err := j.from.client.changeVersion(ctx, &wire.VersionChange{File: file, Discard: true}); absent(err) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if first {
-			j.files.Add(1)
-		}
-	}
-}
-
-func (j *discarding) below(ctx context.Context, dir *wire.Ref) {
-	past, err := history.Read(ctx, j.from.read, dir, "", history.OnlyPresent)
-	if err != nil {
-		j.unlessOthers(err)
-		return
-	}
-	var children sync.WaitGroup
-	defer children.Wait()
-	for _, e := range past.Entries {
-		if e.Attr.GetMode()&syscall.S_IFMT == syscall.S_IFDIR {
-			j.workers.Branch(&children, func() { j.below(ctx, e.Attr.Ref()) })
-		} else if len(e.Versions) > 0 {
-			j.workers.Leaf(ctx, &children, 1, func() { j.unlessOthers(j.file(ctx, e.Attr.Ref())) })
-		}
-	}
-}
-
-func (j *discarding) unlessOthers(err error) {
-	if err != nil && !errors.Is(err, wire.NotPermitted) && !errors.Is(err, wire.AccessDenied) {
-		j.fail(err)
-	}
 }
 
 // A RollbackStep is something that [Dir.Rollback] has done, or would do.

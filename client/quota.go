@@ -27,6 +27,9 @@ type Quota struct {
 
 	// Only for a user: what the safety net has of theirs. It is no part of Bytes and Files.
 	SafetyNetBytes, SafetyNetFiles int64
+	// How many files and versions it has lately given up early, and when the newest of those had been deleted or replaced.
+	SafetyNetDropped        int64
+	SafetyNetDroppedThrough time.Time
 
 	// Only for a project.
 	Path     string
@@ -120,6 +123,7 @@ func (c *Client) quotas(ctx context.Context, question wire.QuotaQuery_Question, 
 				SoftBytes: q.SoftBytes, SoftFiles: q.SoftFiles, Grace: time.Duration(q.GraceNanos), DefaultBytes: q.DefaultBytes, DefaultFiles: q.DefaultFiles,
 				BytesGraceEnds: timeOrZero(q.BytesGraceEnds), FilesGraceEnds: timeOrZero(q.FilesGraceEnds),
 				SafetyNetBytes: q.SafetyNetBytes, SafetyNetFiles: q.SafetyNetFiles,
+				SafetyNetDropped: q.SafetyNetDropped, SafetyNetDroppedThrough: timeOrZero(q.SafetyNetDroppedThrough),
 				Path: string(q.Path), Trash: time.Duration(q.TrashNanos), Versions: q.Versions, Counting: q.Counting,
 			})
 		}
@@ -163,10 +167,15 @@ func (d *Dir) LimitProject(ctx context.Context, name string, l Limits) error {
 }
 
 // SetTrash makes a directory a project, if it is not one, and says how long it keeps
-// deleted files. That applies to what is in the trash already. Zero turns the trash
-// off, and leaves what is there to expire.
+// deleted files. That applies to what is in the trash already, so it fails if that would
+// go early: see [Dir.ShortenTrash]. Zero turns the trash off, and leaves what is there to expire.
 func (d *Dir) SetTrash(ctx context.Context, name string, keep time.Duration) error {
 	return d.changeProject(ctx, name, &wire.QuotaChange{TrashNanos: new(int64(keep))})
+}
+
+// ShortenTrash is [Dir.SetTrash], even if deleted files and versions then end sooner than they would have, or at once.
+func (d *Dir) ShortenTrash(ctx context.Context, name string, keep time.Duration) error {
+	return d.changeProject(ctx, name, &wire.QuotaChange{TrashNanos: new(int64(keep)), Shortens: true})
 }
 
 // defaultKeep is how long a trash keeps files if nobody has ever said.

@@ -59,7 +59,7 @@ func (r *snapshotRestore) copyFile(ctx context.Context, one *wire.SnapshotCopy) 
 		return false, nil
 	}
 	create := NewFile{Mode: 0o600, Replace: Unlink}.request()
-	create.Restores, create.Recoverable = one, true
+	create.Restores = one
 	u, err := r.top.upload(ctx, string(one.Path), false, create, nil)
 	if err != nil {
 		return false, err

@@ -129,7 +129,7 @@ func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done 
 	if err != nil {
 		return done, err
 	}
-	r := snapshotRestore{top: top.WithoutSymlinks(), snapshot: snapshot}
+	r := snapshotRestore{top: top.WithoutSymlinks().Recoverable(), snapshot: snapshot}
 	if err = r.restore(ctx, p.Below); err == nil && r.done.Left > 0 {
 		err = ErrPartlyRestored
 	}

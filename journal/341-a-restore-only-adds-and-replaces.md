@@ -18,10 +18,11 @@ For the same reason nothing records that a file is a copy: a stolen account coul
 ## What the model found
 
 `TestRestoresOnlyAddAndReplace` gives every write a text of its own, and tracks which texts each of five callers could read: in the tree, in its past, in snapshots and through descriptors.
-Of 800 seeds, two broke the first draft, after all the scripts of the seventeen bugs had passed.
+Among 1,700 seeds it found three ways through the first draft, after all the scripts of the seventeen bugs had passed.
 
 - A hard link came back to a file whose other name was in a private directory, and led to the versions that had been written there.
 - A restore closed a directory again, and then put its secret into a file that the caller had opened meanwhile.
+- A file was moved out of a private directory, opened and deleted. The restore put that inode back, with its secret.
 
 ## Left
 

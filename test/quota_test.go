@@ -135,7 +135,8 @@ func TestARemovedTreeComesBackFromTheTrash(t *testing.T) {
 	if q, list := projectAt(t, c, "/p"), g.Run("trash", "list", "--json"); q.Bytes != 2 || q.DeletedFiles != 1 || strings.Count(list, "\n") != 1 {
 		t.Errorf("the project is %+v, and its trash has %s", q, list)
 	}
-	g.Run("trash", "on", "/p", "--keep", "1s")
+	wantRefusal(t, g, "--shorten", "versions", "on", "/p", "--keep", "1s")
+	g.Run("trash", "on", "/p", "--keep", "1s", "--shorten")
 	gridtest.Eventually(t, "the trash to expire", func() error {
 		if q := projectAt(t, c, "/p"); q.DeletedFiles != 0 {
 			return fmt.Errorf("the project is %+v", q)

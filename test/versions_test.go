@@ -130,8 +130,11 @@ func versionsThroughTheClient(t *testing.T, c *client.Client) {
 	if succeed(t, err); !bytes.Equal(read, large) || !bytes.Equal(restored, large) {
 		t.Errorf("read %.20q, and restored %.20q", read, restored)
 	}
-	if n, err := c.DiscardVersions(ctx, "/p/put"); n != 1 || err != nil {
+	if n, err := c.DiscardVersions(ctx, "/p/put"); n != 2 || err != nil {
 		t.Errorf("discarded the versions of %d files: %v", n, err)
+	}
+	if versions, err = c.EarlierVersions(ctx, "/p/put"); len(versions) > 0 || err != nil {
+		t.Errorf("the versions are still %+v: %v", versions, err)
 	}
 }
 

@@ -76,7 +76,8 @@ func copyStream(ctx context.Context, cmd *cobra.Command, c *client.Client, sourc
 	case dest == "-" && !slices.ContainsFunc(sources, offGrid):
 		return printFiles(ctx, cmd.OutOrStdout(), c, sources)
 	case len(sources) == 1 && onGrid(dest):
-		return c.Put(ctx, gridPath(dest), cmd.InOrStdin(), client.PutOptions{})
+		// A producer that has failed looks like one that has finished.
+		return c.Recoverable().Put(ctx, gridPath(dest), cmd.InOrStdin(), client.PutOptions{})
 	}
 	return errors.New("- needs the grid at the other end; run it as `twinfs cp - twinfs:/FILE` or `twinfs cp twinfs:/FILE... -`")
 }

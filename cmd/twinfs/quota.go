@@ -110,8 +110,9 @@ type quotaRow struct {
 	DefaultBytes   bool      `json:"default_bytes"`
 	DefaultFiles   bool      `json:"default_files"`
 
-	SafetyNetBytes int64 `json:"safety_net_bytes"`
-	SafetyNetFiles int64 `json:"safety_net_files"`
+	SafetyNetBytes   int64 `json:"safety_net_bytes"`
+	SafetyNetFiles   int64 `json:"safety_net_files"`
+	SafetyNetDropped int64 `json:"safety_net_dropped"`
 }
 
 func writeQuotas(out io.Writer, quotas []client.Quota, names *ownerNames, asJSON bool) error {
@@ -135,7 +136,7 @@ func writeQuotas(out io.Writer, quotas []client.Quota, names *ownerNames, asJSON
 		} else if err := writeJSON(out, quotaRow{
 			q.Kind, name, q.ID, q.Bytes, q.MaxBytes, q.Files, q.MaxFiles, q.DeletedBytes, q.DeletedFiles, q.Trash.Seconds(), q.Versions, q.Counting,
 			q.SoftBytes, q.SoftFiles, q.Grace.Seconds(), q.BytesGraceEnds, q.FilesGraceEnds, q.DefaultBytes, q.DefaultFiles,
-			q.SafetyNetBytes, q.SafetyNetFiles,
+			q.SafetyNetBytes, q.SafetyNetFiles, q.SafetyNetDropped,
 		}); err != nil {
 			return err
 		}
@@ -175,6 +176,9 @@ func quotaCells(q client.Quota, name string) string {
 	}
 	if q.SafetyNetBytes > 0 || q.SafetyNetFiles > 0 {
 		notes = append(notes, human.Bytes(q.SafetyNetBytes)+" more in the safety net (see `twinfs trash --help`)")
+	}
+	if q.SafetyNetDropped > 0 {
+		notes = append(notes, describeNetLoss(q))
 	}
 	return strings.Join([]string{
 		q.Kind, human.Printable(name), human.Bytes(q.Bytes), orDash(q.SoftBytes, human.Bytes(q.SoftBytes)), orDash(q.MaxBytes, human.Bytes(q.MaxBytes)),

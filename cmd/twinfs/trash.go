@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -97,10 +98,14 @@ func trashOnCommand(a *app) *cobra.Command {
 // turnOnCommand completes `trash on` or `versions on`.
 func (a *app) turnOnCommand(cmd *cobra.Command, versions bool) *cobra.Command {
 	keep := cmd.Flags().String("keep", "", "for how long, in the trash and as versions, even what is kept already (otherwise as before, or at first 7d)")
+	shorten := cmd.Flags().Bool("shorten", false, "allow a shorter time than before, which ends what is kept already sooner, or at once")
 	var recursive bool
 	recursiveFlag(cmd, &recursive, "do the same in all projects below it, even those with a limit or with no schedule of snapshots")
 	turnOn := func(ctx context.Context, c *client.Client, dir string) error {
 		age, err := parseAge("keep", *keep)
+		if err == nil && *shorten {
+			err = c.ShortenTrash(ctx, dir, age)
+		}
 		switch {
 		case !cmd.Flags().Changed("keep"):
 			return c.TurnTrashOn(ctx, dir, versions)
@@ -161,6 +166,19 @@ func turnOnBelow(ctx context.Context, c *client.Client, dir string, all, version
 	return lacking.Load(), err
 }
 
+func describeNetLoss(q client.Quota) string {
+	return fmt.Sprintf("for want of room or quota, the safety net has given up %s early, deleted or replaced up to %s",
+		human.Count(q.SafetyNetDropped, "file"), q.SafetyNetDroppedThrough.Format(time.DateTime))
+}
+
+// warnOfNetLoss is for the commands that look in the safety net. It names one user at most, and its own failure is none of theirs.
+func warnOfNetLoss(ctx context.Context, cmd *cobra.Command, c *client.Client) {
+	quotas, _ := c.Quotas(ctx)
+	if i := slices.IndexFunc(quotas, func(q client.Quota) bool { return q.SafetyNetDropped > 0 }); i >= 0 {
+		cmd.PrintErrf("%s: warning: %s (uid %d; see `twinfs quota`)\n", cmd.CommandPath(), describeNetLoss(quotas[i]), quotas[i].ID)
+	}
+}
+
 type trashRow struct {
 	Path      string    `json:"path"`
 	Inode     uint64    `json:"inode"`
@@ -183,6 +201,7 @@ func trashListCommand(a *app) *cobra.Command {
 	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		const columns = "%-19s  %-12s  %8v  %10s  %12v  %s\n" // fixed, so that a long list streams
 		out := cmd.OutOrStdout()
+		warnOfNetLoss(ctx, cmd, c)
 		if !*asJSON {
 			fmt.Fprintf(out, columns, "DELETED", "KEPT FOR", "BY UID", "SIZE", "INODE", "PATH")
 		}
@@ -235,6 +254,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 			o.To = gridPath(args[1])
 		}
 		o.Inode = wire.InoOfShown(*inode)
+		warnOfNetLoss(ctx, cmd, c)
 		done, err := c.Restore(ctx, gridPath(args[0]), o)
 		if err == nil || done.Files > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "restored %s\n", human.Count(done.Files, "file"))

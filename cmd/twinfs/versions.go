@@ -57,7 +57,7 @@ func versionsCommand(a *app) *cobra.Command {
 	a.commandOnMount(discard, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
 		n, err := c.DiscardVersions(ctx, gridPath(args[0]))
 		if err == nil {
-			fmt.Fprintf(discard.OutOrStdout(), "deleted the earlier versions of %s for good\n", human.Count(n, "file"))
+			fmt.Fprintf(discard.OutOrStdout(), "deleted the earlier versions of %s for good; any deleted files stay until `twinfs trash empty`\n", human.Count(n, "file"))
 		}
 		return err
 	})
@@ -105,6 +105,7 @@ func versionsListCommand(a *app) *cobra.Command {
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print each version as a line of JSON")
 	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
+		warnOfNetLoss(ctx, cmd, c)
 		dir, versions, err := listVersions(ctx, c, gridPath(args[0]))
 		if err != nil {
 			return err

@@ -234,7 +234,7 @@ func TestKL39WrongClocksDoNotEmptyTheTrash(t *testing.T) {
 	expectKept("after every clock was stepped back and then ahead")
 
 	g.step(0, 0, 0, 0)
-	g.check(admin.SetTrash(ctx, "brief", 3*time.Second))
+	g.check(admin.ShortenTrash(ctx, "brief", 3*time.Second))
 	discard("brief/file")
 	g.restart("", 2*day, 2*day, 2*day, 0)
 	expectKept("after a restart with three clocks ahead")

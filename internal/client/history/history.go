@@ -246,10 +246,13 @@ func (d *Directory) LastRemoved() (files []File) {
 	return files
 }
 
-// FilesAt is At, as a listing.
+// FilesAt is At, as a listing. A file whose contents of that time were not kept has no Attr.
 func (d *Directory) FilesAt(t int64) (files []File) {
 	then, withheld := d.At(t)
 	for _, one := range then {
+		if one.Availability == Older {
+			one.File = File{Entry: one.Entry}
+		}
 		files = append(files, one.File)
 	}
 	if withheld > 0 {

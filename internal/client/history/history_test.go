@@ -29,3 +29,13 @@ func TestX1412ANameHasNoLabelForWhatItsFileHeldWhileItWasAnothers(t *testing.T) 
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestZ12ATimeThatWasSkippedShowsNoOtherContents(t *testing.T) {
+	file := &wire.Attr{Ino: 1, Nlink: 1, Mode: syscall.S_IFREG, Size: 1}
+	d := &Directory{Entries: []*wire.HistoryEntry{{Name: []byte("f"), Saved: 30, Attr: file, Versions: []*wire.Version{{From: 10, Until: 20, Attr: file}}}}}
+	for at, want := range map[int64]bool{15: true, 25: false, 35: true} {
+		if shown := d.FilesAt(at)[0].Attr != nil; shown != want {
+			t.Errorf("at %d, that the file can be opened is %v", at, shown)
+		}
+	}
+}

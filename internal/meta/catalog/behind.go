@@ -38,8 +38,13 @@ func (f *file) noteReached(site int) {
 	}
 }
 
-// IsLost reports whether some of a file's contents have no sound copy on record. Stores that are merely down do not count.
+// IsLost reports whether some of a file's contents have no sound copy on record, and no store may yet turn out to have one.
+// One that has been given up may, until it is removed, and so may one whose disk is still being compared.
 func IsLost(r kv.Reader, ino uint64, c Contents) (bool, error) {
 	f := reading(peekingStores{r}).openContents(ino, c)
-	return f.short.lost > 0, f.close()
+	lost := f.short.lost > 0
+	if lost {
+		f.eachStore(func(s *Store) { lost = lost && (s.State == Removed || s.State != Gone && !s.InDoubt()) })
+	}
+	return lost, f.close()
 }

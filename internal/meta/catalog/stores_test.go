@@ -44,3 +44,20 @@ func TestX1140AStoreThatWasAddedAgainSinceABackupBringsItsCopiesBack(t *testing.
 		t.Error("it takes new copies without an operator's word")
 	}
 }
+
+func TestQ22AFileIsNotLostWhileAStoreThatHadItMayReturn(t *testing.T) {
+	w := newWorld(t)
+	w.write("data", north1, south1)
+	w.alter(MarkDown, north1)
+	w.alter(MarkDown, south1)
+	for _, end := range []func(kv.Txn, uint32) (*Store, error){GiveUp, Remove} {
+		var state State
+		for _, id := range []uint32{north1, south1} {
+			state = w.alter(end, id).State
+			w.sweep(id)
+		}
+		if lost, err := IsLost(w.keys, ino, *w.contents(ino)); err != nil || lost != (state == Removed) || w.backlog().UnreachableFiles != 1 {
+			t.Errorf("with its stores in state %d, that it is lost is %v (%v), and the backlog is %v", state, lost, err, w.backlog())
+		}
+	}
+}

@@ -22,6 +22,7 @@ const (
 	AbsenceTable   Prefix = 'a' // when metadata servers have lately been out of sync; see namespace/absence.go
 	CaughtTable    Prefix = 'k' // inode, and a version or zero: a safety net is to keep that; see namespace/safetynet.go
 	GapsTable      Prefix = 'G' // the gaps in time that do not count toward expiry; see package namespace/ages
+	NetLossTable   Prefix = 'N' // safety net: what it has lately given up early, which may be out of date; see namespace/netloss.go
 	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go
 
 	// Package namespace/snapshots describes these.

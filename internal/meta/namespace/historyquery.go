@@ -116,9 +116,9 @@ func (l *historyListing) addFormer(key, value []byte) error {
 	} else if err != nil {
 		return err
 	}
-	if n.links > 0 {
+	if entry.NowFrom = n.stamps.named; n.links > 0 {
 		entry.NowDir = &wire.Ref{Ino: n.parent, Signature: l.env.Seal.Signature(l.holder, n.parent)}
-		entry.NowName, entry.NowFrom = n.name, n.stamps.named
+		entry.NowName = n.name
 	}
 	return l.describe(entry, n)
 }

@@ -29,6 +29,7 @@ type restoreModel struct {
 	snapshots []string
 	written   int
 	history   []string
+	closed    bool // a restore has changed a directory's rights since the last change that was none
 }
 
 type modelUser struct {
@@ -182,6 +183,7 @@ func (m *restoreModel) change(u *modelUser) {
 		for _, u := range m.users {
 			clear(u.keptOpen)
 		}
+		m.closed = false
 		m.look()
 	}
 }
@@ -200,12 +202,16 @@ func (m *restoreModel) judge(caller *modelUser, mayReplace func(string) bool, re
 	whole := restore()
 	after, lasting := m.treeAt(""), map[string]bool{}
 	for p, f := range after {
-		for _, u := range m.users { // closing a directory takes no descriptor from a bystander, any more than a chmod does
-			if f.kind == typeDir && before[p].ino == f.ino && before[p].attrs != f.attrs && u != caller {
-				clear(u.keptOpen)
-			}
+		m.closed = m.closed || f.kind == typeDir && before[p].ino == f.ino && before[p].attrs != f.attrs
+		if old := asideSuffix.ReplaceAllString(p, ""); mayReplace(p) { // the snapshot may have the very name that it was moved aside to
+			lasting[fmt.Sprint(old, before[old])] = true
 		}
 		lasting[fmt.Sprint(asideSuffix.ReplaceAllString(p, ""), f)] = true
+	}
+	for _, u := range m.users {
+		if m.closed && u != caller { // that takes no descriptor from a bystander, any more than a chmod does
+			clear(u.keptOpen)
+		}
 	}
 	gained := m.look()
 	for p, was := range before {

@@ -59,7 +59,7 @@ func (c *call) catchesRemoval(n *inode, asked bool) (bool, error) {
 	switch {
 	case c.shadow != nil: // the server decides again
 		return false, nil
-	case asked:
+	case asked, c.isInStopgap(n, n.stamps.born):
 		return c.mayCatch(n)
 	case n.isDir() && leadsToSafetyNet(c.r, n.ino): // so that the tree can be restored
 		return true, nil
@@ -71,7 +71,7 @@ func (c *call) catchesRemoval(n *inode, asked bool) (bool, error) {
 	return c.mayCatch(n)
 }
 
-// mayCatch leaves out a file that cannot be read for want of a sound copy. Removing or replacing such a file is
+// mayCatch leaves out a file that has no sound copy, if no store can return with one. Removing or replacing such a file is
 // how an operator clears the alarm, which the net would keep up for a week.
 func (c *call) mayCatch(n *inode) (bool, error) {
 	if retired := gate.Retired(c.r); !retired || n.contents.Stored == 0 {
@@ -79,6 +79,20 @@ func (c *call) mayCatch(n *inode) (bool, error) {
 	}
 	lost, err := catalog.IsLost(c.r, n.ino, n.contents)
 	return !lost && err == nil, err
+}
+
+// catchTop has a project's top kept for as long as the safety net would keep it. It stays in its
+// own project, whose settings last only while something counts there.
+func (c *call) catchTop(n *inode) {
+	c.tx.Put(caughtKey(n.ino, 0), nil)
+	c.tx.Adjust(quota.Project(n.ino), func(a *quota.Account) { a.Retention = max(a.Retention, quota.SafetyNetTime) })
+}
+
+// checkGrowthInNet holds a deleted file that is still being written to the quotas that it has left.
+func (c *call) checkGrowthInNet(n *inode) error {
+	project, _, err := projectAbove(c.r, n.parent)
+	whole := quota.Charge{UID: n.uid, GID: n.gid, Project: project, Usage: quota.Usage{Bytes: int64(n.contents.Stored)}}
+	return cmp.Or(err, whole.Fits(c.r.Get, quota.Resize{}, c.env.Now))
 }
 
 // catchLink is for a file that has just lost one of several names. If the safety net would have taken the
@@ -98,6 +112,10 @@ func (c *call) catchLink(p place, before *inode, named int64, asked bool) error 
 func (c *call) catchesContents(n *inode, edits []*wire.Edit) (catches, always bool, err error) {
 	if n.links == 0 || n.contents.Size == 0 {
 		return false, false, nil
+	}
+	if c.isInStopgap(n, n.stamps.saved) {
+		catches, err = c.mayCatch(n)
+		return catches, catches, err
 	}
 	missed, err := c.missedIn(n, n.stamps.saved)
 	if missed == nil {
@@ -164,7 +182,7 @@ func (n *inode) passesToSafetyNet(tx kv.Txn, now int64) uint64 {
 
 func leadsToSafetyNet(r kv.Reader, dir uint64) bool {
 	n := firstOnTrail(r, dir)
-	return n != nil && quota.IsSafetyNet(n.project)
+	return n != nil && (quota.IsSafetyNet(n.project) || n.isTop() && hasCaughtPart(r, n.ino))
 }
 
 // mayHaveCaught reports whether a safety net may have something of a directory's that the caller could see.
@@ -252,10 +270,16 @@ func loadCaught(r kv.Reader, key []byte) (caught, error) {
 func Evict(tx kv.Txn, env catalog.Env, due Due) (done bool, err error) {
 	key := []byte(due)
 	if key[0] != trashTable {
-		return true, endRecord(tx, env, due, func(r record) (bool, error) { return quota.IsSafetyNet(r.project), nil })
+		return true, endRecord(tx, env, due, func(r record) (bool, error) {
+			if quota.IsSafetyNet(r.project) && key[0] == versionTable {
+				noteNetLoss(tx, r.project, r.keptFrom, env.Now)
+			}
+			return quota.IsSafetyNet(r.project), nil
+		})
 	}
 	return true, amend(tx, trashedIno(key), func(tx *quota.Txn, n *inode) error {
 		if n.trashed() && bytes.Equal(n.trashKey(), key) {
+			noteNetLoss(tx, n.project, n.deleted, env.Now)
 			n.discard(tx)
 		}
 		return nil

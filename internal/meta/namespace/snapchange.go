@@ -151,6 +151,7 @@ const (
 type keeping struct {
 	bytes, maxBytes  int64
 	images, maxFiles int64
+	largest          int64 // the most bytes that any of them shows
 }
 
 // loadKeeping takes each limit from the project, unless an administrator has set an allowance. Failing that, it takes the
@@ -169,7 +170,8 @@ func loadKeeping(r kv.Reader, top *inode, p *snapshots.Policy) (keeping, error) 
 	user, group := limitOf(quota.Subject{Kind: wire.Quota_USER, ID: uint64(top.uid)}), limitOf(quota.Subject{Kind: wire.Quota_GROUP, ID: uint64(top.gid)})
 	return keeping{
 		bytes: int64(bytes), maxBytes: cmp.Or(p.Allowance, own.Bytes, max(size.Bytes, cmp.Or(user.Bytes, group.Bytes, leastAllowance))),
-		images: int64(images), maxFiles: cmp.Or(own.Files, max(size.Files, cmp.Or(user.Files, group.Files, leastFiles))),
+		largest: size.Bytes,
+		images:  int64(images), maxFiles: cmp.Or(own.Files, max(size.Files, cmp.Or(user.Files, group.Files, leastFiles))),
 	}, cmp.Or(err, uncounted, unmeasured)
 }
 
@@ -287,7 +289,7 @@ type SnapshotWork struct{ Take, Expire []uint64 }
 // FindSnapshotWork reads every project's policy.
 func FindSnapshotWork(r kv.Reader, now int64) (work SnapshotWork, err error) {
 	err = snapshots.EachPolicy(r, func(p *snapshots.Policy) error {
-		if p.HasExpired(r, now) {
+		if p.HasExpired(r, now) && withStopgaps(r, p).HasExpired(r, now) {
 			work.Expire = append(work.Expire, p.Project)
 		}
 		if p.IsDue(now) {
@@ -312,7 +314,7 @@ func dueSnapshot(r kv.Reader, p *snapshots.Policy) (*snapshots.Snapshot, error) 
 	} else if err != nil || kept.checkAllowance() == nil {
 		return s, err
 	}
-	if room, err := snapshots.HasRoomForStopgap(r, p.Project); !room || err != nil {
+	if room, err := snapshots.HasRoomForStopgap(r, p.Project); !room && !kept.affordsStopgaps() || err != nil {
 		return nil, err
 	}
 	s.Stopgap = true
@@ -341,7 +343,7 @@ func ExpireSnapshots(tx kv.Txn, project uint64, agreed int64) ([]*snapshots.Snap
 	if err != nil {
 		return nil, err
 	}
-	ended, err := p.Expire(tx, agreed)
+	ended, err := withStopgaps(tx, p).Expire(tx, agreed)
 	if err != nil {
 		return nil, err
 	}

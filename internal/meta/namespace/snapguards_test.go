@@ -116,11 +116,12 @@ func TestX2390AnOwnerWhoSpendsTheAllowanceStopsNoSchedule(t *testing.T) {
 	}
 	for day := range 20 {
 		work(day)
-		equal(t, "the snapshots", len(member.snapsOf("p").Snapshots), 3)
-		equal(t, "the kept bytes", member.snapsOf("p").KeptBytes, 14)
+		older := min(day, 6) // stopgaps, which there is room to keep for their week
+		equal(t, "the snapshots", len(member.snapsOf("p").Snapshots), 3+older)
+		equal(t, "the kept bytes", member.snapsOf("p").KeptBytes, int64(14+4*older))
 		member.wantText("p/.twinfs-snapshots/"+nameOf(0)+"/work", "good")
 		member.wantText(inS+"/ballast", "0123456789")
-		member.wantText("p/.twinfs-snapshots/"+nameOf(2)+"/work", fmt.Sprintf("%04d", day))
+		member.wantText("p/.twinfs-snapshots/"+nameOf(2+older)+"/work", fmt.Sprintf("%04d", day))
 		thief.refused(wire.NotPermitted, thief.snapOf(wire.SnapshotChange_DELETE, nameOf(2), 0))
 		thief.refused(wire.OverQuota, thief.snapOf(wire.SnapshotChange_LOCK, nameOf(2), 9*fullDay))
 	}
@@ -132,7 +133,7 @@ func TestX2390AnOwnerWhoSpendsTheAllowanceStopsNoSchedule(t *testing.T) {
 	for day := range 5 {
 		work(day)
 	}
-	equal(t, "the snapshots while none expires", len(member.snapsOf("p").Snapshots), 4)
+	equal(t, "the snapshots while none expires", len(member.snapsOf("p").Snapshots), 9+2) // which is all that there is room for
 
 	root.ok(&wire.SnapshotChange{Dir: root.ref("p"), Action: wire.SnapshotChange_ALLOW, Allowance: 1000})
 	root.passDays(10)

@@ -19,8 +19,8 @@ func (r *restoration) isPlain(at site, p place, n, then *inode) bool {
 		return false
 	case n.links <= 1 && n.parent == at.now && bytes.Equal(n.name, p.name):
 		return true
-	case written && n.parent != at.now && r.whereIs(n.parent, maxWalked).private:
-		return false // it would bring its past out of there
+	case written && n.parent != at.now && (r.whereIs(n.parent, maxWalked).private || r.whereIs(at.now, maxWalked).private):
+		return false // it would bring its past out of there, or whoever has it open in
 	case n.links > 0:
 		return !n.isDir() && !n.misplacedIn(p.dir) && r.hasOnlyOldNames(n)
 	}

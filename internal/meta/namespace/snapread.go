@@ -185,14 +185,13 @@ func (c *call) readInSnapshot(req *wire.Request, ref *wire.Ref) error {
 }
 
 // leadsToSnapshots reports whether a name in a directory of the present stands for the list of snapshots.
-// An entry that had the name before the directory became a project keeps it until there is a snapshot.
+// An entry that had the name before the directory became a project keeps it until it is renamed.
 func (c *call) leadsToSnapshots(dir *inode, name []byte) bool {
 	if !wire.IsSnapshotsDir(name) || c.snapshot != nil || !dir.isTop() || dir.links == 0 || !gate.Retired(c.r) {
 		return false
 	}
-	newest, err := snapshots.Newest(c.r, dir.ino)
 	_, taken := c.r.Get(entryKey(dir.ino, name))
-	return !taken || newest != 0 || err != nil
+	return !taken
 }
 
 // lookupInSnapshots follows names from the list of a project's snapshots, or from within one.

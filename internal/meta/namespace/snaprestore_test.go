@@ -254,6 +254,19 @@ func TestA1NorIntoOneThatItsCallerOpenedWhileItsDirectoryWasOpen(t *testing.T) {
 	equal(t, "the open file", inlineContents(owner.ok(&wire.Open{File: opened.Attr.Ref(), Read: true, Held: opened.Grant})), "public")
 }
 
+func TestA1NorIntoOneThatWasOpenedElsewhere(t *testing.T) {
+	_, owner, member := snapProject(t)
+	member.create("p/d", typeDir|0o700)
+	member.setText("p/d/f", "secret")
+	owner.snap("s")
+	member.setText("p/d/f", "public")
+	member.ok(member.renameOf("p/d/f", "p/f"))
+	opened := owner.ok(&wire.Open{File: owner.ref("p/f"), Read: true})
+	owner.ok(owner.removeOf("p/f", false))
+	member.restoreFromS("")
+	equal(t, "the open file", inlineContents(owner.ok(&wire.Open{File: opened.Attr.Ref(), Read: true, Held: opened.Grant})), "public")
+}
+
 func TestA5NoHardLinkComesBackToWhatWasWrittenInPrivate(t *testing.T) {
 	root, owner, member := snapProject(t)
 	member.create("p/private", typeDir|0o700)

@@ -181,6 +181,7 @@ func TestAnUpgradeTurnsNoSnapshotsOn(t *testing.T) {
 	}
 	root.wantText("p/.twinfs-snapshots", "a plain file")
 	root.snap("s")
+	root.ok(root.renameOf("p/.twinfs-snapshots", "p/renamed"))
 	root.wantText(inS+"/.twinfs-snapshots", "a plain file")
 }
 
@@ -337,7 +338,7 @@ func TestASpentAllowanceStopsNamedSnapshotsButNoWriteAndKeepsTheLast(t *testing.
 	root.passDays(30)
 	root.freeAll()
 	left := owner.snapsOf("p").Snapshots
-	equal(t, "the snapshots left", len(left), 2)
+	equal(t, "the snapshots left", len(left), 1+7)
 	owner.wantText("p/.twinfs-snapshots/"+string(left[0].Name)+"/f", "secondtext")
 	owner.wantText("p/.twinfs-snapshots/"+string(left[1].Name)+"/f", "third text")
 	equal(t, "the kept bytes at last", owner.snapsOf("p").KeptBytes, 10)

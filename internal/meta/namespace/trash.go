@@ -48,8 +48,12 @@ func (c *call) dispose(n, before *inode, recoverable bool) error {
 	case err != nil:
 		return err
 	case caught:
-		n.project = quota.SafetyNet(n.uid)
-		c.addFormer(n, n.parent, n.name, n.project, n.stamps.named, removed)
+		if n.isTop() {
+			c.catchTop(n)
+		} else {
+			n.project = quota.SafetyNet(n.uid)
+		}
+		c.addFormer(n, n.parent, n.name, quota.SafetyNet(n.uid), n.stamps.named, removed)
 		if n.isDir() && !recoverable { // the net has only those of its files that may have been missed
 			c.markLostLink(n.ino, c.keptFrom())
 		}

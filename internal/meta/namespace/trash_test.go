@@ -13,7 +13,7 @@ import (
 
 func (g *grid) keepTrash(p string, keep time.Duration) {
 	change := g.root.projectOf(p)
-	change.TrashNanos = new(int64(keep))
+	change.TrashNanos, change.Shortens = new(int64(keep)), true
 	g.root.ok(change)
 }
 

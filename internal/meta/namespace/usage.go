@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -83,6 +85,8 @@ func (c *call) showQuota(s quota.Subject, a quota.Account) error {
 	}
 	net, err := quota.Load(c.r.Get, quota.Project(quota.SafetyNet(uint32(s.ID))))
 	q.SafetyNetBytes, q.SafetyNetFiles = net.Bytes, net.Files
+	loss := loadNetLoss(c.r, quota.SafetyNet(uint32(s.ID)), c.env.Now)
+	q.SafetyNetDropped, q.SafetyNetDroppedThrough = loss.items, loss.through
 	return err
 }
 
@@ -156,6 +160,9 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 	if err := quota.CheckLimits(c.r.Get, s, op); err != nil {
 		return err
 	}
+	if err := c.checkKeepingTime(s, op); err != nil {
+		return err
+	}
 	c.tx.Adjust(s, func(a *quota.Account) {
 		a.SetLimits(op)
 		if op.TrashNanos != nil {
@@ -173,6 +180,19 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 		}
 	})
 	return nil
+}
+
+// checkKeepingTime refuses to end anything sooner than it was promised, unless that is asked for.
+func (c *call) checkKeepingTime(s quota.Subject, op *wire.QuotaChange) error {
+	if op.GetTrashNanos() == 0 || op.KeepTime || op.Shortens {
+		return nil
+	}
+	a, err := quota.Load(c.r.Get, s)
+	if err == nil && op.GetTrashNanos() < a.Retention && a.DeletedFiles+a.Records > 0 {
+		return wire.Errorf(wire.Invalid, "its deleted files and versions were to be kept for %s, and a shorter time would end them early; "+
+			"give at least that, or add --shorten", human.Duration(time.Duration(a.Retention)))
+	}
+	return err
 }
 
 // An Origin says where an inode came from, and whose it is.

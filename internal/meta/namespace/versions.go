@@ -200,7 +200,7 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 	if cuts && (op.Change == nil || op.Change.Uid == nil && op.Change.Gid == nil) {
 		c.tx.Lenient = true
 	}
-	since := n.stamps.saved
+	since, stored := n.stamps.saved, n.contents.Stored
 	err := c.nextGeneration(n, kept, project, written, func(env catalog.Env) error {
 		if n.contents.Generation == 0 && kv.IsSpeculative(c.tx) {
 			_ = kv.Add(c.tx, c.renumberLayout) // which cannot fail
@@ -212,6 +212,9 @@ func (c *call) saveContents(n *inode, op *wire.Save) error {
 	}
 	if marked && n.kept.newest != kept.newest {
 		c.tx.Put(caughtKey(n.ino, n.kept.newest), nil)
+	}
+	if err == nil && quota.IsSafetyNet(n.project) && n.contents.Stored > stored {
+		err = c.checkGrowthInNet(n)
 	}
 	if err == nil && sampled {
 		err = n.noteSampled(c.tx, since)
@@ -430,8 +433,16 @@ func (c *call) versionChange(op *wire.VersionChange) (result, error) {
 		return result{}, wire.NotPermitted
 	case n.kept.count == 0:
 		return result{}, errNoVersion
+	case op.Version == 0:
+		return result{}, n.discardVersions(c.tx)
 	}
-	return result{}, n.discardVersions(c.tx)
+	versions, err := oldestVersions(c.r, n, discardedPerStep)
+	if versions = slices.DeleteFunc(versions, func(v *version) bool { return v.until > op.Version }); err != nil || len(versions) == 0 {
+		return result{}, cmp.Or(err, error(errNoVersion))
+	}
+	err = n.dropOldest(c.tx, len(versions))
+	n.store(c.tx)
+	return result{}, err
 }
 
 func (c *call) mayRevert(n *inode) error {

@@ -14,7 +14,7 @@ import (
 
 func (g *grid) keepVersions(p string, keep time.Duration) {
 	change := g.root.projectOf(p)
-	change.TrashNanos, change.Versions = new(int64(keep)), new(true)
+	change.TrashNanos, change.Versions, change.Shortens = new(int64(keep)), new(true), true
 	g.root.ok(change)
 	g.adoptAll()
 }

@@ -187,6 +187,7 @@ type HistoryEntry struct {
 	Restored int64      `protobuf:"varint,10,opt,name=restored,proto3" json:"restored,omitempty"` // the version that those were put back from, if any
 	Versions []*Version `protobuf:"bytes,11,rep,name=versions,proto3" json:"versions,omitempty"`  // oldest first
 	// For a former entry of a file that has a name: one of its names, and since when.
+	// For one of a deleted file, now_from alone is set: since when it had had its last name.
 	NowDir        *Ref   `protobuf:"bytes,12,opt,name=now_dir,json=nowDir,proto3" json:"now_dir,omitempty"`
 	NowName       []byte `protobuf:"bytes,13,opt,name=now_name,json=nowName,proto3" json:"now_name,omitempty"`
 	NowFrom       int64  `protobuf:"varint,14,opt,name=now_from,json=nowFrom,proto3" json:"now_from,omitempty"`
@@ -482,6 +483,7 @@ type VersionChange struct {
 	File    *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Version int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // zero for the empty file that was made
 	// Instead, delete some of the oldest versions for good. It fails with NotFound if there are none.
+	// Unless version is zero, only those that ended by then count.
 	Discard       bool `protobuf:"varint,3,opt,name=discard,proto3" json:"discard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -151,6 +151,9 @@ type Quota struct {
 	// Only for a user: what the safety net has of theirs. It is no part of bytes and files.
 	SafetyNetBytes int64 `protobuf:"varint,37,opt,name=safety_net_bytes,json=safetyNetBytes,proto3" json:"safety_net_bytes,omitempty"`
 	SafetyNetFiles int64 `protobuf:"varint,38,opt,name=safety_net_files,json=safetyNetFiles,proto3" json:"safety_net_files,omitempty"`
+	// If it has lately given things up early: how many, and when the newest of them had been deleted or replaced.
+	SafetyNetDropped        int64 `protobuf:"varint,39,opt,name=safety_net_dropped,json=safetyNetDropped,proto3" json:"safety_net_dropped,omitempty"`
+	SafetyNetDroppedThrough int64 `protobuf:"varint,40,opt,name=safety_net_dropped_through,json=safetyNetDroppedThrough,proto3" json:"safety_net_dropped_through,omitempty"`
 	// Only for a project.
 	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	TrashNanos    int64  `protobuf:"varint,10,opt,name=trash_nanos,json=trashNanos,proto3" json:"trash_nanos,omitempty"` // how long deleted files are kept; zero if the trash is off
@@ -305,6 +308,20 @@ func (x *Quota) GetSafetyNetBytes() int64 {
 func (x *Quota) GetSafetyNetFiles() int64 {
 	if x != nil {
 		return x.SafetyNetFiles
+	}
+	return 0
+}
+
+func (x *Quota) GetSafetyNetDropped() int64 {
+	if x != nil {
+		return x.SafetyNetDropped
+	}
+	return 0
+}
+
+func (x *Quota) GetSafetyNetDroppedThrough() int64 {
+	if x != nil {
+		return x.SafetyNetDroppedThrough
 	}
 	return 0
 }
@@ -474,6 +491,7 @@ type QuotaChange struct {
 	DefaultFiles  bool                   `protobuf:"varint,35,opt,name=default_files,json=defaultFiles,proto3" json:"default_files,omitempty"`
 	TrashNanos    *int64                 `protobuf:"varint,6,opt,name=trash_nanos,json=trashNanos,proto3,oneof" json:"trash_nanos,omitempty"`
 	KeepTime      bool                   `protobuf:"varint,21,opt,name=keep_time,json=keepTime,proto3" json:"keep_time,omitempty"` // trash_nanos is only for a project that has no keeping time yet
+	Shortens      bool                   `protobuf:"varint,37,opt,name=shortens,proto3" json:"shortens,omitempty"`                 // trash_nanos may be less than what is kept already was promised
 	Versions      *bool                  `protobuf:"varint,20,opt,name=versions,proto3,oneof" json:"versions,omitempty"`           // whether the trash keeps earlier versions too; it must be on
 	Scratch       bool                   `protobuf:"varint,36,opt,name=scratch,proto3" json:"scratch,omitempty"`                   // the project is to have no scheduled snapshots. Any other new one gets a schedule
 	Dissolve      bool                   `protobuf:"varint,7,opt,name=dissolve,proto3" json:"dissolve,omitempty"`                  // dir is to be a project no longer
@@ -598,6 +616,13 @@ func (x *QuotaChange) GetTrashNanos() int64 {
 func (x *QuotaChange) GetKeepTime() bool {
 	if x != nil {
 		return x.KeepTime
+	}
+	return false
+}
+
+func (x *QuotaChange) GetShortens() bool {
+	if x != nil {
+		return x.Shortens
 	}
 	return false
 }
@@ -983,7 +1008,7 @@ var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
 	"\n" +
-	"\vquota.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\xda\x05\n" +
+	"\vquota.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\xc5\x06\n" +
 	"\x05Quota\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.twinfs.v1.Quota.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -1004,7 +1029,9 @@ const file_quota_proto_rawDesc = "" +
 	"\rdefault_bytes\x18# \x01(\bR\fdefaultBytes\x12#\n" +
 	"\rdefault_files\x18$ \x01(\bR\fdefaultFiles\x12(\n" +
 	"\x10safety_net_bytes\x18% \x01(\x03R\x0esafetyNetBytes\x12(\n" +
-	"\x10safety_net_files\x18& \x01(\x03R\x0esafetyNetFiles\x12\x12\n" +
+	"\x10safety_net_files\x18& \x01(\x03R\x0esafetyNetFiles\x12,\n" +
+	"\x12safety_net_dropped\x18' \x01(\x03R\x10safetyNetDropped\x12;\n" +
+	"\x1asafety_net_dropped_through\x18( \x01(\x03R\x17safetyNetDroppedThrough\x12\x12\n" +
 	"\x04path\x18\t \x01(\fR\x04path\x12\x1f\n" +
 	"\vtrash_nanos\x18\n" +
 	" \x01(\x03R\n" +
@@ -1031,7 +1058,7 @@ const file_quota_proto_rawDesc = "" +
 	"\x04ROOM\x10\x04\"I\n" +
 	"\tQuotaPage\x12(\n" +
 	"\x06quotas\x18\x01 \x03(\v2\x10.twinfs.v1.QuotaR\x06quotas\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x83\x05\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x9f\x05\n" +
 	"\vQuotaChange\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.twinfs.v1.Quota.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12 \n" +
@@ -1049,7 +1076,8 @@ const file_quota_proto_rawDesc = "" +
 	"\rdefault_files\x18# \x01(\bR\fdefaultFiles\x12$\n" +
 	"\vtrash_nanos\x18\x06 \x01(\x03H\x05R\n" +
 	"trashNanos\x88\x01\x01\x12\x1b\n" +
-	"\tkeep_time\x18\x15 \x01(\bR\bkeepTime\x12\x1f\n" +
+	"\tkeep_time\x18\x15 \x01(\bR\bkeepTime\x12\x1a\n" +
+	"\bshortens\x18% \x01(\bR\bshortens\x12\x1f\n" +
 	"\bversions\x18\x14 \x01(\bH\x06R\bversions\x88\x01\x01\x12\x18\n" +
 	"\ascratch\x18$ \x01(\bR\ascratch\x12\x1a\n" +
 	"\bdissolve\x18\a \x01(\bR\bdissolveB\f\n" +

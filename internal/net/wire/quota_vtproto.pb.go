@@ -41,6 +41,8 @@ func (m *Quota) CloneVT() *Quota {
 	r.DefaultFiles = m.DefaultFiles
 	r.SafetyNetBytes = m.SafetyNetBytes
 	r.SafetyNetFiles = m.SafetyNetFiles
+	r.SafetyNetDropped = m.SafetyNetDropped
+	r.SafetyNetDroppedThrough = m.SafetyNetDroppedThrough
 	r.TrashNanos = m.TrashNanos
 	r.Versions = m.Versions
 	r.Counting = m.Counting
@@ -116,6 +118,7 @@ func (m *QuotaChange) CloneVT() *QuotaChange {
 	r.DefaultBytes = m.DefaultBytes
 	r.DefaultFiles = m.DefaultFiles
 	r.KeepTime = m.KeepTime
+	r.Shortens = m.Shortens
 	r.Scratch = m.Scratch
 	r.Dissolve = m.Dissolve
 	if rhs := m.MaxBytes; rhs != nil {
@@ -355,6 +358,12 @@ func (this *Quota) EqualVT(that *Quota) bool {
 	if this.SafetyNetFiles != that.SafetyNetFiles {
 		return false
 	}
+	if this.SafetyNetDropped != that.SafetyNetDropped {
+		return false
+	}
+	if this.SafetyNetDroppedThrough != that.SafetyNetDroppedThrough {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -481,6 +490,9 @@ func (this *QuotaChange) EqualVT(that *QuotaChange) bool {
 		return false
 	}
 	if this.Scratch != that.Scratch {
+		return false
+	}
+	if this.Shortens != that.Shortens {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -693,6 +705,20 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SafetyNetDroppedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafetyNetDroppedThrough))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.SafetyNetDropped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafetyNetDropped))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.SafetyNetFiles != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafetyNetFiles))
@@ -981,6 +1007,18 @@ func (m *QuotaChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shortens {
+		i--
+		if m.Shortens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Scratch {
 		i--
@@ -1520,6 +1558,12 @@ func (m *Quota) SizeVT() (n int) {
 	if m.SafetyNetFiles != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafetyNetFiles))
 	}
+	if m.SafetyNetDropped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafetyNetDropped))
+	}
+	if m.SafetyNetDroppedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafetyNetDroppedThrough))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1619,6 +1663,9 @@ func (m *QuotaChange) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Scratch {
+		n += 3
+	}
+	if m.Shortens {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2195,6 +2242,44 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SafetyNetFiles |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafetyNetDropped", wireType)
+			}
+			m.SafetyNetDropped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafetyNetDropped |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafetyNetDroppedThrough", wireType)
+			}
+			m.SafetyNetDroppedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafetyNetDroppedThrough |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2833,6 +2918,26 @@ func (m *QuotaChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Scratch = bool(v != 0)
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shortens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shortens = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,6 +47,8 @@ type Policy struct {
 	Scratch   bool
 	Allowance int64 // in kept bytes; zero is the default
 	Schedule  []Rule
+	// SparesStopgaps lets them stay beyond their locks, for as long as the schedule says. It is not stored.
+	SparesStopgaps bool
 
 	lastScheduled int64 // when its schedule last came due
 	nextExpiry    int64 // or zero
@@ -116,8 +118,8 @@ func (p *Policy) Store(tx kv.Txn) error {
 //  2. No room can be made, since nothing may drop a locked snapshot.
 //  3. If the schedule stopped, no later work would ever be in a snapshot. If it went on as usual, kept bytes would have no bound.
 //
-// So the schedule goes on with stopgaps, each of which is locked only until the next is due. There are two
-// while one takes over from the other, and no third is taken for as long as the expiry of the first is put off.
+// So the schedule goes on with stopgaps, each of which is locked only until the next is due. Unless there is room to spare
+// them, there are two while one takes over from the other, and no third is taken until the first has expired.
 const maxStopgaps = 2
 
 // HasRoomForStopgap reports whether a project may take another.
@@ -204,8 +206,8 @@ func (p *Policy) Delete(tx kv.Txn, a Actor, name []byte) error {
 	if err != nil {
 		return err
 	}
-	if s.locked(tx, a.Earlier) && !a.Admin {
-		return s.refuseAsLocked("delete it sooner")
+	if spared := p.spared(s); spared.locked(tx, a.Earlier) && !a.Admin {
+		return spared.refuseAsLocked("delete it sooner")
 	}
 	s.remove(tx)
 	return nil
@@ -304,7 +306,24 @@ func (p *Policy) HasExpired(r kv.Reader, now int64) bool {
 		return false
 	}
 	all, err := All(r, p.Project)
-	return err != nil || slices.ContainsFunc(p.mayExpire(all), func(s *Snapshot) bool { return !s.locked(r, now) }) // Expire reports any damage
+	return err != nil || slices.ContainsFunc(p.mayExpire(all), func(s *Snapshot) bool { return p.isOver(r, s, now) }) // Expire reports any damage
+}
+
+func (p *Policy) isOver(r kv.Reader, s *Snapshot, now int64) bool {
+	if p.SparesStopgaps {
+		s = p.spared(s)
+	}
+	return !s.locked(r, now)
+}
+
+// spared returns a snapshot as it is if stopgaps have the keeping time of the most frequent rule.
+func (p *Policy) spared(s *Snapshot) *Snapshot {
+	if !s.Stopgap || len(p.Schedule) == 0 {
+		return s
+	}
+	rule, spared := slices.MinFunc(p.Schedule, func(a, b Rule) int { return cmp.Compare(a.Every, b.Every) }), *s
+	spared.LockedUntil = max(s.LockedUntil, s.Taken+rule.Keep)
+	return &spared
 }
 
 // expiredPerStep bounds one call of Expire.
@@ -317,7 +336,7 @@ func (p *Policy) Expire(tx kv.Txn, now int64) (ended []*Snapshot, err error) {
 		return nil, err
 	}
 	for _, s := range p.mayExpire(all) {
-		if !s.locked(tx, now) && len(ended) < expiredPerStep {
+		if p.isOver(tx, s, now) && len(ended) < expiredPerStep {
 			s.remove(tx)
 			ended = append(ended, s)
 		}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/twinfs/twinfs/internal/base/parallel"
+	"github.com/twinfs/twinfs/internal/client/history"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// DiscardVersions deletes for good the caller's earlier versions of the names at or below a path, and says how many files
+// they were of. That includes files that were replaced by new ones, and what files held before they were moved away.
+// Quotas fall at once. A name that has been deleted keeps its files until [Dir.EmptyTrash].
+func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, err error) {
+	defer d.describe(ctx, &err, "discard the versions of", name)
+	d = d.toChange()
+	at, err := d.walk(ctx, name, true)
+	if err != nil {
+		return 0, err
+	}
+	dir, last := &at.Dir, []byte(nil)
+	if at.kind != syscall.S_IFDIR {
+		if dir, last, err = d.fileEntry(ctx, name, true); err != nil {
+			return 0, err
+		}
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	job := &discarding{from: dir, workers: parallel.New(), fail: fail}
+	if last != nil {
+		if err := job.versions(ctx, at.ref, 0); err != nil {
+			return 0, err
+		}
+	}
+	job.below(ctx, dir.ref, string(last))
+	return job.files.Load(), context.Cause(ctx)
+}
+
+// A discarding is one call of DiscardVersions.
+type discarding struct {
+	from    *Dir
+	workers *parallel.Group
+	fail    context.CancelCauseFunc
+	files   atomic.Int64
+	seen    sync.Map // of inode numbers: the files that have been counted, and the directories that have been entered
+}
+
+func (j *discarding) isNew(ino uint64) bool {
+	_, seen := j.seen.LoadOrStore(ino, nil)
+	return !seen
+}
+
+// count notes the outcome of one discard.
+func (j *discarding) count(ino uint64, err error) error {
+	if absent(err) {
+		return nil
+	} else if err == nil && j.isNew(ino) {
+		j.files.Add(1)
+	}
+	return err
+}
+
+// versions discards those of a file that had ended by a time, or with zero all of them.
+func (j *discarding) versions(ctx context.Context, file *wire.Ref, through int64) error {
+	for {
+		_, err := j.from.client.changeVersion(ctx, &wire.VersionChange{File: file, Discard: true, Version: through})
+		if failure := j.count(file.Ino, err); err != nil {
+			return failure
+		}
+	}
+}
+
+// below discards in a directory: under one name, or under all and in the directories that have or had them.
+func (j *discarding) below(ctx context.Context, dir *wire.Ref, name string) {
+	past, err := history.Read(ctx, j.from.read, dir, name, 0)
+	if err != nil {
+		j.unlessOthers(err)
+		return
+	}
+	var children sync.WaitGroup
+	defer children.Wait()
+	present := map[string]bool{} // which come first
+	for _, e := range past.Entries {
+		present[string(e.Name)] = present[string(e.Name)] || e.Until == 0
+		deletedHere := e.Removed && e.Attr.GetNlink() == 0 && e.NowFrom == e.From
+		switch {
+		case e.Attr == nil:
+		case e.Attr.Mode&syscall.S_IFMT == syscall.S_IFDIR:
+			if name == "" && (e.Until == 0 || deletedHere) && j.isNew(e.Attr.Ino) {
+				j.workers.Branch(&children, func() { j.below(ctx, e.Attr.Ref(), "") })
+			}
+		case deletedHere && present[string(e.Name)]:
+			j.workers.Leaf(ctx, &children, 1, func() {
+				_, err := j.from.client.changeTrash(ctx, &wire.TrashChange{Ino: e.Attr.Ino, Discard: true})
+				if err = j.count(e.Attr.Ino, err); err != nil && name != "" {
+					j.fail(err)
+				}
+				j.unlessOthers(err)
+			})
+		case !deletedHere && len(e.Versions) > 0:
+			j.workers.Leaf(ctx, &children, 1, func() { j.unlessOthers(j.versions(ctx, e.Attr.Ref(), e.Until)) })
+		}
+	}
+}
+
+func (j *discarding) unlessOthers(err error) {
+	if err != nil && !errors.Is(err, wire.NotPermitted) && !errors.Is(err, wire.AccessDenied) {
+		j.fail(err)
+	}
+}

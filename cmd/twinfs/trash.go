@@ -50,7 +50,7 @@ func trashCommand(a *app) *cobra.Command {
 		"  twinfs trash on /projects/lhc --keep 7d\n  twinfs trash list /projects/lhc\n  twinfs trash restore /projects/lhc/run7",
 		trashOnCommand(a), off, trashListCommand(a), trashRestoreCommand(a), empty)
 	cmd.Long = "List and restore files that were deleted or renamed over, in projects whose trash is on.\n" +
-		"Elsewhere, the safety net keeps for seven days what is deleted through WebDAV, and files that changed while\n" +
+		"Elsewhere, the safety net keeps for seven days what a gateway deletes or replaces, and files that changed while\n" +
 		"a site or a server was cut off, if they are deleted or overwritten within a day of that. These commands show it too.\n" +
 		"Paths are the grid's, or those on a mount, whose users need no credential.\n" +
 		"For the old contents of a file that is overwritten or truncated in place, see `twinfs versions`."

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -33,4 +35,14 @@ func TestW13APathThatEndsInASlashNamesOnlyADirectory(test *testing.T) {
 	t.holds("a", "first")
 	t.holds("b", "second")
 	t.must(d.Rename(ctx, "dir/", "moved/"), d.Remove(ctx, "moved/"))
+}
+
+func TestW14ASnapshotsFileCanBeSynced(test *testing.T) {
+	t := newTrial(test)
+	ctx, d := t.ctx, t.near
+	t.must(d.Mkdir(ctx, "p", 0o755), d.SetTrash(ctx, "p", time.Hour), d.WriteFile(ctx, "p/f", bytes.Repeat([]byte{1}, 1<<20), 0o644))
+	t.must(d.CreateSnapshot(ctx, "p", "monday", 0))
+	f, err := d.Open(ctx, "p/"+client.SnapshotsDir+"/monday/f")
+	t.must(err)
+	t.must(f.Sync(), f.Close())
 }

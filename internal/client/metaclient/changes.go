@@ -19,9 +19,12 @@ const drainLimit = time.Second
 // changes are the calls that must happen at most once, and in order.
 type changes struct {
 	last     uint64 // the highest id given out
-	lowWater uint64 // the lowest id that is pending, or last+1
-	pending  map[uint64]*Call
-	unsent   []*Call // those of pending that are on no stream
+	lowWater uint64 // the lowest id that is pending and not set aside, or last+1
+	// setAside has, in order, the pending ids that lowWater has passed. Requests share it, so it is replaced and never changed.
+	setAside    []uint64
+	maySetAside func() bool // no primary of the last release can be met; nil for never
+	pending     map[uint64]*Call
+	unsent      []*Call // those of pending that are on no stream
 	// copying is when a primary last said that one of them waits for a copy. Others may be waiting behind it.
 	copying time.Time
 
@@ -30,10 +33,21 @@ type changes struct {
 	lastSync    time.Duration  // of the server that was last heard from
 }
 
+// retire sets aside any change that a great many have overtaken, such as a save that waits for a copy.
+// Otherwise it would hold the low-water mark until no other change could be sent.
 func (q *changes) retire(c *Call) {
 	delete(q.pending, c.id)
-	for q.lowWater <= q.last && q.pending[q.lowWater] == nil {
-		q.lowWater++
+	if i, found := slices.BinarySearch(q.setAside, c.id); found {
+		q.setAside = slices.Concat(q.setAside[:i], q.setAside[i+1:])
+	}
+	for ; q.lowWater <= q.last; q.lowWater++ {
+		if q.pending[q.lowWater] == nil {
+			continue
+		}
+		if c.id < q.lowWater+wire.MaxOutcomes/2 || len(q.setAside) == wire.MaxSetAside || q.maySetAside == nil || !q.maySetAside() {
+			return
+		}
+		q.setAside = append(slices.Clip(q.setAside), q.lowWater)
 	}
 }
 
@@ -158,7 +172,7 @@ func (d *dispatcher) advanceChanges(now time.Time) {
 	}
 	far := d.servers.farFollower(primary)
 	slices.SortFunc(q.unsent, func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
-	// Behind one very slow change, later ones wait here rather than be refused there.
+	// Behind a slow change that cannot be set aside, later ones wait here rather than be refused there.
 	sent := 0
 	for ; sent < len(q.unsent) && q.unsent[sent].id < q.lowWater+wire.MaxOutcomes; sent++ {
 		c := q.unsent[sent]
@@ -167,7 +181,7 @@ func (d *dispatcher) advanceChanges(now time.Time) {
 				c.epoch = primary.availability.Epoch
 			}
 			req := c.attempt()
-			req.LowWater, req.Provisional = q.lowWater, far != nil
+			req.LowWater, req.SetAside, req.Provisional = q.lowWater, q.setAside, far != nil
 			if len(req.Followed) > 0 {
 				req.Followed = primary.out.told.tell(c.followed, now)
 			}

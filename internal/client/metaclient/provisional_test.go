@@ -75,6 +75,32 @@ func TestP5AChangeWaitsForAsLongAsItsFileIsBeingCopied(t *testing.T) {
 	})
 }
 
+func TestY34AChangeThatWaitsHoldsUpNoOther(t *testing.T) {
+	scripted(t, Options{retired: func() bool { return true }}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.set(func() { g.servers[north1].mute = true })
+		waiting := r.Start(t.Context(), change("append"))
+		time.Sleep(time.Second)
+		g.set(func() { g.servers[north1].mute = false })
+		const atOnce = 256
+		within(t, 0, time.Second, func() {
+			for range wire.MaxOutcomes/atOnce + 1 {
+				var last *Call
+				for range atOnce {
+					last = r.Start(t.Context(), change("other"))
+				}
+				if _, err := last.Wait(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+		g.say(&wire.Replies{Replies: []*wire.Reply{{Id: waiting.id}}}, north1)
+		if _, err := waiting.Wait(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestOnlyAClientThatIsAwayFromThePrimaryAsksTheOtherSiteOfItsCommits(t *testing.T) {
 	for lag, asks := range map[time.Duration]bool{200 * time.Microsecond: false, 9 * time.Millisecond: true} {
 		scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {

@@ -78,6 +78,7 @@ type Options struct {
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing
+	retired     func() bool   // see package gate
 	reissueTime time.Duration // what a connection may take beyond redialledAfter
 }
 
@@ -114,6 +115,7 @@ func New(o Options) *Router {
 		// A server that has restarted may refuse the certificate. It must then be replaced, and the server dialled again.
 		o.reissueTime = 2 * redialledAfter
 	}
+	o.retired = o.Dialer.Retired
 	r := start(o, conns)
 	r.relays = relays
 	return r

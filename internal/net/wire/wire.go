@@ -27,7 +27,7 @@ const EchoLasts = 4 * time.Second
 // its outcome is remembered, so that no other copy of the withdrawn change can be made after it.
 func InPlaceOf(r *Request) *Request {
 	return &Request{
-		Id: r.Id, Session: r.Session, Secret: r.Secret, LowWater: r.LowWater, LockEpoch: r.LockEpoch, Retry: true,
+		Id: r.Id, Session: r.Session, Secret: r.Secret, LowWater: r.LowWater, SetAside: r.SetAside, LockEpoch: r.LockEpoch, Retry: true,
 		Caller: r.Caller, Op: &Request_EndRangeLeases{EndRangeLeases: new(EndRangeLeases)},
 	}
 }

@@ -158,7 +158,7 @@ func (c *change) conclude(err error) {
 	switch now := p.lease.sites(); {
 	case err != nil:
 		c.refuse(err)
-	case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && c.repairs > 0 && !c.GetSave().GetBackground():
+	case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && c.repairs > 0:
 		c.waiting = forBaseRepair
 		p.spawn(c.repairFirst)
 	case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && errors.Is(c.unrepaired, wire.NoSpace):
@@ -205,6 +205,11 @@ func (c *change) repairFirst() {
 	p, ino := c.primary, c.reply.Attr.GetIno()
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
+	if c.GetSave().GetBackground() { // it leaves any copying to the close, but a large file may only need looking at
+		c.repairs, c.unrepaired = 0, p.repairer.Survey(ctx, ino)
+		c.submit()
+		return
+	}
 	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
 	file, version, reverts := c.PutsBack()
 	if reverts {

@@ -220,6 +220,14 @@ func (t target) shortfalls(rd kv.Reader, sites wire.Sites, limit int) ([]catalog
 	return catalog.Shortfalls(rd, t.ino, sites, limit)
 }
 
+// Survey is Expedite without the copying. It lets saves build on a large file that is whole already.
+func (r *Repairer) Survey(ctx context.Context, ino uint64) error {
+	return r.contain(func() error {
+		_, err := r.survey(ctx, target{ino: ino})
+		return err
+	})
+}
+
 // survey returns some of a file's shortfalls. If a large file has none, it records
 // that, since a save cannot look at so many blobs.
 func (r *Repairer) survey(ctx context.Context, t target) ([]catalog.QueueEntry, error) {

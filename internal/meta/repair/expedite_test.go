@@ -68,3 +68,23 @@ func TestQ32AskingStoresEndsOnlyOnceADeadOneIsMissed(t *testing.T) {
 		}
 	})
 }
+
+func TestY5ASurveyLetsAWholeFileGrowAndCopiesNothing(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file+1, "short", north1, south1)
+		g.setSites(northOnly)
+		g.stop() // no compaction
+		for range 65 {
+			g.must(g.save(file, g.upload(file, "x", north1, north2)))
+		}
+		more := g.upload(file, "y", north1, north2)
+		if err := g.save(file, more); wire.KindOf(err) != wire.NeedsRepair {
+			g.Fatalf("the file needs no survey: %v", err)
+		}
+		g.must(g.repairer.Survey(g.Context(), file))
+		g.must(g.save(file, more))
+		if g.must(g.repairer.Survey(g.Context(), file+1)); len(g.copiesMade()) > 0 {
+			g.Error("a survey made a copy")
+		}
+	})
+}

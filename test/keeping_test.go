@@ -3,7 +3,9 @@ package test
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -54,5 +56,31 @@ func TestQ25WhatAnEmptyStreamReplacesCanBeRestored(t *testing.T) {
 	g.Run("trash", "restore", "/dump", "/last")
 	if got := textOf(t, c, "/last"); got != "Monday" {
 		t.Errorf("the last dump has %q", got)
+	}
+}
+
+func TestX3046NoRestoreReplacesAGoodFileByALostOne(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p")
+	g.Run("versions", "on", "/p")
+	putText(t, c, "/p/f", strings.Repeat("old", 200_000))
+	g.Run("snapshot", "create", "/p", "s")
+	then := time.Now().Format(time.RFC3339Nano)
+	stores := []string{"northgate-store1", "northgate-store2", "southmere-store1", "southmere-store2"}
+	g.Kill(stores...)
+	g.Wipe(stores...)
+	g.Start(stores...)
+	g.WaitFor("the file to be missed", func(r *status.Report) bool { return r.Healthy() && r.StoresInSurvey == 0 && r.UnreachableFiles > 0 })
+	putText(t, c, "/p/f", "new")
+	versions, err := c.EarlierVersions(t.Context(), "/p/f")
+	succeed(t, err)
+	for _, command := range [][]string{
+		{"snapshot", "restore", "/p", "--from", "s"}, {"versions", "rollback", "/p", "--to", then}, {"versions", "restore", "/p/" + versions[0].Label},
+	} {
+		if said, err := g.Try(command...); err == nil || textOf(t, c, "/p/f") != "new" {
+			t.Fatalf("%q gave %v, and the file has %.80q: %s", command, err, textOf(t, c, "/p/f"), said)
+		}
 	}
 }

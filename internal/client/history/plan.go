@@ -133,6 +133,10 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 			continue
 		}
 		if now != nil && now.Attr.Ino != then.Entry.Attr.Ino {
+			if then.Entry.LacksCopy {
+				r.step(Step{Leave, here.path, errLacksCopy})
+				continue
+			}
 			r.addExtra(&extra{spot: here, entry: now, inTheWay: true})
 		}
 		if descend := r.note(wanted{here, then}, now); descend {
@@ -150,6 +154,8 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 }
 
 var errLost = errors.New("what it had then is another user's to put back, or has been deleted for good")
+
+var errLacksCopy = errors.New("the file that had the name then has no sound copy; bring back a store that had it, or see `twinfs fsck`")
 
 // note enters how a name differs from what it was, and reports whether there is a directory to look into.
 func (p *plan) note(w wanted, now *wire.HistoryEntry) (descend bool) {

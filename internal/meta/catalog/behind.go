@@ -38,6 +38,11 @@ func (f *file) noteReached(site int) {
 	}
 }
 
+// LacksCopy reports whether some of a file's contents have no sound copy on record. Stores that are merely down do not count.
+func LacksCopy(r kv.Reader, ino uint64, c Contents) bool {
+	return c.Stored > 0 && reading(peekingStores{r}).openContents(ino, c).short.lost > 0
+}
+
 // IsLost reports whether some of a file's contents have no sound copy on record, and no store may yet turn out to have one.
 // One that has been given up may, until it is removed, and so may one whose disk is still being compared.
 func IsLost(r kv.Reader, ino uint64, c Contents) (bool, error) {

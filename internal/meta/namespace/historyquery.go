@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -116,6 +117,7 @@ func (l *historyListing) addFormer(key, value []byte) error {
 	} else if err != nil {
 		return err
 	}
+	entry.LacksCopy = catalog.LacksCopy(l.r, n.ino, n.contents)
 	if entry.NowFrom = n.stamps.named; n.links > 0 {
 		entry.NowDir = &wire.Ref{Ino: n.parent, Signature: l.env.Seal.Signature(l.holder, n.parent)}
 		entry.NowName = n.name

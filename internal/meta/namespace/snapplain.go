@@ -19,12 +19,20 @@ func (r *restoration) isPlain(at site, p place, n, then *inode) bool {
 		return false
 	case n.links <= 1 && n.parent == at.now && bytes.Equal(n.name, p.name):
 		return true
-	case written && n.parent != at.now && (r.whereIs(n.parent, maxWalked).private || r.whereIs(at.now, maxWalked).private):
-		return false // it would bring its past out of there, or whoever has it open in
+	case n.parent != at.now && r.breachesPrivacy(n.parent, at.now, written):
+		return false
 	case n.links > 0:
 		return !n.isDir() && !n.misplacedIn(p.dir) && r.hasOnlyOldNames(n)
 	}
 	return r.isInTree(r.whereIs(n.parent, maxWalked), n.name)
+}
+
+// breachesPrivacy reports whether an inode would bring what has been written to it out of a private directory, or whoever has it open into one.
+func (r *restoration) breachesPrivacy(from, to uint64, written bool) bool {
+	if r.whereIs(from, maxWalked).private {
+		return written
+	}
+	return r.whereIs(to, maxWalked).private
 }
 
 func (r *restoration) hasOnlyOldNames(n *inode) bool {

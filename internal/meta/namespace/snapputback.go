@@ -160,6 +160,8 @@ func (r *restoration) reuse(at site, p place, n, then *inode, sameBytes bool) (e
 		keeper = n.project
 	}
 	switch {
+	case !inPlace && sameBytes && catalog.LacksCopy(r.r, n.ino, n.contents):
+		return errContentsLost
 	case !inPlace:
 		err = cmp.Or(r.mayName(at, p, then), r.checkNotDelegated(n))
 	case r.mayRestore(at, then):

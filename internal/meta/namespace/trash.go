@@ -22,6 +22,8 @@ const (
 
 var errNotInTrash = wire.Errorf(wire.NotFound, "it is not in the trash, or is not yours to take out")
 
+var errContentsLost = wire.Errorf(wire.Invalid, "part of those contents has no sound copy; bring back a store that had them, or see `twinfs fsck`")
+
 func (n *inode) trashed() bool { return n.deleted != 0 }
 
 func trashKey(project uint64, deleted int64, ino uint64) []byte {
@@ -204,6 +206,8 @@ func (c *call) restore(n *inode, op *wire.TrashChange) (res result, err error) {
 		p, err := c.find(op.Dir, op.Name)
 		if err != nil || p.file == nil || p.file.ino != op.Restore.Replaces {
 			return err
+		} else if op.Restore.Version == 0 && catalog.LacksCopy(c.r, n.ino, n.contents) {
+			return errContentsLost
 		}
 		return c.remove(&wire.Remove{Dir: op.Dir, Name: op.Name, Directory: n.isDir(), Recoverable: true})
 	})

@@ -18,6 +18,8 @@ import (
 const (
 	// A site is short of room once less than one part in shortBelow is free.
 	shortBelow = 5
+	// Likewise for being nearly full.
+	nearlyFullBelow = 16
 	// While the metadata's disks are full, all safety nets together may have one item for every liveItemsEach that users are charged for.
 	liveItemsEach = 20
 	// fewItems take so little room that something else must have filled the disks. They are always kept.
@@ -76,20 +78,25 @@ func (m *Manager) trimSafetyNet(ctx context.Context, uid uint32, maxBytes, maxIt
 // what they have given up is not asked of them again in the minute or so that the stores take to delete it.
 //
 // A store that is down counts with the room that it last had, so that a passing fault empties no net,
-// even if all the others are full. One that is draining or given up will take no save, and does not count.
+// even if all the others are full. So does one that is draining or given up, as either can be undone,
+// until the others are so nearly full that saves need the room.
 func roomForSafetyNets(stores []*wire.StoreInfo) int64 {
+	leaving := func(s *wire.StoreInfo) bool { return s.State != wire.StoreInfo_UP && s.State != wire.StoreInfo_DOWN }
+	return min(freeIfBelow(stores, shortBelow), freeIfBelow(slices.DeleteFunc(slices.Clone(stores), leaving), nearlyFullBelow))
+}
+
+// freeIfBelow returns the least free room of the sites that have less than one part in so many free.
+func freeIfBelow(stores []*wire.StoreInfo, parts uint64) int64 {
 	var free, capacity [2]uint64
 	for _, s := range stores {
-		if s.State == wire.StoreInfo_UP || s.State == wire.StoreInfo_DOWN {
-			capacity[s.Site] += s.Capacity
-			if !s.Full {
-				free[s.Site] += s.Free
-			}
+		capacity[s.Site] += s.Capacity
+		if !s.Full {
+			free[s.Site] += s.Free
 		}
 	}
 	room := uint64(math.MaxInt64)
 	for site := range free {
-		if free[site] < capacity[site]/shortBelow {
+		if free[site] < capacity[site]/parts {
 			room = min(room, free[site])
 		}
 	}

@@ -39,6 +39,15 @@ func TestRoomForSafetyNets(t *testing.T) {
 	}
 }
 
+func TestX3047AStoreThatLeavesTakesNoRoomFromTheNetsUntilSavesNeedIt(t *testing.T) {
+	for _, state := range []wire.StoreInfo_State{wire.StoreInfo_DRAINING, wire.StoreInfo_GONE} {
+		stores := []*wire.StoreInfo{{Capacity: 3000, Free: 300}, {Capacity: 1000, Free: 1000, State: state}}
+		if got := roomForSafetyNets(stores); got != math.MaxInt64 {
+			t.Errorf("with the empty store %v, the nets may have only %d bytes", state, got)
+		}
+	}
+}
+
 func TestTheLargestSafetyNetsGiveWayFirst(t *testing.T) {
 	for room, want := range map[int64]int64{0: 0, 15: 5, 100: 45, 160: 100, 1059: 999, 1060: math.MaxInt64, math.MaxInt64: math.MaxInt64} {
 		if got := fairShare([]int64{1000, 10, 50}, room); got != want {

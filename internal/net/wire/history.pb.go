@@ -191,6 +191,7 @@ type HistoryEntry struct {
 	NowDir        *Ref   `protobuf:"bytes,12,opt,name=now_dir,json=nowDir,proto3" json:"now_dir,omitempty"`
 	NowName       []byte `protobuf:"bytes,13,opt,name=now_name,json=nowName,proto3" json:"now_name,omitempty"`
 	NowFrom       int64  `protobuf:"varint,14,opt,name=now_from,json=nowFrom,proto3" json:"now_from,omitempty"`
+	LacksCopy     bool   `protobuf:"varint,17,opt,name=lacks_copy,json=lacksCopy,proto3" json:"lacks_copy,omitempty"`         // the entry is a former one, and part of the file's present contents has no sound copy
 	InSafetyNet   bool   `protobuf:"varint,16,opt,name=in_safety_net,json=inSafetyNet,proto3" json:"in_safety_net,omitempty"` // the file is in its owner's safety net, and so will be whatever its restoration replaces
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -329,6 +330,13 @@ func (x *HistoryEntry) GetNowFrom() int64 {
 		return x.NowFrom
 	}
 	return 0
+}
+
+func (x *HistoryEntry) GetLacksCopy() bool {
+	if x != nil {
+		return x.LacksCopy
+	}
+	return false
 }
 
 func (x *HistoryEntry) GetInSafetyNet() bool {
@@ -555,7 +563,7 @@ const file_history_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05trash\x18\x04 \x01(\bR\x05trash\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"\xc4\x03\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xe3\x03\n" +
 	"\fHistoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -572,7 +580,9 @@ const file_history_proto_rawDesc = "" +
 	"\bversions\x18\v \x03(\v2\x12.twinfs.v1.VersionR\bversions\x12'\n" +
 	"\anow_dir\x18\f \x01(\v2\x0e.twinfs.v1.RefR\x06nowDir\x12\x19\n" +
 	"\bnow_name\x18\r \x01(\fR\anowName\x12\x19\n" +
-	"\bnow_from\x18\x0e \x01(\x03R\anowFrom\x12\"\n" +
+	"\bnow_from\x18\x0e \x01(\x03R\anowFrom\x12\x1d\n" +
+	"\n" +
+	"lacks_copy\x18\x11 \x01(\bR\tlacksCopy\x12\"\n" +
 	"\rin_safety_net\x18\x10 \x01(\bR\vinSafetyNet\"h\n" +
 	"\aVersion\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +

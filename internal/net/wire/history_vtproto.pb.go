@@ -94,6 +94,7 @@ func (m *HistoryEntry) CloneVT() *HistoryEntry {
 	r.Restored = m.Restored
 	r.NowDir = m.NowDir.CloneVT()
 	r.NowFrom = m.NowFrom
+	r.LacksCopy = m.LacksCopy
 	r.InSafetyNet = m.InSafetyNet
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -326,6 +327,9 @@ func (this *HistoryEntry) EqualVT(that *HistoryEntry) bool {
 		return false
 	}
 	if this.InSafetyNet != that.InSafetyNet {
+		return false
+	}
+	if this.LacksCopy != that.LacksCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -587,6 +591,18 @@ func (m *HistoryEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksCopy {
+		i--
+		if m.LacksCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.InSafetyNet {
 		i--
@@ -999,6 +1015,9 @@ func (m *HistoryEntry) SizeVT() (n int) {
 		n += 2
 	}
 	if m.InSafetyNet {
+		n += 3
+	}
+	if m.LacksCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1853,6 +1872,26 @@ func (m *HistoryEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InSafetyNet = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,18 +1,15 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/access/relaynode"
-	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/procs"
-	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
@@ -65,9 +62,6 @@ func addRelay(r *registry, relay config.Relay) error {
 		return err
 	} else if !known {
 		return fmt.Errorf("the grid has no centre %q; see `twinfs centre list`", relay.Centre)
-	}
-	if status.Collect(r.ctx, r.grid, r.router).OldestProtocol <= wire.OldestProtocol {
-		return errors.New("the last release cannot read a configuration that has relays; run `twinfs finish-upgrade` first")
 	}
 	path := r.grid.Credential(relay.Name)
 	if old, err := auth.Inspect(path); err == nil && old.Role != auth.RoleRelay {

@@ -17,7 +17,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/net/transport"
-	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func sealKeyCommand(a *app) *cobra.Command {
@@ -106,11 +105,8 @@ func checkSealStage(ctx context.Context, dialer *transport.Dialer, stage auth.Se
 
 // takeSealStep saves the authority first. If it is interrupted after that, renewing the rest finishes the step.
 func takeSealStep(r *registry, authority *auth.Authority) error {
-	switch report := status.Collect(r.ctx, r.grid, r.router); {
-	case report.Mode == status.ReadOnly:
+	if status.Collect(r.ctx, r.grid, r.router).Mode == status.ReadOnly {
 		return errors.New("the grid takes no changes just now; see `twinfs status`")
-	case report.OldestProtocol != wire.NewestProtocol:
-		return errors.New("the last release cannot read changed keys; run `twinfs finish-upgrade` first")
 	}
 	authority.TakeSealStep()
 	if err := authority.Save(r.grid.AuthorityPath()); err != nil {

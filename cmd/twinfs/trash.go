@@ -151,7 +151,7 @@ func turnOnBelow(ctx context.Context, c *client.Client, dir string, all, version
 		changes.Go(func() error {
 			off, follows := p.Trash == 0 || versions && !p.Versions, all
 			if !all && p.Path != "" && !hasLimit(p) && (p.Trash < top.Trash || off && p.Trash == top.Trash) {
-				own, _ := c.Snapshots(ctx, p.Path) // without an answer, as from a primary of 0.2.0, the project is left as it is
+				own, _ := c.Snapshots(ctx, p.Path) // without an answer, the project is left as it is
 				follows = own != nil && len(own.Schedule) > 0
 			}
 			if follows && p.Path != "" {

@@ -61,7 +61,7 @@ func (h *host) Storeless() wire.Sites {
 }
 
 func (h *host) Stores() []replication.Store {
-	if p := h.driver.primary.Load(); p != nil && h.holder.Dialer.Retired() {
+	if p := h.driver.primary.Load(); p != nil {
 		return p.Keepers()
 	}
 	return nil

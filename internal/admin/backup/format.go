@@ -13,10 +13,11 @@ import (
 // A backup is this line, then frames: a wire.BackupLabel, and the wire.StateChunks of
 // a whole snapshot. A frame is a message's length and CRC-32C, then the message.
 const (
-	// The two formats differ only in that release 0.2.0, which would misread some of the keys, refuses the second.
-	magic      = "twinfs backup 2\n"
-	firstMagic = "twinfs backup 1\n"
-	frameHead  = 8
+	// The formats differ only in that older releases, which would misread some of the keys, refuse the later ones.
+	magic       = "twinfs backup 3\n"
+	secondMagic = "twinfs backup 2\n"
+	firstMagic  = "twinfs backup 1\n"
+	frameHead   = 8
 )
 
 var errDamaged = wire.Errorf(wire.Damaged, "the backup is damaged or cut short; use another")
@@ -50,8 +51,8 @@ func newReader(in io.Reader) (*reader, error) {
 	if err := r.fill(line); err != nil && err != errDamaged {
 		return nil, err
 	}
-	if string(line) != magic && string(line) != firstMagic {
-		return nil, wire.Errorf(wire.Invalid, "it is not a twinfs backup of format 1 or 2")
+	if string(line) != magic && string(line) != secondMagic && string(line) != firstMagic {
+		return nil, wire.Errorf(wire.Invalid, "it is not a twinfs backup of format 1, 2 or 3")
 	}
 	return r, r.frame(&r.label)
 }

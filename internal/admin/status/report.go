@@ -49,7 +49,7 @@ type Report struct {
 	// Conflict means that the sites have different histories, and an operator must choose one.
 	Conflict bool   `json:"conflict,omitempty"`
 	Console  string `json:"console"`
-	// OldestProtocol is the oldest that the grid speaks, or zero if the servers are of release 0.2.0. OldPeers
+	// OldestProtocol is the oldest that the grid speaks. OldPeers
 	// has some of the credentials that are connected with a protocol which is to be retired.
 	OldestProtocol int      `json:"oldest_protocol,omitempty"`
 	OldPeers       []string `json:"old_peers,omitempty"`

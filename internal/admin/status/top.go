@@ -61,7 +61,7 @@ func CollectActivity(ctx context.Context, grid *config.Grid, asker Asker) (a Act
 	}
 	asking.Wait()
 	for i, reply := range replies {
-		if errs[i] != nil || reply.GetStatus().GetServer() != "" { // a server of 0.2.0 gives its status instead
+		if errs[i] != nil {
 			a.Silent = append(a.Silent, servers[i].Name)
 		}
 		a.Counts = append(a.Counts, reply.GetStatus().GetActivity()...)

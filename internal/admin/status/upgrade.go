@@ -11,11 +11,14 @@ import (
 
 // FinishUpgrade retires the old protocol, and returns once that is committed. It may be repeated.
 func FinishUpgrade(ctx context.Context, grid *config.Grid, router Router, force bool) error {
-	if best := ask(ctx, grid, router).best; best.Serving && best.OldestProtocol == 0 {
+	if _, err := router.Do(ctx, &wire.Request{Op: &wire.Request_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Force: force}}}); err != nil {
+		return err
+	}
+	// A primary of the last release takes the request to be about the protocol before.
+	if best := ask(ctx, grid, router).best; best.Serving && best.OldestProtocol != wire.NewestProtocol {
 		return fmt.Errorf("upgrade %s first, which is the primary and still speaks protocol %d", best.Server, wire.OldestProtocol)
 	}
-	_, err := router.Do(ctx, &wire.Request{Op: &wire.Request_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Force: force}}})
-	return err
+	return nil
 }
 
 // explainUpgrade speaks up from when the server that is believed has been upgraded, until the upgrade is finished.

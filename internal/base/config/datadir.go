@@ -24,9 +24,11 @@ const (
 	// ProbeFile is what a node writes and reads back, to see that its disk works.
 	ProbeFile = "probe"
 
-	// The two formats differ only in that release 0.2.0 refuses the second. See package gate.
-	diskVersion        = 3
-	retiredDiskVersion = 4
+	// The formats differ only in which releases refuse them. See package gate. A disk of the first
+	// is given the second when it is claimed, before anything is written that its release would misread.
+	firstDiskVersion   = 3
+	diskVersion        = 4
+	retiredDiskVersion = 5
 
 	// A process that was just killed holds its locks until the kernel has torn
 	// it down, and its replacement should not fail for that.
@@ -129,7 +131,7 @@ func CheckDataDir(disk vfs.FS, dir, gridID, nodeName string) error {
 // attachGate makes a folder that has been claimed remember that the old protocol is retired, once it is.
 func attachGate(latch *gate.Latch, disk vfs.FS, dir, gridID, nodeName string) error {
 	check := func(retired bool) (bool, error) {
-		return checkStamp(disk, dir, stamp{gridID, nodeName, retired}, true, func() error { return errUnstamped })
+		return checkStamp(disk, dir, stamp{grid: gridID, node: nodeName, retired: retired}, true, func() error { return errUnstamped })
 	}
 	marked, err := check(false)
 	if err != nil {
@@ -218,6 +220,7 @@ func (s stamp) check(text string) (stamp, error) {
 type stamp struct {
 	grid, node string
 	retired    bool // the old protocol is
+	first      bool // it has firstDiskVersion
 }
 
 const stampFormat = "twinfs disk %d\ngrid %s\nnode %s\n"
@@ -226,6 +229,8 @@ func (s stamp) encode() string {
 	version := diskVersion
 	if s.retired {
 		version = retiredDiskVersion
+	} else if s.first {
+		version = firstDiskVersion
 	}
 	return withChecksum(fmt.Sprintf(stampFormat, version, s.grid, s.node))
 }
@@ -242,10 +247,10 @@ func decodeStamp(text string) (stamp, error) {
 	}
 	var version int
 	n, err := fmt.Sscanf(text, stampFormat, &version, &s.grid, &s.node)
-	s.retired = version == retiredDiskVersion
-	if n > 0 && version != diskVersion && !s.retired {
-		return s, fmt.Errorf("it has disk format %d, and this twinfs reads formats %d and %d; run the version that wrote it",
-			version, diskVersion, retiredDiskVersion)
+	s.first, s.retired = version == firstDiskVersion, version == retiredDiskVersion
+	if n > 0 && (version < firstDiskVersion || version > retiredDiskVersion) {
+		return s, fmt.Errorf("it has disk format %d, and this twinfs reads formats %d to %d; run the version that wrote it",
+			version, firstDiskVersion, retiredDiskVersion)
 	}
 	if err != nil || s.encode() != text {
 		return s, errStampDamaged

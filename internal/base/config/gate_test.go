@@ -36,7 +36,7 @@ func TestADiskRemembersARetirementWhileEitherStampDoes(t *testing.T) {
 		}
 		restarted := new(gate.Latch)
 		claimWith(t, restarted, dir)
-		if text, _ := os.ReadFile(path); !restarted.Retired() || !strings.HasPrefix(string(text), "twinfs disk 4\n") {
+		if text, _ := os.ReadFile(path); !restarted.Retired() || !strings.HasPrefix(string(text), "twinfs disk 5\n") {
 			t.Errorf("after a restart the latch is %v, and %s has %q", restarted.Retired(), name, text)
 		}
 	}
@@ -62,5 +62,17 @@ func TestNothingIsRetiredUnlessTheDiskIsMarked(t *testing.T) {
 	}
 	if err := latch.Retire(); err == nil || latch.Retired() {
 		t.Errorf("with the disk gone, retiring gave %v and the latch is %v", err, latch.Retired())
+	}
+}
+
+func TestADiskOfTheFirstFormatIsClosedToItsReleaseOnceItIsClaimed(t *testing.T) {
+	dir, latch := t.TempDir(), new(gate.Latch)
+	path := filepath.Join(dir, StampFile)
+	if err := os.WriteFile(path, []byte(withChecksum("twinfs disk 3\ngrid grid\nnode node\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	claimWith(t, latch, dir)
+	if text, _ := os.ReadFile(path); latch.Retired() || !strings.HasPrefix(string(text), "twinfs disk 4\n") {
+		t.Errorf("the latch is %v, and the stamp %q", latch.Retired(), text)
 	}
 }

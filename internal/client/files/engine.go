@@ -106,9 +106,8 @@ type Engine struct {
 	unawaited sync.Map
 
 	rootIsOpen        bool
-	savesInBackground func() bool // once protocol 5 is retired
+	savesInBackground func() bool // tests that count saves turn it off
 	primaryClock      primaryClock
-	retired           func() bool // protocol 5 is
 	crowd             saveplan.Crowd
 
 	workers  *wait.Workers
@@ -125,16 +124,15 @@ func New(o Options) *Engine {
 		o.Spool = spool.In("")
 	}
 	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: wait.NewWorkers()}
-	e.clock, e.savesInBackground = cmp.Or[Clock](o.Clock, systemClock{}), o.Dialer.Retired
+	e.clock, e.savesInBackground = cmp.Or[Clock](o.Clock, systemClock{}), func() bool { return true }
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,
 	})
-	e.retired = o.Dialer.Retired
 	e.losses = o.Router.Leases().Losses()
 	e.vnodes = newVnodeTable(e.newVnode)
 	e.space = &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)}
 	e.space.shares.limit = cmp.Or(o.UserSpool, DefaultUserSpool)
-	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits, retired: o.Dialer.Retired, moves: make(chan struct{}, movesAtOnce)}
+	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits, moves: make(chan struct{}, movesAtOnce)}
 	e.contents = fetch.NewReader(o.Router, blobs, cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), o.Dialer.Grid.ID, e.workers)
 	e.mappings = mmap.New(o.Router, e.workers, o.Spool)
 	o.Router.SetOpenFiles(func() []*wire.Hold {

@@ -175,8 +175,8 @@ func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 	}
 }
 
-// isCrowded gives saveplan.Facts.Crowded. Stores of protocol 5 make no bundles.
-func (e *Engine) isCrowded() bool { return e.crowd.Crowded() && e.retired() && e.router.IsAtFarSite() }
+// isCrowded gives saveplan.Facts.Crowded.
+func (e *Engine) isCrowded() bool { return e.crowd.Crowded() && e.router.IsAtFarSite() }
 
 func (s *save) facts() saveplan.Facts {
 	router := s.vnode.engine.router

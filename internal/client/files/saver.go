@@ -217,7 +217,6 @@ func (s *save) awaitRetry(err error, failures int) bool {
 // saveSoon follows a write to a shared vnode. Bytes that extend a file, as a running job's log
 // does, are then saved with nobody asking. See journal/151-background-saves.md. The caller holds v.mu.
 func (v *sharedFile) saveSoon(d *dirtySet) {
-	// A primary of protocol 5 would make a version of each such save, and copy whole files for them.
 	if d.background != nil || !v.engine.savesInBackground() {
 		return
 	}

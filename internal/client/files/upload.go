@@ -25,7 +25,6 @@ type uploader struct {
 	workers *wait.Workers
 	space   *space
 	limits  *limits
-	retired func() bool   // see package gate
 	moves   chan struct{} // has an item for each upload that is being moved
 }
 
@@ -91,7 +90,7 @@ func (up *uploader) uploadEarly(buf *writeBuffer, t target, pinned bool) {
 	if buf.upload != nil || buf.state == bufferFreed {
 		return
 	}
-	if session != nil && facts.ReceiptsMayFollow() && up.retired() { // a store of protocol 5 tells the primary of no stream
+	if session != nil && facts.ReceiptsMayFollow() {
 		u.awaited, buf.offered = true, session.NewBlob()
 	}
 	up.startUpload(buf, t, u, nil)

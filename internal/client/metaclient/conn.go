@@ -78,7 +78,7 @@ type outbox struct {
 	ping        bool
 	atWork      bool
 	surrender   *wire.LeaseRequest // of a lease that was granted on this stream
-	told        toldLinks          // nil until the server has said that protocol 5 is retired
+	told        toldLinks          // nil until the server has answered
 	surrendered bool               // ever
 	// echo is the primary's latest timestamp, which each batch sends back as in TCP. It sets the
 	// deadline of the stream's changes. It is read as late as can be, so not under dispatcher.mu.

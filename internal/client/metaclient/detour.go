@@ -89,11 +89,10 @@ func (s *serverSet) needsPathFinder() *conn {
 }
 
 // announceDetour asks a primary that is falling silent, once, to keep the client's leases until a detour is open.
-// A follower of protocol 5 would take that word for a report of no open files.
 func (w watcher) announceDetour(ctx context.Context, now time.Time) {
 	primary, session := w.d.servers.primary(), w.d.sessions.live()
 	if primary == nil || session == nil || primary.asked.IsZero() || now.Sub(primary.asked) < announceAfter ||
-		primary.announced.Equal(primary.asked) || primary.stretch > 0 || primary.out.told == nil || !w.d.answersAlone() {
+		primary.announced.Equal(primary.asked) || primary.stretch > 0 || !w.d.answersAlone() {
 		return
 	}
 	follower := w.d.servers.choose(func(l *conn) bool { return l.follows(primary) && l.asked.IsZero() })

@@ -107,7 +107,7 @@ func TestX2211OnlyAHolderOfRangeLeasesAnnouncesItsDetour(t *testing.T) {
 		leased   bool
 		protocol uint32
 		words    int
-	}{{true, wire.OldestProtocol + 1, 1}, {false, wire.OldestProtocol + 1, 0}, {true, wire.OldestProtocol, 0}} {
+	}{{true, wire.OldestProtocol + 1, 1}, {false, wire.OldestProtocol + 1, 0}, {true, wire.OldestProtocol, 1}} {
 		scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 			g.stand(&wire.Availability{Role: wire.Availability_FOLLOWER, Primary: "north1"}, north2, south1, south2)
 			g.cutOffPrimary(t, r)(&wire.Replies{OldestProtocol: c.protocol})

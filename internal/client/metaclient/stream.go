@@ -214,7 +214,7 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 	} else if batch.Availability != nil {
 		r.l.availability = batch.Availability
 	}
-	if batch.OldestProtocol > wire.OldestProtocol && out.told == nil {
+	if out.told == nil {
 		out.told = toldLinks{}
 	}
 	r.l.stretch = time.Duration(batch.KeepAliveStretch)

@@ -354,7 +354,7 @@ func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) erro
 
 // fetch has a store copy the blob from another. If this client has no path to the store, the donor passes the request on.
 func (u *uploader) fetch(ctx context.Context, l *listing, to *wire.StoreInfo) error {
-	relayed := u.cutOff.Has(int(to.Site)) && u.client.opts.Dialer.Retired()
+	relayed := u.cutOff.Has(int(to.Site))
 	if relayed {
 		u.preferDonorAt(l, wire.BothSites&^u.cutOff)
 	}

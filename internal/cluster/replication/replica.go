@@ -92,7 +92,7 @@ type Host interface {
 	// Storeless returns the site whose stores have all been dead for a long while, if the
 	// other could take saves alone, and otherwise zero. Full or slow stores are not dead.
 	Storeless() wire.Sites
-	// Stores returns those that could be keepers. It returns none if that is not known, or protocol 5 is still spoken.
+	// Stores returns those that could be keepers. It returns none if that is not known.
 	Stores() []Store
 	// WallTime dates events for people. Nothing depends on it.
 	WallTime() time.Time

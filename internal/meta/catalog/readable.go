@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -49,7 +48,7 @@ func MakeReadable(r kv.Reader, env Env, ino, version uint64, layout *wire.Layout
 			for some := range slices.Chunk(bounds, 2*wire.MaxPassRanges) {
 				b.Passes = append(b.Passes, env.Seal.Pass(ino, b.Id, some))
 			}
-			if !whole && gate.Retired(r) { // a store of protocol 5 asks a reader for the checksum
+			if !whole {
 				b.Checksum = env.Seal.Disguise(ino, b.Id, b.Checksum)
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -52,12 +51,6 @@ func TestX210PassesCoverWhatTheFileUsesAndNothingElse(t *testing.T) {
 	}
 	if extents != gaps {
 		t.Errorf("the pages have %d extents, not %d", extents, gaps)
-	}
-
-	// A store of protocol 5 asks the reader for it.
-	w.must(w.keys.Update(func(tx kv.Txn) error { tx.Delete(kv.ProtocolTable.Key()); return nil }))
-	if got := w.readablePages()[0].Blobs[0].Checksum; got != upload.Checksum {
-		t.Errorf("before protocol 5 is retired, the checksum is %x, not %x", got, upload.Checksum)
 	}
 }
 

@@ -3,7 +3,6 @@ package catalog
 import (
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -16,8 +15,6 @@ func Service(tx kv.Txn, env Env, store uint32, lasts time.Duration) error {
 	switch key := kv.ServiceTable.Key(uint64(store)); {
 	case lasts < 0 || lasts > maxService:
 		return wire.Errorf(wire.Invalid, "a store can be serviced for 0 to %.0f hours", maxService.Hours())
-	case !gate.Retired(tx):
-		return wire.Errorf(wire.Invalid, "a server of the last release would not wait for the store; run `twinfs finish-upgrade` first")
 	case lasts == 0:
 		tx.Delete(key)
 	default:

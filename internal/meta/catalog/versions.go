@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -72,7 +71,7 @@ func (f *file) keep(number, payer uint64, value []byte) {
 	if f.hadPages { // otherwise the totals, which most changes write, need not be read
 		m.place = f.totals().place
 	}
-	if payer != 0 || f.hadPages && gate.Retired(f.r) {
+	if payer != 0 || f.hadPages {
 		value = appendUints(value, m.place, m.payer)
 	}
 	f.tx.Put(versionKey(f.ino, number), value)
@@ -297,7 +296,7 @@ func DropVersion(tx kv.Txn, ino, number uint64) error {
 	dropped.number = number
 	tx.Delete(versionKey(ino, number))
 	switch oldest := f.oldestVersion(); {
-	case dropped.payer != 0, oldest < number && gate.Retired(tx):
+	case dropped.payer != 0, oldest < number:
 		f.dropFromAnywhere(dropped)
 	case oldest == infinity:
 		f.kept.sharing = sharing{}

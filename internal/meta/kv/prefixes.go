@@ -12,7 +12,7 @@ type Prefix byte
 const prefixMark = '~'
 
 // The registry of two-byte prefixes. A prefix is never used for a second table, even after its first has gone.
-// Release 0.2.0 neither reads nor updates these tables, so write one only behind package gate,
+// The last release neither reads nor updates a table that is newer, so write one only behind package gate,
 // unless the table may be out of date.
 const (
 	ProtocolTable  Prefix = 'p' // the oldest protocol that the grid still speaks; see package gate

@@ -3,7 +3,6 @@ package namespace
 import (
 	"encoding/binary"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -27,8 +26,6 @@ func (c *call) choose(dir *inode, op *wire.SetXattr) error {
 		return wire.NotDirectory
 	case dir.uid != c.who.UID || c.who.Anonymous: // not even root may weaken another's calls
 		return wire.Errorf(wire.NotPermitted, "only a directory's owner can choose write-behind for it")
-	case !gate.Retired(c.r):
-		return wire.Errorf(wire.NotSupported, "the grid's upgrade is not finished; ask its administrator to run `twinfs finish-upgrade`")
 	case op.Remove:
 		dir.choice = 0
 	case string(op.Value) == "on":

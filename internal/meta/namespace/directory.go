@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
@@ -175,7 +174,7 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	if err := c.noteReroute(n); err != nil {
 		return err
 	}
-	if wire.IsSnapshotsDir(name) && dir.isTop() && gate.Retired(c.r) {
+	if wire.IsSnapshotsDir(name) && dir.isTop() {
 		return wire.Errorf(wire.Exists, "in a project's top, %s leads to its snapshots; choose another name", name)
 	}
 	n.preserve(c.tx)

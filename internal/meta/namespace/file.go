@@ -50,9 +50,6 @@ func (c *call) openInode(n *inode, op *wire.Open) error {
 		c.session = 0
 	}
 	c.wholeLayout = op.Whole
-	if held&mayRead != 0 {
-		c.renewed = op.Held
-	}
 	if isCurrent := c.env.Committed.Epoch != 0; op.Write && isCurrent && n.contents.Stored > 0 {
 		c.reply.Safe = catalog.IsSafe(c.r, c.env.Env, n.ino, n.contents)
 	}

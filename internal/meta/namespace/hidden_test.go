@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
-	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,54 +13,7 @@ func (c *client) cut(p string, size uint64) *wire.Reply {
 	return c.ok(&wire.Save{File: c.ref(p), Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE, Offset: size}}})
 }
 
-// speakProtocol5 makes the grid one that is in the middle of an upgrade.
-func (g *grid) speakProtocol5() {
-	g.update(func(tx kv.Txn) error { tx.Delete(kv.ProtocolTable.Key()); return nil })
-}
-
-func TestG6WhatWasCutOffIsHiddenOnlyFromThoseWhoOpenLater(t *testing.T) {
-	g := newGrid(t)
-	g.speakProtocol5()
-	c := g.root
-	c.create("f", 0o600)
-	c.ok(c.appendOf(c.ref("f"), nil, "public secret"))
-	before := c.ok(&wire.Open{File: c.ref("f"), Read: true})
-	saved := c.cut("f", 6)
-	after := c.ok(&wire.Open{File: c.ref("f"), Read: true})
-	for name, test := range map[string]struct {
-		reply  *wire.Reply
-		hidden bool
-	}{
-		"the save":                  {saved, true},
-		"a later open":              {after, true},
-		"a later open's renewal":    {c.ok(&wire.Open{File: c.ref("f"), Held: after.Grant}), true},
-		"an earlier open's renewal": {c.ok(&wire.Open{File: c.ref("f"), Held: before.Grant}), false},
-	} {
-		blob, grant := test.reply.Layout.Blobs[0], test.reply.Grant
-		if textOf(test.reply.Layout) != "public" || wire.Checksum(0, blob.Inline) != blob.Checksum || grant.Hides(blob.Id, 0, 6) {
-			t.Errorf("%s cannot read the file: %v", name, test.reply)
-		}
-		if bytes.Contains(blob.Inline, []byte("secret")) || grant != nil && grant.Hides(blob.Id, 5, 2) != test.hidden {
-			t.Errorf("%s should have the rest hidden: %v, but got %v", name, test.hidden, test.reply)
-		}
-	}
-
-	if !g.env.Seal.CheckGrant(after.Grant) {
-		t.Error("a grant that hides something is refused")
-	}
-	for name, tamper := range map[string]func(*wire.Grant){
-		"stripped": func(g *wire.Grant) { g.Hidden, g.HiddenSeal = nil, nil },
-		"narrowed": func(g *wire.Grant) { g.Hidden[len(g.Hidden)-1]-- },
-		"unmarked": func(g *wire.Grant) { g.Hidden, g.HiddenSeal, g.Expires = nil, nil, g.Expires-1 },
-	} {
-		forged := after.Grant.CloneVT()
-		if tamper(forged); g.env.Seal.CheckGrant(forged) {
-			t.Errorf("a grant that was %s is accepted", name)
-		}
-	}
-}
-
-func TestG6WhatWasCutOffIsInNoReplyOnceProtocol5IsRetired(t *testing.T) {
+func TestG6WhatWasCutOffIsInNoReply(t *testing.T) {
 	c := newGrid(t).root
 	c.create("f", 0o600)
 	c.ok(c.appendOf(c.ref("f"), nil, "public secret"))
@@ -101,31 +52,6 @@ func TestX211WhoeverMayOnlyWriteSeesNoChecksum(t *testing.T) {
 	}
 }
 
-// In protocol 5, a layout that uses what its holder's grant hides must come with an amended grant.
-func TestX243AnOlderClientIsShownNoLayoutThatItsGrantHides(t *testing.T) {
-	c := newCampus(t)
-	ada := c.ada
-	c.speakProtocol5()
-	c.keepVersions("", time.Hour)
-	ada.create("f", 0o600)
-	ada.ok(ada.appendOf(ada.ref("f"), nil, "first second"))
-	ada.cut("f", 5)
-	opened := ada.ok(&wire.Open{File: ada.ref("f"), Read: true, Write: true})
-	ada.ok(ada.revertOf("f", len(ada.historyOf("f")[0].Versions)-1))
-	for name, reply := range map[string]*wire.Reply{
-		"a save": ada.ok(&wire.Save{File: ada.ref("f"), Grant: opened.Grant}),
-		"a lock": ada.ok(&wire.SetLock{File: ada.ref("f"), Grant: opened.Grant, Lock: &wire.Lock{Kind: wire.Lock_SHARED, Flock: true}}),
-	} {
-		if l := reply.Layout; textOf(l) != "first second" || !l.Withheld || !l.WithGrant || len(reply.Grant.GetHidden()) > 0 {
-			t.Errorf("%s gave %v", name, reply)
-		}
-	}
-	again := ada.ok(&wire.Open{File: ada.ref("f"), Held: opened.Grant})
-	if again.Layout.Withheld || textOf(again.Layout) != "first second" || len(again.Grant.Hidden) > 0 {
-		t.Errorf("asking again gave %v", again)
-	}
-}
-
 // Mallory may read a version from before the secret, and passes its grant off as an open of the file from then.
 func TestX242AVersionsGrantUncoversNothingThatTheFileHadLater(t *testing.T) {
 	c := newCampus(t)
@@ -149,20 +75,14 @@ func TestX242AVersionsGrantUncoversNothingThatTheFileHadLater(t *testing.T) {
 	}
 }
 
-// Nobody keeps the weaker grant of protocol 5 by renewing it.
-func TestX210EveryGrantToReadNeedsAPassOnceProtocol5IsRetired(t *testing.T) {
+func TestX210EveryGrantToReadNeedsAPass(t *testing.T) {
 	g := newGrid(t)
 	c := g.root
-	g.speakProtocol5()
 	g.project("p", 0, 0)
 	g.keepVersions("p", time.Hour)
 	c.write("p/f", "one")
 	c.overwrite("p/f", "two")
 	old := c.ok(&wire.Open{File: c.ref("p/f"), Read: true}).Grant
-	if old.NeedsPass {
-		t.Fatal("a store of protocol 5 would refuse the grant")
-	}
-	g.update(func(tx kv.Txn) error { gate.Record(tx); return nil })
 	for name, grant := range map[string]*wire.Grant{
 		"an open":   c.ok(&wire.Open{File: c.ref("p/f"), Read: true}).Grant,
 		"a renewal": c.ok(&wire.Open{File: c.ref("p/f"), Held: old}).Grant,

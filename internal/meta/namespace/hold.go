@@ -82,10 +82,8 @@ func (c *call) hold(dir *inode) error {
 
 // mayShut reports whether a caller who can write in a directory may keep others waiting for it. Such a caller
 // could rename all its entries away anyway, unless it is sticky and another's.
-//
-// A client of protocol 5 may not. It never answers the recall of a lease that it has forgotten, and would be waited for without end.
 func (c *call) mayShut(dir *inode) bool {
-	return !c.env.Peer.OldProtocol && (dir.mode&sticky == 0 || c.owns(dir))
+	return dir.mode&sticky == 0 || c.owns(dir)
 }
 
 // recallLease tells the primary whose lease a change takes away.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
@@ -277,9 +276,7 @@ func (c *call) joinMultipart(n *inode, p place, op *wire.Join) (result, error) {
 		return result{}, err
 	}
 	n.stamps = c.newStamps()
-	if gate.Retired(c.r) {
-		n.joined = c.env.Now
-	}
+	n.joined = c.env.Now
 	if err := c.setFirstXattrs(n, op.As.GetXattrs()); err != nil {
 		return result{}, err
 	}

@@ -122,13 +122,12 @@ type call struct {
 	session     uint64 // as claimed; a change has checked it
 	secret      uint64 // likewise
 	reply       *wire.Reply
-	brief       bool        // layouts are to be mere summaries
-	wholeLayout bool        // or as long as a reply can hold
-	renewed     *wire.Grant // the grant to read that an open came with
-	guessed     bool        // some decision turned on groups that the caller left out
-	conditional bool        // it is held to what a name has now
-	skipped     *uint64     // where SkipNumbers last jumped to, once era has read it
-	unlocking   bool        // the session is in the state SessionUnlocking
+	brief       bool    // layouts are to be mere summaries
+	wholeLayout bool    // or as long as a reply can hold
+	guessed     bool    // some decision turned on groups that the caller left out
+	conditional bool    // it is held to what a name has now
+	skipped     *uint64 // where SkipNumbers last jumped to, once era has read it
+	unlocking   bool    // the session is in the state SessionUnlocking
 
 	now         int64          // the time that it gives to inodes
 	shadow      *Shadow        // nil unless the rules are being run by a delegation's holder

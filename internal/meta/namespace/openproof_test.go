@@ -52,7 +52,4 @@ func TestX232OnlyAGrantProvesAHold(t *testing.T) {
 	// A file that was made under one session may still be open under the next.
 	next := ada.ok(&wire.OpenSession{}).Session
 	equal(t, "whether its maker may hold it", ada.mayHold(next, &wire.Hold{Ino: private.Ino, OpenProof: herSession.OpenProof}), true)
-
-	c.speakProtocol5()
-	equal(t, "whether a client of protocol 5 may hold a file", m.mayHold(m.session, &wire.Hold{Ino: public.Ino, Signature: public.Signature}), true)
 }

@@ -303,10 +303,7 @@ func (c *call) present(res result, req *wire.Request) error {
 	if id := req.Effects().RangeLease; id != 0 && res.file != nil && !req.GetSave().GetLease().GetLast() {
 		c.showLease(res.file.ino, id)
 	}
-	if err := c.show(res, 0); err != nil || c.reply.Layout == nil || c.reply.Layout.Withheld {
-		return err
-	}
-	return c.uncover(res.file, cmp.Or(req.GetSave().GetGrant(), req.GetSetLock().GetGrant()))
+	return c.show(res, 0)
 }
 
 // show puts a file in the reply, with its layout from the given offset.
@@ -322,7 +319,7 @@ func (c *call) show(res result, from uint64) (err error) {
 		}
 	}
 	if res.show&showGrant != 0 {
-		c.reply.Grant, err = c.grantOn(res.file, res.rights, 0)
+		c.reply.Grant = c.grant(res.file.ino, res.rights)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -134,9 +133,9 @@ func (c *call) checkSignature(ref *wire.Ref) error {
 // allowed to open. They stay in the list, so as to count against its limit. It gives the
 // others the user for whom the peer really acts.
 func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
-	retired, users := gate.Retired(r), map[uint32]uint32{}
+	users := map[uint32]uint32{}
 	for i, h := range holds {
-		if h == nil || !numbers(r, session, h.Ino) && !wasOpened(r, env, h, retired) {
+		if h == nil || !numbers(r, session, h.Ino) && !wasOpened(r, env, h) {
 			holds[i] = nil
 			continue
 		}
@@ -151,12 +150,10 @@ func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 }
 
 // wasOpened reports whether a hold shows that the peer was given a grant for the file. The file's mode
-// by now is no test, since a descriptor outlives a chmod. A client of protocol 5 shows only a look-up's signature.
-func wasOpened(r kv.Reader, env Env, h *wire.Hold, retired bool) bool {
+// by now is no test, since a descriptor outlives a chmod.
+func wasOpened(r kv.Reader, env Env, h *wire.Hold) bool {
 	seal, holder := env.Seal, env.Peer.Holder()
 	switch g := h.Grant; {
-	case !retired && seal.CheckSignature(h.Signature, holder, h.Ino):
-		return true
 	case g != nil:
 		covers := g.Ino == h.Ino || g.Ino == 0 && numbers(r, g.Session, h.Ino)
 		return covers && (g.Read || g.Write) && g.Holder == holder && seal.CheckGrant(g)
@@ -213,7 +210,7 @@ func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
 		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLifetime),
 		Clock: c.env.GrantClock, Dated: c.env.Now / int64(time.Second), Snapshot: c.snapshot.number(),
 	}
-	g.NeedsPass = g.Read && gate.Retired(c.r)
+	g.NeedsPass = g.Read
 	if g.Read || g.Write {
 		g.OpenProof = c.env.Seal.OpenProof(c.holder, cmp.Or(ino, wire.FirstIno(c.session))) // as in ownSignature
 	}

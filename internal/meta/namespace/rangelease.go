@@ -3,7 +3,6 @@ package namespace
 import (
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -37,7 +36,7 @@ func (c *call) recall(f *writers.File, n *inode, s writers.Scope, inTheWay []*wr
 	for i, l := range inTheWay {
 		has := f.Scope(l)
 		holders[i] = wire.RangeHolder{Session: l.Session, Lease: l.ID, Maps: has.Maps}
-		if has.Maps && len(f.Leases) < writers.MaxLeases && gate.Retired(c.r) {
+		if has.Maps && len(f.Leases) < writers.MaxLeases {
 			part := s.Ranges.Without(s.Ranges.Without(has.Ranges))
 			holders[i].InPart, holders[i].Part = true, part[:min(len(part), wire.MaxLeasedRanges/2)].Bounds()
 		}

@@ -3,7 +3,6 @@ package namespace
 import (
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 )
@@ -37,7 +36,7 @@ func loadLastReroute(r kv.Reader) (int64, error) {
 // noteReroute is for an inode that is being given a name.
 func (c *call) noteReroute(n *inode) error {
 	moves := n.isDir() && n.stamps.born != c.now
-	if n.kind() != typeSymlink && !moves || c.shadow != nil || !gate.Retired(c.r) {
+	if n.kind() != typeSymlink && !moves || c.shadow != nil {
 		return nil
 	}
 	noted, err := loadLastReroute(c.r)

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
@@ -74,8 +73,8 @@ func (c *call) catchesRemoval(n *inode, asked bool) (bool, error) {
 // mayCatch leaves out a file that has no sound copy, if no store can return with one. Removing or replacing such a file is
 // how an operator clears the alarm, which the net would keep up for a week.
 func (c *call) mayCatch(n *inode) (bool, error) {
-	if retired := gate.Retired(c.r); !retired || n.contents.Stored == 0 {
-		return retired, nil
+	if n.contents.Stored == 0 {
+		return true, nil
 	}
 	lost, err := catalog.IsLost(c.r, n.ino, n.contents)
 	return !lost && err == nil, err

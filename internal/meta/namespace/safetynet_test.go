@@ -362,16 +362,6 @@ func TestAWholeGridsChangesWriteNothingForTheSafetyNet(t *testing.T) {
 	equal(t, "an absence's being noted", noted, false)
 }
 
-func TestTheSafetyNetWaitsForTheOldProtocolsRetirement(t *testing.T) {
-	g := newGrid(t)
-	g.update(func(tx kv.Txn) error { tx.Delete(kv.ProtocolTable.Key()); return nil })
-	g.absent(true)
-	g.root.write("f", "one")
-	g.root.overwrite("f", "two")
-	g.root.removeRecoverably("f")
-	g.wantNothingKept()
-}
-
 func TestTheSafetyNetIsUnchargedAndExpiresAfterSevenDays(t *testing.T) {
 	g := newGrid(t)
 	c, other := g.root.as(netOwner, netOwner), g.root.as(1002, 1002)

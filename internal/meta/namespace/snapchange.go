@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
@@ -19,7 +18,6 @@ import (
 
 var (
 	errHasSnapshots = wire.Errorf(wire.NotEmpty, "the project has snapshots; delete them first with twinfs snapshot delete --all, as an administrator if they are locked")
-	errNotUpgraded  = wire.Errorf(wire.NotSupported, "snapshots need an upgrade that is finished; ask an administrator to run twinfs finish-upgrade")
 	errCounting     = wire.Errorf(wire.Busy, "the project's files are still being counted; try again shortly")
 )
 
@@ -29,8 +27,6 @@ func (c *call) loadTop(ref *wire.Ref) (*inode, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case !gate.Retired(c.r):
-		return nil, errNotUpgraded
 	case top.links == 0:
 		return nil, wire.NotFound
 	case top.project == 0:
@@ -245,7 +241,7 @@ func (c *call) refuseIfSnapshots(top *inode) error {
 // settlePolicy is the part of a QuotaChange to a project that concerns snapshots. It comes before the directory is changed.
 // A new project gets the schedule of the one around it, so that a limit on a directory does not quietly leave that unprotected.
 func (c *call) settlePolicy(dir *inode, op *wire.QuotaChange) error {
-	if !gate.Retired(c.r) || dir.isTop() && !op.Dissolve && !op.Scratch {
+	if dir.isTop() && !op.Dissolve && !op.Scratch {
 		return nil
 	}
 	p, err := snapshots.LoadPolicy(c.r, dir.ino)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
@@ -187,7 +186,7 @@ func (c *call) readInSnapshot(req *wire.Request, ref *wire.Ref) error {
 // leadsToSnapshots reports whether a name in a directory of the present stands for the list of snapshots.
 // An entry that had the name before the directory became a project keeps it until it is renamed.
 func (c *call) leadsToSnapshots(dir *inode, name []byte) bool {
-	if !wire.IsSnapshotsDir(name) || c.snapshot != nil || !dir.isTop() || dir.links == 0 || !gate.Retired(c.r) {
+	if !wire.IsSnapshotsDir(name) || c.snapshot != nil || !dir.isTop() || dir.links == 0 {
 		return false
 	}
 	_, taken := c.r.Get(entryKey(dir.ino, name))

@@ -87,13 +87,6 @@ func TestX164NobodyLeasesAnothersStickyDirectory(t *testing.T) {
 	}
 }
 
-func TestX1720AClientOfTheLastReleaseLeasesNoDirectory(t *testing.T) {
-	_, ada, _ := newGroupGrid(t)
-	ada.peer.OldProtocol = true
-	equal(t, "held", ada.createAndHold("/shared/file"), false)
-	equal(t, "delegated", ada.delegate("/other") != nil, false)
-}
-
 // recallTable notes whose lease it is told that a change takes.
 type recallTable struct {
 	*willingTable

@@ -411,9 +411,7 @@ func (c *call) openVersion(op *wire.OpenVersion) error {
 	if err := c.show(result{v.asInode(), showAttr, mayRead}, 0); err != nil {
 		return err
 	}
-	if c.reply.Grant, err = c.grantOn(n, mayRead, uint64(v.until)); err != nil {
-		return err
-	}
+	c.reply.Grant = c.grant(n.ino, mayRead)
 	if c.reply.Layout, err = catalog.VersionLayout(c.r, c.env.Env, n.ino, uint64(v.until), op.From); err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func (c *call) showInode(shown *wire.Watched, req *wire.Request, ino uint64, may
 	}
 	// rsync sets a file's times, and then opens it to set its mode.
 	if req.GetSetAttr() != nil && (n.isDir() || n.kind() == typeFile) && n.links > 0 && c.surelyPermits(n, mayRead) {
-		e.Grant, err = c.grantOn(n, mayRead, 0)
+		e.Grant = c.grant(n.ino, mayRead)
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -260,10 +259,9 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 	var table []*catalog.Store
 	var place uint64
 	var recorded wire.Sites
-	var retired bool
 	var serviced []uint32
 	err := r.primary.View(ctx, func(rd kv.Reader) (err error) {
-		recorded, retired = catalog.Storeless(rd), gate.Retired(rd)
+		recorded = catalog.Storeless(rd)
 		serviced = catalog.Serviced(rd, time.Now().UnixNano())
 		if table, err = catalog.Table(rd); err == nil {
 			place, err = catalog.LastPlace(rd)
@@ -306,7 +304,7 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 		}
 	}
 	is.storeless = r.findStoreless(is, now, recorded)
-	if is.storeless&^recorded != 0 && retired {
+	if is.storeless&^recorded != 0 {
 		r.recordStoreless(ctx, is.storeless)
 		is.storeless = 0 // until it is recorded, for the next primary to find
 	}

@@ -1,0 +1,9 @@
+# X3075. A removal that paused is half restored
+
+- **Found by:** independent testing of restores, against 0.3.0.
+- **Class:** other promise.
+- **Promise:** PR126, that `trash restore` brings back the last deleted file of each name, and fails if it left something; PR1.
+- **Showed:** after a failover in the middle of a removal, the files deleted before it stayed in the trash. The command called them "deleted earlier", and exited 0, even with `--since`. 0.3.0 restores all.
+- **Cause:** since 181438a4, `history.RemovalBegan` cuts at a pause of one second if any file of the tree was written just before.
+- **Fix:** open. Apply the short pause only to files that were themselves just written, let `--since` override the guess, and fail if anything but a spent journal is left.
+- **Test:** `test/finds/X3075-a-paused-removal-is-half-restored.py`.

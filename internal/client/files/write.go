@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -162,6 +163,9 @@ func (h *writer) edit(ctx context.Context, e edit) error {
 		return err
 	}
 	for emptied := false; ; {
+		if err := h.awaitOthersWork(ctx); err != nil {
+			return err
+		}
 		if err := h.awaitRoom(ctx); err != nil {
 			return err
 		}
@@ -195,6 +199,9 @@ func (h *writer) tryEdit(e edit) error {
 	}
 	if e.atEnd && v.shared().goesPast(e.From) {
 		return errNotAtEnd
+	}
+	if h.othersWork() != nil {
+		return errDirtySetFull
 	}
 	d := v.dirtySetFor(h)
 	d.beginsLease = d.beginsLease || e.granted != nil && e.need == everything
@@ -253,6 +260,32 @@ func (v *vnode) writeBuffer(h *writer, d *dirtySet, n int64) *writeBuffer {
 	buf := &writeBuffer{space: e.space, writer: h, user: h.user()}
 	d.buffers = append(d.buffers, buf)
 	return buf
+}
+
+// othersWork returns the newest dirty set, if it is another user's. The caller holds vnode.mu.
+func (h *writer) othersWork() *dirtySet {
+	if d := h.vnode.latest(); d != nil && d.writers[0].user() != h.user() {
+		return d
+	}
+	return nil
+}
+
+// awaitOthersWork has that saved or dropped first. A save is made as one user, whose rights must not decide another's bytes.
+func (h *writer) awaitOthersWork(ctx context.Context) error {
+	v := h.vnode
+	v.mu.Lock()
+	pending := v.ask(h.othersWork())
+	v.mu.Unlock()
+	if pending.dirty == nil {
+		return nil
+	}
+	if err := pending.waitFor(ctx, pending.dirty.done); !errors.Is(err, wire.Unauthorized) {
+		return err
+	}
+	v.mu.Lock()
+	v.want(pending.dirty) // so that it is dropped: a user who is no longer admitted must not hold up the others
+	v.mu.Unlock()
+	return work.Await(ctx, pending.dirty.done)
 }
 
 // awaitRoom is the back-pressure on writers. It waits for a full dirty set to be

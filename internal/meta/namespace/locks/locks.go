@@ -164,7 +164,9 @@ func Test(r kv.Reader, ino, session uint64, l *wire.Lock) (*wire.Lock, error) {
 func CheckAlone(r kv.Reader, ino, session uint64, l *wire.Lock) error {
 	t, err := load(r, ino)
 	wanted := lock{start: l.GetStart(), end: l.GetEnd()}
-	if slices.ContainsFunc(t, func(held lock) bool { return held.session != session && held.flock == l.GetFlock() && held.overlaps(wanted) }) {
+	if slices.ContainsFunc(t, func(held lock) bool {
+		return held.session != session && held.flock == l.GetFlock() && held.overlaps(wanted)
+	}) {
 		return wire.Locked
 	}
 	return err

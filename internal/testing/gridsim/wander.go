@@ -270,8 +270,8 @@ func useProjects(ctx context.Context, c *client.Client, name string) {
 		func() {
 			c.LimitProject(ctx, project, oneOf(limits, client.Limits{Files: new(int64(1000)), Bytes: new(int64(1 << 30))}))
 		},
-		func() { c.ShortenTrash(ctx, project, oneOf(0, 10*time.Second, time.Hour)) },
-		func() { c.ShortenTrash(ctx, wanderDir, time.Minute); c.Remove(ctx, name) },
+		func() { _ = c.ShortenTrash(ctx, project, oneOf(0, 10*time.Second, time.Hour)) },
+		func() { _ = c.ShortenTrash(ctx, wanderDir, time.Minute); _ = c.Remove(ctx, name) },
 		func() { c.DissolveProject(ctx, project) },
 		func() { c.LimitUser(ctx, 1001, limits); c.LimitGroup(ctx, 1002, limits) },
 		func() { c.Quotas(ctx); c.Projects(ctx, wanderDir); c.ProjectOf(ctx, name) },

@@ -5,4 +5,4 @@
 - **Cause.** Attributes and the group were compared only for directories that S3 had not made.
 - **Fix.** One comparison for both kinds, with what the next key would make.
 - **Test.** `TestW3...` in `test/s3`.
-- **Cost.** An empty directory stays if a user with another primary group deletes its last key, unless its parent hands a group down.
+- **Cost.** See X3079.

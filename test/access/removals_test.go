@@ -199,3 +199,54 @@ func TestW9OnlyAllOfAFileLiftsTheGuardOnItsDeletion(t *testing.T) {
 	south.want(206, "GET /f", "", "Range: bytes=1-")
 	south.want(204, "DELETE /f", "")
 }
+
+func TestX3078OverwritesPushNoDeletedFileOutOfTheSafetyNet(t *testing.T) {
+	w, ada, files := adasWorld(t)
+	uid, _ := files.IDs()
+	const limit = 1 << 20
+	succeed(t, w.Client(gridtest.North).LimitUser(t.Context(), uint32(uid), client.Limits{Bytes: new(int64(limit))}))
+	ada.makes("/thesis", "/busy")
+	ada.want(204, "DELETE /thesis", "")
+	for range 20 {
+		ada.want(204, "PUT /busy", strings.Repeat("x", limit/10))
+	}
+	gridtest.Eventually(t, "the net to shrink", func() error {
+		quotas, err := files.Quotas(t.Context())
+		if slices.ContainsFunc(quotas, func(q client.Quota) bool { return q.SafetyNetBytes > limit }) {
+			return errors.New("it is over the limit")
+		}
+		return err
+	})
+	_, err := files.Restore(t.Context(), "/thesis", client.RestoreOptions{})
+	succeed(t, err)
+	ada.holds("/thesis", "/thesis")
+}
+
+func TestX3080ACopyTakesNoFileFromItsOwner(t *testing.T) {
+	w, ada, files := adasWorld(t)
+	ada.makes("/closed", "/his")
+	admin := w.Client(gridtest.North)
+	succeed(t, errors.Join(files.Chmod(t.Context(), "/closed", 0o640), admin.Chmod(t.Context(), "/his", 0o666), admin.Chown(t.Context(), "/his", 4242, 4242), admin.Chmod(t.Context(), "/", 0o777)))
+	ada.want(403, "COPY /closed", "", "Destination: /his")
+	ada.holds("/his", "/his")
+}
+
+func TestX3081ALinkThatLeavesATreeAndComesBackIsCopied(t *testing.T) {
+	w, ada, files := adasWorld(t)
+	ada.makes("/tree/", "/tree/sub/", "/tree/sub/f")
+	succeed(t, errors.Join(files.Symlink(t.Context(), "../tree/sub", "/tree/back"), files.Symlink(t.Context(), "/shut/f", "/tree/hidden")))
+	succeed(t, w.Client(gridtest.North).Mkdir(t.Context(), "/shut", 0o700))
+	ada.want(201, "COPY /tree", "", "Destination: /copy")
+	ada.want(204, "PUT /copy/sub/f", "edited")
+	ada.holds("/copy/back/f", "edited")
+}
+
+func TestX3082ARestoreGivesTheLastFileAndNotTheOneThatItReplaced(t *testing.T) {
+	_, ada, files := adasWorld(t)
+	ada.makes("/f")
+	ada.want(204, "PUT /f", "new")
+	succeed(t, files.Remove(t.Context(), "/f"))
+	_, err := files.Restore(t.Context(), "/f", client.RestoreOptions{})
+	succeed(t, err)
+	ada.holds("/f", "new")
+}

@@ -273,3 +273,11 @@ func TestW9OnlyAllOfAnObjectLiftsTheGuardOnItsDeletion(t *testing.T) {
 	}
 	succeed(t, deleteAfter("bytes=1-"))
 }
+
+func TestX3079APrefixGoesWhoeverDeletesItsLastKey(t *testing.T) {
+	ctx, b := newBench(t)
+	open := acl.List{{Tag: acl.Owner, Perm: 7}, {Tag: acl.OwningGroup, Perm: 7}, {Tag: acl.Other, Perm: 7}}
+	succeed(t, errors.Join(b.files.Chmod(ctx, "/ada/partly", 0o777), b.files.SetXattr(ctx, "/ada/partly", acl.DefaultXattr, open.Xattr())))
+	succeed(t, errors.Join(putObject(ctx, b.s3, "run/f", "x"), deleteObject(ctx, b.connect(t, b.keys["bob"]), "run/f")))
+	succeed(t, putObject(ctx, b.s3, "run", "x"))
+}

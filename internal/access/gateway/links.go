@@ -30,11 +30,14 @@ func follower(top string) func(context.Context, *client.Dir, *client.Info, strin
 	return func(ctx context.Context, in *client.Dir, link *client.Info, below string) (string, error) {
 		target, err := targetOf(ctx, in, link.Name())
 		if target == "" {
-			return "", err
+			return "", unlessHidden(err)
 		}
 		text, err := in.Entry(link).Readlink(ctx)
 		if err != nil || within(target, top) && !path.IsAbs(text) && filepath.IsLocal(path.Join(path.Dir(below), text)) {
 			return "", err
+		}
+		if within(target, top) {
+			return filepath.Rel(path.Join(top, path.Dir(below)), target)
 		}
 		shown, err := in.Stat(ctx, link.Name())
 		if err == nil && shown.IsDir() { // which may hold the tree itself

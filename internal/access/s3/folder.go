@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"strconv"
 	"strings"
 
 	"github.com/versity/versitygw/s3err"
@@ -25,6 +26,9 @@ const folderXattr = "user.s3.folder"
 
 // folderRecordXattr has the record of a folder that is an object.
 const folderRecordXattr = "user.s3.record"
+
+// folderGroupXattr has the primary group of whoever made an implied directory, so that another group is known to be a choice.
+const folderGroupXattr = "user.s3.group"
 
 type folderKind string
 
@@ -70,9 +74,11 @@ func (x *exchange) makeParent(bucket *client.Dir, t target) error {
 	if err != nil {
 		return err
 	}
-	names := strings.Split(rest, "/")
+	names, xattrs := strings.Split(rest, "/"), impliedFolder.xattrs()
+	_, gid := x.grid.IDs()
+	xattrs[folderGroupXattr] = marshal(gid)
 	for i, name := range names[:len(names)-1] {
-		n, err := t.guards[len(names)-1-i].Protect(x.ctx, dir, newDirectory(impliedFolder.xattrs()))
+		n, err := t.guards[len(names)-1-i].Protect(x.ctx, dir, newDirectory(xattrs))
 		if err != nil {
 			return err
 		}
@@ -163,6 +169,11 @@ func (x *exchange) isAsMade(at resolve.Place, entry *client.Entry, kind folderKi
 	}
 	info, above := entry.Info(), parent.Info()
 	uid, gid := x.grid.IDs()
+	if makers, err := strconv.Atoi(string(xattrs[folderGroupXattr])); err == nil {
+		gid = makers
+	} else if kind == impliedFolder && info.UID() != uid && inherited == nil { // its group has the rights of anyone
+		gid = info.GID()
+	}
 	mode, acls := fs.ModePerm&^umask, map[string][]byte{}
 	if inherited != nil {
 		mode, acls[acl.DefaultXattr] = fs.FileMode(inherited.Mode()), inherited.Xattr()
@@ -176,7 +187,7 @@ func (x *exchange) isAsMade(at resolve.Place, entry *client.Entry, kind folderKi
 	ownerFits := info.UID() == uid && uid == above.UID()
 	if kind == impliedFolder {
 		ownerFits = true // it is whoever happened to put the first key
-		for _, own := range []string{folderXattr, folderRecordXattr, tagsXattr} {
+		for _, own := range []string{folderXattr, folderGroupXattr, folderRecordXattr, tagsXattr} {
 			delete(xattrs, own)
 		}
 	}

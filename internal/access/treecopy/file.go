@@ -1,6 +1,7 @@
 package treecopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,8 @@ func (j *Job) follow(ctx context.Context, from entry) (entry, error) {
 		return from, nil
 	}
 	target, err := j.Follow(ctx, in.Dir, from.info.onGrid, from.below)
-	if target == "" || err != nil {
+	if !path.IsAbs(target) || err != nil {
+		from.target = target
 		return from, err
 	}
 	parent, err := in.OpenDir(ctx, path.Dir(target))
@@ -178,7 +180,7 @@ func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fi
 		if n.target, err = source.readlink(ctx); err != nil {
 			return ref, err
 		}
-		action = "link"
+		action, n.target = "link", cmp.Or(from.target, n.target)
 	case 0:
 		opened, err := source.open(ctx)
 		if err != nil {
@@ -209,7 +211,11 @@ func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fi
 		return ref, err
 	}
 	if j.Guarded && n.attrs.exactACLs && n.replace == client.Overwrite {
-		if n.ownRights, err = mayLetInMore(ctx, to, n.attrs); err != nil {
+		old, err := to.dir.listed(ctx, to.info)
+		if err != nil {
+			return ref, err
+		}
+		if n.ownRights, err = n.attrs.mustDisplace(ctx, old, j.grid); err != nil {
 			return ref, err
 		}
 	}

@@ -2,12 +2,14 @@ package treecopy
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"slices"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // keepsOut reports whether there is anyone who may not read a file of this type.
@@ -40,18 +42,35 @@ func (a attrs) fitTo(ctx context.Context, d dir) (attrs, error) {
 	return a, err
 }
 
-// mayLetInMore is false if a file that is to be overwritten has a guard already, or is its owner's alone.
-func mayLetInMore(ctx context.Context, old entry, guard attrs) (bool, error) {
-	f, err := old.dir.listed(ctx, old.info)
+// mustDisplace reports whether a guarded copy needs its own rights, as those of the file that it overwrites would let more people read.
+// It fails if that file is another user's, who would lose it.
+func (a attrs) mustDisplace(ctx context.Context, old file, grid *client.Client) (bool, error) {
+	has, err := rightsOf(ctx, old)
 	if err != nil {
 		return false, err
 	}
-	has, err := rightsOf(ctx, f)
-	if err != nil {
-		return false, err
+	sameReaders := slices.EqualFunc(has.wholeACL(), a.wholeACL(), func(x, y acl.Entry) bool { return acl.Compare(x, y) == 0 && x.Perm&4 <= y.Perm&4 })
+	if has.mode&0o044 == 0 || sameReaders && (a.gid == nil || *a.gid == *has.gid) {
+		return false, nil
 	}
-	same := slices.Equal(has.wholeACL(), guard.wholeACL()) && (guard.gid == nil || *guard.gid == *has.gid)
-	return !same && has.mode&0o077 != 0, nil
+	if uid, _ := grid.IDs(); int(old.info().uid) != uid {
+		return false, wire.Errorf(wire.AccessDenied, "%s is another user's, and open to more people than the source; upload the contents if you mean to share them", old.info().name)
+	}
+	return true, nil
+}
+
+// Replacing says how a copy with the guard is to take a name.
+func (g *Guard) Replacing(ctx context.Context, grid *client.Client, in *client.Dir, name string) (client.Replace, error) {
+	old, err := in.Lookup(ctx, name)
+	if g.Mode&0o077 == 0 || errors.Is(err, fs.ErrNotExist) {
+		return client.Unlink, nil
+	} else if err != nil {
+		return client.Never, err
+	}
+	if must, err := (attrs{mode: g.Mode, gid: g.GID, access: g.Access}).mustDisplace(ctx, gridFile{in, old}, grid); !must {
+		return client.Overwrite, err
+	}
+	return client.Unlink, nil
 }
 
 // A Guard is what keeps people out of a file or directory on the grid, for a copy that is made without a Job.

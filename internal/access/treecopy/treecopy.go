@@ -62,8 +62,8 @@ type Options struct {
 	// Admit, if set, is asked about each source on the grid: when it is found, and again
 	// when it has been opened. The top's depth is zero. An error leaves the source out.
 	Admit func(source *client.Info, depth int) error
-	// Follow, if set, is asked about each symbolic link on the grid, by its path from the top. It returns the path of
-	// a regular file to copy in the link's place, or "" for a copy of the link.
+	// Follow, if set, is asked about each symbolic link on the grid, by its path from the top. It returns the absolute
+	// path of a regular file to copy in the link's place, or a relative one for the new link to have, or "" for a copy of the link.
 	Follow func(ctx context.Context, in *client.Dir, link *client.Info, below string) (string, error)
 	// Mounts, if set, returns the grid's mounts that are at, above or below a local path: for
 	// each one's directory, the grid's path that it shows.

@@ -30,6 +30,8 @@ type entry struct {
 	depth int
 	via   string // the path by which dir was opened, if it is on the grid and this is the top
 
+	target string // for a source that is a symbolic link, what its copy is to have in place of its text
+
 	// For a destination:
 	work      *ownWork    // nil unless it is in a tree that this copy made
 	forbidden fs.FileMode // the permissions that its directory's default ACL withholds

@@ -58,7 +58,7 @@ func (c *call) catchesRemoval(n *inode, asked bool) (bool, error) {
 	switch {
 	case c.shadow != nil: // the server decides again
 		return false, nil
-	case asked, c.isInStopgap(n, n.stamps.born):
+	case asked, c.isInStopgap(n, n.stamps.born), c.replacedWhatIsKept(n):
 		return c.mayCatch(n)
 	case n.isDir() && leadsToSafetyNet(c.r, n.ino): // so that the tree can be restored
 		return true, nil
@@ -238,7 +238,9 @@ func oldestCaught(r kv.Reader, net uint64, most int) (oldest []caught, err error
 		}
 	}
 	slices.SortStableFunc(oldest, func(a, b caught) int { return cmp.Compare(a.keptFrom, b.keptFrom) })
-	return oldest[:min(len(oldest), most)], nil
+	outdated, err := outdatedIn(r, net, most)
+	oldest = append(outdated, slices.DeleteFunc(oldest, func(item caught) bool { return slices.Contains(outdated, item) })...)
+	return oldest[:min(len(oldest), most)], err
 }
 
 // loadCaught is given a key of the trash, or of the queue for expiry.

@@ -221,7 +221,7 @@ func (d *driver) stillCurrent(before *availability) bool {
 func (d *driver) describe(st *availability, l *metadb.DB) *wire.Availability {
 	described := &wire.Availability{
 		Role: st.Role, Epoch: st.Epoch, Primary: d.holder.Names()[st.Primary], Sites: uint32(st.Sites),
-		Writable: st.Writable, LeftOut: st.LeftOut,
+		Writable: st.Writable, Saves: st.Saves, LeftOut: st.LeftOut, Marooned: st.Marooned,
 		InlineLimit: d.inlineLimit(), Full: st.Full,
 		Lagging:         st.Lagging,
 		DiskHungSeconds: uint32(d.holder.Disk.Waited() / time.Second),

@@ -53,6 +53,13 @@ func (h *host) HasStore(site int) bool {
 	return p != nil && p.HasStore(site)
 }
 
+func (h *host) Serving() (machines wire.Spread, known bool) {
+	if p := h.driver.primary.Load(); p != nil {
+		return p.Serving()
+	}
+	return machines, false
+}
+
 func (h *host) Storeless() wire.Sites {
 	if p := h.driver.primary.Load(); p != nil {
 		return p.Storeless()

@@ -74,10 +74,22 @@ func (k *keepers) Call(store *wire.Keeper, call membership.StoreCall) {
 	k.once(keeperCall{keeperAt{name: name}, call.Remember}, func(ctx context.Context) {
 		view := k.database.View(metadb.Latest)
 		row, err := catalog.StoreByName(view, name)
-		if view.Close() == nil && err == nil && row.Address != configured {
+		switch {
+		case view.Close() != nil || err != nil:
+		case row.State == catalog.Removed && call.Remember != nil && !k.runs(ctx, store, row.Address):
+			k.driver.step(func(r *replication.Replica, now time.Duration) { r.StoreIsGone(now, name, call) })
+		case row.Address != configured:
 			k.call(ctx, store, row.Address, call)
 		}
 	})
+}
+
+// runs reports whether a store answers at all, which it does even if its disk hangs.
+func (k *keepers) runs(ctx context.Context, store *wire.Keeper, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, membership.Lease)
+	defer cancel()
+	conn, err := k.connect(keeperAt{store.GetName(), address}, store.GetSite())
+	return err == nil && transport.Ping(ctx, conn) == nil
 }
 
 func (k *keepers) once(key keeperCall, run func(context.Context)) {

@@ -53,6 +53,7 @@ func (s *survey) explain(r *Report) {
 		s.explainSaves(r)
 	}
 	s.explainDisks(r)
+	s.explainShortages(r)
 	for i, site := range s.grid.Sites {
 		if !r.down(site) && !r.cutOff(site) {
 			explainServers(r, site)

@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -50,16 +51,16 @@ func (s *survey) saves(r *Report) Saves {
 		return SavesGoOn
 	case sites.CoveredBy(s.storesWithRoom(r, Up, Unknown)):
 		return SavesUnknown
-	case sites == wire.BothSites && s.awaitsDrop(r):
+	case sites == wire.BothSites && s.awaitsDrop(r) && !s.best.HoldsNoSaves:
 		return SavesWait
 	}
 	return SavesFail
 }
 
-// awaitsDrop reports whether one site has no store that answers, and the other could take saves alone.
+// awaitsDrop reports whether one site has no store in service, and the other could take saves alone.
 func (s *survey) awaitsDrop(r *Report) bool {
 	for i, site := range s.grid.Sites {
-		if len(r.names("store", site, Up, Unknown, Draining)) == 0 && wire.SiteSet(1-i).CoveredBy(s.storesWithRoom(r, Up)) {
+		if len(r.names("store", site, Up, Unknown)) == 0 && wire.SiteSet(1-i).CoveredBy(s.storesWithRoom(r, Up)) {
 			return true
 		}
 	}
@@ -108,8 +109,28 @@ func (s *survey) explainSaves(r *Report) {
 		if r.Saves == SavesWait {
 			r.Summary = fmt.Sprintf("Saves fail or wait: they must reach %s, and no store there can take them. If its stores are dead, it is dropped within 45 s.", site)
 		}
-		if wire.SiteSet(1 - i).CoveredBy(usable) {
+		if wire.SiteSet(1-i).CoveredBy(usable) && !s.best.HoldsNoSaves {
 			r.todo("To go on without %s meanwhile, with saves at one site only, run `twinfs mode single-site %s`.", site, s.otherSite(site))
+		}
+	}
+}
+
+// explainShortages tells of the stores that saves, or a failover, cannot do without.
+func (s *survey) explainShortages(r *Report) {
+	if s.best.HoldsNoSaves && r.Saves == SavesFail {
+		r.why("Files cannot be opened for writing (EROFS), since no save could be made safe.")
+	}
+	if draining := r.names("store", "", Draining); len(draining) > 0 && r.Mode != ReadOnly && r.Saves != SavesGoOn {
+		r.todo("%s draining. `twinfs node undrain` lets a store take saves again.", are(draining))
+	}
+	if needed := s.best.FailoverNeeds; len(needed) > 0 {
+		r.risk("If %s stops, the grid turns read-only.", r.Primary)
+		r.todo("A failover needs half of one site's stores. Start %s, or `twinfs node remove --force` any that are gone for good.", human.List(needed))
+		return
+	}
+	for i, site := range s.grid.Sites {
+		if r.Mode == TwoSite && wire.Sites(s.best.ShortOfStores).Has(i) {
+			r.risk("Over half of %s's stores are down, so it could not go on alone.", site)
 		}
 	}
 }

@@ -71,7 +71,7 @@ type Creation struct {
 // Make begins to create a file, whose name must be free. If it is for a plain open to write,
 // with the given flags, the creation may be deferred. Open or Abandon must follow.
 func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain *Flags) (*Creation, error) {
-	if err := cmp.Or(e.router.Writable(), e.vnodes.checkRoom(caller)); err != nil {
+	if err := cmp.Or(e.router.AwaitWritable(ctx), e.vnodes.checkRoom(caller)); err != nil {
 		return nil, err
 	}
 	session, err := e.router.Session(ctx)

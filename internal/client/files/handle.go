@@ -107,7 +107,7 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		err = errFoundWhileCurrent
 	}
 	if write && (err == nil || errors.Is(err, wire.StaleRefused)) {
-		err = cmp.Or(e.router.Writable(), e.router.Leases().CheckWritable(caller, file.GetIno()), err)
+		err = cmp.Or(e.router.AwaitWritable(ctx), e.router.Leases().CheckWritable(caller, file.GetIno()), err)
 	}
 	if err == nil && reply.Attr.GetMode()&syscall.S_IFMT == syscall.S_IFDIR {
 		err = wire.IsDirectory

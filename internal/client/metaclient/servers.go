@@ -56,6 +56,7 @@ func (s *serverSet) noteOutages(now time.Time) {
 	}
 	s.noted = now
 	s.writable.note(s.writablePrimary(), now)
+	s.noteMarooned(now)
 	s.current.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_FOLLOWER }), now)
 	s.readable.note(s.choose(func(l *conn) bool { return l.role() >= wire.Availability_STALE }), now)
 	best := s.bestStale()

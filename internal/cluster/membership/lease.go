@@ -42,7 +42,7 @@ func (v *Voter) Hold(now time.Duration) {
 // caller must have stopped using it, and every lease under it must have ended.
 func (v *Voter) Release(now time.Duration, successors Set) {
 	v.ownLease = ownLease{released: v.ownLease.epoch, successors: successors}
-	v.proposal = nil
+	v.abandonProposal()
 	if v.promise.to == v.ID {
 		v.promise.until = 0
 	}
@@ -51,7 +51,19 @@ func (v *Voter) Release(now time.Duration, successors Set) {
 }
 
 // Lapse stops asking for the lease, and leaves it to run out.
-func (v *Voter) Lapse() { v.ownLease, v.proposal = ownLease{}, nil }
+func (v *Voter) Lapse() {
+	v.ownLease = ownLease{}
+	v.abandonProposal()
+}
+
+// abandonProposal also drops the messages that were waiting for the disk. Sent once this voter no longer
+// asks for the lease, they would pass for a candidate's, and its successors would hold back for a whole Lease.
+func (v *Voter) abandonProposal() {
+	v.proposal = nil
+	for member := range v.peers {
+		v.peers[member].raft = nil
+	}
+}
 
 // LeaseEnd returns when this voter's write lease ends: zero if it has none. The
 // lease runs from when it was asked for, so no delay can stretch it.

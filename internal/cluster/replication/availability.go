@@ -25,6 +25,10 @@ type Availability struct {
 	Parted uint64
 	// Writable means that it is primary, and that a change could be committed, at worst after a drop.
 	Writable bool
+	// Saves says, of a primary, whether there are stores enough for a save.
+	Saves wire.Availability_Saves
+	// Marooned means that it is stale, and has heard no majority for longer than a client waits for a failover.
+	Marooned bool
 	// LeftOut means that it knows that the membership does not list it, so that waiting will not help.
 	LeftOut bool
 	// Lagging means that it is stale, and its neighbour would give newer answers.
@@ -66,15 +70,31 @@ func (r *Replica) Availability(now time.Duration) Availability {
 		s.Role, s.Until = wire.Availability_PRIMARY, r.voter.LeaseEnd()
 		s.Stuck, s.Uncompared = p.isStuck(now), !r.voter.Compared()
 		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now) && !s.Stuck, p.full(now)
+		s.Saves = p.saves(now)
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Availability_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
 	case p == nil && now < f.reunionEnd:
 		s.Role = wire.Availability_NONE
 	default:
-		s.Lagging = r.lagsNeighbour(now)
+		s.Lagging, s.Marooned = r.lagsNeighbour(now), now-r.inTouch > maroonedAfter
 	}
 	return s
+}
+
+// maroonedAfter, with the lease that it takes to miss the others, is under the 10 s within which changes are refused.
+const maroonedAfter = 7 * time.Second
+
+func (r *Replica) noteTouch(now time.Duration) {
+	var heard membership.Set
+	for member := range membership.ID(membership.Voters) {
+		if r.voter.Heard(now, member) {
+			heard = heard.With(member)
+		}
+	}
+	if heard.IsMajority() {
+		r.inTouch = now
+	}
 }
 
 // restartTime is how long after a server fell silent it may only be restarting.
@@ -110,6 +130,13 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 	}
 	status.AwaitedStores, status.ObjectingStores = r.voter.StoresInTheWay(now)
 	status.AwaitedStores = slices.Concat(status.AwaitedStores, r.awaitedStores())
+	if status.Serving {
+		short := ShortageOf(committed, r.host.Stores())
+		status.ShortOfStores, status.HoldsNoSaves = uint32(short.Sites), availability.Saves != wire.Availability_TAKEN
+		if short.NoFailover {
+			status.FailoverNeeds = short.Down
+		}
+	}
 	status.Contradicted = len(status.ObjectingStores) > 0
 	for member := range membership.ID(membership.Voters) {
 		g := r.voter.Gossip(member)
@@ -164,6 +191,8 @@ func (r *Replica) waitingFor(now time.Duration, s Availability) string {
 		return "the voters may have forgotten a history, as when three disks were empty, so only `twinfs promote` can elect a primary"
 	case s.Role == wire.Availability_PRIMARY && r.primary.writable(now):
 		return "the metadata servers' disks do not answer, so no change can be made safe"
+	case s.Role == wire.Availability_PRIMARY && r.primary.cannotRecordDrop(now):
+		return "too few stores answer to record that it goes on without the servers that it has lost"
 	case s.Role == wire.Availability_PRIMARY:
 		return fmt.Sprintf("too few machines are in sync to make a change safe (silent: %s)", unheard)
 	case r.primary != nil:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
@@ -401,6 +402,9 @@ func (r *Replica) Switchover(now time.Duration, site int) error {
 	}
 	if successors == 0 {
 		return wire.Errorf(wire.Invalid, "no metadata server at that site is in sync")
+	}
+	if short := ShortageOf(r.Membership(), r.host.Stores()); short.NoFailover {
+		return wire.Errorf(wire.Invalid, "a new primary needs half of one site's stores, and these are down: %s", strings.Join(short.Down, ", "))
 	}
 	p.resign(now, successors)
 	return nil

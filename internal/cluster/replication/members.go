@@ -104,11 +104,6 @@ func (p *primary) faulty(now time.Duration) membership.Set {
 	return members
 }
 
-// writable reports whether a change could be committed, at worst after a drop.
-func (p *primary) writable(now time.Duration) bool {
-	return p.phase == serving && now < p.voter.LeaseEnd() && p.mayShrinkTo(now, membership.InSync(p.Membership())&^p.faulty(now))
-}
-
 // mayShrinkTo reports whether the grid may go on with only these servers: on two
 // machines at least, and at a single site only with the witness.
 func (p *primary) mayShrinkTo(now time.Duration, members membership.Set) bool {

@@ -74,6 +74,7 @@ type primary struct {
 	storeless storeless
 	// unrecordedSince is since when commits have been waiting for the stores, or zero.
 	unrecordedSince   time.Duration
+	unsavableSince    time.Duration // since when canHoldSave has said no, or zero
 	nextKeepersReview time.Duration
 	gait              gait // its own
 	diskWatch
@@ -133,6 +134,7 @@ func (p *primary) review(now time.Duration) {
 	}
 	p.watchDisks(now)
 	p.reviewMembers(now)
+	p.reviewSaves(now)
 	p.advanceCommit(now)
 	p.yieldIfStalled(now)
 	p.yieldIfFull(now)

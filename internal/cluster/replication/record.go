@@ -22,6 +22,7 @@ import (
 //     4. The backups are put back. They ask Northgate's stores, which know no better.
 //   - The keepers change in two steps. Until the former keepers too have recorded the
 //     first, every membership must be recorded by both sets, since old disks ask only the former.
+//     A keeper that an operator has removed, and that no longer runs, is left out of the count.
 //
 // See journal/135-the-stores-remember.md.
 
@@ -47,6 +48,7 @@ type recorder struct {
 	began    time.Duration   // answers to earlier calls do not count
 	nextCall time.Duration   // to those that have not answered
 	synced   map[string]bool // the stores that have the milestone on disk
+	gone     map[string]bool // those that have been removed, and do not run
 	// enough is when half of a site's keepers, and half of its former keepers, had it, or zero.
 	enough [2]time.Duration
 	// recorded is the last membership that was. It stands while the keepers are asked again.
@@ -70,7 +72,7 @@ func (r *Replica) reviewRecord(now time.Duration) {
 
 func (r *Replica) beginRecording(now time.Duration, m *wire.Membership, rejoining bool) {
 	k := &r.recorder
-	*k = recorder{of: m, began: now, synced: map[string]bool{}, recorded: k.recorded}
+	*k = recorder{of: m, began: now, synced: map[string]bool{}, gone: map[string]bool{}, recorded: k.recorded}
 	k.order = &wire.Remember{Milestone: r.milestoneOf(m, rejoining), Ancestry: membership.AncestryOf(m)}
 	r.callKeepers(now)
 	k.tally(now)
@@ -128,11 +130,23 @@ func (r *Replica) StoreAnswered(now time.Duration, store string, call membership
 	r.review(now)
 }
 
+// StoreIsGone ends a call to a store that an operator has removed, and that does not run.
+func (r *Replica) StoreIsGone(now time.Duration, store string, call membership.StoreCall) {
+	if k := &r.recorder; r.Err() == nil && call.Remember != nil && call.Sent >= k.began {
+		k.gone[store] = true
+		k.tally(now)
+		r.review(now)
+	}
+}
+
 // tally finds the sites whose keepers have the milestone.
 func (k *recorder) tally(now time.Duration) {
 	listed := membership.InSync(k.of).Sites()
 	for site := range k.enough {
-		if k.enough[site] == 0 && k.halfOf(k.of.Keepers, site) && k.halfOf(k.of.FormerKeepers, site) {
+		have, lack, gone := k.count(k.of.Keepers, site)
+		formerHave, formerLack, _ := k.count(k.of.FormerKeepers, site)
+		// A site whose keepers are all gone must not go on with nothing recorded.
+		if k.enough[site] == 0 && have >= lack && formerHave >= formerLack && (have > 0 || gone == 0) {
 			k.enough[site] = now
 		}
 	}
@@ -141,14 +155,19 @@ func (k *recorder) tally(now time.Duration) {
 	}
 }
 
-func (k *recorder) halfOf(keepers []*wire.Keeper, site int) bool {
-	names, have := membership.KeepersAt(keepers, site), 0
-	for _, name := range names {
-		if k.synced[name] {
+// count sorts a site's keepers by whether they have the milestone.
+func (k *recorder) count(keepers []*wire.Keeper, site int) (have, lack, gone int) {
+	for _, name := range membership.KeepersAt(keepers, site) {
+		switch {
+		case k.synced[name]:
 			have++
+		case k.gone[name]:
+			gone++
+		default:
+			lack++
 		}
 	}
-	return 2*have >= len(names)
+	return have, lack, gone
 }
 
 // at reports whether the milestone is recorded at one of the given sites. A site with no keepers will do only if no other could.

@@ -89,6 +89,8 @@ type Host interface {
 	OpenEpoch(*wire.Membership) ([]byte, error)
 	// HasStore reports whether a save could put its contents at a site.
 	HasStore(site int) bool
+	// Serving returns the machines with a store that is up and not draining, if that is known yet.
+	Serving() (machines wire.Spread, known bool)
 	// Storeless returns the site whose stores have all been dead for a long while, if the
 	// other could take saves alone, and otherwise zero. Full or slow stores are not dead.
 	Storeless() wire.Sites
@@ -134,6 +136,7 @@ type Replica struct {
 	// for as long as the membership lists it, it has every commit.
 	vouched bool
 
+	inTouch     time.Duration // when it started, or last heard a majority
 	adriftSince time.Duration // when it started, or last was primary or could elect one
 	offering    bool          // its gossip describes its commits, for the neighbour to fetch
 	nextOffer   time.Duration // when it may next send the neighbour its uncommitted records
@@ -148,7 +151,7 @@ type Replica struct {
 
 // New returns a replica that follows nobody yet.
 func New(c Config, journal Journal, host Host, now time.Duration) (*Replica, error) {
-	r := &Replica{Config: c, journal: journal, host: host, adriftSince: now, ownGait: ownGait{ticked: now}}
+	r := &Replica{Config: c, journal: journal, host: host, inTouch: now, adriftSince: now, ownGait: ownGait{ticked: now}}
 	var err error
 	r.voter, err = membership.New(membership.Config{
 		ID: c.ID, Boot: c.Boot, Saved: c.Saved, Journal: r.journalState, Past: c.Past, Stores: c.Stores, Log: c.Log,
@@ -192,6 +195,7 @@ func (r *Replica) Tick(now time.Duration) {
 			r.primary.watchGaits(now)
 		}
 		r.voter.Tick(now)
+		r.noteTouch(now)
 		r.review(now)
 	}
 }

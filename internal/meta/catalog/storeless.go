@@ -8,11 +8,11 @@ import (
 func storelessKey(site int) []byte { return kv.StorelessTable.Key(uint64(site)) }
 
 // MarkStoreless records that the sites' stores have all been dead for long enough to go on without them.
-// A site with a store that is up is not marked, and the mark goes when one comes up.
+// A site with a store that is up and not draining is not marked, and the mark goes when it has one.
 func MarkStoreless(tx kv.Txn, sites wire.Sites) error {
 	k := writing(tx)
 	k.eachStore(func(s *Store) {
-		if s.State == Up {
+		if s.State == Up && !s.Draining {
 			sites &^= wire.SiteSet(s.Site)
 		}
 	})
@@ -35,7 +35,7 @@ func Storeless(r kv.Reader) (sites wire.Sites) {
 }
 
 func (k *txnContext) noteAlive(s *Store) {
-	if s.State == Up && Storeless(k.tx).Has(s.Site) {
+	if s.State == Up && !s.Draining && Storeless(k.tx).Has(s.Site) {
 		k.tx.Delete(storelessKey(s.Site))
 	}
 }

@@ -187,6 +187,9 @@ func (p *Primary) Storeless() wire.Sites { return p.repairer.Storeless() }
 // Keepers implements replication.Host's Stores.
 func (p *Primary) Keepers() []replication.Store { return p.repairer.Keepers() }
 
+// Serving implements replication.Host.
+func (p *Primary) Serving() (machines wire.Spread, known bool) { return p.repairer.Serving() }
+
 // HasStore reports whether a save could put its contents at a site.
 func (p *Primary) HasStore(site int) bool { return p.repairer.HasStore(site) }
 

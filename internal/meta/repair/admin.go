@@ -82,7 +82,7 @@ func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.Store
 		return nil, wire.Errorf(wire.Invalid, "unknown action %d", req.Action)
 	}
 	if req.Action == wire.ChangeStore_REMOVE && !req.Force {
-		if err := r.checkNeedless(ctx, before); err != nil {
+		if err := cmp.Or(r.checkNeedless(ctx, before), r.checkDispensable(req.Name)); err != nil {
 			return nil, err
 		}
 	}

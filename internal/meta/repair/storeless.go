@@ -14,20 +14,24 @@ const storelessAfter = 30 * time.Second
 
 // Storeless returns the site in sync whose stores have all been dead for storelessAfter, if the
 // other could take saves alone. A store whose disk is full or slow is not dead, but one whose disk
-// has hung for all that time is.
+// has hung for all that time is. So is one that is draining, since it takes no save.
 func (r *Repairer) Storeless() wire.Sites { return r.clusterState.Load().storeless }
 
 // findStoreless goes on from an earlier primary's finding, if that is recorded. The lease must leave a storeless
-// site before the site can be dropped, and the new primary's own count would double the wait.
+// site before the site can be dropped, and the new primary's own count would double the wait. The finding
+// also stands if the site was let back in only because the other had lost a metadata server.
 func (r *Repairer) findStoreless(sc *clusterState, now time.Duration, recorded wire.Sites) wire.Sites {
 	var dead, alive wire.Sites
 	for _, s := range sc.stores {
 		h, _ := r.heartbeats.last(s)
-		lastSign, needed := max(h.heard, h.rebuilt, sc.since[s.Site]), storelessAfter
-		if recorded.Has(s.Site) && lastSign < downAfter { // none since the promotion
-			needed = downAfter
+		lastSign, needed := max(h.heard, h.rebuilt), downAfter
+		if s.Draining {
+			lastSign = min(lastSign, sc.served[s.Site])
 		}
-		if s.State == catalog.Up || s.State != catalog.Removed && now-lastSign < needed {
+		if !recorded.Has(s.Site) {
+			lastSign, needed = max(lastSign, sc.since[s.Site]), storelessAfter
+		}
+		if s.State == catalog.Up && !s.Draining || s.State != catalog.Removed && now-lastSign < needed {
 			alive |= wire.SiteSet(s.Site)
 		} else {
 			dead |= wire.SiteSet(s.Site)
@@ -44,10 +48,10 @@ func (sc *clusterState) droppable(site wire.Sites) wire.Sites {
 	return site
 }
 
-// awaitsDrop reports whether a site has no store up, and is to be dropped unless one returns.
+// awaitsDrop reports whether a site has no store in service, and is to be dropped unless one returns.
 func (sc *clusterState) awaitsDrop() bool {
-	for site, running := range sc.running {
-		if running == 0 && sc.droppable(wire.SiteSet(site)) != 0 {
+	for site := range 2 {
+		if sc.serving.At(site) == 0 && sc.droppable(wire.SiteSet(site)) != 0 {
 			return true
 		}
 	}

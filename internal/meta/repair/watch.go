@@ -28,9 +28,11 @@ type clusterState struct {
 	removed map[string]bool // by name. Their processes may run on, and are no sign of life
 	// The stores at each site that are up, and those that are down but not given up.
 	running, silent [2]int
-	usable          wire.Spread // the machines with a store that could take a new copy
-	serviced        []uint32    // the stores that an operator has said to wait for
-	storeless       wire.Sites  // see Storeless
+	usable          wire.Spread      // the machines with a store that could take a new copy
+	serving         wire.Spread      // likewise, or would if it had room
+	served          [2]time.Duration // when each site last had such a store
+	serviced        []uint32         // the stores that an operator has said to wait for
+	storeless       wire.Sites       // see Storeless
 	sites           wire.Sites
 	since           [2]time.Duration // when each site was last seen out of sync
 	ripe            uint64           // what died at or before this place has had its grace
@@ -114,8 +116,19 @@ func (all *heartbeats) last(s *catalog.Store) (h heartbeat, siteBack time.Durati
 	return all.stores[s.Name], all.back[s.Site]
 }
 
-// HasStore reports whether a store at the site has just been heard from.
+// HasStore reports whether a store at the site has just been heard from, unless all that are up there are draining.
 func (r *Repairer) HasStore(site int) bool {
+	sc := r.clusterState.Load()
+	return r.hears(site) && (sc.running[site] == 0 || sc.serving.At(site) > 0)
+}
+
+// Serving returns the machines with a store that is up and not draining, once the table has been read.
+func (r *Repairer) Serving() (machines wire.Spread, known bool) {
+	sc := r.clusterState.Load()
+	return sc.serving, sc.stores != nil
+}
+
+func (r *Repairer) hears(site int) bool {
 	r.heartbeats.mu.Lock()
 	defer r.heartbeats.mu.Unlock()
 	return time.Since(r.heartbeats.sites[site]) < downAfter
@@ -273,7 +286,7 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 	}
 	was, now := r.clusterState.Load(), r.clock.now()
 	is := &clusterState{
-		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since, serviced: serviced,
+		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since, served: was.served, serviced: serviced,
 		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news, outdated: was.outdated,
 		storeWorkers: make(map[uint32]*storeWorker, len(table)), unreadable: was.unreadable, removed: map[string]bool{},
 		reported:     reports.observe(now, place, r.primary.Unreported()),
@@ -291,6 +304,10 @@ func (r *Repairer) observe(ctx context.Context, deaths, reports, pins *delay) er
 		switch s.State {
 		case catalog.Up:
 			is.running[s.Site]++
+			if !s.Draining {
+				is.serving.Add(s.Site, s.Machine())
+				is.served[s.Site] = now
+			}
 			if takesCopies(s) {
 				is.usable.Add(s.Site, s.Machine())
 			}
@@ -345,7 +362,7 @@ func (r *Repairer) verdict(s *catalog.Store) func(kv.Txn, uint32) (*catalog.Stor
 	case s.State == catalog.Up:
 		return catalog.MarkDown
 	case slices.Contains(sc.serviced, s.ID):
-	case sc.sites.Has(s.Site) && now-max(h.heard, sc.since[s.Site], siteBack) > r.tuning.StoreGoneAfter && sc.mayGiveUp(s.Site) && r.HasStore(s.Site):
+	case sc.sites.Has(s.Site) && now-max(h.heard, sc.since[s.Site], siteBack) > r.tuning.StoreGoneAfter && sc.mayGiveUp(s.Site) && r.hears(s.Site):
 		return catalog.GiveUp
 	}
 	return nil

@@ -134,6 +134,8 @@ func (p *process) Call(to *wire.Keeper, call membership.StoreCall) {
 	}
 	w.carry(p.member, by, func() {
 		switch {
+		case s.boot == 0 && !s.member:
+			w.carry(by, p.member, func() { p.run(func() { p.replica.StoreIsGone(p.clock(), to.Name, call) }) })
 		case s.boot == 0:
 		case call.Remember == nil:
 			answer(s.latest)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
@@ -55,6 +56,18 @@ func (p *process) inOffice(do func(*upkeep)) {
 }
 
 func (p *process) Storeless() wire.Sites { return 0 }
+
+func (p *process) Serving() (machines wire.Spread, known bool) {
+	if p.upkeep == nil {
+		return machines, false
+	}
+	for i, heard := range p.upkeep.heard {
+		if heard != 0 && p.clock()-heard < downAfter {
+			machines.Add(i/storesPerSite, strconv.Itoa(i))
+		}
+	}
+	return machines, true
+}
 
 func (p *process) HasStore(site int) bool {
 	return p.upkeep != nil && slices.ContainsFunc(p.upkeep.heard[site*storesPerSite:][:storesPerSite], func(heard time.Duration) bool {

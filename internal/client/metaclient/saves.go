@@ -1,0 +1,51 @@
+package metaclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+var errTooFewStores = wire.Errorf(wire.ReadOnly, "too few stores are running to make a save safe")
+
+// AwaitWritable is Writable for an open, which may go on to truncate a file that no save could then fill.
+// So it first waits for as long as the primary is waiting for stores, which is a few seconds at most.
+func (r *Router) AwaitWritable(ctx context.Context) error {
+	for {
+		var held bool
+		r.dispatcher.withServers(func(s *serverSet) { held = s.saves() == wire.Availability_HELD || s.meetingPrimary() })
+		if !held {
+			return r.Writable()
+		}
+		if !wait.Sleep(ctx, tick/10) {
+			return wire.Errorf(wire.KindOf(ctx.Err()), "stopped waiting for stores: %v", ctx.Err())
+		}
+	}
+}
+
+func (s *serverSet) saves() wire.Availability_Saves {
+	if l := s.primary(); l != nil {
+		return l.availability.Saves
+	}
+	return wire.Availability_TAKEN
+}
+
+// meetingPrimary reports whether a new client has so far heard only followers.
+func (s *serverSet) meetingPrimary() bool {
+	return s.primary() == nil && time.Since(s.started) < suspectAfter &&
+		slices.ContainsFunc(s.conns, func(l *conn) bool { return l.state == connecting })
+}
+
+// noteMarooned spares a new client the wait for a failover, if the only servers in reach have long been cut off.
+func (s *serverSet) noteMarooned(now time.Time) {
+	if s.writable.last != nil || now.Sub(s.started) < suspectAfter {
+		return
+	}
+	hopeful := func(l *conn) bool { return !l.silent() && (!l.live() || !l.availability.GetMarooned()) }
+	if slices.ContainsFunc(s.conns, (*conn).live) && !slices.ContainsFunc(s.conns, hopeful) {
+		s.writable.since = s.started.Add(-readOnlyAfter)
+	}
+}

@@ -30,6 +30,8 @@ func TestTheSealKeyIsChangedUnderLoad(t *testing.T) {
 		return err
 	}
 
+	oldAuthority, err := os.ReadFile(g.Config().AuthorityPath())
+	succeed(t, err)
 	progress, stop := startLoad(t, g)
 	defer stop()
 	wantRefusal(t, g, `the next step is "add"`, "credential", "seal-key", "drop")
@@ -63,4 +65,8 @@ func TestTheSealKeyIsChangedUnderLoad(t *testing.T) {
 	if err := statWithTheFirstKey(); !errors.Is(err, wire.Unauthorized) {
 		t.Errorf("a seal under the old key gave %v", err)
 	}
+
+	// The other site's copy of the authority is from before the change (Q2).
+	succeed(t, os.WriteFile(g.Config().AuthorityPath(), oldAuthority, 0o600))
+	wantRefusal(t, g, "use the newest copy", "credential", "renew", "store/"+store)
 }

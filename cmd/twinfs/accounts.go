@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -22,6 +23,7 @@ import (
 type registry struct {
 	ctx    context.Context
 	grid   *config.Grid
+	dialer *transport.Dialer
 	router *metaclient.Router
 	out    io.Writer
 	// onStale is told of a table that may be old. Without it such a table is refused, as nothing may be decided by it.
@@ -37,7 +39,7 @@ func (a *app) registryCommand(cmd *cobra.Command, run func(r *registry, args []s
 		}
 		router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
 		defer router.Close()
-		err = run(&registry{ctx: cmd.Context(), grid: dialer.Grid, router: router, out: cmd.OutOrStdout()}, args)
+		err = run(&registry{ctx: cmd.Context(), grid: dialer.Grid, dialer: dialer, router: router, out: cmd.OutOrStdout()}, args)
 		switch wire.KindOf(err) {
 		case wire.ReadOnly, wire.Unreachable:
 			err = fmt.Errorf("%w; `twinfs status` says why", err)

@@ -72,6 +72,10 @@ func issueCommand(a *app, replace bool, cmd *cobra.Command) *cobra.Command {
 	offline := cmd.Flags().Bool("offline", false,
 		"do not tell the grid, which then accepts it unless all its holder's credentials were ever revoked, as a restore or a promotion does to users' and centres'")
 	online := a.registryCommand(cmd, func(r *registry, args []string) error {
+		role, _, _ := strings.Cut(args[0], "/")
+		if err := checkAuthority(r.ctx, r.dialer, role); err != nil {
+			return err
+		}
 		return i.run(r.out, r.grid, args[0], r.record)
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -131,6 +131,9 @@ func addStore(r *registry, node config.Node) error {
 	if old, err := auth.Inspect(path); err == nil && (old.Role != auth.RoleStore || old.Site != node.Site) {
 		return fmt.Errorf("%s is the credential of %s at %s; choose another name", path, old.Holder(), cmp.Or(old.Site, "no site"))
 	}
+	if err := checkAuthority(r.ctx, r.dialer, node.Role); err != nil {
+		return err
+	}
 	credential, err := issueToNode(grid, node)
 	if err != nil {
 		return err

@@ -52,6 +52,9 @@ Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
 		if !*force && answers(cmd.Context(), dialer, node) {
 			return fmt.Errorf("%s still answers at %s; stop it first, or add --force to shut it out", node.Name, node.Address)
 		}
+		if err := checkAuthority(cmd.Context(), dialer, node.Role); err != nil {
+			return err
+		}
 		grid, err := a.grid()
 		if err != nil {
 			return err

@@ -63,31 +63,59 @@ func sealHolders(grid *config.Grid) []config.Node {
 	return slices.Concat(metas[:], grid.Stores())
 }
 
-// checkSealStage fails unless every node that has the seal key shows a certificate of the given stage.
-func checkSealStage(ctx context.Context, dialer *transport.Dialer, stage auth.SealStage) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+// stagesOf returns the stage of each node that answers in time. It fails if one is further than the given stage, which is the authority's.
+func stagesOf(ctx context.Context, dialer *transport.Dialer, nodes []config.Node, stage auth.SealStage, patience time.Duration) ([]*auth.SealStage, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	nodes := sealHolders(dialer.Grid)
-	shown, failures := make([]auth.Identity, len(nodes)), make([]error, len(nodes))
+	shown := make([]*auth.SealStage, len(nodes))
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() {
 			channel, err := dialer.Dial(node)
-			if failures[i] = err; err == nil {
-				defer channel.Close()
-				shown[i], failures[i] = transport.Identify(ctx, channel)
+			if err != nil {
+				return
+			}
+			defer channel.Close()
+			if id, err := transport.Identify(ctx, channel); err == nil {
+				shown[i] = &id.SealStage
 			}
 		})
 	}
 	asking.Wait()
+	for i, theirs := range shown {
+		if theirs != nil && *theirs > stage {
+			return nil, fmt.Errorf("%s %v, which is further than %s has got; use the newest copy of that file", nodes[i].Name, *theirs, dialer.Grid.AuthorityPath())
+		}
+	}
+	return shown, nil
+}
+
+// checkAuthority fails if a credential for the role would have an older seal key than the metadata servers have.
+func checkAuthority(ctx context.Context, dialer *transport.Dialer, role string) error {
+	if role != config.RoleMeta && role != config.RoleStore {
+		return nil
+	}
+	authority, err := auth.LoadAuthority(dialer.Grid.AuthorityPath())
+	if err == nil {
+		metas := dialer.Grid.Metas()
+		_, err = stagesOf(ctx, dialer, metas[:], authority.SealStage(), 2*time.Second)
+	}
+	return err
+}
+
+// checkSealStage fails unless every node that has the seal key shows a certificate of the given stage.
+func checkSealStage(ctx context.Context, dialer *transport.Dialer, stage auth.SealStage) error {
+	nodes := sealHolders(dialer.Grid)
+	shown, err := stagesOf(ctx, dialer, nodes, stage, 10*time.Second)
+	if err != nil {
+		return err
+	}
 	var silent, behind, problems []string
 	for i, node := range nodes {
 		switch {
-		case failures[i] != nil:
+		case shown[i] == nil:
 			silent = append(silent, node.Name)
-		case shown[i].SealStage > stage:
-			return fmt.Errorf("%s %v, which is further than %s has got; use the newest copy of that file", node.Name, shown[i].SealStage, dialer.Grid.AuthorityPath())
-		case shown[i].SealStage < stage:
+		case *shown[i] < stage:
 			behind = append(behind, node.Name)
 		}
 	}

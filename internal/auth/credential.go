@@ -21,6 +21,9 @@ import (
 // follows that file: each new connection uses the newest certificate there, so
 // renewal needs no restart. Its grid, role and name never change.
 type Credential struct {
+	// Order is the configuration's, for the servers that this process makes. It is set before any of them.
+	Order string
+
 	roots  *x509.CertPool
 	seal   *Seal
 	held   atomic.Pointer[held]

@@ -96,3 +96,8 @@ func sealStageIn(cert *x509.Certificate) SealStage {
 	stage, _ := strconv.ParseUint(first(cert.Subject.PostalCode), 10, 32)
 	return SealStage(stage)
 }
+
+// ShareASeal reports whether two holders accept each other's seals, or one of them has no use for any.
+func ShareASeal(a, b Identity) bool {
+	return !a.Role.seals() || !b.Role.seals() || max(a.SealStage, b.SealStage)-min(a.SealStage, b.SealStage) <= 1
+}

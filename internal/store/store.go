@@ -100,7 +100,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 		Dialer: dialer, Meta: router, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
 		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, SitesChanged: sitesChanged, Log: log,
 		Claim: func() (io.Closer, error) {
-			return config.ClaimForNode(dialer.Cred.Gate(), fs, node.Data, grid.ID, name)
+			return grid.ClaimForNode(dialer.Cred.Gate(), fs, node)
 		},
 	})
 }

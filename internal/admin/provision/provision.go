@@ -51,7 +51,7 @@ func Grow(g *config.Grid, site, role string, count int) {
 
 func add(g *config.Grid, name, role, site string) {
 	if _, ok := g.Node(name); !ok {
-		g.Nodes = append(g.Nodes, config.Node{Name: name, Role: role, Site: site, Data: filepath.Join(g.Dir, "nodes", name)})
+		g.AddNode(config.Node{Name: name, Role: role, Site: site, Data: filepath.Join("nodes", name)})
 	}
 }
 
@@ -65,7 +65,7 @@ func LikeItsNeighbours(g *config.Grid, store config.Node) config.Node {
 			model = n
 		}
 	}
-	store.Data = cmp.Or(store.Data, filepath.Join(filepath.Dir(model.Data), store.Name))
+	store.Data = cmp.Or(store.Data, filepath.Join(filepath.Dir(g.DataAsTyped(model)), store.Name))
 	host, port := splitAddress(store.Address)
 	if store.Metrics != "" || model.Metrics == "" || port == 0 { // Validate finds a bad address
 		return store

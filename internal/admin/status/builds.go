@@ -13,7 +13,12 @@ import (
 // gatewaySilence is how long a gateway may go unheard before it counts as down.
 const gatewaySilence = 4 * wire.GatewayBeat
 
-var misfits = map[wire.PeerBuild_Fit]string{wire.PeerBuild_TOO_OLD: "too old", wire.PeerBuild_TOO_NEW: "too new"}
+var misfits = map[wire.PeerBuild_Fit]string{
+	wire.PeerBuild_TOO_OLD:     "a build of twinfs that is too old",
+	wire.PeerBuild_TOO_NEW:     "a build of twinfs that is too new",
+	wire.PeerBuild_OTHER_ORDER: "a cluster.toml that has `sites` or the metadata servers in another order",
+	wire.PeerBuild_OTHER_SEAL:  "a credential with another seal key",
+}
 
 // A caller is a node, or a credential that clients use.
 type caller struct{ role, name string }
@@ -28,7 +33,12 @@ func (s *survey) lastCalls() map[caller]*wire.PeerBuild {
 				calls[who] = peer
 			}
 		}
-		calls[caller{"meta", answer.Server}] = &wire.PeerBuild{Build: answer.Build, QuietNanos: -1}
+	}
+	for _, answer := range s.answers {
+		// That it answers this build does not show that it agrees with the other servers.
+		if who := (caller{"meta", answer.Server}); calls[who].GetFit() != wire.PeerBuild_OTHER_SEAL || answer.Serving || answer.ReadLease {
+			calls[who] = &wire.PeerBuild{Build: answer.Build, QuietNanos: -1}
+		}
 	}
 	return calls
 }
@@ -89,9 +99,13 @@ func (s *survey) explainBuilds(r *Report) {
 		}
 	}
 	for _, fit := range slices.Sorted(maps.Keys(refused)) {
-		r.why("%s being refused, for a build of twinfs that is %s.", are(slices.Sorted(slices.Values(refused[fit]))), misfits[fit])
+		r.why("%s being refused, for %s.", are(slices.Sorted(slices.Values(refused[fit]))), misfits[fit])
 	}
-	if len(refused) > 0 {
+	if len(refused[wire.PeerBuild_OTHER_ORDER])+len(refused[wire.PeerBuild_OTHER_SEAL]) > 0 {
+		r.Summary += " Some nodes or clients are refused for their settings."
+		r.todo("Give every machine the grid's own cluster.toml. `twinfs credential seal-key` names any node whose credential must be renewed.")
+	}
+	if len(refused[wire.PeerBuild_TOO_OLD])+len(refused[wire.PeerBuild_TOO_NEW]) > 0 {
 		r.Summary += " Some nodes or clients are refused for their builds."
 		r.todo("Start what is refused again, with %s's build: %s.", s.best.Server, s.best.Build)
 	}

@@ -47,6 +47,7 @@ type Grid struct {
 	Dir      string // the folder of the file
 
 	file     string    // its name there, if not FileName
+	typed    []Node    // as the file has them, with data folders that may be relative
 	follower *follower // nil unless it was loaded
 }
 

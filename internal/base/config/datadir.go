@@ -63,15 +63,18 @@ func ClaimDataDir(disk vfs.FS, dir, gridID, nodeName string) (io.Closer, error) 
 	return lock, nil
 }
 
-// ClaimForNode is ClaimDataDir for a node that is to run. It also ties the node's latch to the folder.
-func ClaimForNode(latch *gate.Latch, disk vfs.FS, dir, gridID, nodeName string) (io.Closer, error) {
-	lock, err := ClaimDataDir(disk, dir, gridID, nodeName)
+// ClaimForNode is ClaimDataDir for a node that is to run. It also checks the grid's Order, and ties the node's latch to the folder.
+func (g *Grid) ClaimForNode(latch *gate.Latch, disk vfs.FS, node Node) (io.Closer, error) {
+	lock, err := ClaimDataDir(disk, node.Data, g.ID, node.Name)
 	if err != nil {
 		return nil, err
 	}
-	if err := attachGate(latch, disk, dir, gridID, nodeName); err != nil {
+	if err = checkOrder(disk, node.Data, g.Order()); err == nil {
+		err = attachGate(latch, disk, node.Data, g.ID, node.Name)
+	}
+	if err != nil {
 		lock.Close()
-		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+		return nil, fmt.Errorf("data folder %s: %w", node.Data, err)
 	}
 	return lock, nil
 }

@@ -21,6 +21,9 @@ import (
 
 const fileVersion = 1
 
+// byteOrderMark is how some editors begin a file.
+const byteOrderMark = "\ufeff"
+
 const fileHeading = `# A twinfs grid. Every machine gets the same copy of this file. Relative paths
 # start at its folder. Do not reorder the sites or the metadata servers: their
 # order numbers them.
@@ -64,7 +67,7 @@ func Load(path string) (*Grid, error) {
 
 func parse(text []byte, dir string) (*Grid, error) {
 	var doc document
-	text = bytes.TrimPrefix(text, []byte("\ufeff")) // as some editors begin a file
+	text = bytes.TrimPrefix(text, []byte(byteOrderMark))
 	if len(bytes.TrimSpace(text)) == 0 {
 		return nil, errors.New("the file is empty; copy it again from the folder that `twinfs init` wrote")
 	}
@@ -82,8 +85,8 @@ func parse(text []byte, dir string) (*Grid, error) {
 		return nil, fmt.Errorf("a grid needs exactly 2 sites, and this has %d", len(doc.Sites))
 	}
 	g := &Grid{
-		ID: doc.ID, Sites: [2]string(doc.Sites), Nodes: doc.Nodes, Gateways: doc.Gateways, S3: doc.S3, Relays: doc.Relays, Issuers: doc.Issuers,
-		Link: doc.Link, Console: doc.Console, Tuning: DefaultTuning(), Dir: dir,
+		ID: doc.ID, Sites: [2]string(doc.Sites), Nodes: slices.Clone(doc.Nodes), Gateways: doc.Gateways, S3: doc.S3, Relays: doc.Relays, Issuers: doc.Issuers,
+		Link: doc.Link, Console: doc.Console, Tuning: DefaultTuning(), Dir: dir, typed: doc.Nodes,
 	}
 	for _, key := range slices.Sorted(maps.Keys(doc.Tuning)) {
 		if err := g.Tuning.Set(key, fmt.Sprint(doc.Tuning[key])); err != nil {
@@ -132,25 +135,73 @@ func runeAt(text []byte, line, column int) rune {
 	return r
 }
 
-// Save checks the grid and writes it to its Path.
-func (g *Grid) Save() error {
-	if err := g.Validate(); err != nil {
-		return err
+// DataAsTyped returns a node's data folder as the file has it, unless that has been changed since.
+func (g *Grid) DataAsTyped(node Node) string {
+	for _, n := range g.typed {
+		if n.Name == node.Name && filepath.Join(g.Dir, n.Data) == node.Data {
+			return n.Data
+		}
 	}
+	return node.Data
+}
+
+// AddNode adds a node whose data folder is relative to the file's.
+func (g *Grid) AddNode(node Node) {
+	g.typed = append(g.typed, node)
+	node.Data = filepath.Join(g.Dir, node.Data)
+	g.Nodes = append(g.Nodes, node)
+}
+
+func (g *Grid) document() document {
 	doc := document{
 		Version: fileVersion, ID: g.ID, Sites: g.Sites[:], Nodes: slices.Clone(g.Nodes), Gateways: g.Gateways, S3: g.S3, Relays: g.Relays, Issuers: g.Issuers,
 		Link: g.Link, Console: g.Console, Tuning: g.Tuning.overrides(),
 	}
 	for i, n := range doc.Nodes {
-		if rel, err := filepath.Rel(g.Dir, n.Data); err == nil && filepath.IsLocal(rel) {
-			doc.Nodes[i].Data = rel
-		}
+		doc.Nodes[i].Data = g.DataAsTyped(n)
 	}
-	text, err := toml.Marshal(doc)
+	return doc
+}
+
+// Save checks the grid and writes it to its Path. Of a file that is there, it changes only the lines that differ.
+func (g *Grid) Save() error {
+	if err := g.Validate(); err != nil {
+		return err
+	}
+	path, err := filepath.EvalSymlinks(g.Path())
+	if errors.Is(err, fs.ErrNotExist) {
+		text, err := toml.Marshal(g.document())
+		if err != nil {
+			return err
+		}
+		return durable.WriteFile(g.Path(), append([]byte(fileHeading), text...), 0o644)
+	}
+	var text []byte
+	if err == nil {
+		text, err = os.ReadFile(path)
+	}
+	if err == nil {
+		text, err = g.edit(text)
+	}
+	if err != nil {
+		return fmt.Errorf("configuration %s: %w", g.Path(), err)
+	}
+	return rewrite(path, text)
+}
+
+// rewrite replaces a file, and keeps its mode. It keeps its owner and group too, if this user may.
+func rewrite(path string, text []byte) error {
+	info, err := os.Stat(path)
+	if err == nil {
+		err = durable.WriteFile(path, text, info.Mode().Perm())
+	}
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(g.Path(), append([]byte(fileHeading), text...), 0o644)
+	if was, ok := info.Sys().(*syscall.Stat_t); ok && os.Lchown(path, int(was.Uid), int(was.Gid)) != nil {
+		_ = os.Lchown(path, -1, int(was.Gid))
+	}
+	return nil
 }
 
 // Update changes the grid's file as it is now, which may not be as it was loaded. Other updates wait meanwhile.

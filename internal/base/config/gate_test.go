@@ -13,7 +13,7 @@ import (
 
 func claimWith(t *testing.T, latch *gate.Latch, dir string) {
 	t.Helper()
-	lock, err := ClaimForNode(latch, vfs.Default, dir, "grid", "node")
+	lock, err := (&Grid{ID: "grid"}).ClaimForNode(latch, vfs.Default, Node{Name: "node", Data: dir})
 	if err != nil {
 		t.Fatal(err)
 	}

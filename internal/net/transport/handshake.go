@@ -23,6 +23,7 @@ import (
 type handshaker struct {
 	cred   *auth.Credential
 	speaks versions
+	order  string // the configuration's, if that is known
 
 	// For a server only:
 	serving          context.Context
@@ -75,7 +76,7 @@ func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept 
 	info.SecurityLevel = credentials.PrivacyAndIntegrity
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  h.current().offers(),
+		NextProtos:                  append(h.current().offers(), orderOffers(h.order)...),
 		Certificates:                []tls.Certificate{h.cred.Certificate()},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -109,7 +110,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	info.socket = socket
 	defer socket.endTurn()
 	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		info.choice = h.current().choose(hello.SupportedProtos)
+		info.choice = h.choose(hello.SupportedProtos)
 		settings.NextProtos = []string{info.choice}
 		return nil, h.awaitTurn(socket, hello.ServerName, versionIn(info.choice))
 	}
@@ -123,6 +124,9 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 		return nil, nil, err
 	}
 	info.identity.OldProtocol = versionIn(info.choice) == wire.OldestProtocol
+	if !auth.ShareASeal(h.cred.Identity(), info.identity) {
+		info.choice = sealDiffers
+	}
 	h.peers.noteHandshake(info)
 	who := limits.Of(info.identity.Holder())
 	if !h.acceptor.prove(raw, !info.identity.Role.Server()) {
@@ -206,7 +210,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)
 	}
-	if err := h.current().checkChoice(h.to.Name, secure.ConnectionState().NegotiatedProtocol); err != nil {
+	if err := h.checkAgreement(info.identity, secure.ConnectionState().NegotiatedProtocol); err != nil {
 		socket.Close()
 		return nil, nil, err
 	}

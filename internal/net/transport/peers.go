@@ -162,6 +162,10 @@ func (s *Server) Peers() (seen []*wire.PeerBuild) {
 		switch {
 		case one.choice == serverIsOlder:
 			build.Fit = wire.PeerBuild_TOO_NEW
+		case one.choice == orderDiffers:
+			build.Fit = wire.PeerBuild_OTHER_ORDER
+		case one.choice == sealDiffers:
+			build.Fit = wire.PeerBuild_OTHER_SEAL
 		case one.refused():
 			build.Fit = wire.PeerBuild_TOO_OLD
 		}

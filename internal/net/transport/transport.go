@@ -86,7 +86,7 @@ func newServer(cred *auth.Credential, limits *peerLimits, speaks versions, opts 
 	peers, acceptor := newPeers(speaks), newAcceptor(descriptorLimit())
 	h := &handshaker{
 		cred: cred, speaks: speaks, peers: peers, serving: serving, handshakeLimiter: newHandshakeLimiter(), limits: limits,
-		acceptor: acceptor, announcer: new(announcer),
+		order: cred.Order, acceptor: acceptor, announcer: new(announcer),
 	}
 	return &Server{hangUp: hangUp, peers: peers, acceptor: acceptor, handshaker: h, Server: grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(h),
@@ -186,6 +186,7 @@ func NewDialer(grid *config.Grid, credentialPath, site string) (*Dialer, error) 
 	if _, ok := grid.SiteIndex(site); site != "" && !ok {
 		return nil, fmt.Errorf("there is no site %q; choose %s or %s", site, grid.Sites[0], grid.Sites[1])
 	}
+	cred.Order = grid.Order()
 	cred.SetScreen(func(peer auth.Identity) error { return checkReplaced(grid, peer) })
 	return &Dialer{Grid: grid, Cred: cred, Site: cmp.Or(site, cred.Identity().Site, grid.Sites[0]), host: ThisHost()}, nil
 }
@@ -248,7 +249,8 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	channel, err := grpc.NewClient("passthrough:///"+to.Name,
 		grpc.WithContextDialer(d.connector(to, busy)),
 		grpc.WithTransportCredentials(&handshaker{
-			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy, pulse: d.pulse,
+			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), order: d.Grid.Order(),
+			to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy, pulse: d.pulse,
 		}),
 		grpc.WithStreamInterceptor(watchRefusals(d.Cred)),
 		grpc.WithUnaryInterceptor(watchUnaryRefusals(d.Cred)),

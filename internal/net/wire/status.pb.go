@@ -24,9 +24,11 @@ const (
 type PeerBuild_Fit int32
 
 const (
-	PeerBuild_COMPATIBLE PeerBuild_Fit = 0
-	PeerBuild_TOO_OLD    PeerBuild_Fit = 1
-	PeerBuild_TOO_NEW    PeerBuild_Fit = 2
+	PeerBuild_COMPATIBLE  PeerBuild_Fit = 0
+	PeerBuild_TOO_OLD     PeerBuild_Fit = 1
+	PeerBuild_TOO_NEW     PeerBuild_Fit = 2
+	PeerBuild_OTHER_ORDER PeerBuild_Fit = 3 // of the sites or the metadata servers, in its configuration
+	PeerBuild_OTHER_SEAL  PeerBuild_Fit = 4 // its seal key is over one step from this server's
 )
 
 // Enum value maps for PeerBuild_Fit.
@@ -35,11 +37,15 @@ var (
 		0: "COMPATIBLE",
 		1: "TOO_OLD",
 		2: "TOO_NEW",
+		3: "OTHER_ORDER",
+		4: "OTHER_SEAL",
 	}
 	PeerBuild_Fit_value = map[string]int32{
-		"COMPATIBLE": 0,
-		"TOO_OLD":    1,
-		"TOO_NEW":    2,
+		"COMPATIBLE":  0,
+		"TOO_OLD":     1,
+		"TOO_NEW":     2,
+		"OTHER_ORDER": 3,
+		"OTHER_SEAL":  4,
 	}
 )
 
@@ -951,19 +957,22 @@ const file_status_proto_rawDesc = "" +
 	"\brequests\x18\x04 \x01(\x04R\brequests\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\tdeletions\x18\x06 \x01(\x04R\tdeletions\x12\x14\n" +
-	"\x05mount\x18\a \x01(\tR\x05mount\"\xc7\x01\n" +
+	"\x05mount\x18\a \x01(\tR\x05mount\"\xe8\x01\n" +
 	"\tPeerBuild\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12*\n" +
 	"\x03fit\x18\x04 \x01(\x0e2\x18.twinfs.v1.PeerBuild.FitR\x03fit\x12\x1f\n" +
 	"\vquiet_nanos\x18\x05 \x01(\x03R\n" +
-	"quietNanos\"/\n" +
+	"quietNanos\"P\n" +
 	"\x03Fit\x12\x0e\n" +
 	"\n" +
 	"COMPATIBLE\x10\x00\x12\v\n" +
 	"\aTOO_OLD\x10\x01\x12\v\n" +
-	"\aTOO_NEW\x10\x02\"\x88\x01\n" +
+	"\aTOO_NEW\x10\x02\x12\x0f\n" +
+	"\vOTHER_ORDER\x10\x03\x12\x0e\n" +
+	"\n" +
+	"OTHER_SEAL\x10\x04\"\x88\x01\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x124\n" +

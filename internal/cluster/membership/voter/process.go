@@ -71,7 +71,7 @@ func Open(grid *config.Grid, name, role string, fs vfs.FS, log *slog.Logger) (*P
 		}
 		h.lanes[member].gossip, h.lanes[member].journal = make(lane, gossipQueue), make(lane, journalQueue)
 	}
-	if h.claim, err = config.ClaimForNode(dialer.Cred.Gate(), fs, node.Data, grid.ID, name); err != nil {
+	if h.claim, err = grid.ClaimForNode(dialer.Cred.Gate(), fs, node); err != nil {
 		return nil, err
 	}
 	h.loadSuccessors()

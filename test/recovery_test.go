@@ -145,7 +145,8 @@ func promoteAndSalvage(g *copyGrid, newFiles int) {
 
 	g.Run("node", "release", gridtest.South)
 	g.readAll(gridtest.South)
-	g.remove("salvaged/run/sparse") // its hole is on no store
+	g.must(g.north.RemoveAll(g.ctx, "salvaged/.twinfs-earlier")) // what Southmere's safety net had kept
+	g.remove("salvaged/run/sparse")                              // its hole is on no store
 	g.emptySafetyNet()
 	g.waitForOneCopyAtEachSite()
 	g.wantSound()

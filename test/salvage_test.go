@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,47 @@ func TestT17AFileThatTheLostHistoryCompactedIsSalvaged(t *testing.T) {
 		inGrid, err := c.ReadFile(g.ctx, name)
 		if copied, _ := os.ReadFile(filepath.Join(salvaged, name)); !bytes.Equal(inGrid, want) && !bytes.Equal(copied, want) {
 			t.Errorf("%s is not in the grid (%v), and the salvage succeeded with only:\n%s", name, err, listing)
+		}
+	}
+}
+
+func TestQ29Q30Q4ASalvageListsAllThatTheLostHistoryHad(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("versions", "on", "/p")
+	for _, name := range []string{"results", "out", "tagged", "p/shared"} {
+		g.save(name, []byte(name))
+	}
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.save("p/deleted", []byte("only in the trash"))
+	g.remove("p/deleted")
+	g.save("p/shared", []byte("only in a snapshot"))
+	g.Run("snapshot", "create", "/p", "s")
+	g.save("p/shared", []byte("newest"))
+	g.must(g.north.Rename(g.ctx, "out", "results"))
+	g.must(g.north.SetXattr(g.ctx, "tagged", "user.embargo", []byte("2030")))
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	gridtest.Eventually(t, "the promotion", func() error {
+		_, err := g.Try("promote", gridtest.North, "--lose", gridtest.South)
+		return err
+	})
+	g.Start(gridtest.South)
+	g.WaitHealthy()
+
+	local := filepath.Join(t.TempDir(), "salvaged")
+	listing := strings.Join(strings.Fields(g.Run("salvage", local)), " ")
+	wantPhrases(t, listing, "changed 3 B /results (the grid has it as /out)", "/tagged (differs in: extended attributes)")
+	for pattern, want := range map[string]string{
+		"results": "out", "p/shared": "newest", ".twinfs-earlier/p/deleted/*": "only in the trash", ".twinfs-earlier/p/shared/*": "only in a snapshot",
+	} {
+		found, _ := filepath.Glob(filepath.Join(local, pattern))
+		if len(found) != 1 {
+			t.Errorf("%s matches %q", pattern, found)
+		} else if got, err := os.ReadFile(found[0]); string(got) != want {
+			t.Errorf("%s has %q, want %q: %v", pattern, got, want, err)
 		}
 	}
 }

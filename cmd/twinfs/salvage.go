@@ -28,10 +28,13 @@ func salvageCommand(a *app) *cobra.Command {
 		Long: `List or recover the files that a forced promotion gave up, once their site is back.
 
 Each is new (the grid lacks it), changed (the grid has other contents), moved
-(only its name, owner or mode differs) or removed (only the grid has it). With
+(only its name or attributes differ) or removed (only the grid has it). With
 NEWDIR, local or twinfs:/path, the new and the changed are copied there under their
 old paths. NEWDIR is made private; nothing else is changed. If several promotions each
 gave up a history, each goes to NEWDIR/SERVER/FOLDER.
+
+Contents that only that history's trash, versions or snapshots had are new too.
+They go in a directory /.twinfs-earlier/PATH, named by their times.
 
 Do this before ` + "`twinfs node release`" + `, which lets their contents be deleted.`,
 		Example: "  twinfs salvage\n  twinfs salvage twinfs:/salvaged\n  twinfs salvage --json ./salvaged",
@@ -102,6 +105,12 @@ func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History,
 	out := cmd.OutOrStdout()
 	err := salvage.Read(cmd.Context(), dialer, h, to, under, func(item salvage.Item) {
 		line := fmt.Sprintf("%-8s %10s  %s", item.Change, human.Bytes(item.Size), human.Printable(item.Path))
+		if item.GridPath != "" {
+			line += "  (the grid has it as " + human.Printable(item.GridPath) + ")"
+		}
+		if item.Differs != "" {
+			line += "  (differs in: " + human.Printable(item.Differs) + ")"
+		}
 		if item.FormerOwner != "" {
 			line += "  (root's, as the grid lacks its user " + item.FormerOwner + ")"
 		}

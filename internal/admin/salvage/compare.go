@@ -3,9 +3,7 @@ package salvage
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"syscall"
 
 	"github.com/twinfs/twinfs/internal/client/storeclient"
@@ -38,32 +36,72 @@ func named(r kv.Reader, ino uint64) (*namespace.File, error) {
 func (c *comparison) compare(ctx context.Context, ino uint64) error {
 	was, wasErr := named(c.then, ino)
 	is, isErr := named(c.now, ino)
-	if err := errors.Join(wasErr, isErr); err != nil || was == nil && is == nil {
+	err := errors.Join(wasErr, isErr)
+	switch {
+	case err != nil:
+	case was != nil:
+		err = c.compareNamed(ctx, was, is)
+	case is != nil:
+		err = c.compareRemoved(ctx, is)
+	}
+	if err != nil {
 		return err
 	}
-	if was == nil {
-		if namespace.HasNamesake(c.then, is) {
-			return nil // it was replaced, and what replaced it is listed
-		}
-		file := &wire.DivergedFile{Change: wire.DivergedFile_REMOVED, Path: []byte(namespace.Path(c.now, ino)), Attr: is.Attr}
-		return c.send(&wire.Salvaged{File: file, End: true})
+	return c.compareKept(ctx, ino, was, is)
+}
+
+func sameName(a, b *namespace.File) bool { return a.Parent == b.Parent && a.Name == b.Name }
+
+// compareRemoved is for a file that only the grid still has.
+func (c *comparison) compareRemoved(ctx context.Context, is *namespace.File) error {
+	path := []byte(namespace.Path(c.now, is.Attr.Ino))
+	switch successor, err := namespace.Namesake(c.then, is); {
+	case err != nil:
+		return err
+	case successor == nil:
+		return c.send(&wire.Salvaged{File: &wire.DivergedFile{Change: wire.DivergedFile_REMOVED, Path: path, Attr: is.Attr}, End: true})
+	case sameName(successor, is):
+		return nil // which is listed in its turn
+	default: // it is listed under another of its names
+		return c.sendFile(ctx, &wire.DivergedFile{Change: wire.DivergedFile_CHANGED, Path: path}, successor)
 	}
-	file := &wire.DivergedFile{Attr: was.Attr, Target: was.Target}
+}
+
+// compareNamed is for a file that had a name. If the grid's has none, is is nil.
+func (c *comparison) compareNamed(ctx context.Context, was, is *namespace.File) error {
+	ino := was.Attr.Ino
+	// Histories that parted by themselves may each have made a file with this number.
+	if is != nil && (was.Attr.Mode&syscall.S_IFMT != is.Attr.Mode&syscall.S_IFMT || !bytes.Equal(was.Target, is.Target)) {
+		is = nil
+	}
+	file := &wire.DivergedFile{}
+	namesake, err := namespace.Namesake(c.now, was)
+	if is != nil && err == nil {
+		file.Differs, err = namespace.Differences(c.then, c.now, ino)
+		if !sameName(was, is) {
+			file.GridPath = []byte(namespace.Path(c.now, ino))
+		}
+	}
 	switch {
-	case is == nil && namespace.HasNamesake(c.now, was):
-		file.Change = wire.DivergedFile_CHANGED // a file that is put whole gets a new inode
-	case is == nil, was.Attr.Mode&syscall.S_IFMT != is.Attr.Mode&syscall.S_IFMT, !bytes.Equal(was.Target, is.Target):
-		// Histories that parted by themselves may each have made a file with this number.
+	case err != nil:
+		return err
+	case namesake != nil && namesake.Attr.Ino != ino:
+		file.Change = wire.DivergedFile_CHANGED // by a rename, or a file that was put whole
+	case is == nil:
 		file.Change = wire.DivergedFile_NEW
-	case was.Contents != is.Contents || !bytes.Equal(fingerprint(c.then, ino), fingerprint(c.now, ino)):
+	case was.Contents != is.Contents || fingerprint(c.then, was) != fingerprint(c.now, is):
 		file.Change = wire.DivergedFile_CHANGED
-	case was.Parent != is.Parent || was.Name != is.Name || was.Attr.Nlink != is.Attr.Nlink ||
-		was.Attr.Mode != is.Attr.Mode || was.Attr.Uid != is.Attr.Uid || was.Attr.Gid != is.Attr.Gid:
+	case file.GridPath != nil || file.Differs != nil:
 		file.Change = wire.DivergedFile_MOVED
 	default:
 		return nil
 	}
 	file.Path = []byte(namespace.Path(c.then, ino))
+	return c.sendFile(ctx, file, was)
+}
+
+func (c *comparison) sendFile(ctx context.Context, file *wire.DivergedFile, was *namespace.File) error {
+	file.Attr, file.Target = was.Attr, was.Target
 	if err := c.disown(file); err != nil {
 		return err
 	}
@@ -105,38 +143,18 @@ func (c *comparison) lacksGivenUpBlob(ino uint64) (lacks bool, err error) {
 	return lacks, errors.Join(err, scanErr)
 }
 
-// fingerprint sums up a file's extents. Each history may have saved a file once
-// more, so equal generations prove nothing.
-func fingerprint(r kv.Reader, ino uint64) []byte {
-	hash := sha256.New()
-	err := catalog.EachExtent(r, ino, func(e catalog.Extent) bool {
-		fmt.Fprint(hash, e)
-		return true
-	})
-	fmt.Fprint(hash, err)
-	return hash.Sum(nil)
-}
-
 func (c *comparison) sendContents(ctx context.Context, f *namespace.File) error {
-	for from := uint64(0); ; {
-		layout, err := catalog.Layout(c.then, catalog.Env{}, f.Attr.Ino, f.Contents, from)
-		if err != nil {
-			return err
-		}
-		for _, e := range layout.Extents {
-			for done := uint64(0); done < e.Length; done += chunkBytes {
-				data := make([]byte, min(chunkBytes, e.Length-done))
-				if err := c.stores.ReadAt(ctx, nil, f.Attr.Ino, layout.Blobs[e.Blob], data, int64(e.BlobOffset+done)); err != nil {
-					return err
-				}
-				chunk := &wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}
-				if err := c.send(&wire.Salvaged{Offset: e.Offset + done, Chunk: chunk}); err != nil {
-					return err
-				}
+	return eachExtent(c.then, f, func(e *wire.Extent, blob *wire.Blob) error {
+		for done := uint64(0); done < e.Length; done += chunkBytes {
+			data := make([]byte, min(chunkBytes, e.Length-done))
+			if err := c.stores.ReadAt(ctx, nil, f.Attr.Ino, blob, data, int64(e.BlobOffset+done)); err != nil {
+				return err
+			}
+			chunk := &wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}
+			if err := c.send(&wire.Salvaged{Offset: e.Offset + done, Chunk: chunk}); err != nil {
+				return err
 			}
 		}
-		if from = layout.MoreFrom; from == 0 {
-			return nil
-		}
-	}
+		return nil
+	})
 }

@@ -101,6 +101,7 @@ func (r *rescue) finish() Item {
 	attr := r.file.Attr
 	item := Item{Change: strings.ToLower(r.file.Change.String()), Path: string(r.file.Path), Size: attr.Size, UID: attr.Uid, contents: contentsOf(r.file)}
 	item.FormerOwner, item.FormerGroup = r.file.FormerOwner, r.file.FormerGroup
+	item.GridPath, item.Differs = string(r.file.GridPath), strings.Join(r.file.Differs, ", ")
 	if item.Recovered = r.to != nil && r.err == nil; r.err != nil {
 		item.Error = r.err.Error()
 	}

@@ -114,6 +114,8 @@ type Item struct {
 	Recovered bool   `json:"recovered"`
 	Error     string `json:"error,omitempty"`
 	History   string `json:"history"`
+	GridPath  string `json:"grid_path,omitempty"` // where the grid has the file, if under another name
+	Differs   string `json:"differs,omitempty"`   // the attributes that the grid has otherwise, with commas between
 	// These say whose the file was, if the grid does not have that account. Root then stands in for it.
 	FormerOwner string `json:"former_owner,omitempty"`
 	FormerGroup string `json:"former_group,omitempty"`

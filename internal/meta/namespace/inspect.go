@@ -1,8 +1,14 @@
 package namespace
 
 import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -14,6 +20,8 @@ type File struct {
 	Target   []byte
 	Contents catalog.Contents
 	Trashed  bool
+
+	version uint64 // the catalog's number for the contents, unless they are the newest
 }
 
 // Regular reports whether the file is of the type that has contents.
@@ -26,11 +34,83 @@ func Inspect(r kv.Reader, ino uint64) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	return n.asFile(0), nil
+}
+
+func (n *inode) asFile(version uint64) *File {
 	attr := &wire.Attr{
 		Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Nlink: n.links, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Generation: n.contents.Generation,
 	}
-	return &File{Attr: attr, Parent: n.parent, Name: string(n.name), Target: n.target, Contents: n.contents, Trashed: n.trashed()}, nil
+	return &File{Attr: attr, Parent: n.parent, Name: string(n.name), Target: n.target, Contents: n.contents, Trashed: n.trashed(), version: version}
+}
+
+// Layout returns the page of a regular file's layout that begins at an offset.
+func (f *File) Layout(r kv.Reader, from uint64) (*wire.Layout, error) {
+	if f.version != 0 {
+		return catalog.VersionLayout(r, catalog.Env{}, f.Attr.Ino, f.version, from)
+	}
+	return catalog.Layout(r, catalog.Env{}, f.Attr.Ino, f.Contents, from)
+}
+
+// KeptContents returns an inode as it is in the trash, in each of its versions and in its snapshots. Some may be alike.
+func KeptContents(r kv.Reader, ino uint64) (kept []*File, err error) {
+	n, err := loadAnyInode(r, ino)
+	if errors.Is(err, wire.Gone) || err == nil && n.mode&typeMask != typeFile {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if n.trashed() || n.links == 0 && !n.reclaiming && IsInSnapshot(r, ino) {
+		kept = append(kept, n.asFile(0))
+	}
+	versions, err := oldestVersions(r, n, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range versions {
+		kept = append(kept, v.asInode().asFile(uint64(v.until)))
+	}
+	for until := uint64(0); ; {
+		image, err := snapshots.FirstImage(r, inodeKey(ino), until)
+		if image == nil || err != nil {
+			return kept, err
+		}
+		if until = image.Until; len(image.Value) == 0 {
+			continue
+		}
+		old, err := decodeInode(ino, image.Value)
+		if err != nil {
+			return nil, err
+		}
+		if old.imaging.pinned != 0 {
+			kept = append(kept, old.asFile(old.imaging.pinned))
+		}
+	}
+}
+
+// Differences names the attributes that two states give one inode differently. A directory's time is left out, as it follows its entries.
+func Differences(one, other kv.Reader, ino uint64) (names []string, err error) {
+	a, aErr := loadInode(one, ino)
+	b, bErr := loadInode(other, ino)
+	if err := errors.Join(aErr, bErr); err != nil {
+		return nil, err
+	}
+	aXattrs, _ := one.Get(key(xattrTable, ino, nil))
+	bXattrs, _ := other.Get(key(xattrTable, ino, nil))
+	note := func(name string, differs bool) {
+		if differs {
+			names = append(names, name)
+		}
+	}
+	note("owner", a.uid != b.uid)
+	note("group", a.gid != b.gid)
+	note("mode", a.mode != b.mode)
+	note("ACL", !slices.Equal(a.access, b.access) || !slices.Equal(a.defaults, b.defaults))
+	note("extended attributes", !bytes.Equal(aXattrs, bXattrs) || a.choice != b.choice)
+	note("links", a.links != b.links)
+	note("time", a.mtime != b.mtime && !a.isDir() && a.contents == b.contents)
+	return names, nil
 }
 
 // IsInSnapshot reports whether some snapshot shows an inode otherwise than it is now, if it still is at all.
@@ -43,10 +123,17 @@ func IsInSnapshot(r kv.Reader, ino uint64) bool {
 	return shown
 }
 
-// HasNamesake reports whether a state has anything under the name that f has in another.
-func HasNamesake(r kv.Reader, f *File) bool {
-	_, taken := r.Get(entryKey(f.Parent, []byte(f.Name)))
-	return taken
+// Namesake returns what a state has under the name that f has in another, or nil.
+func Namesake(r kv.Reader, f *File) (*File, error) {
+	entry, taken := r.Get(entryKey(f.Parent, []byte(f.Name)))
+	if !taken {
+		return nil, nil
+	}
+	ino, _, err := decodeEntry(entry)
+	if err != nil {
+		return nil, err
+	}
+	return Inspect(r, ino)
 }
 
 // InodeKeys returns the range of keys that holds the inodes. Whatever changes a

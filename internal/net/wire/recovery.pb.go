@@ -75,7 +75,7 @@ type DivergedFile_Change int32
 const (
 	DivergedFile_NEW     DivergedFile_Change = 0 // the grid does not have it
 	DivergedFile_CHANGED DivergedFile_Change = 1 // the grid has other contents
-	DivergedFile_MOVED   DivergedFile_Change = 2 // the grid has its contents, but another name, owner or mode
+	DivergedFile_MOVED   DivergedFile_Change = 2 // the grid has its contents, but another name or other attributes
 	DivergedFile_REMOVED DivergedFile_Change = 3 // only the grid still has it
 )
 
@@ -755,8 +755,10 @@ type DivergedFile struct {
 	Attr   *Attr                  `protobuf:"bytes,3,opt,name=attr,proto3" json:"attr,omitempty"`
 	Target []byte                 `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"` // of a symbolic link
 	// Whose it was, as a name or else a number, if the grid does not have that account. The attributes then give it to root.
-	FormerOwner   string `protobuf:"bytes,5,opt,name=former_owner,json=formerOwner,proto3" json:"former_owner,omitempty"`
-	FormerGroup   string `protobuf:"bytes,6,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
+	FormerOwner   string   `protobuf:"bytes,5,opt,name=former_owner,json=formerOwner,proto3" json:"former_owner,omitempty"`
+	FormerGroup   string   `protobuf:"bytes,6,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
+	GridPath      []byte   `protobuf:"bytes,7,opt,name=grid_path,json=gridPath,proto3" json:"grid_path,omitempty"` // where the grid has the file, if that is under another name
+	Differs       []string `protobuf:"bytes,8,rep,name=differs,proto3" json:"differs,omitempty"`                   // the attributes that the grid has otherwise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,20 @@ func (x *DivergedFile) GetFormerGroup() string {
 		return x.FormerGroup
 	}
 	return ""
+}
+
+func (x *DivergedFile) GetGridPath() []byte {
+	if x != nil {
+		return x.GridPath
+	}
+	return nil
+}
+
+func (x *DivergedFile) GetDiffers() []string {
+	if x != nil {
+		return x.Differs
+	}
+	return nil
 }
 
 type TakeBackup struct {
@@ -989,14 +1005,16 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12&\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\bR\x03end\x12,\n" +
-	"\afailure\x18\x05 \x01(\v2\x12.twinfs.v1.FailureR\afailure\"\x95\x02\n" +
+	"\afailure\x18\x05 \x01(\v2\x12.twinfs.v1.FailureR\afailure\"\xcc\x02\n" +
 	"\fDivergedFile\x126\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x1e.twinfs.v1.DivergedFile.ChangeR\x06change\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12#\n" +
 	"\x04attr\x18\x03 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\fR\x06target\x12!\n" +
 	"\fformer_owner\x18\x05 \x01(\tR\vformerOwner\x12!\n" +
-	"\fformer_group\x18\x06 \x01(\tR\vformerGroup\"6\n" +
+	"\fformer_group\x18\x06 \x01(\tR\vformerGroup\x12\x1b\n" +
+	"\tgrid_path\x18\a \x01(\fR\bgridPath\x12\x18\n" +
+	"\adiffers\x18\b \x03(\tR\adiffers\"6\n" +
 	"\x06Change\x12\a\n" +
 	"\x03NEW\x10\x00\x12\v\n" +
 	"\aCHANGED\x10\x01\x12\t\n" +

@@ -265,6 +265,16 @@ func (m *DivergedFile) CloneVT() *DivergedFile {
 		copy(tmpBytes, rhs)
 		r.Target = tmpBytes
 	}
+	if rhs := m.GridPath; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GridPath = tmpBytes
+	}
+	if rhs := m.Differs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Differs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -660,6 +670,18 @@ func (this *DivergedFile) EqualVT(that *DivergedFile) bool {
 	}
 	if this.FormerGroup != that.FormerGroup {
 		return false
+	}
+	if string(this.GridPath) != string(that.GridPath) {
+		return false
+	}
+	if len(this.Differs) != len(that.Differs) {
+		return false
+	}
+	for i, vx := range this.Differs {
+		vy := that.Differs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1350,6 +1372,22 @@ func (m *DivergedFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Differs) > 0 {
+		for iNdEx := len(m.Differs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Differs[iNdEx])
+			copy(dAtA[i:], m.Differs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Differs[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if len(m.GridPath) > 0 {
+		i -= len(m.GridPath)
+		copy(dAtA[i:], m.GridPath)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GridPath)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.FormerGroup) > 0 {
 		i -= len(m.FormerGroup)
 		copy(dAtA[i:], m.FormerGroup)
@@ -1742,6 +1780,16 @@ func (m *DivergedFile) SizeVT() (n int) {
 	l = len(m.FormerGroup)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.GridPath)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Differs) > 0 {
+		for _, s := range m.Differs {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3516,6 +3564,72 @@ func (m *DivergedFile) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FormerGroup = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GridPath", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GridPath = append(m.GridPath[:0], dAtA[iNdEx:postIndex]...)
+			if m.GridPath == nil {
+				m.GridPath = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Differs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Differs = append(m.Differs, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

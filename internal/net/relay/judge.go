@@ -64,9 +64,11 @@ func (j *judge) tick() (busy bool) {
 	}
 	patience, longest := min(max(leaveTicks, 3*j.slowness), slowTicks), 0
 	witnessed := slices.ContainsFunc(relays, func(w wayState) bool { return w.passes >= witnessChecks })
+	bypassed := direct.passes > 0 && slices.ContainsFunc(relays, func(w wayState) bool { return w.silent >= patience+bypassTicks })
 	for i := range relays {
 		w := &relays[i]
-		if w.silent >= patience && witnessed || w.silent >= patience+bypassTicks && direct.passes > 0 {
+		// One that has been checked in vain throughout another's silence goes with it, or the wait would begin again.
+		if w.silent >= patience && witnessed || bypassed && !w.left && w.unheard >= leaveTicks+bypassTicks {
 			w.leave, w.left, w.silent = true, true, 0
 		}
 		longest = max(longest, w.silent)

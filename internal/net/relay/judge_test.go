@@ -31,14 +31,20 @@ func TestWhenARelayIsLeft(t *testing.T) {
 			if step(); ways[0].leave {
 				leftAt = now
 			}
-			if slices.ContainsFunc(ways[1:], func(w wayState) bool { return w.leave }) {
-				t.Errorf("when %s, a way that nobody waits for is left", name)
+			bypassed := ways[0].leave && !slices.Contains(c.answer[:len(ways)-1], true)
+			for i := 1; i < len(ways); i++ {
+				if ways[i].leave != (bypassed && i < len(ways)-1) {
+					t.Errorf("when %s, way %d is left: %v", name, i, ways[i].leave)
+				}
 			}
 		}
 		if leftAt != c.leftAt {
 			t.Errorf("when %s, the relay is left at tick %d, not %d", name, leftAt, c.leftAt)
 		}
 		c.answer[0], ways[0].awaited = true, false
+		for i := range ways {
+			c.answer[i] = c.answer[i] || ways[i].left
+		}
 		for range checkTicks {
 			step()
 		}
@@ -66,5 +72,16 @@ func TestX2041RelaysThatAreAllLateAreNotLeft(t *testing.T) {
 				t.Fatalf("with relays as late as %v, one is left at tick %d", lateness, now)
 			}
 		}
+	}
+}
+
+func TestE4RelaysThatHangTogetherAreLeftTogether(t *testing.T) {
+	j := judge{ways: make([]wayState, 3), slowness: 12}
+	for !j.ways[0].left {
+		j.ways[0].awaited, j.ways[2].passed = true, j.ways[2].check
+		j.tick()
+	}
+	if !j.ways[1].leave {
+		t.Error("the client goes on to a relay that has failed every check")
 	}
 }

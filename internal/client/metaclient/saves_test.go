@@ -19,6 +19,7 @@ func TestY32AnOpenWaitsForStoresAndIsThenRefused(t *testing.T) {
 		time.Sleep(time.Second)
 		time.AfterFunc(4*time.Second, func() { say(wire.Availability_REFUSED) })
 		within(t, 4*time.Second, 5*time.Second, func() { wantKind(t, r.AwaitWritable(t.Context()), wire.ReadOnly) })
+		time.Sleep(time.Second)
 		say(wire.Availability_TAKEN)
 		if time.Sleep(time.Second); r.AwaitWritable(t.Context()) != nil {
 			t.Error("opens are still refused, with the stores back")

@@ -27,7 +27,7 @@ type Availability struct {
 	Writable bool
 	// Saves says, of a primary, whether there are stores enough for a save.
 	Saves wire.Availability_Saves
-	// Marooned means that it is stale, and has heard no majority for longer than a client waits for a failover.
+	// Marooned means that it is stale, and has heard no majority that could elect a primary for longer than a client waits for a failover.
 	Marooned bool
 	// LeftOut means that it knows that the membership does not list it, so that waiting will not help.
 	LeftOut bool
@@ -92,7 +92,7 @@ func (r *Replica) noteTouch(now time.Duration) {
 			heard = heard.With(member)
 		}
 	}
-	if heard.IsMajority() {
+	if heard.IsMajority() && heard&membership.InSync(r.Membership()) != 0 {
 		r.inTouch = now
 	}
 }

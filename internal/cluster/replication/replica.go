@@ -136,7 +136,7 @@ type Replica struct {
 	// for as long as the membership lists it, it has every commit.
 	vouched bool
 
-	inTouch     time.Duration // when it started, or last heard a majority
+	inTouch     time.Duration // when it started, or last heard a majority with a server in sync
 	adriftSince time.Duration // when it started, or last was primary or could elect one
 	offering    bool          // its gossip describes its commits, for the neighbour to fetch
 	nextOffer   time.Duration // when it may next send the neighbour its uncommitted records

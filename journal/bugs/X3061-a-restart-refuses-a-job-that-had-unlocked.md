@@ -1,0 +1,9 @@
+# X3061. A mount's restart refuses a program that had given up its lock
+
+- **Found by:** independent testing of the mounts.
+- **Class:** other promise.
+- **Promise:** PR77 refuses changes only after a lock is lost. PR85: the same command mounts it again.
+- **Showed:** a program locked and unlocked a file, and kept it open. After the mount was stopped and started, its child's `mkdir` gave `EIO`. It succeeds in 0.3.0.
+- **Cause:** the note of abe2a0ba is removed when the file is closed, and not when it is unlocked.
+- **Fix:** open. Remove it after an unlock that succeeds.
+- **Test:** `test/finds/X3061-a-restart-refuses-a-job-that-had-unlocked.py`.

@@ -1,0 +1,9 @@
+# X3064. A snapshot is confirmed without a file that was moved away meanwhile
+
+- **Found by:** independent testing of confirmations.
+- **Class:** loss.
+- **Promise:** PR137: a snapshot is at both sites when the command returns.
+- **Showed:** a file was moved to another project while `snapshot create` waited for a catch-up. The command succeeded. With the other site lost, the snapshot's file gave `EIO`.
+- **Cause:** `EachSingleSite` reads its queue page by page as the copies are made, and `MayBeInSnapshotOf` goes by the project that the file has by then. This is what is left of Y27.
+- **Fix:** open. Judge by the inode as the snapshot has it.
+- **Test:** `test/finds/X3064-a-snapshot-skips-a-file-that-is-moved-away.py`.

@@ -1,0 +1,9 @@
+# X3066. An AIO write at a chosen offset fails after another machine's
+
+- **Found by:** independent testing of the mounts.
+- **Class:** other promise.
+- **Promise:** PR73: several machines' writes take effect in the order made.
+- **Showed:** two machines wrote in turn at offset 0 of a file that had been empty. The second, by AIO and with no `RWF_APPEND`, got `EIO`. It succeeds in 0.3.0.
+- **Cause:** 959ad61e takes every untraced write at the kernel's size for a possible append. The manual now says so, but the promise has no such exception.
+- **Fix:** open. FUSE cannot tell the two apart, so this is the price of Z4: decide which promise gives way.
+- **Test:** `test/finds/X3066-an-aio-write-at-a-chosen-offset-fails.py`.

@@ -78,10 +78,10 @@ func (s *survey) explainSaves(r *Report) {
 		r.Summary = fmt.Sprintf("Saves go on, but reach only %s. They survive the loss of a server, not of that site.", r.LeaseSite)
 	case r.Saves == SavesGoOn && r.UnreachableFiles > 0:
 		r.Summary = "New saves are safe at both sites. Some older files cannot be read."
-	case r.Saves == SavesGoOn && (r.SingleSiteFiles > 0 || r.StoresInSurvey > 0):
-		r.Summary = "New saves are safe at both sites. Older files are still being copied."
 	case r.Saves == SavesGoOn && len(r.names("store", "", Down, CutOff, Unknown, Incompatible)) > 0:
 		r.Summary = "New saves are safe at both sites. Older files may have a copy on a store that does not answer."
+	case r.Saves == SavesGoOn && (r.SingleSiteFiles > 0 || r.StoresInSurvey > 0):
+		r.Summary = "New saves are safe at both sites. Older files are still being copied."
 	case r.Saves == SavesGoOn:
 		r.Summary = "Every saved file is safe at both sites."
 	case sites != wire.BothSites:

@@ -5,10 +5,11 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
-// Each item of docs/known-issues.md starts with the IDs of its bugs, in bold.
+// Each of the README's known issues starts with the IDs of its bugs, in bold.
 func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	marked, listed := map[string]bool{}, map[string]bool{}
 	mark := regexp.MustCompile(`knownbug\.Open\(t, "(\w+)"\)`)
@@ -17,13 +18,19 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 			marked[found[1]] = true
 		}
 	}
-	for _, head := range regexp.MustCompile(`(?m)^- \*\*[^*]*\*\*`).FindAllString(read(t, "docs/known-issues.md"), -1) {
+	for name := range files(t, ".py") {
+		if found := regexp.MustCompile(`^test/finds/([A-Z]\d+)-`).FindStringSubmatch(name); found != nil {
+			marked[found[1]] = true
+		}
+	}
+	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	for _, head := range regexp.MustCompile(`(?m)^- \*\*[^*]*\*\*`).FindAllString(issues, -1) {
 		for _, id := range regexp.MustCompile(`\b[A-Z]\d+\b`).FindAllString(head, -1) {
 			listed[id] = true
 		}
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("docs/known-issues.md lists\n%v\nbut the tests that are marked with knownbug.Open show\n%v",
+		t.Errorf("the README lists\n%v\nbut the tests that are marked with knownbug.Open show\n%v",
 			slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
 	}
 }

@@ -7,9 +7,12 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -158,14 +161,34 @@ func runThroughACut(t *testing.T, g *gridtest.Grid, site string, dir twins, job 
 }
 
 func TestJ6NoOverwriteIsDatedBeforeAReadThatLackedIt(t *testing.T) {
+	knownbug.Open(t, "J6")
 	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
-	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("input")
-	save(t, file.there, "old")
-	seen := shell(t, `exec python3 -c "$1" "$2" "$3"`, `import os, sys
-fd = os.open(sys.argv[1], os.O_WRONLY); os.write(fd, b"new"); os.fstat(fd)
-print(open(sys.argv[2]).read())`, file.here, file.there)
-	must(t, expect(seen, "new"))
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	save(t, dir.there+"/input", "old")
+	finish := startJob(t, `exec python3 -c "$1" "$2/input"`, `import os, sys, time
+fd = os.open(sys.argv[1], os.O_WRONLY); os.write(fd, b"new"); os.fstat(fd); time.sleep(0.1)
+print(flush=True); input(); os.close(fd)`, dir.here)
+	shell(t, `cd "$1"; cp input output`, dir.there)
+	finish()
+	shell(t, `cd "$1"; cp -u input output`, dir.there)
+	wantContents(t, dir.there+"/output", "new")
+}
+
+func TestX3190HalfOfARewriteIsNotSavedSomeTimeAfterAStat(t *testing.T) {
+	knownbug.Open(t, "X3190")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("state")
+	save(t, file.there, "oooo")
+	startJob(t, `exec python3 -c "$1" "$2"`, `import os, sys
+os.write(os.open(sys.argv[1], os.O_RDWR), b"NN"); print(flush=True); input()`, file.here)
+	shell(t, `stat "$1"`, file.here)
+	time.Sleep(wire.MaxShownSkew)
+	g.Kill(gridtest.South + "-mount")
+	wantContents(t, file.there, "oooo")
 }

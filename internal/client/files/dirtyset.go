@@ -35,7 +35,6 @@ type dirtySet struct {
 	writers    []*writer
 	under      Guards         // the locks, on other files, that it was written under, even if they have been let go
 	scatter    int            // see maxScatter
-	overwrites bool           // some write began before the end of the saved bytes
 	written    time.Time      // of the last edit
 	keepsMtime bool           // that has been set since
 	attrs      *deferredAttrs // nil unless some have been put off

@@ -120,18 +120,16 @@ func stat(t *testing.T, h *Handle) *wire.Attr {
 
 func shownTimesAreSaved(t *testing.T, g *grid, here, there *Engine) {
 	for name, row := range map[string]struct {
-		offset  int64
 		size    int
 		unsaved bool // after the stat
 		then    func(*Handle)
 	}{
-		"closed at once": {3, 100, true, func(*Handle) {}},
-		"left open":      {3, 100, true, func(*Handle) { time.Sleep(wire.MaxShownSkew + time.Second) }},
-		"large":          {3, maxShownBytes + 1, false, func(*Handle) {}},
-		"an overwrite":   {0, 100, false, func(*Handle) {}},
+		"closed at once": {100, true, func(*Handle) {}},
+		"left open":      {100, true, func(*Handle) { time.Sleep(wire.MaxShownSkew + time.Second) }},
+		"large":          {maxShownBytes + 1, false, func(*Handle) {}},
 	} {
 		h := g.create(t, here, []byte("old"))
-		check(t, h.WriteAt(t.Context(), noise(1, row.size), row.offset))
+		check(t, h.WriteAt(t.Context(), noise(1, row.size), 0))
 		shown := stat(t, h)
 		if again := stat(t, h); shown.Unsaved != row.unsaved || again.Mtime != shown.Mtime || again.Ctime != shown.Ctime {
 			t.Errorf("%s: a stat showed %v, and the next %v", name, shown, again)
@@ -160,7 +158,7 @@ func (slowClock) Now() time.Time { return time.Now().Add(-time.Hour) }
 func shownTimesByAWrongClock(t *testing.T, g *grid, here, _ *Engine) {
 	here.clock = slowClock{}
 	h := g.create(t, here, []byte("old"))
-	check(t, h.WriteAt(t.Context(), []byte("new"), 3))
+	check(t, h.WriteAt(t.Context(), []byte("new"), 0))
 	shown := stat(t, h)
 	check(t, h.Flush(t.Context()))
 	if saved := h.Attr(); !shown.Unsaved || saved.Mtime != shown.Mtime || saved.Ctime != shown.Ctime {
@@ -293,5 +291,14 @@ func TestX1761ARecordIsNotTornWhenItsLeaseLapses(t *testing.T) {
 			}
 			wantSaved(t, there, mine, []byte(row.want))
 		})
+	}
+}
+
+func TestX3065AStatDoesNotSaveHalfOfARewrite(t *testing.T) {
+	g := startGrid(t)
+	h := g.create(t, g.engine(t), []byte("oooo"))
+	check(t, h.WriteAt(t.Context(), []byte("NN"), 0))
+	if shown := stat(t, h); !shown.Unsaved {
+		t.Errorf("the stat saved the file: %v", shown)
 	}
 }

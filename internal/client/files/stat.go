@@ -55,7 +55,7 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 	if !a.Unsaved && e.leaptSince(v.epoch) { // the base may be of a history that was given up, however new it seems
 		committed = a
 	}
-	timesAreSure := d == nil && v.deferred == nil || known && v.saving == nil && (d == nil || d.mayDate())
+	timesAreSure := d == nil && v.deferred == nil || known && v.saving == nil && (d == nil || d.buffered() <= maxShownBytes)
 	if v.sizeIsSure(committed) && (q == SizeOnly || timesAreSure) {
 		defer v.mu.Unlock()
 		if d != nil && q == SizeAndTimes {
@@ -79,12 +79,6 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 		return v.show(committed), nil
 	}
 	return committed, nil
-}
-
-// mayDate reports whether a dirty set may be saved later than its times. Meanwhile another machine
-// can build something from the bytes that it replaces, which make would then call up to date.
-func (d *dirtySet) mayDate() bool {
-	return d.buffered() <= maxShownBytes && !d.overwrites
 }
 
 // sizeIsSure reports whether no other machine's append can come between some committed attributes and the unsaved appends.

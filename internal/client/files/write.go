@@ -54,7 +54,6 @@ func (h *writer) write(p []byte, off int64) edit {
 	written := need{Range: ranges.Of(uint64(off), uint64(len(p)))}
 	return edit{need: written, data: p, record: func(d *dirtySet, pieces []piece) {
 		h.pattern = h.pattern.after(written.Range)
-		d.overwrites = d.overwrites || off < h.vnode.base.size()
 		at, before := off, d.layers.count()
 		for _, p := range pieces {
 			p.off = at

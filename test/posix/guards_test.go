@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -200,4 +202,53 @@ func plantedFileIsNotTaken(t *testing.T, dir twins) {
 	})
 	as(t, member.Uid, nil, "creating the directory's owner's", opening("roots", unix.O_CREAT))
 	may(t, true, member, start, "grep bait file")
+}
+
+func TestD9AFIFOsWriterCannotReadFromIt(t *testing.T) {
+	knownbug.Open(t, "D9")
+	gridtest.Long(t)
+	t.Parallel()
+	start := sharedDirectory(t, "mkfifo -m 622 special")
+	service, err := unix.Open(within(start, "special"), unix.O_RDWR|unix.O_CLOEXEC, 0)
+	must(t, err)
+	defer unix.Close(service)
+	as(t, stranger.Uid, unix.EACCES, "opening it again", func() error {
+		fd, err := unix.Open(within(start, "special"), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("the first open gave %v", err)
+		}
+		defer unix.Close(fd)
+		return closeOpened(unix.Open(fmt.Sprint("/proc/self/fd/", fd), unix.O_RDONLY|unix.O_CLOEXEC, 0))
+	})
+}
+
+// The descriptor stands for any way to the socket that the mount's look-up did not see as a connect, as io_uring can arrange.
+func TestD10APrivateSocketIsClosedHoweverItIsReached(t *testing.T) {
+	knownbug.Open(t, "D10")
+	gridtest.Long(t)
+	t.Parallel()
+	path := within(sharedDirectory(t, "true"), "special")
+	socket := func() int {
+		fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		must(t, err)
+		t.Cleanup(func() { must(t, unix.Close(fd)) })
+		return fd
+	}
+	service, client := socket(), socket()
+	must(t, errors.Join(unix.Bind(service, &unix.SockaddrUnix{Name: path}), unix.Chmod(path, 0o600), unix.Listen(service, 1)))
+	found := open(t, path, unix.O_PATH)
+	as(t, stranger.Uid, unix.EACCES, "connecting", func() error {
+		return unix.Connect(client, &unix.SockaddrUnix{Name: fmt.Sprint("/proc/self/fd/", found.Fd())})
+	})
+}
+
+// sharedDirectory runs a script in a directory that all may use, on a mount with no flags.
+func sharedDirectory(t *testing.T, prepare string) *os.File {
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "acting as several users needs root")
+	}
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	shell(t, `cd "$1"; `+prepare, dir.there)
+	return openToAll(t, dir)
 }

@@ -7,27 +7,30 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // These pin what happens where the kernel tells the mount nothing, or a local disk does the same.
 // If a newer kernel makes one fail, the mount may be able to do better. See journal/157-what-fuse-withholds.md.
 var withheldTests = []twinTest{
-	{"syncfs saves nothing, and close does", syncfsSavesNothing},
 	{"a redirection empties the file as it opens it", redirectionEmptiesAsOnALocalDisk},
 	{"mappings on two machines share stores only through msync", mappingsAreNotSharedMemory},
-	{"a directory's lock excludes only its own machine", directoryLockIsLocal},
 }
 
 // It runs in a process of its own, since any fork of this one would close a copy of the descriptor, and so save.
-func syncfsSavesNothing(t *testing.T, dir twins) {
+func TestZ3SyncfsSaves(t *testing.T) {
+	knownbug.Open(t, "Z3")
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
 	gridtest.Need(t, "python3")
 	file := dir.join("file")
 	save(t, file.there, "old")
 	seen := shell(t, `exec python3 -c "$1" "$2" "$3"`, `import ctypes, os, sys
 fd = os.open(sys.argv[1], os.O_WRONLY); os.write(fd, b"new")
 print(ctypes.CDLL(None).syncfs(fd), open(sys.argv[2]).read())`, file.here, file.there)
-	must(t, expect(seen, "0 old"))
+	must(t, expect(seen, "0 new"))
 	wantContents(t, file.there, "new")
 }
 
@@ -88,11 +91,15 @@ func mappingsAreNotSharedMemory(t *testing.T, dir twins) {
 	must(t, expect(theirs[0], '1'))
 }
 
-func directoryLockIsLocal(t *testing.T, dir twins) {
+func TestZ5ADirectorysLockExcludesOtherMachines(t *testing.T) {
+	knownbug.Open(t, "Z5")
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
 	const how = unix.LOCK_EX | unix.LOCK_NB
 	must(t, flock(open(t, dir.here, os.O_RDONLY), how))
 	wantError(t, flock(open(t, dir.here, os.O_RDONLY), how), unix.EWOULDBLOCK)
-	must(t, flock(open(t, dir.there, os.O_RDONLY), how))
+	wantError(t, flock(open(t, dir.there, os.O_RDONLY), how), unix.EWOULDBLOCK)
 }
 
 func TestU2TarArchivesWhatAMappingHasStored(t *testing.T) {

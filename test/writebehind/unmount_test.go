@@ -278,12 +278,11 @@ func TestZ7AnUnmountFailsWhileAChangeIsUnsafe(t *testing.T) {
 	}
 }
 
-func TestJ22SIGTERMSavesOpenFiles(t *testing.T) {
-	gridtest.Long(t)
-	t.Parallel()
+// wantSavedAtSIGTERM stops a mount under a job that has put "unsaved" in its log, and then printed a line of errors.
+func wantSavedAtSIGTERM(t *testing.T, script string) {
 	g := gridtest.Start(t, "--stores=2")
 	m := startMount(t, g)
-	job := exec.Command("sh", "-c", `exec >"$0/log"; echo unsaved; echo >&2; read end`, m.work)
+	job := exec.Command("sh", "-c", script, m.work)
 	end, inErr := job.StdinPipe()
 	written, outErr := job.StderrPipe()
 	succeed(t, inErr, outErr, job.Start())
@@ -293,6 +292,21 @@ func TestJ22SIGTERMSavesOpenFiles(t *testing.T) {
 	if got := g.Run("cat", "/"+filepath.Base(m.work)+"/log"); strings.TrimSpace(got) != "unsaved" {
 		t.Errorf("the mount exited 0, and the log has %q", got)
 	}
+}
+
+func TestJ22SIGTERMSavesOpenFiles(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	wantSavedAtSIGTERM(t, `exec >"$0/log"; echo unsaved; echo >&2; read end`)
+}
+
+func TestX3067SIGTERMSavesAMappingsStores(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	wantSavedAtSIGTERM(t, `echo earlier >"$0/log"; exec python3 -c 'import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 7); mapping[:] = b"unsaved"
+print(file=sys.stderr, flush=True); sys.stdin.read()' "$0/log"`)
 }
 
 func TestX3025AnOldMountLeavesItsSuccessorAlone(t *testing.T) {

@@ -171,6 +171,25 @@ func (l liveChanges) checkReplacement(c *call, fromDir *node, from string, toDir
 	return loss
 }
 
+// collectStores has the kernel write back what has been stored through mappings, for saveOpenFiles.
+// The mount must still be attached and answering.
+func (fs *fileSystem) collectStores() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var collected sync.WaitGroup
+	asked := map[*node]bool{}
+	for _, f := range fs.writable.list() {
+		if n := f.node; !asked[n] && n.pages.Load().MayHaveStores() {
+			asked[n] = true
+			collected.Go(func() { nodePages{fs, n}.WriteBack(ctx) })
+		}
+	}
+	if !inTime(LastChangesTime, func() bool { collected.Wait(); return true }) {
+		return errors.New("the kernel did not write back mapped files in time, so stores to them may be lost")
+	}
+	return nil
+}
+
 // saveOpenFiles is for the mount's end. It takes in the pages that the kernel wrote back at a munmap,
 // since the kernel drops the Release that would have saved them.
 func (fs *fileSystem) saveOpenFiles(ctx context.Context) error {

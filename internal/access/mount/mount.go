@@ -157,8 +157,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 	case <-served:
 	case <-ctx.Done():
 		o.Router.Leases().Suspend() // for good: programs that are in the mount can use it until the process ends
+		err = fs.collectStores()
 		if machine.IsInPlace() {
-			err = Detach(dir)
+			err = errors.Join(err, Detach(dir))
 		}
 		if drained := fs.drain(served); !drained {
 			o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)

@@ -5,5 +5,6 @@
 - **Promise:** PR77 refuses changes only after a lock is lost. PR85: the same command mounts it again.
 - **Showed:** a program locked and unlocked a file, and kept it open. After the mount was stopped and started, its child's `mkdir` gave `EIO`. It succeeds in 0.3.0.
 - **Cause:** the note of abe2a0ba is removed when the file is closed, and not when it is unlocked.
-- **Fix:** open. Remove it after an unlock that succeeds.
-- **Test:** `test/finds/X3061-a-restart-refuses-a-job-that-had-unlocked.py`.
+- **Fix:** an unlock removes the note, at the moment at which a live mount stops guarding the job. The next lock makes another.
+- **Test:** `TestX3061...`
+- **Cost:** a local file is made and removed for each exclusive lock of a whole file, and not once for each open.

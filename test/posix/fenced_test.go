@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -125,21 +126,59 @@ print(flush=True); input()' "$2"`, g.Mount("centre"), fmt.Sprint(jobs))
 	}
 }
 
-func TestZ10ADeadlockOnOneMountIsReported(t *testing.T) {
+func TestX3061ARestartRefusesNoJobThatHadUnlocked(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
-	gridtest.Need(t, "python3")
+	gridtest.Need(t, "flock")
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
-	said := shell(t, `exec timeout 60 python3 -c "$1" "$2/records"`, `import errno, fcntl, multiprocessing, os, sys
+	dir := g.Mount(gridtest.South)
+	job := func(name, locking string) func() string {
+		return startJob(t, `exec 9>"$1.lock"; `+locking+pause+`mkdir "$1" 2>/dev/null && echo made || echo refused`, dir+name)
+	}
+	unlocked, relocked := job("/unlocked", "flock 9; flock -u 9; "), job("/relocked", "flock 9; flock -u 9; flock 9; ")
+	g.Terminate(gridtest.South + "-mount")
+	g.Start(gridtest.South + "-mount")
+	gridtest.Eventually(t, "the new mount to serve others", func() error { return os.WriteFile(dir+"/other", nil, 0o644) })
+	must(t, errors.Join(expect(unlocked(), "made"), expect(relocked(), "refused")))
+}
+
+// lockCrosswise has two processes lock two bytes in opposite orders, each by its own path. It returns how many got EDEADLK.
+func lockCrosswise(t *testing.T, one, other string) (refused int) {
+	t.Helper()
+	gridtest.Need(t, "python3")
+	return strings.Count(shell(t, `exec timeout 60 python3 -c "$1" "$2/records" "$3/records"`, `import errno, fcntl, multiprocessing, os, sys
 both = multiprocessing.Barrier(2)
 mine = int(os.fork() == 0)
-fd = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+fd = os.open(sys.argv[1 + mine], os.O_RDWR | os.O_CREAT)
 fcntl.lockf(fd, fcntl.LOCK_EX, 1, mine)
 both.wait()
 try: fcntl.lockf(fd, fcntl.LOCK_EX, 1, 1 - mine)
 except OSError as e: print(e.errno == errno.EDEADLK, flush=True)
-os._exit(0)`, g.Mount(gridtest.North))
-	if !strings.HasPrefix(said, "True") {
-		t.Errorf("no waiter was told of the deadlock: %q", said)
+os._exit(0)`, one, other), "True")
+}
+
+func TestZ10ADeadlockOnOneMountIsReported(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	dir := gridtest.Start(t, "--rtt=2ms", "--stores=2").Mount(gridtest.North)
+	if lockCrosswise(t, dir, dir) == 0 {
+		t.Error("no waiter was told of the deadlock")
 	}
+}
+
+func TestX3063ADeadlockFailsOnlyOneWaiter(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	dir := gridtest.Start(t, "--rtt=40ms", "--stores=2", "--centres=1").Mount("centre")
+	for range 4 {
+		must(t, expect(lockCrosswise(t, dir, dir), 1))
+	}
+}
+
+func TestX3191ADeadlockAcrossMountsIsReported(t *testing.T) {
+	knownbug.Open(t, "X3191")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	must(t, expect(lockCrosswise(t, g.Mount(gridtest.North), g.Mount(gridtest.South)), 1))
 }

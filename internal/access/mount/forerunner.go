@@ -93,7 +93,7 @@ func (t *lockNotes) check(c *call) error {
 	return nil
 }
 
-// add notes an open file through which a lock file has been locked, until remove.
+// add notes an open file through which a lock file has been locked, until removeLockNote.
 func (t *lockNotes) add(f *openFile, stIno uint64) error {
 	if t == nil || f.lockNote.Load() != nil {
 		return nil
@@ -106,8 +106,8 @@ func (t *lockNotes) add(f *openFile, stIno uint64) error {
 	return note.Close()
 }
 
-func (*lockNotes) remove(f *openFile) {
-	if note := f.lockNote.Load(); note != nil {
+func (f *openFile) removeLockNote() {
+	if note := f.lockNote.Swap(nil); note != nil {
 		_ = os.Remove(*note) // or the next mount will
 	}
 }

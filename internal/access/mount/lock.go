@@ -52,7 +52,7 @@ func (f *openFile) watchWait(wait context.Context, c *call, lock *wire.Lock) err
 	for {
 		select {
 		case <-time.After(deadlockCheckEvery):
-			if ofProcess && t.isDeadlocked(wait, c.fs.router, w) {
+			if ofProcess && t.endsDeadlock(wait, c.fs.router, w) {
 				return errno(unix.EDEADLK)
 			}
 			continue

@@ -46,6 +46,7 @@ type lockTable struct {
 	locked fileSet
 	taken  atomic.Uint64 // how many lockFiles there have been
 	waits  sync.Map      // of *lockWait, by process
+	victim sync.Mutex    // held while one of a cycle of waits is chosen to fail
 	notes  *lockNotes
 }
 
@@ -73,6 +74,7 @@ func (n *node) noteUnlock(owner uint64, flock bool) {
 	for _, f := range n.open.list() {
 		if l := f.lockFile.Load(); l != nil && l.owner == owner && l.flock == flock {
 			l.Release()
+			f.removeLockNote()
 		}
 	}
 }

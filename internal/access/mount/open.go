@@ -215,7 +215,7 @@ func (fs *fileSystem) forgetOpen(f *openFile) {
 	}
 	if f.locked.Load() {
 		fs.locks.locked.remove(f)
-		fs.locks.notes.remove(f)
+		f.removeLockNote()
 		f.node.lockers.Add(-1)
 	}
 	close(f.released)

@@ -3,10 +3,12 @@ package writebehind
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -114,6 +116,22 @@ func TestJ34ALossStaysUntilItIsReportedInItsDirectory(t *testing.T) {
 		t.Errorf("the directory's fsync gave %v", err)
 	}
 	shell(t, dir, "mv results results.old; printf new >results; printf new >tree/part; sync .")
+}
+
+func TestX3192ALossStopsCommandsThatGoThroughTheMount(t *testing.T) {
+	knownbug.Open(t, "X3192")
+	gridtest.Long(t)
+	t.Parallel()
+	g, dir, strict := loseRename(t)
+	_ = syncDir(g.Mount(behind) + "/elsewhere")                                      // another program takes the one EIO
+	defer func() { _ = syncDir(dir) }()                                              // a mount with an unreported loss exits non-zero
+	shell(t, strict, "mkdir -p tree/unseen/deep; printf old >tree/unseen/deep/part") // which the other mount's kernel does not know
+	remove := exec.Command(gridtest.Binary(t), "rm", "-r", dir+"/tree/unseen")
+	remove.Env = []string{} // so that it has no credential of its own
+	said, err := remove.CombinedOutput()
+	if _, gone := os.Stat(strict + "/tree/unseen/deep/part"); gone != nil || err == nil {
+		t.Errorf("the command gave %v (%s), and a stat of a file in the tree %v", err, said, gone)
+	}
 }
 
 func TestJ31AFullProjectElsewhereUndoesNoRename(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 const copiedAtOnce = 16
 
 func (r *snapshotRestore) copyAll(ctx context.Context, copies []*wire.SnapshotCopy) error {
+	copies = r.thoseThatFit(ctx, copies)
 	var copying errgroup.Group
 	copying.SetLimit(copiedAtOnce)
 	for _, one := range copies {
@@ -33,6 +34,47 @@ func (r *snapshotRestore) copyAll(ctx context.Context, copies []*wire.SnapshotCo
 		})
 	}
 	return copying.Wait()
+}
+
+// thoseThatFit leaves every copy that takes room, if the project surely cannot hold them all. To make some would only fill it.
+// Whatever cannot be measured is left for the primary to judge.
+func (r *snapshotRestore) thoseThatFit(ctx context.Context, copies []*wire.SnapshotCopy) (fitting []*wire.SnapshotCopy) {
+	if len(copies) < 2 {
+		return copies
+	}
+	project, _ := r.top.ProjectOf(ctx, ".")
+	if project == nil || project.MaxBytes == 0 {
+		return copies
+	}
+	growth, needed, room := make([]int64, len(copies)), int64(0), max(project.MaxBytes-project.Bytes, 0)
+	for i, one := range copies {
+		present, err := r.bytesIn(ctx, string(one.Path))
+		if err == nil || errors.Is(err, wire.NotFound) {
+			old, _ := r.bytesIn(ctx, path.Join(SnapshotsDir, r.snapshot, string(one.Path)))
+			growth[i], needed = old-present, needed+old-present
+		}
+	}
+	for i, one := range copies {
+		if needed <= room || growth[i] <= 0 {
+			fitting = append(fitting, one)
+			continue
+		}
+		r.note(string(one.Path), wire.Errorf(wire.OverQuota,
+			"the copies need %d bytes, and the project has room for %d; move back what was renamed, or restore less", needed, room))
+	}
+	return fitting
+}
+
+// bytesIn returns what a file counts for in a quota.
+func (r *snapshotRestore) bytesIn(ctx context.Context, name string) (sum int64, err error) {
+	f, err := r.openSparse(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	for _, s := range f.data {
+		sum += s.end - s.start
+	}
+	return sum, f.Close()
 }
 
 // note counts the outcome of one copy.

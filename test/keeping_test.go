@@ -84,3 +84,29 @@ func TestX3046NoRestoreReplacesAGoodFileByALostOne(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreWhoseCopiesCannotFitDoesNotFillTheProject(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p")
+	g.Run("quota", "set", "project", "/p", "--bytes", "4KiB")
+	g.Run("mkdir", "/p/data")
+	text, names := strings.Repeat("x", 1024), []string{"/p/data/a", "/p/data/b", "/p/data/c"}
+	for _, name := range names {
+		putText(t, c, name, text)
+	}
+	g.Run("snapshot", "create", "/p", "s")
+	succeed(t, c.Rename(t.Context(), "/p/data", "/p/renamed"))
+	done, err := c.RestoreSnapshot(t.Context(), "/p", "s")
+	if q := projectAt(t, c, "/p"); q.Bytes != 3*1024 {
+		t.Fatalf("the restore gave %+v and %v, and the project is %+v", done, err, q)
+	}
+	g.Run("quota", "set", "project", "/p", "--bytes", "6KiB")
+	g.Run("snapshot", "restore", "/p", "--from", "s")
+	for _, name := range names {
+		if got := textOf(t, c, name); got != text {
+			t.Errorf("%s has %.80q", name, got)
+		}
+	}
+}

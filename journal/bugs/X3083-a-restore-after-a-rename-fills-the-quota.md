@@ -5,5 +5,6 @@
 - **Promise:** PR139, that `snapshot restore` puts a tree back.
 - **Showed:** in a project that was 80% full, the restore copied 2 of 8 files and failed, and then nobody could save a byte. 0.3.0 undoes the rename, and copies nothing.
 - **Cause:** since 86e458b0 every file below a renamed directory comes back as a copy.
-- **Fix:** open. Move back a directory that was only renamed within the tree. Or refuse before copying what cannot fit, and say where it is now.
-- **Test:** `test/finds/X3083-a-restore-after-a-rename-fills-the-quota.py`.
+- **Fix:** in part. If the copies surely pass the project's hard limit, none that takes room is made, and the error says what is needed. The tree still does not come back, and a user's or group's quota can still be filled, as can a project whose trash keeps what the copies replace. Moving the directory back would take away a name that the snapshot lacks.
+- **Test:** `test/finds/X3083-a-restore-after-a-rename-fills-the-quota.py`, which still fails, and `TestARestoreWhoseCopiesCannotFit...`.
+- **Cost:** two more opens for each copy, in a project that has a limit.

@@ -27,9 +27,12 @@ func TestX2270ARestoreDoesNotOpenWhatAMemberHasSinceMadePrivate(t *testing.T) {
 		totals := owner.restoreFromS("")
 		owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
 		equal(t, "the paths that are reported", totals.Left, 1)
-		equal(t, "that the member leaves it too", member.restoreFromS("").Left == 1, dir == "p/d")
-		owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
 		member.wantText(dir+"/secret", "secret")
+		if dir != "p/d" { // TestX3154 has the other case
+			equal(t, "what the member leaves", member.restoreFromS("").Left, 0)
+			equal(t, "the mode", root.stat("p/d").Mode, typeDir|0o755)
+			owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
+		}
 		root.wantText("p/d/f", "old")
 	}
 }

@@ -118,6 +118,22 @@ func (r *restoration) restoreDir(at site, n, then *inode) error {
 	return r.finishWith(n, r.looksOf(then))
 }
 
+// readmitOwner gives a directory's owner its own old rights, even if nobody else may have theirs. It could take them by hand.
+func (r *restoration) readmitOwner(at site, name []byte, then *inode) error {
+	p, err := r.placeNow(at, name)
+	n := p.file
+	if err != nil || n == nil || n.ino != then.ino || n.isTop() || n.uid != then.uid || then.mode&^n.mode&0o700 == 0 || !r.mayRestore(at, then) {
+		return err
+	}
+	if err := r.touch(n); err != nil {
+		return err
+	}
+	if n.mode |= then.mode & 0o700; n.access != nil {
+		n.access = n.access.WithMode(n.mode)
+	}
+	return r.finish(n, false)
+}
+
 func (r *restoration) mayRestore(at site, then *inode) bool {
 	return r.forAll || at.reached && r.owns(then)
 }
@@ -265,7 +281,7 @@ func (r *restoration) giveName(at site, p place, n *inode) (err error) {
 		if n.isDir() && p.file.choice == choseStrict {
 			n.choice = choseStrict
 		}
-		err = r.onBehalfOf(at, p.file, func() error { return r.moveAside(p) })
+		err = r.onBehalfOf(at, p.file, func() error { return r.moveAside(at, p) })
 	default:
 		err = cmp.Or(r.continueGenerations(p.file), r.onBehalfOf(at, p.file, func() error { return r.unlink(p, true) }))
 	}
@@ -275,14 +291,17 @@ func (r *restoration) giveName(at site, p place, n *inode) (err error) {
 	return r.reattach(n, p.dir, p.name)
 }
 
-func (r *restoration) moveAside(p place) error {
-	suffix := fmt.Sprintf(".before-restore-%x", p.file.ino)
-	aside := append(bytes.Clone(p.name[:min(len(p.name), MaxName-len(suffix))]), suffix...)
-	if _, taken := r.r.Get(entryKey(p.dir.ino, aside)); taken {
-		return wire.Errorf(wire.Exists, "a directory is in the way; move it")
+// moveAside avoids the snapshot's own names, which this restore may go on to replace.
+func (r *restoration) moveAside(at site, p place) error {
+	for _, number := range []uint64{p.file.ino, uint64(r.now)} {
+		suffix := fmt.Sprintf(".before-restore-%x", number)
+		aside := append(bytes.Clone(p.name[:min(len(p.name), MaxName-len(suffix))]), suffix...)
+		if _, taken := r.r.Get(entryKey(p.dir.ino, aside)); !taken && r.from.child(at.then, aside) == nil {
+			r.forgetPlaces()
+			return r.displace(p, p.dir, aside)
+		}
 	}
-	r.forgetPlaces()
-	return r.displace(p, p.dir, aside)
+	return wire.Errorf(wire.Exists, "a directory is in the way; move it")
 }
 
 // onBehalfOf records a replacement as the doing of the file's owner, if the caller could not have made it by hand.

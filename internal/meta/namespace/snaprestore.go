@@ -237,8 +237,12 @@ func (r *restoration) restoreTree(at site, name []byte, then *inode) error {
 		return err
 	}
 	path, listed, left := joinPath(at.path, name), r.mayTellNames(at), r.passedOver()
+	var refusal error
 	if fresh {
-		err = r.attemptAt(path, listed, func() error { return r.restoreOne(at, name, then) })
+		err = r.attemptAt(path, listed, func() error { refusal = r.restoreOne(at, name, then); return refusal })
+	}
+	if errors.Is(refusal, errClosed) {
+		err = r.attemptAt(path, listed, func() error { return r.readmitOwner(at, name, then) })
 	}
 	if err != nil || !r.from.hasEntriesOf(then) {
 		return err

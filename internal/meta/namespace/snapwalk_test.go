@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func (c *client) diffOf(older, newer string) string {
@@ -29,7 +30,8 @@ func (c *client) restoreFromSOf(p string) *wire.SnapshotRestore {
 	return &wire.SnapshotRestore{Dir: c.ref("p"), Snapshot: []byte("s"), Names: lookupOf(p).Names}
 }
 
-func TestAStolenAccountThatOverwritesAndDiscardsLeavesAllRecoverable(t *testing.T) {
+// recoverFromTheft overwrites a member's private files, renames those in p/0 and deletes p/1. The restore must bring all back.
+func recoverFromTheft(t *testing.T, restore func(root, owner *client)) {
 	root, owner, thief := snapProject(t)
 	root.ok(&wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: root.ref("p"), TrashNanos: new(fullDay), Versions: new(true)})
 	pathOf := func(i int) string { return fmt.Sprintf("p/%d/%s", i%3, numbered(i)) }
@@ -53,21 +55,38 @@ func TestAStolenAccountThatOverwritesAndDiscardsLeavesAllRecoverable(t *testing.
 	}
 	thief.ok(thief.removeOf("p/1", true))
 	root.freeAll()
-	blobs := root.count('Y')
-	if totals := owner.restoreFromS(""); totals.Changed != 667 || totals.Left != 334 {
-		t.Errorf("the restore says %v", totals)
-	}
-	equal(t, "the blobs", root.count('Y'), blobs)
-	if totals := root.restoreFromS(""); len(totals.Copies) != 334 || totals.Left != 0 {
-		t.Errorf("the restore of the renamed files, by one who may read them, says %v", totals)
-	}
+	restore(root, owner)
 	for i := range 1000 {
 		thief.wantText(pathOf(i), fmt.Sprint("result ", i))
 	}
-	equal(t, "the renamed files", strings.Count(thief.namesIn("p/0"), "locked"), 334)
 	owner.refused(wire.AccessDenied, lookupOf(pathOf(1)))
 	root.unsnap("s")
 	root.requireNothingKept()
+}
+
+func TestX3076AStolenAccountThatOverwritesAndDiscardsLeavesAllRecoverable(t *testing.T) {
+	knownbug.Open(t, "X3076")
+	recoverFromTheft(t, func(root, owner *client) {
+		blobs := root.count('Y')
+		if totals := owner.restoreFromS(""); totals.Changed != 1001 || totals.Left != 0 {
+			t.Fatalf("the restore changed %d paths, and left %d", totals.Changed, totals.Left)
+		}
+		equal(t, "the blobs", root.count('Y'), blobs)
+		equal(t, "that a renamed file is left", strings.Contains(root.namesIn("p/0"), "locked"), false)
+	})
+}
+
+func TestRootRecoversAllFromAStolenAccountAndCopiesOnlyWhatWasRenamed(t *testing.T) {
+	recoverFromTheft(t, func(root, owner *client) {
+		blobs := root.count('Y')
+		owner.restoreFromS("1")
+		owner.restoreFromS("2")
+		equal(t, "the blobs", root.count('Y'), blobs)
+		if totals := root.restoreFromS("0"); len(totals.Copies) != 334 || totals.Left != 0 {
+			t.Errorf("the restore of the renamed files says %v", totals)
+		}
+		equal(t, "the renamed files", strings.Count(root.namesIn("p/0"), "locked"), 334)
+	})
 }
 
 func TestARestoreKeepsWhatItReplacesAndSaysWhatItLeaves(t *testing.T) {

@@ -1,0 +1,105 @@
+package namespace
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
+)
+
+// restoreUnderDescriptor has a member restore a secret, while the project's owner holds open the file that once had it.
+func restoreUnderDescriptor(t *testing.T, byLink bool) {
+	_, owner, member := snapProject(t)
+	member.create("p/d", typeDir|0o700)
+	member.setText("p/d/f", "secret")
+	owner.snap("s")
+	member.setText("p/d/f", "public")
+	var opened *wire.Reply
+	if byLink {
+		member.ok(member.linkOf("p/d/f", "p/link"))
+		opened = owner.ok(&wire.Open{File: owner.ref("p/link"), Read: true})
+		member.ok(member.removeOf("p/link", false))
+	} else {
+		member.ok(member.chmodOf("p/d", 0o755))
+		opened = owner.ok(&wire.Open{File: owner.ref("p/d/f"), Read: true})
+	}
+	member.restoreFromS("d")
+	member.wantText("p/d/f", "secret")
+	equal(t, "the open file", inlineContents(owner.ok(&wire.Open{File: opened.Attr.Ref(), Read: true, Held: opened.Grant})), "public")
+}
+
+func TestX3150NoSecretIsRestoredIntoAFileThatWasOpenedByALinkThatHasGone(t *testing.T) {
+	knownbug.Open(t, "X3150")
+	restoreUnderDescriptor(t, true)
+}
+
+func TestX3151NorIntoOneThatABystanderOpenedBeforeTheRestoreClosedItsDirectory(t *testing.T) {
+	knownbug.Open(t, "X3151")
+	restoreUnderDescriptor(t, false)
+}
+
+func TestX3152ARestoreDoesNotReplaceWhatItHasJustMovedAside(t *testing.T) {
+	_, owner, _ := snapProject(t)
+	owner.setText("p/a", "file")
+	owner.snap("s")
+	owner.ok(owner.removeOf("p/a", false))
+	aside := fmt.Sprintf("a.before-restore-%x", owner.create("p/a", typeDir|0o755).Attr.Ino)
+	owner.setText("p/a/f", "old")
+	owner.restoreFromS("")
+	owner.snap("t")
+	owner.ok(owner.removeOf("p/a", false))
+	owner.ok(owner.renameOf("p/"+aside, "p/a"))
+	owner.setText("p/a/f", "new")
+
+	equal(t, "what is left", owner.restoreFrom("t", "").Left, 0)
+	owner.wantText("p/"+aside+"/f", "old")
+	names := strings.Fields(owner.namesIn("p"))
+	equal(t, "the names", len(names), 3)
+	for _, name := range names {
+		if name != "a" && name != aside {
+			owner.wantText("p/"+name+"/f", "new")
+		}
+	}
+}
+
+func TestX3153ARestoreShowsNothingToThoseWhomTheTopKeptOut(t *testing.T) {
+	knownbug.Open(t, "X3153")
+	root, owner, _ := snapProject(t)
+	owner.setText("p/f", "secret")
+	owner.snap("s")
+	owner.ok(owner.removeOf("p/f", false))
+	owner.ok(owner.chmodOf("p", 0o775))
+	outsider := root.as(1002, 200)
+	outsider.refused(wire.AccessDenied, lookupOf(inS+"/f"))
+	owner.restoreFromS("")
+	if found, err := outsider.do(lookupOf("p/f")); err == nil {
+		outsider.refused(wire.AccessDenied, &wire.Open{File: found.Attr.Ref(), Read: true})
+	}
+}
+
+func TestX3154AMemberRestoresHisOwnClosedDirectory(t *testing.T) {
+	knownbug.Open(t, "X3154")
+	root, owner, member := snapProject(t)
+	member.create("p/d", typeDir|0o755)
+	member.setText("p/d/f", "old")
+	owner.snap("s")
+	member.ok(member.chmodOf("p/d", 0o700))
+	member.setText("p/d/secret", "secret")
+	equal(t, "what the member leaves", member.restoreFromS("").Left, 0)
+	equal(t, "the mode", root.stat("p/d").Mode, typeDir|0o755)
+}
+
+func TestX3155AMemberWhoHasShutHimselfOutRestoresHisFiles(t *testing.T) {
+	root, owner, member := snapProject(t)
+	member.create("p/d", typeDir|0o755)
+	member.setText("p/d/f", "old")
+	owner.snap("s")
+	member.setText("p/d/f", "new")
+	member.ok(member.chmodOf("p/d", 0o644))
+	member.restoreFromS("")
+	member.wantText("p/d/f", "old")
+	equal(t, "his own rights", root.stat("p/d").Mode&0o700, 0o700)
+	equal(t, "what a second restore changes", member.restoreFromS("").Changed, 0)
+}

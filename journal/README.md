@@ -256,6 +256,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [319. Five hundred million files](319-five-hundred-million-files.md). As quick as a million, but for the first 20 s.
 - [320. The three failures on the release](320-three-failures-on-the-release.md). Nothing failed or was lost at 1,005 nodes.
 - [321. The speed of 0.3.0](321-the-speed-of-0.3.0.md). Every run beside two earlier builds and CephFS, and the misses.
+- [358. What the first fixes cost](358-what-the-first-fixes-cost.md). Every run beside 0.3.0; no slowdown showed twice, and a few percent cannot be excluded.
 - [307. The start of a burst](307-the-start-of-a-burst.md). A profile, and designs that were never timed.
 - [303. Freshness at length](303-freshness-and-outside-suites.md). One `EINTR` in 1.87 million checks, ten planted flaws, pjdfstest and fsx.
 - [304. Where the time of small reads goes](304-polling-kept-the-mount-from-its-caller.md). The floors, and two patches that missed the release.

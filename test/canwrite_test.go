@@ -31,6 +31,18 @@ func TestY32ASoleSiteWithOneStoreEmptiesNoFile(t *testing.T) {
 	g.readAll(gridtest.North)
 }
 
+func TestX3044FullMetadataDisksEmptyNoFile(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	g.save("result", noise(20_000))
+	g.FillDisk(8<<20, "southmere-meta1", "southmere-meta2")
+	g.WaitFor("saves to be refused", func(r *status.Report) bool { return strings.Contains(r.Summary, "ENOSPC") })
+	if err := writeInPlace(g.ctx, g.Client(gridtest.North), "result", []byte("shorter"), 0o644); !errors.Is(err, client.ErrNoSpace) {
+		t.Errorf("overwriting a file gave %v", err)
+	}
+	g.readAll(gridtest.North)
+}
+
 func TestQ6AStoreIsNotRemovedWhileTooFewRunToRecordThat(t *testing.T) {
 	gridtest.Long(t)
 	g := startCopyGrid(t)

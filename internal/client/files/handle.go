@@ -206,7 +206,9 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	case f.Replace:
 		err = h.edit(ctx, edit{record: truncation(0)})
 	case f.Truncate && !h.created:
-		err = h.Truncate(ctx, 0)
+		if err = v.engine.router.HasRoom(); err == nil { // or nothing could fill the file again
+			err = h.Truncate(ctx, 0)
+		}
 	}
 	if err != nil {
 		h.Discard()

@@ -26,6 +26,16 @@ func (r *Router) AwaitWritable(ctx context.Context) error {
 	}
 }
 
+// HasRoom fails with wire.NoSpace while the primary refuses every save, for want of room on a metadata server's disk.
+func (r *Router) HasRoom() (err error) {
+	r.dispatcher.withServers(func(s *serverSet) {
+		if l := s.primary(); l != nil && l.availability.Full {
+			err = wire.Errorf(wire.NoSpace, "a metadata server's disk is nearly full")
+		}
+	})
+	return err
+}
+
 func (s *serverSet) saves() wire.Availability_Saves {
 	if l := s.primary(); l != nil {
 		return l.availability.Saves

@@ -98,21 +98,26 @@ func TestO12ASiteWhoseDisksBothHangCostsOneWait(t *testing.T) {
 }
 
 // A renewal is a round trip, so the waits at its two ends add up to more than a lease.
+// A save gets through only if its client happens to try the primary, so the saves are counted over many periods.
 func TestO6ServersThatRunInTurnsKeepTheMembership(t *testing.T) {
 	for _, stopped := range []time.Duration{500, 700, 900, 1200} {
 		stopped *= time.Millisecond
 		t.Run(stopped.String(), func(t *testing.T) {
 			tell(t, func(s story) {
-				const running = 100 * time.Millisecond
-				end, saves := s.Now()+30*time.Second, s.Saves(north)
+				const running, period, periods = 100 * time.Millisecond, 30 * time.Second, 10
+				end, saves := s.Now()+periods*period, s.Saves(north)
 				for member := range membership.Servers.All() {
 					for at := time.Duration(member) * (stopped + running) / 4; s.Now()+at < end; at += stopped + running {
 						s.after(at, func() { s.Pause(member) })
 						s.after(at+stopped, func() { s.Resume(member) })
 					}
 				}
-				s.keepsMembership(30 * time.Second)
-				s.expect(s.Saves(north) > saves+4, "saves meanwhile")
+				for range periods {
+					before := s.Saves(north)
+					s.keepsMembership(period)
+					s.expect(s.Saves(north) > before, "a save in every period")
+				}
+				s.expect(s.Saves(north) >= saves+5*periods, "five saves a period")
 			})
 		})
 	}

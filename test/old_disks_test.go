@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/admin/provision/ports"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -49,17 +50,35 @@ func TestTheDisksOfEveryReleaseOpenWhole(t *testing.T) {
 
 			if r.protocol != strconv.Itoa(wire.NewestProtocol) {
 				g.Program = released
-				for _, n := range g.Config().Nodes {
-					if output, err := g.Try(n.Role, n.Name); err == nil || !strings.Contains(err.Error(), "run the version that wrote it") {
-						t.Errorf("the release's %s gave %q and %v", n.Name, output, err)
-					}
-				}
+				wantEveryDiskRefused(t, g)
 			}
 			g.Program = ""
 			g.Up()
 			filled.check()
 			filled.use()
 		})
+	}
+}
+
+// wantEveryDiskRefused runs each node of a stopped grid. The lab has given up its ports, which other grids may have taken.
+func wantEveryDiskRefused(t *testing.T, g *gridtest.Grid) {
+	var reserved ports.Set
+	defer reserved.Release()
+	grid := g.Config()
+	for i := range grid.Nodes {
+		for _, address := range []*string{&grid.Nodes[i].Address, &grid.Nodes[i].Metrics} {
+			if *address != "" && !reserved.Keep(*address) {
+				var err error
+				*address, err = reserved.Any()
+				succeed(t, err)
+			}
+		}
+	}
+	succeed(t, grid.Save())
+	for _, n := range grid.Nodes {
+		if output, err := g.Try(n.Role, n.Name); err == nil || !strings.Contains(err.Error(), "run the version that wrote it") {
+			t.Errorf("the release's %s gave %q and %v", n.Name, output, err)
+		}
 	}
 }
 

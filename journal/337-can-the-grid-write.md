@@ -17,5 +17,6 @@ A file that is truncated in the 3 s before a store is missed is still left empty
 **Could it fail over?** `ShortageOf` runs the recorder's own tally on the stores that are up. The status shows a shortage, and `switchover` and `node remove` refuse.
 
 A keeper that was removed, and answers no ping, is left out of the tally. Each server finds that in its own database, so a grid that 0.3.0 left with no primary recovers when it is upgraded.
+That was tried once, on real processes: the grid was two-site 3 s after its first metadata server had the new build.
 Leaving out every removed keeper would be simpler. But one whose disk only hangs would then vouch for old voters, which `TestOldDisksAreFoundOutThoughStoresWereAddedOrRemoved` forbids.
 What is given up: if most of a site's keepers are removed by force, and are later started again beside voters whose disks are from before that, they do not object.

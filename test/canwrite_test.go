@@ -35,9 +35,14 @@ func TestX3044FullMetadataDisksEmptyNoFile(t *testing.T) {
 	gridtest.Long(t)
 	g := startCopyGrid(t, "--stores=2")
 	g.save("result", noise(20_000))
+	g.save("lock", nil)
 	g.FillDisk(8<<20, "southmere-meta1", "southmere-meta2")
 	g.WaitFor("saves to be refused", func(r *status.Report) bool { return strings.Contains(r.Summary, "ENOSPC") })
-	if err := writeInPlace(g.ctx, g.Client(gridtest.North), "result", []byte("shorter"), 0o644); !errors.Is(err, client.ErrNoSpace) {
+	c := g.Client(gridtest.North)
+	if err := writeInPlace(g.ctx, c, "lock", nil, 0o644); err != nil {
+		t.Errorf("opening an empty file with O_TRUNC gave %v", err)
+	}
+	if err := writeInPlace(g.ctx, c, "result", []byte("shorter"), 0o644); !errors.Is(err, client.ErrNoSpace) {
 		t.Errorf("overwriting a file gave %v", err)
 	}
 	g.readAll(gridtest.North)

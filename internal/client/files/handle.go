@@ -206,7 +206,7 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	case f.Replace:
 		err = h.edit(ctx, edit{record: truncation(0)})
 	case f.Truncate && !h.created:
-		if err = v.engine.router.HasRoom(); err == nil { // or nothing could fill the file again
+		if err = v.checkRefillable(); err == nil {
 			err = h.Truncate(ctx, 0)
 		}
 	}
@@ -215,6 +215,17 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 		return nil, err
 	}
 	return h, nil
+}
+
+// checkRefillable fails if the file has bytes to lose, and no save could put others in their place.
+func (v *vnode) checkRefillable() error {
+	v.mu.Lock()
+	empty := v.size() == 0
+	v.mu.Unlock()
+	if empty {
+		return nil
+	}
+	return v.engine.router.HasRoom()
 }
 
 // isBeyondReach reports whether the vnode has moved past what a site that is cut off

@@ -24,6 +24,10 @@ Among 1,700 seeds it found three ways through the first draft, after all the scr
 - A restore closed a directory again, and then put its secret into a file that the caller had opened meanwhile.
 - A file was moved out of a private directory, opened and deleted. The restore put that inode back, with its secret.
 
+## An old demand that was wrong
+
+`TestX2270...` once required a member's restore to reopen his own closed directory, with a newer secret in it. That is A3, so it now requires that the secret stays hidden.
+
 ## Left
 
 - X3151. A bystander's descriptor outlives the closing of a directory, as it does a `chmod`. Preventing that would mean copying every changed file below any private directory whose times had been set.

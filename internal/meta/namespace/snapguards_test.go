@@ -28,11 +28,10 @@ func TestX2270ARestoreDoesNotOpenWhatAMemberHasSinceMadePrivate(t *testing.T) {
 		owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
 		equal(t, "the paths that are reported", totals.Left, 1)
 		member.wantText(dir+"/secret", "secret")
-		if dir != "p/d" { // TestX3154 has the other case
-			equal(t, "what the member leaves", member.restoreFromS("").Left, 0)
-			equal(t, "the mode", root.stat("p/d").Mode, typeDir|0o755)
-			owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
-		}
+		equal(t, "what the member leaves", member.restoreFromS("").Left, flag(1, dir == "p/d"))
+		equal(t, "that it has its old mode", root.stat("p/d").Mode == typeDir|0o755, dir != "p/d")
+		owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
+		member.wantText(dir+"/secret", "secret")
 		root.wantText("p/d/f", "old")
 	}
 }

@@ -79,18 +79,6 @@ func TestX3153ARestoreShowsNothingToThoseWhomTheTopKeptOut(t *testing.T) {
 	}
 }
 
-func TestX3154AMemberRestoresHisOwnClosedDirectory(t *testing.T) {
-	knownbug.Open(t, "X3154")
-	root, owner, member := snapProject(t)
-	member.create("p/d", typeDir|0o755)
-	member.setText("p/d/f", "old")
-	owner.snap("s")
-	member.ok(member.chmodOf("p/d", 0o700))
-	member.setText("p/d/secret", "secret")
-	equal(t, "what the member leaves", member.restoreFromS("").Left, 0)
-	equal(t, "the mode", root.stat("p/d").Mode, typeDir|0o755)
-}
-
 func TestX3155AMemberWhoHasShutHimselfOutRestoresHisFiles(t *testing.T) {
 	root, owner, member := snapProject(t)
 	member.create("p/d", typeDir|0o755)

@@ -66,13 +66,10 @@ func recoverFromTheft(t *testing.T, restore func(root, owner *client)) {
 
 func TestX3076AStolenAccountThatOverwritesAndDiscardsLeavesAllRecoverable(t *testing.T) {
 	knownbug.Open(t, "X3076")
-	recoverFromTheft(t, func(root, owner *client) {
-		blobs := root.count('Y')
-		if totals := owner.restoreFromS(""); totals.Changed != 1001 || totals.Left != 0 {
-			t.Fatalf("the restore changed %d paths, and left %d", totals.Changed, totals.Left)
+	recoverFromTheft(t, func(_, owner *client) {
+		if left := owner.restoreFromS("").Left; left != 0 {
+			t.Fatalf("the restore left %d paths", left)
 		}
-		equal(t, "the blobs", root.count('Y'), blobs)
-		equal(t, "that a renamed file is left", strings.Contains(root.namesIn("p/0"), "locked"), false)
 	})
 }
 

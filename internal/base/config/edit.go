@@ -25,6 +25,7 @@ type table struct {
 	name  string
 	lines []span          // its heading and its keys, in whole lines. A comment on a line of its own is in none
 	keys  map[string]span // from each key to the end of its value
+	end   int             // of its own last line, before any table nested in it
 }
 
 // An editor gathers replacements in a text.
@@ -102,6 +103,9 @@ func (e *editor) findTables() {
 			in.keys[name] = at
 		}
 		in.lines = append(in.lines, e.linesOf(at))
+		if !nested {
+			in.end = e.linesOf(at).to
+		}
 	}
 	e.err = p.Error()
 }
@@ -172,8 +176,7 @@ func (e *editor) editTable(t *table, was, wanted values) {
 		case typed:
 			e.replace(at, strings.TrimSuffix(e.marshal(values{key: wanted[key]}), "\n"))
 		default:
-			end := t.lines[len(t.lines)-1].to
-			e.replace(span{end, end}, e.marshal(values{key: wanted[key]}))
+			e.replace(span{t.end, t.end}, e.marshal(values{key: wanted[key]}))
 		}
 	}
 }

@@ -74,3 +74,13 @@ func TestB10ADiskRefusesAnotherOrder(t *testing.T) {
 		wantError(t, claim(other), "put that order back")
 	}
 }
+
+func TestX3156ANewKeyGoesAboveANestedTable(t *testing.T) {
+	const issuer = "\n[[issuer]]\nurl = 'https://id.example'\naudiences = ['grid']\nbase_path = '/'\n"
+	const users = "\n[issuer.users]\nada = 'ada'\n"
+	g, master := loadLinked(t, t.TempDir(), sample()+issuer+users)
+	err := g.Update(func(now *Grid) error { now.Issuers[0].Scopes = []string{"openid"}; return nil })
+	if got, _ := os.ReadFile(master); err != nil || string(got) != sample()+issuer+"scopes = ['openid']\n"+users {
+		t.Errorf("%v; the file is\n%s", err, got)
+	}
+}

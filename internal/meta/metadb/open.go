@@ -63,7 +63,12 @@ func (o Options) rowBytes() int64 { return o.CacheBytes / 4 }
 
 func (o Options) gatherBytes() int { return int(min(o.memtableBytes(), maxBacklogBytes/2)) }
 
-func (o Options) segmentBytes() int64 { return min(max(o.JournalBytes/32, 8<<10), 16<<20) }
+// segmentBytes cuts a small journal into fewer segments, down to those that are kept and a spare.
+// Beginning one costs syncs that commits wait for, and a batch is at most half of one.
+func (o Options) segmentBytes() int64 {
+	least := min(o.JournalBytes/(keptSegments+1), 32<<10)
+	return min(max(o.JournalBytes/32, least, 8<<10), 16<<20)
+}
 
 // Open opens the database in dir, or begins one. Records that are not known to be
 // committed come back as pending, and all are durable on return.

@@ -121,6 +121,9 @@ func New(o Options) *Router {
 	return r
 }
 
+// Relays returns the pool that carries the Router's connections, or nil.
+func (r *Router) Relays() *relay.Pool { return r.relays }
+
 func start(o Options, conns []*conn) *Router {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	w, channel := wait.NewWorkers(), new(leaseChannel)

@@ -166,6 +166,9 @@ func New(o Options) *Client {
 	return c
 }
 
+// Relays returns the pool that carries the Client's connections, or nil.
+func (c *Client) Relays() *relay.Pool { return c.relays }
+
 // Close fails all operations in progress, and closes all connections.
 func (c *Client) Close() error {
 	c.mu.Lock()

@@ -31,6 +31,7 @@ type Pool struct {
 	workers *wait.Workers
 	wake    wait.Notifier
 	asleep  atomic.Bool // the watcher waits for wake
+	partner atomic.Pointer[Pool]
 }
 
 // A way is a relay, or the direct route, which has only the first three fields.
@@ -93,6 +94,24 @@ func (p *Pool) Carry(d *transport.Dialer) *transport.Dialer {
 		return d
 	}
 	return d.Over(p.connect)
+}
+
+// Pair makes two pools of one client check a relay as soon as either doubts it. A save
+// uses one and then the other, and would otherwise wait out the same silence twice.
+func (p *Pool) Pair(other *Pool) {
+	if p != nil && other != nil {
+		p.partner.Store(other)
+		other.partner.Store(p)
+	}
+}
+
+// doubt starts to wait for a sign of life from a relay.
+func (p *Pool) doubt(name string) {
+	for _, w := range p.relays {
+		if w.name == name {
+			p.await(w)
+		}
+	}
 }
 
 func (p *Pool) connect(ctx context.Context, to config.Node) (net.Conn, error) {
@@ -200,6 +219,9 @@ func (p *Pool) watch(ctx context.Context) {
 		busy := j.tick()
 		for i, w := range p.relays {
 			p.follow(w, states[i])
+			if partner := p.partner.Load(); partner != nil && states[i].silent == doubtTicks {
+				partner.doubt(w.name)
+			}
 		}
 		for i, w := range ways {
 			if states[i].check && w.checking.CompareAndSwap(false, true) {

@@ -114,10 +114,34 @@ func (e *editor) linesOf(s span) span {
 	return span{bytes.LastIndexByte(e.text[:s.from], '\n') + 1, s.to + bytes.IndexByte(e.text[s.to:], '\n') + 1}
 }
 
+// blankLineBefore returns an empty span if there is none.
+func (e *editor) blankLineBefore(at int) span {
+	for _, blank := range []string{"\n", "\r\n"} {
+		if bytes.HasSuffix(e.text[:at], []byte("\n"+blank)) {
+			return span{at - len(blank), at}
+		}
+	}
+	return span{at, at}
+}
+
 func (e *editor) replace(at span, with string) { e.changes = append(e.changes, replacement{at, with}) }
 
 func (e *editor) addAtEnd(key string, value any) {
 	e.added += "\n" + e.marshal(values{key: value})
+}
+
+// remove undoes addAtEnd. The blank line stays only to set off a comment that the table leaves behind.
+func (e *editor) remove(t *table) {
+	blank := e.blankLineBefore(t.lines[0].from)
+	end, commented := blank.to, false
+	for _, line := range t.lines {
+		commented = commented || bytes.Contains(e.text[end:line.from], []byte("#"))
+		e.replace(line, "")
+		end = line.to
+	}
+	if !commented {
+		e.replace(blank, "")
+	}
 }
 
 func (e *editor) editTopLevel(key string, was, wanted any) {
@@ -156,9 +180,7 @@ func (e *editor) editEntries(key string, tables []*table, was, wanted []any) {
 			e.editTable(tables[i], entry.(values), wanted[at].(values))
 			continue
 		}
-		for _, line := range tables[i].lines {
-			e.replace(line, "")
-		}
+		e.remove(tables[i])
 	}
 	for _, entry := range wanted {
 		if find(entry, was) < 0 {

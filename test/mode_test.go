@@ -1,11 +1,13 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -50,6 +52,9 @@ func TestASaveFailsIfASiteHasNoStoresAndTheOtherCannotGoOnAlone(t *testing.T) {
 	g := startCopyGrid(t, "--stores=2")
 	g.Kill("northgate-store1", "northgate-store2", "southmere-store1")
 	err := g.north.WriteFile(g.ctx, "refused", noise(1<<20), 0o644)
-	wantPhrases(t, fmt.Sprint(err), "could not be stored at northgate", "twinfs status")
-	wantPhrases(t, g.Run("status"), "two-site", "Saves fail")
+	if !errors.Is(err, client.ErrReadOnly) {
+		t.Errorf("the save gave %v", err)
+	}
+	wantPhrases(t, fmt.Sprint(err), "too few stores", "twinfs status")
+	wantPhrases(t, g.Run("status"), "two-site", "Saves fail", "reach northgate")
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-var errTooFewStores = wire.Errorf(wire.ReadOnly, "too few stores are running to make a save safe")
+var errTooFewStores = wire.Errorf(wire.ReadOnly, "too few stores are running to make a save safe; see `twinfs status`")
 
 // AwaitWritable is Writable for an open, which may go on to truncate a file that no save could then fill.
 // So it first waits for as long as the primary is waiting for stores, which is a few seconds at most.

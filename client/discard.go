@@ -14,7 +14,7 @@ import (
 
 // DiscardVersions deletes for good the caller's earlier versions of the names at or below a path, and says how many files
 // they were of. That includes files that were replaced by new ones, and what files held before they were moved away.
-// Quotas fall at once. A name that has been deleted keeps its files until [Dir.EmptyTrash].
+// Quotas fall at once. A file that was deleted stays until [Dir.EmptyTrash], even if its name has been used again.
 func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, err error) {
 	defer d.describe(ctx, &err, "discard the versions of", name)
 	d = d.toChange()
@@ -37,6 +37,11 @@ func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, er
 		}
 	}
 	job.below(ctx, dir.ref, string(last))
+	for ino := range job.spared.Range {
+		if _, metElsewhere := job.seen.Load(ino); !metElsewhere {
+			fail(wire.Errorf(wire.NotSupported, "files that were moved away keep their versions until the grid's upgrade is finished; the rest are discarded"))
+		}
+	}
 	return job.files.Load(), context.Cause(ctx)
 }
 
@@ -47,6 +52,7 @@ type discarding struct {
 	fail    context.CancelCauseFunc
 	files   atomic.Int64
 	seen    sync.Map // of inode numbers: the files that have been counted, and the directories that have been entered
+	spared  sync.Map // of inode numbers: the moved files that would have lost their later versions too
 }
 
 func (j *discarding) isNew(ino uint64) bool {
@@ -83,9 +89,8 @@ func (j *discarding) below(ctx context.Context, dir *wire.Ref, name string) {
 	}
 	var children sync.WaitGroup
 	defer children.Wait()
-	present := map[string]bool{} // which come first
+	replaced := past.Replaced()
 	for _, e := range past.Entries {
-		present[string(e.Name)] = present[string(e.Name)] || e.Until == 0
 		deletedHere := e.Removed && e.Attr.GetNlink() == 0 && e.NowFrom == e.From
 		switch {
 		case e.Attr == nil:
@@ -93,7 +98,7 @@ func (j *discarding) below(ctx context.Context, dir *wire.Ref, name string) {
 			if name == "" && (e.Until == 0 || deletedHere) && j.isNew(e.Attr.Ino) {
 				j.workers.Branch(&children, func() { j.below(ctx, e.Attr.Ref(), "") })
 			}
-		case deletedHere && present[string(e.Name)]:
+		case deletedHere && replaced[e]:
 			j.workers.Leaf(ctx, &children, 1, func() {
 				_, err := j.from.client.changeTrash(ctx, &wire.TrashChange{Ino: e.Attr.Ino, Discard: true})
 				if err = j.count(e.Attr.Ino, err); err != nil && name != "" {
@@ -101,7 +106,10 @@ func (j *discarding) below(ctx context.Context, dir *wire.Ref, name string) {
 				}
 				j.unlessOthers(err)
 			})
-		case !deletedHere && len(e.Versions) > 0:
+		case deletedHere || len(e.Versions) == 0 || e.Until != 0 && e.Versions[0].Until > e.Until:
+		case e.Until != 0 && !past.BoundsDiscards:
+			j.spared.Store(e.Attr.Ino, nil)
+		default:
 			j.workers.Leaf(ctx, &children, 1, func() { j.unlessOthers(j.versions(ctx, e.Attr.Ref(), e.Until)) })
 		}
 	}

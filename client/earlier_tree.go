@@ -14,7 +14,8 @@ import (
 )
 
 // RestoreEarlierTree is [Dir.RestoreEarlier], but a deleted directory comes back with what it had. Unlike [Dir.Restore],
-// it is open to a token with scopes. It counts as left the files that are others' to restore, or that have not been kept.
+// it is open to a token with scopes. It counts as left the files that are others' to restore, or that have not been kept,
+// and the journals and locks that may or may not be spent.
 func (d *Dir) RestoreEarlierTree(ctx context.Context, labelled string) (done Restored, err error) {
 	dir, found, err := d.toChange().findEarlier(ctx, labelled)
 	if err == nil && !fileMode(found.Attr.GetMode()).IsDir() {
@@ -94,5 +95,7 @@ func (u *undeletion) contentsOf(ctx context.Context, from *Dir, f history.File) 
 	if past.Partial {
 		u.partial.Store(true)
 	}
-	return history.RemovedWith(ctx, from.read, f, past.LastRemoved())
+	wanted, doubtful := history.RemovedWith(f, past.LastRemoved())
+	u.left.Add(doubtful)
+	return wanted, nil
 }

@@ -242,7 +242,7 @@ type RestoreOptions struct {
 	To    string    // a new path; the default is the old one
 	Inode uint64    // which of the files that have had the path; the default is the last
 	Since time.Time // leave what was deleted before this
-	// All also brings back what programs had deleted from a tree before it was removed.
+	// All also brings back the journals and locks that programs had finished with.
 	All bool
 }
 
@@ -250,15 +250,15 @@ type RestoreOptions struct {
 type Restored struct {
 	Files int64
 	Left  int64 // in the trash, because their names or their directories' have been taken
-	// Earlier counts other files that stay there, as programs had deleted them before. See [RestoreOptions.All].
-	Earlier int64
+	// Spent counts the journals and locks that stay there, as programs had finished with them. See [RestoreOptions.All].
+	Spent int64
 	// Partial means that a directory may have had more files, which were never in the trash. The safety net keeps only some.
 	Partial bool
 }
 
 // Restore takes a path and all that was below it out of the trash: of each name, the
-// file that was deleted last. A tree comes back as it was when its removal began, and no file gets back
-// a journal or a lock that its program had finished with. It replaces nothing. Where a directory still exists,
+// file that was deleted last. It leaves a journal or a lock that its program had finished with, and fails
+// if it cannot tell that from one that was removed with the tree. It replaces nothing. Where a directory still exists,
 // what was deleted from it is put back, so after a failure it can be called again. So it is where
 // one has been made again, if that has the old one's owner and lets in nobody new. If not, the
 // rest is restored, and it fails. So it does if what was deleted last under a name was one of
@@ -278,12 +278,12 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	defer fail(nil)
 	r := &restoration{
 		client: d.client, workers: parallel.New(), fail: fail,
-		inside: map[uint64]map[string]Trashed{}, dirs: map[uint64]bool{}, withheld: map[uint64]int64{},
+		inside: map[uint64]map[string]Trashed{}, dirs: map[uint64]int64{}, withheld: map[uint64]int64{},
 	}
 	var top Trashed
 	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool {
 		if t.Mode.IsDir() {
-			r.dirs[t.Inode] = true
+			r.dirs[t.Inode] = t.Deleted.UnixNano()
 		}
 		switch {
 		case t.Deleted.Before(o.Since):
@@ -298,7 +298,7 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 		return true
 	})
 	if err == nil && !o.All {
-		err = r.leaveEarlier(ctx, above.toChange(), top)
+		err = r.leaveSpent(ctx, above.toChange())
 	}
 	if err == nil {
 		err = r.begin(ctx, d, name, top, o)
@@ -306,7 +306,7 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	if why := r.incomplete.Load(); why != nil {
 		fail(*why)
 	}
-	return Restored{r.files.Load(), r.left.Load(), r.earlier, r.partial.Load()}, cmp.Or(err, context.Cause(ctx))
+	return Restored{r.files.Load(), r.left.Load(), r.spent, r.partial.Load()}, cmp.Or(err, context.Cause(ctx))
 }
 
 // A restoration is one call of Restore.
@@ -315,9 +315,9 @@ type restoration struct {
 	workers  *parallel.Group
 	fail     context.CancelCauseFunc
 	inside   map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
-	dirs     map[uint64]bool               // all that were listed, even those that later ones have replaced
+	dirs     map[uint64]int64              // when each that was listed was deleted, even those that later ones have replaced
 	withheld map[uint64]int64              // by deleted directory, how many of its files are others' to restore
-	earlier  int64                         // how many have been struck off inside
+	spent    int64                         // how many have been struck off inside
 
 	files, left atomic.Int64
 	partial     atomic.Bool
@@ -440,7 +440,7 @@ func (r *restoration) inPlace(ctx context.Context, top *Dir, parent uint64, wher
 	case err == nil && at.kind == syscall.S_IFDIR && at.ref.Ino == parent:
 		r.contents(ctx, &at.Dir, parent)
 	case err == nil || absent(err) || errors.Is(err, wire.NotDirectory): // an earlier directory of that name
-		if r.left.Add(r.countBelow(parent)); !r.dirs[parent] {
+		if r.left.Add(r.countBelow(parent)); r.dirs[parent] == 0 {
 			r.incomplete.Store(new(r.stranded(parent)))
 		}
 	default:
@@ -451,7 +451,7 @@ func (r *restoration) inPlace(ctx context.Context, top *Dir, parent uint64, wher
 // leaveStranded accounts for what is below a restored tree, in directories that are not in the trash to be restored.
 func (r *restoration) leaveStranded(ctx context.Context, from *Dir) {
 	for parent, where := range r.outermost() {
-		if r.dirs[parent] {
+		if r.dirs[parent] != 0 {
 			continue
 		}
 		// A directory that has the path now is no part of the tree that was deleted.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -13,70 +14,48 @@ func (t Trashed) deletion() history.Deletion {
 	if t.Mode.IsDir() {
 		return history.Deletion{Deleted: t.Deleted.UnixNano()}
 	}
-	return history.Deletion{Written: t.written, Deleted: t.Deleted.UnixNano()}
+	return history.Deletion{Written: t.written, Deleted: t.Deleted.UnixNano(), Empty: t.Size == 0}
 }
 
-// leaveEarlier strikes off what programs had deleted from a tree before the tree itself was removed.
-func (r *restoration) leaveEarlier(ctx context.Context, from *Dir, top Trashed) error {
-	trees := []Trashed{top}
-	for parent := range r.outermost() {
-		for _, t := range r.inside[parent] {
-			if parent != top.Inode {
-				trees = append(trees, t)
-			}
-		}
-	}
-	for _, tree := range trees {
-		deletions := []history.Deletion{tree.deletion()}
-		r.eachBelow(tree, func(t Trashed) { deletions = append(deletions, t.deletion()) })
-		began := history.RemovalBegan(deletions)
-		r.eachBelow(tree, func(t Trashed) {
-			if t.Deleted.UnixNano() < began {
-				r.strikeOff(t)
-			}
-		})
-	}
+// leaveSpent strikes off the journals and locks that programs had finished with. If one is in doubt, the restore will fail.
+func (r *restoration) leaveSpent(ctx context.Context, from *Dir) error {
 	var spent []Trashed
 	for _, names := range r.inside {
 		for _, t := range names {
-			if is, err := r.isSpent(ctx, from, t); err != nil {
+			verdict, err := r.judge(ctx, from, t)
+			if err != nil {
 				return err
-			} else if is {
+			}
+			if verdict != history.Wanted {
 				spent = append(spent, t)
+			}
+			if verdict == history.Doubtful {
+				r.incomplete.Store(new(wire.Errorf(wire.Invalid, "%s stays in the trash, as its program may have finished with it just before the removal; "+
+					"if that had not, restore it by its own path", t.Path)))
 			}
 		}
 	}
 	for _, t := range spent {
-		r.strikeOff(t)
+		delete(r.inside[t.parent], path.Base(t.Path))
 	}
+	r.spent = int64(len(spent))
 	return nil
 }
 
-// eachBelow visits each directory after its files.
-func (r *restoration) eachBelow(dir Trashed, visit func(Trashed)) {
-	for _, t := range r.inside[dir.Inode] {
-		r.eachBelow(t, visit)
-		visit(t)
+func (r *restoration) judge(ctx context.Context, from *Dir, t Trashed) (history.Verdict, error) {
+	guard, is := history.GuardNamed(path.Base(t.Path))
+	if !is || !t.Mode.IsRegular() {
+		return history.Wanted, nil
 	}
-}
-
-func (r *restoration) strikeOff(t Trashed) {
-	delete(r.inside[t.parent], path.Base(t.Path))
-	r.earlier++
-}
-
-// isSpent reports whether a file is a journal or a lock that its program had finished with.
-func (r *restoration) isSpent(ctx context.Context, from *Dir, t Trashed) (bool, error) {
-	name := history.GuardedBy(path.Base(t.Path))
-	if !wire.PlainName([]byte(name)) || !t.Mode.IsRegular() {
-		return false, nil
+	dir := history.Deletion{Deleted: cmp.Or(r.dirs[t.parent], history.NotDeleted)}
+	if guarded, deleted := r.inside[t.parent][guard.Of]; deleted {
+		return guard.Judge(t.deletion(), guarded.deletion(), dir), nil
 	}
-	if guarded, deleted := r.inside[t.parent][name]; deleted {
-		return t.deletion().Ends(guarded.deletion()), nil
+	var guarded history.Deletion
+	if at, err := from.walk(ctx, path.Join(path.Dir(t.Path), guard.Of), false); err == nil {
+		guarded = history.Deletion{Written: at.attr.GetMtime(), Deleted: history.NotDeleted}
+	} else if !absent(err) && !errors.Is(err, wire.NotDirectory) && !errors.Is(err, wire.AccessDenied) {
+		return history.Wanted, err
 	}
-	at, err := from.walk(ctx, path.Join(path.Dir(t.Path), name), false)
-	if absent(err) || errors.Is(err, wire.NotDirectory) || errors.Is(err, wire.AccessDenied) {
-		return false, nil
-	}
-	return err == nil && t.deletion().Ends(history.Deletion{Written: at.attr.GetMtime(), Deleted: history.NotDeleted}), err
+	return guard.Judge(t.deletion(), guarded, dir), nil
 }

@@ -26,6 +26,7 @@ func TestB1ADiscardEndsTheVersionsThatWereReplacedOrMovedAway(t *testing.T) {
 	succeed(t, writeInPlace(ctx, c, "/q/moved", []byte("later"), 0o644))
 	putText(t, c, "/p/deleted", "1")
 	succeed(t, c.Remove(ctx, "/p/deleted"))
+	putText(t, c, "/p/deleted", "another file")
 	want := func(dir, names string) {
 		t.Helper()
 		versions, err := c.EarlierIn(ctx, dir)
@@ -109,4 +110,20 @@ func TestARestoreWhoseCopiesCannotFitDoesNotFillTheProject(t *testing.T) {
 			t.Errorf("%s has %.80q", name, got)
 		}
 	}
+}
+
+func TestX3171ADiscardInMidUpgradeSparesAMovedFilesLaterVersions(t *testing.T) {
+	u := startUpgrade(t, "--mounts=0")
+	ctx, c := t.Context(), u.Client(gridtest.North)
+	u.Run("mkdir", "-p", "/p/from", "/p/to")
+	u.Run("versions", "on", "/p")
+	succeed(t, writeInPlace(ctx, c, "/p/from/f", []byte("1"), 0o644))
+	succeed(t, writeInPlace(ctx, c, "/p/from/f", []byte("2"), 0o644))
+	succeed(t, c.Rename(ctx, "/p/from/f", "/p/to/f"))
+	succeed(t, writeInPlace(ctx, c, "/p/to/f", []byte("3"), 0o644))
+	wantRefusal(t, u.Grid, "upgrade is finished", "versions", "discard", "/p/from")
+	if versions, err := c.EarlierVersions(ctx, "/p/to/f"); len(versions) != 2 || err != nil {
+		t.Errorf("the moved file's versions are %+v: %v", versions, err)
+	}
+	u.Run("versions", "discard", "/p")
 }

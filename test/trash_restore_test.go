@@ -183,7 +183,7 @@ func TestX105NoCommandOfTheTrashPassesOverAVeryLongPath(t *testing.T) {
 	}
 }
 
-func TestU5ATreeComesBackWithoutWhatProgramsHadDeleted(t *testing.T) {
+func TestU5ATreeComesBackWithoutItsSpentJournalsAndLocks(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	g, _ := startQuickGrid(t)
@@ -192,7 +192,7 @@ func TestU5ATreeComesBackWithoutWhatProgramsHadDeleted(t *testing.T) {
 	top := g.Mount(gridtest.North) + "/p"
 	const commit = "echo undo > run/db-journal; echo rows >> run/db; rm run/db-journal; "
 	// A date in the future stands for a write just before each deletion, and spares the test any haste.
-	shell(t, top, "mkdir run; echo > run/scratch; rm run/scratch; sleep 2; echo > run/notes; "+commit+"touch -d tomorrow run/db; sleep 1; rm -r run")
+	shell(t, top, "mkdir run; touch -d tomorrow run/refs.lock; rm run/refs.lock; echo > run/notes; "+commit+"touch -d tomorrow run/db; sleep 3; rm -r run")
 	want := func(when, dir, names string) {
 		t.Helper()
 		if got := strings.Join(strings.Fields(shell(t, top, "ls "+dir)), " "); got != names {
@@ -204,8 +204,23 @@ func TestU5ATreeComesBackWithoutWhatProgramsHadDeleted(t *testing.T) {
 		t.Errorf("the restore said %q", said)
 	}
 	want("after a restore", "run", "db notes")
+	g.Run("rm", "/p/run/notes")
 	g.Run("trash", "restore", "/p/run")
-	want("after a restore in place", "run", "db notes scratch")
+	want("after a restore in place", "run", "db notes")
 	g.Run("trash", "restore", "/p/run", "--all")
-	want("after a restore of all", "run", "db db-journal notes scratch")
+	want("after a restore of all", "run", "db db-journal notes refs.lock")
+}
+
+func TestX3075ARemovalThatPausedComesBackWhole(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, _ := startQuickGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	const names = "Gemfile Gemfile.lock data db db-wal log"
+	shell(t, g.Mount(gridtest.North)+"/p", "mkdir run; for f in "+names+"; do echo > run/$f; sleep 0.05; done; rm run/data run/*.lock run/*-wal; sleep 3; rm -r run")
+	g.Run("trash", "restore", "/p/run")
+	if got := strings.Join(strings.Fields(g.Run("ls", "/p/run")), " "); got != names {
+		t.Errorf("the tree has %q, want %q", got, names)
+	}
 }

@@ -232,7 +232,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 		Use:   "restore PATH [NEW-PATH]",
 		Short: "Bring back a deleted file or tree",
 		Long: "Bring back a deleted file or tree: of each name, the file that was deleted last. Nothing is replaced.\n" +
-			"A tree comes back without the files that programs had deleted from it before it was removed.\n" +
+			"A tree comes back without the journals and locks that programs had finished with.\n" +
 			"For a directory that still exists, put back what was deleted below it.",
 		Example: "  twinfs trash restore /projects/lhc/run7 --since 2h\n" +
 			"  twinfs trash restore /projects/lhc/notes.txt /projects/lhc/notes.old --inode 12884901893",
@@ -240,7 +240,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 	}
 	var o client.RestoreOptions
 	inode := cmd.Flags().Uint64("inode", 0, "which of the files that have had the path, from the list")
-	cmd.Flags().BoolVar(&o.All, "all", false, "also what programs had deleted earlier; an old journal can make a database undo a commit")
+	cmd.Flags().BoolVar(&o.All, "all", false, "also spent journals and locks; an old journal can make a database undo a commit")
 	since := cmd.Flags().String("since", "", "only what was deleted within this time, such as 2h")
 	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		if *since != "" {
@@ -262,8 +262,8 @@ func trashRestoreCommand(a *app) *cobra.Command {
 		if done.Partial {
 			fmt.Fprintln(cmd.OutOrStdout(), "the tree may have had more files, which were not kept; the safety net takes only those that changed during an outage")
 		}
-		if done.Earlier > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "left %s in the trash that had been deleted earlier; see `twinfs trash list`, or use --all\n", human.Count(done.Earlier, "file"))
+		if done.Spent > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "left %s in the trash, as spent journals or locks; see `twinfs trash list`, or use --all\n", human.Count(done.Spent, "file"))
 		}
 		if done.Left > 0 {
 			why := ", as other files have their paths"

@@ -3,6 +3,6 @@
 - **Found by:** independent testing as a researcher.
 - **Showed:** a closed database was removed with its folder, and restored. Its table had none of its 1,000 rows, and Git found stale locks.
 - **Cause:** a restore took every name that had ever been deleted from the tree, and so the journal whose deletion had been the commit. `.twinfs-versions/DIR@TIME` listed the same.
-- **Fix:** both take only the last unbroken run of deletions, and no journal or lock that a change of its file had ended. See [340](../340-undoing-a-removal.md).
+- **Fix:** both leave a journal or a lock that a change of its file had ended. See [340](../340-undoing-a-removal.md).
 - **Test:** `TestU5...`, in `test` and `internal/client/history`.
-- **Cost:** a tree that was removed in stages, over a minute apart, needs `--all` or a second run. The command says what it left.
+- **Cost:** the restore of a tree that was removed within 2 s of a commit fails, and names the journal that it left.

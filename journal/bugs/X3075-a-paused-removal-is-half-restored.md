@@ -5,5 +5,6 @@
 - **Promise:** PR126, that `trash restore` brings back the last deleted file of each name, and fails if it left something; PR1.
 - **Showed:** after a failover in the middle of a removal, the files deleted before it stayed in the trash. The command called them "deleted earlier", and exited 0, even with `--since`. 0.3.0 restores all.
 - **Cause:** since 181438a4, `history.RemovalBegan` cuts at a pause of one second if any file of the tree was written just before.
-- **Fix:** open. Apply the short pause only to files that were themselves just written, let `--since` override the guess, and fail if anything but a spent journal is left.
-- **Test:** `test/finds/X3075-a-paused-removal-is-half-restored.py`.
+- **Fix:** pauses no longer count. See [340](../340-undoing-a-removal.md).
+- **Test:** `TestX3075...`.
+- **Cost:** ordinary files that had been deleted earlier come back too, as in 0.3.0.

@@ -5,5 +5,5 @@
 - **Promise:** PR125, that a trash keeps whatever loses its last name for the keeping time.
 - **Showed:** `rm results; mkdir results; twinfs versions discard .` destroyed the file, and printed "any deleted files stay until `twinfs trash empty`". 0.3.0 keeps it.
 - **Cause:** since d8bde83a, `discarding.below` takes any deleted file for a replaced one if its name is present now.
-- **Fix:** open. Discard only a file that a file replaced in one step, and make the message say what went.
-- **Test:** `test/finds/X3077-a-discard-destroys-a-deleted-file.py`.
+- **Fix:** only a file that another replaced in one step is discarded.
+- **Test:** `TestX3077...` and `TestB1...`.

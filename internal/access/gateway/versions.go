@@ -125,7 +125,7 @@ func (x *exchange) restore() error {
 	case err != nil:
 		return err
 	case done.Left > 0:
-		return refuse(http.StatusConflict, fmt.Sprintf("%swithout %d that only others can restore, or that were not kept", back, done.Left))
+		return refuse(http.StatusConflict, fmt.Sprintf("%swithout %d that only others can restore, or that were not kept, or that look like spent journals or locks", back, done.Left))
 	case done.Partial:
 		return refuse(http.StatusConflict, back+"it may have had more, which were not kept")
 	}

@@ -144,8 +144,8 @@ func (dir *pastNode) list(c *call, name string) (listed []history.File, stale bo
 	case err != nil:
 		return nil, false, err
 	case dir.view == viewDeleted && name == "":
-		listed, err = history.RemovedWith(c, askHistory(c), dir.File, d.LastRemoved())
-		return listed, d.Stale, err
+		listed, _ = history.RemovedWith(dir.File, d.LastRemoved())
+		return listed, d.Stale, nil
 	case dir.view == viewDeleted:
 		return d.LastRemoved(), d.Stale, nil
 	case d.Covers(dir.at) != nil: // an empty listing would be a wrong answer

@@ -37,6 +37,8 @@ type Directory struct {
 	Trash   bool
 	Partial bool // it is deleted, and some of its files may not have been kept
 	Stale   bool
+
+	BoundsDiscards bool // as in wire.HistoryPage
 }
 
 // Read fetches the entries that had not ended by a time: all, or those of one name.
@@ -53,7 +55,7 @@ func readUntil(ctx context.Context, ask Ask, query *wire.HistoryQuery, enough fu
 		}
 		page := reply.History
 		d.Entries, d.Since, d.Trash, d.Stale = append(d.Entries, page.GetEntries()...), page.GetSince(), page.GetTrash(), d.Stale || reply.Stale
-		d.Partial = page.GetPartial()
+		d.Partial, d.BoundsDiscards = page.GetPartial(), page.GetBoundsDiscards()
 		if len(page.GetNext()) == 0 || enough(d) {
 			return d, nil
 		}
@@ -64,6 +66,27 @@ func readUntil(ctx context.Context, ask Ask, query *wire.HistoryQuery, enough fu
 // endsAfter reports whether the last entry that has been read ended after a time.
 func (d *Directory) endsAfter(t int64) bool {
 	return len(d.Entries) > 0 && d.Entries[len(d.Entries)-1].Until > t
+}
+
+// Replaced returns the entries that lost their name to another file in one step, if a file has that name still.
+func (d *Directory) Replaced() map[*wire.HistoryEntry]bool {
+	type beginning struct {
+		name string
+		at   int64
+	}
+	present, began := map[string]bool{}, map[beginning]bool{}
+	for _, e := range d.Entries {
+		if name := string(e.Name); !isDir(e.Attr) && (e.Until == 0 || e.From < e.Until) {
+			present[name], began[beginning{name, e.From}] = present[name] || e.Until == 0, true
+		}
+	}
+	replaced := map[*wire.HistoryEntry]bool{}
+	for _, e := range d.Entries {
+		if name := string(e.Name); e.Removed && present[name] && began[beginning{name, e.Until}] {
+			replaced[e] = true
+		}
+	}
+	return replaced
 }
 
 // A File is a file of any type, with the contents that it had at some time.

@@ -1,29 +1,67 @@
 package history
 
 import (
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-func TestU5ARemovalBeginsAfterWhatProgramsDeleted(t *testing.T) {
-	const ms, day = int64(time.Millisecond), 86_400_000
-	for name, c := range map[string]struct {
-		tree [][2]int64 // when each file was written and deleted, in milliseconds
-		want int64
-	}{
-		"a new tree, removed at once":   {[][2]int64{{10, 40}, {20, 50}, {0, 900}}, 0},
-		"a temporary file":              {[][2]int64{{10, 30}, {20, 3000}, {0, 3010}}, 3000},
-		"a removal that a failover met": {[][2]int64{{10, 9000}, {20, 39_000}, {0, 39_010}}, 0},
-		"an old file, deleted earlier":  {[][2]int64{{10, 5 * day}, {20, 6 * day}, {0, 6*day + 10}}, 6 * day},
-		"work after a deletion":         {[][2]int64{{10, day}, {day + 2000, day + 5000}, {0, day + 5010}}, day + 5000},
-		"a file dated in the future":    {[][2]int64{{9 * day, day}, {10, day + 5000}, {0, day + 5010}}, 0},
-	} {
-		var tree []Deletion
-		for _, d := range c.tree {
-			tree = append(tree, Deletion{d[0] * ms, d[1] * ms})
+// A guardCase has its times in milliseconds. Its directory is removed after a minute.
+type guardCase struct {
+	name         string
+	own, guarded Deletion
+	want         Verdict
+}
+
+func checkVerdicts(t *testing.T, cases map[string]guardCase) {
+	t.Helper()
+	scaled := func(d Deletion) Deletion {
+		return Deletion{d.Written * int64(time.Millisecond), d.Deleted * int64(time.Millisecond), d.Empty}
+	}
+	for what, c := range cases {
+		g, is := GuardNamed(c.name)
+		if got := g.Judge(scaled(c.own), scaled(c.guarded), Deletion{Deleted: int64(time.Minute)}); !is || got != c.want {
+			t.Errorf("%s: the verdict is %d (a guard: %v), want %d", what, got, is, c.want)
 		}
-		if got := RemovalBegan(tree) / ms; got != c.want {
-			t.Errorf("%s: the removal began at %d, want %d", name, got, c.want)
-		}
+	}
+}
+
+func TestU5WhatAProgramHadFinishedWithStaysDeleted(t *testing.T) {
+	checkVerdicts(t, map[string]guardCase{
+		"a commit":               {"db-journal", Deletion{10, 30, false}, Deletion{20, 9000, false}, Spent},
+		"a checkpoint":           {"db-wal", Deletion{10, 30, false}, Deletion{20, 9000, false}, Spent},
+		"a reader's log":         {"db-wal", Deletion{25, 30, true}, Deletion{20, 9000, false}, Spent},
+		"a lock":                 {"index.lock", Deletion{25, 30, true}, Deletion{20, 9000, false}, Spent},
+		"the lock of no file":    {"packed-refs.lock", Deletion{25, 30, true}, Deletion{}, Spent},
+		"a commit, or a removal": {"db-journal", Deletion{10, 30, false}, Deletion{20, 40, false}, Doubtful},
+	})
+}
+
+func TestX3084WhatARemovalTookComesBack(t *testing.T) {
+	checkVerdicts(t, map[string]guardCase{
+		"a log in use":              {"db-wal", Deletion{20, 30, false}, Deletion{10, 40, false}, Wanted},
+		"a partial checkpoint":      {"db-wal", Deletion{10, 30, false}, Deletion{20, 40, false}, Wanted},
+		"a log, and then a pause":   {"db-wal", Deletion{20, 30, false}, Deletion{10, 9000, false}, Wanted},
+		"a fresh list of packages":  {"Gemfile.lock", Deletion{20, 30, false}, Deletion{10, 40, false}, Wanted},
+		"one dated in the future":   {"Gemfile.lock", Deletion{99_000, 30, false}, Deletion{10, 9000, false}, Wanted},
+		"the journal of a crash":    {"db-journal", Deletion{10, 9000, false}, Deletion{20, 9010, false}, Wanted},
+		"a journal of nothing else": {"lab-journal", Deletion{10, 30, false}, Deletion{}, Wanted},
+	})
+}
+
+func TestX3077ADeletedFileIsNotReplacedByALaterOne(t *testing.T) {
+	file, dir := &wire.Attr{Mode: syscall.S_IFREG}, &wire.Attr{Mode: syscall.S_IFDIR}
+	edited := &wire.HistoryEntry{Name: []byte("a"), From: 3, Until: 4, Removed: true, Attr: file}
+	d := Directory{Entries: []*wire.HistoryEntry{
+		{Name: []byte("a"), From: 4, Attr: file},
+		{Name: []byte("b"), From: 2, Attr: dir},
+		{Name: []byte("a"), From: 1, Until: 2, Removed: true, Attr: file},
+		edited,
+		{Name: []byte("b"), From: 1, Until: 2, Removed: true, Attr: file},
+	}}
+	if got := d.Replaced(); len(got) != 1 || !got[edited] {
+		t.Errorf("the replaced entries are %v, want only %v", got, edited)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
@@ -48,6 +49,7 @@ func (c *call) historyQuery(op *wire.HistoryQuery) error {
 		}
 	}
 	c.reply.History = &wire.HistoryPage{Since: dir.historySince(project, c.env.Now), Trash: keeps, Partial: isPartial(c.r, dir)}
+	c.reply.History.BoundsDiscards = gate.Retired(c.r)
 	l := historyListing{c, op, dir, c.reply.History, c.newPathCache(0)}
 
 	// The present comes first, so that an entry which ends meanwhile is not missed.

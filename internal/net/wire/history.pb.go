@@ -96,11 +96,12 @@ type HistoryPage struct {
 	Entries []*HistoryEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	Next    []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"` // if not empty, ask again from here, even if this page has no entries
 	// The earliest time of which the directory's history is whole, or zero if it keeps no versions.
-	Since         int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
-	Trash         bool  `protobuf:"varint,4,opt,name=trash,proto3" json:"trash,omitempty"`     // it keeps deleted files
-	Partial       bool  `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"` // as in a Trashed
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Since          int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	Trash          bool  `protobuf:"varint,4,opt,name=trash,proto3" json:"trash,omitempty"`                                         // it keeps deleted files
+	Partial        bool  `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`                                     // as in a Trashed
+	BoundsDiscards bool  `protobuf:"varint,6,opt,name=bounds_discards,json=boundsDiscards,proto3" json:"bounds_discards,omitempty"` // no primary will be of protocol 6, which ignores the version in a discard
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryPage) Reset() {
@@ -164,6 +165,13 @@ func (x *HistoryPage) GetTrash() bool {
 func (x *HistoryPage) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *HistoryPage) GetBoundsDiscards() bool {
+	if x != nil {
+		return x.BoundsDiscards
 	}
 	return false
 }
@@ -557,13 +565,14 @@ const file_history_proto_rawDesc = "" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\fR\x04from\"\x9a\x01\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\"\xc3\x01\n" +
 	"\vHistoryPage\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.twinfs.v1.HistoryEntryR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05trash\x18\x04 \x01(\bR\x05trash\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"\xe3\x03\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\x12'\n" +
+	"\x0fbounds_discards\x18\x06 \x01(\bR\x0eboundsDiscards\"\xe3\x03\n" +
 	"\fHistoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +

@@ -55,6 +55,7 @@ func (m *HistoryPage) CloneVT() *HistoryPage {
 	r.Since = m.Since
 	r.Trash = m.Trash
 	r.Partial = m.Partial
+	r.BoundsDiscards = m.BoundsDiscards
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*HistoryEntry, len(rhs))
 		for k, v := range rhs {
@@ -249,6 +250,9 @@ func (this *HistoryPage) EqualVT(that *HistoryPage) bool {
 		return false
 	}
 	if this.Partial != that.Partial {
+		return false
+	}
+	if this.BoundsDiscards != that.BoundsDiscards {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -514,6 +518,16 @@ func (m *HistoryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BoundsDiscards {
+		i--
+		if m.BoundsDiscards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Partial {
 		i--
@@ -949,6 +963,9 @@ func (m *HistoryPage) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Partial {
+		n += 2
+	}
+	if m.BoundsDiscards {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1421,6 +1438,26 @@ func (m *HistoryPage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundsDiscards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BoundsDiscards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -45,6 +46,17 @@ func (c *callerContext) Err() error {
 		c.cancel()
 	}
 	return c.Context.Err()
+}
+
+// An askingContext is derived from one of WhileConnected's. A plain child's Err would not ask the kernel.
+type askingContext struct {
+	context.Context
+	parent context.Context
+}
+
+func (c askingContext) Err() error {
+	ended := c.parent.Err()
+	return cmp.Or(c.Context.Err(), ended)
 }
 
 // hasHungUp reports whether the peer has closed a connection, even if what it sent is still unread.

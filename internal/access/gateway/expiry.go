@@ -23,8 +23,8 @@ var errExpired = wire.Errorf(wire.Unauthorized, "the token or key expired before
 
 // WhileValid returns a context that ends once a credential has expired, and its proof is refused. The
 // servers and stores then close its connections, and a request would wait as it does in an outage.
-func WhileValid(ctx context.Context, cred *auth.Credential) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
+func WhileValid(parent context.Context, cred *auth.Credential) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
 	watch := time.AfterFunc(time.Until(cred.Identity().Expires), func() {
 		for again := true; again; again = wait.Sleep(ctx, max(lapsePause, time.Until(cred.Identity().Expires))) {
 			if cred.Certificate(); cred.Lapse(time.Time{}) != nil {
@@ -32,7 +32,7 @@ func WhileValid(ctx context.Context, cred *auth.Credential) (context.Context, co
 			}
 		}
 	})
-	return ctx, func() {
+	return askingContext{ctx, parent}, func() {
 		watch.Stop()
 		cancel(nil)
 	}
@@ -53,8 +53,10 @@ func UnlessExpired(ctx context.Context, err error) error {
 // A removal takes hundreds of files at once, and a copy only a few.
 func (x *exchange) whileDiscardable() (context.Context, context.CancelFunc) {
 	if x.proof.Token == "" || x.identity.Term.Lifetime > certs.MaxLifetime-time.Minute { // the proof outlasts the certificate
-		return context.WithCancel(x.ctx)
+		ctx, cancel := context.WithCancel(x.ctx)
+		return askingContext{ctx, x.ctx}, cancel
 	}
 	left := time.Until(x.identity.Expires)
-	return context.WithTimeoutCause(x.ctx, left-min(left*2/3, leastToDiscard+left/10), errExpired)
+	ctx, cancel := context.WithTimeoutCause(x.ctx, left-min(left*2/3, leastToDiscard+left/10), errExpired)
+	return askingContext{ctx, x.ctx}, cancel
 }

@@ -113,6 +113,7 @@ func TestARestoreWhoseCopiesCannotFitDoesNotFillTheProject(t *testing.T) {
 }
 
 func TestX3171ADiscardInMidUpgradeSparesAMovedFilesLaterVersions(t *testing.T) {
+	gridtest.Long(t)
 	u := startUpgrade(t, "--mounts=0")
 	ctx, c := t.Context(), u.Client(gridtest.North)
 	u.Run("mkdir", "-p", "/p/from", "/p/to")

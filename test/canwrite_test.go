@@ -3,7 +3,10 @@ package test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -33,19 +36,24 @@ func TestY32ASoleSiteWithOneStoreEmptiesNoFile(t *testing.T) {
 
 func TestX3044FullMetadataDisksEmptyNoFile(t *testing.T) {
 	gridtest.Long(t)
-	g := startCopyGrid(t, "--stores=2")
-	g.save("result", noise(20_000))
-	g.save("lock", nil)
-	g.FillDisk(8<<20, "southmere-meta1", "southmere-meta2")
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	g.WaitHealthy()
+	result, lock := filepath.Join(g.Mount(gridtest.North), "result"), filepath.Join(g.Mount(gridtest.North), "lock")
+	old := strings.Repeat("the last good results\n", 1000)
+	succeed(t, errors.Join(os.WriteFile(result, []byte(old), 0o644), os.WriteFile(lock, nil, 0o644)))
+	g.FillDisk(0, "southmere-meta1", "southmere-meta2")
 	g.WaitFor("saves to be refused", func(r *status.Report) bool { return strings.Contains(r.Summary, "ENOSPC") })
-	c := g.Client(gridtest.North)
-	if err := writeInPlace(g.ctx, c, "lock", nil, 0o644); err != nil {
+	time.Sleep(time.Second) // for the mount to hear of it too
+	if err := os.WriteFile(lock, nil, 0o644); err != nil {
 		t.Errorf("opening an empty file with O_TRUNC gave %v", err)
 	}
-	if err := writeInPlace(g.ctx, c, "result", []byte("shorter"), 0o644); !errors.Is(err, client.ErrNoSpace) {
+	if err := os.WriteFile(result, []byte("shorter"), 0o644); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("overwriting a file gave %v", err)
 	}
-	g.readAll(gridtest.North)
+	if left := g.Run("cat", "/result"); left != old {
+		t.Errorf("the file has %d of its %d bytes", len(left), len(old))
+	}
 }
 
 func TestQ6AStoreIsNotRemovedWhileTooFewRunToRecordThat(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/namespace/ages"
 )
 
 const (
@@ -30,7 +31,7 @@ func expire[ID any](ctx context.Context, p Primary,
 ) error {
 	dueAt := func(now int64, most int) (due []ID, err error) {
 		err = p.View(ctx, func(r kv.Reader) error {
-			return each(r, now, func(id ID) bool {
+			return each(r, ages.Judge(r, now, p.Today()), func(id ID) bool {
 				due = append(due, id)
 				return len(due) < most
 			})

@@ -93,3 +93,12 @@ func Cutoff(r kv.Reader, now, keep int64) int64 {
 	}
 	return max(cutoff, 0)
 }
+
+// Judge chooses the time to judge by, from the earliest that any server says and the primary's own, which is no later than
+// the steady clock. Time stands still within a gap, so the first is of no use until it has passed the last one.
+func Judge(r kv.Reader, agreed, own int64) int64 {
+	if c, err := load(r); err == nil && len(c.gaps) > 0 && agreed < c.gaps[len(c.gaps)-1].to {
+		return own
+	}
+	return agreed
+}

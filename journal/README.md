@@ -262,3 +262,17 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [304. Where the time of small reads goes](304-polling-kept-the-mount-from-its-caller.md). The floors, and two patches that missed the release.
 - [311. A crowd on separate machines](311-a-crowd-on-separate-machines.md). Ten failovers, a hot file and a catch-up; each missed a goal.
 - [315. A schedule outlasts its allowance, and readers see snapshots](315-a-schedule-outlasts-its-allowance.md). Stopgaps, read-only tokens, and a diff among ten million files.
+- [330. One count of copies](330-one-count-of-copies.md).
+- [331. One gate for every confirmation](331-one-gate-for-confirmations.md).
+- [332. Waiting for a copy](332-waiting-for-a-copy.md).
+- [335. A restore waits for the other servers](335-a-restore-waits-for-the-others.md).
+- [336. Time that was not seen to pass does not count](336-time-that-was-not-seen-to-pass.md).
+- [337. One place says whether the grid can write, and fail over](337-can-the-grid-write.md).
+- [340. Undoing the removal of a tree](340-undoing-a-removal.md).
+- [341. A restore only adds and replaces](341-a-restore-only-adds-and-replaces.md).
+- [342. Stopgaps that last](342-stopgaps-that-last.md).
+- [345. One rule for what the gateways remove, and one resolver](345-one-rule-for-the-gateways.md).
+- [350. A loss closes its directories](350-a-loss-closes-its-directories.md).
+- [351. SQLite's WAL mode is for one mount at a time](351-sqlite-wal.md).
+- [352. Work carries the locks that it was done under](352-work-carries-its-locks.md).
+- [353. The kernel's checks of permissions, as the default: built, and not yet on](353-the-kernel-checks-permissions.md).

@@ -19,3 +19,5 @@ A site must be safe by itself while the other is away, or lacks any part of the 
 **The totals** still count a copy on a store that is down, so that a restart rewrites nothing. Q1 needed true figures. "At least one" would have paged an operator for any two dead stores, so the primary walks those stores' indexes instead.
 
 No speed was measured for any of this.
+
+[A draft](patches/330-canaries-on-two-machines.patch) has the simulation check that each close leaves its file on two machines that are up. It is unfinished, and was never shown to catch Z1.

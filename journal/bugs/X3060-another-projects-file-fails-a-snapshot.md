@@ -5,5 +5,5 @@
 - **Promise:** PR55: one file that cannot be copied holds up no other.
 - **Showed:** a site returned with full stores. A snapshot of a project that was wholly at both sites failed with "outcome unknown", and named the inode and size of another project's file. It succeeds in 0.3.0.
 - **Cause:** `MayBeInSnapshotOf`, new in 6dfbbd49, chooses every file of the grid that has two links. So the command also waits for all of those in any catch-up.
-- **Fix:** open. Choose only files that have a name in the project.
-- **Test:** `test/finds/X3060-another-projects-file-fails-a-snapshot.py`.
+- **Fix:** `Vouched.InSnapshot` chooses only files that had a name in the project, or counted against it.
+- **Test:** `TestX3060ASnapshotWaitsForNoFileThatItLacks`.

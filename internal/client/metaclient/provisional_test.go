@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func (g *grid) say(batch *wire.Replies, servers ...int) {
@@ -75,11 +76,21 @@ func TestP5AChangeWaitsForAsLongAsItsFileIsBeingCopied(t *testing.T) {
 	})
 }
 
-func TestY34AChangeThatWaitsHoldsUpNoOther(t *testing.T) {
+func TestY34AChangeThatWaitsHoldsUpNoOther(t *testing.T) { wantNoneHeldUpBy(t, 1) }
+
+func TestX3112ManyChangesThatWaitHoldUpNoOther(t *testing.T) {
+	knownbug.Open(t, "X3112")
+	wantNoneHeldUpBy(t, wire.MaxSetAside+1)
+}
+
+func wantNoneHeldUpBy(t *testing.T, slowChanges int) {
 	scripted(t, Options{retired: func() bool { return true }}, func(t *testing.T, g *grid, r *Router) {
 		g.warmUp(t, r)
 		g.set(func() { g.servers[north1].mute = true })
-		waiting := r.Start(t.Context(), change("append"))
+		var slow []*Call
+		for range slowChanges {
+			slow = append(slow, r.Start(t.Context(), change("append")))
+		}
 		time.Sleep(time.Second)
 		g.set(func() { g.servers[north1].mute = false })
 		const atOnce = 256
@@ -94,9 +105,11 @@ func TestY34AChangeThatWaitsHoldsUpNoOther(t *testing.T) {
 				}
 			}
 		})
-		g.say(&wire.Replies{Replies: []*wire.Reply{{Id: waiting.id}}}, north1)
-		if _, err := waiting.Wait(t.Context()); err != nil {
-			t.Error(err)
+		for _, waiting := range slow {
+			g.say(&wire.Replies{Replies: []*wire.Reply{{Id: waiting.id}}}, north1)
+			if _, err := waiting.Wait(t.Context()); err != nil {
+				t.Error(err)
+			}
 		}
 	})
 }

@@ -89,9 +89,12 @@ func (c *call) takeSnapshot(top *inode, p *snapshots.Policy, op *wire.SnapshotCh
 		return err
 	}
 	c.awaitWrittenBehind(top.ino)
-	c.vouchForProject(top.ino)
 	s.Name = string(op.Name)
-	return p.Take(c.tx, c.actor(), s, op.KeepNanos)
+	if err := p.Take(c.tx, c.actor(), s, op.KeepNanos); err != nil {
+		return err
+	}
+	c.vouchForProject(s)
+	return nil
 }
 
 // hurriedAdoptions is how many steps of adoption a snapshot takes itself, so that a small new project can have one at once.

@@ -7,6 +7,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -16,7 +17,8 @@ type Vouched struct {
 	// Files are those that it gave contents, or a name where they had none, and the file of an fsync.
 	Files []uint64
 	// Project is one of which it took a snapshot, or zero.
-	Project uint64
+	Project  uint64
+	snapshot uint64 // that one's number
 	// Altered are files with only another name or attributes. They confirm nothing, but their marks follow the change.
 	Altered []uint64
 
@@ -86,8 +88,9 @@ func (c *call) vouchFor(n *inode) {
 }
 
 // vouchForProject is for a new snapshot. In an outage it adds nothing to what was promised for its files.
-func (c *call) vouchForProject(top uint64) {
-	c.claims.vouched.Project, c.claims.vouched.short = top, c.env.Sites == wire.BothSites && catalog.AnySingleSite(c.r)
+func (c *call) vouchForProject(s *snapshots.Snapshot) {
+	v := &c.claims.vouched
+	v.Project, v.snapshot, v.short = s.Project, s.Number, c.env.Sites == wire.BothSites && catalog.AnySingleSite(c.r)
 }
 
 // rememberVouched lets a retry vouch for the same.
@@ -105,7 +108,10 @@ func (c *call) rememberVouched(o *outcome) {
 // vouchAgain is for a retry. The first attempt may never have got past the primary's wait, or have been made for other sites.
 func (c *call) vouchAgain(o outcome, req *wire.Request) {
 	if o.show&vouchesForProject != 0 {
-		c.vouchForProject(req.GetSnapshotChange().GetDir().GetIno())
+		op := req.GetSnapshotChange()
+		if s, err := snapshots.ByName(c.r, op.GetDir().GetIno(), op.GetName()); err == nil { // it may have been deleted since
+			c.vouchForProject(s)
+		}
 	}
 	files := o.vouched
 	if o.show&vouchesForFile != 0 || len(wire.SaveIn(req).GetEdits()) > 0 && !gate.Retired(c.r) { // the last release does not say
@@ -118,8 +124,15 @@ func (c *call) vouchAgain(o outcome, req *wire.Request) {
 	}
 }
 
-// MayBeInSnapshotOf reports whether a project's newest snapshot may show a file.
-func MayBeInSnapshotOf(r kv.Reader, project, ino uint64) bool {
-	var n inode
-	return n.glance(r, ino) && (n.project == project || n.links > 1)
+// InSnapshot reports whether the snapshot that the change took shows a file, whatever has become of that since.
+// Where damage hides the answer, it is yes.
+func (v *Vouched) InSnapshot(r kv.Reader, ino uint64) bool {
+	then := readSnapshot(r, v.Project, v.snapshot)
+	inProject := func(ino uint64) bool {
+		dir, _ := then.inode(ino)
+		return dir != nil && dir.project == v.Project
+	}
+	n, _ := then.inode(ino)
+	shown := n != nil && n.links > 0 && (n.project == v.Project || slices.ContainsFunc((&call{r: then}).dirsOf(n), inProject))
+	return shown || then.Err != nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // vouchedBy makes a change, which must succeed.
@@ -82,6 +83,62 @@ func TestY27ASnapshotWaitsForItsProject(t *testing.T) {
 	g.wantWaitFor(g.snapOf(wire.SnapshotChange_CREATE, "s", 0), wire.BothSites)
 }
 
+// twoProjects has files that were saved in an outage, which has ended. Links from before there were projects span both.
+func twoProjects(t *testing.T) *returning {
+	g := newReturning(t)
+	g.leave()
+	g.create("p", typeDir|0o777)
+	g.create("q", typeDir|0o777)
+	for _, p := range []string{"p/result", "p/shared", "q/shared", "q/theirs"} {
+		g.create(p, 0o644)
+		g.add(p, 100)
+	}
+	g.ok(g.linkOf("p/shared", "q/link"))
+	g.ok(g.linkOf("q/shared", "p/link"))
+	g.ok(g.linkOf("q/theirs", "q/again"))
+	for _, p := range []string{"p", "q"} {
+		g.ok(g.projectOf(p))
+		g.adoptAll()
+	}
+	g.rejoin()
+	return g
+}
+
+func TestX3064ASnapshotWaitsForItsFilesWhateverBecomesOfThem(t *testing.T) {
+	for _, c := range []struct {
+		path, fate string
+		meet       func(*returning)
+	}{
+		{"p/result", "left alone", func(*returning) {}},
+		{"p/result", "moved away", func(g *returning) { g.ok(g.renameOf("p/result", "q/result")) }},
+		{"p/result", "removed", func(g *returning) { g.ok(g.removeOf("p/result", false)); g.freeAll() }},
+		{"p/shared", "unlinked", func(g *returning) { g.ok(g.removeOf("p/shared", false)) }},
+		{"p/link", "left alone", func(*returning) {}},
+		{"p/link", "unlinked", func(g *returning) { g.ok(g.removeOf("p/link", false)) }},
+		{"p/link", "the last name", func(g *returning) { g.ok(g.removeOf("q/shared", false)) }},
+	} {
+		g := twoProjects(t)
+		ino, req := g.stat(c.path).Ino, g.request(g.snapOf(wire.SnapshotChange_CREATE, "s", 0))
+		first := g.vouchedBy(req)
+		req.Retry = true
+		retry := g.vouchedBy(req)
+		c.meet(g)
+		g.snap("later")
+		for attempt, v := range []*Vouched{first, retry} {
+			equal(t, fmt.Sprintf("attempt %d's waiting for %s, %s", attempt, c.path, c.fate), v.InSnapshot(g.keys, ino), true)
+		}
+	}
+}
+
+func TestX3060ASnapshotWaitsForNoFileThatItLacks(t *testing.T) {
+	g := twoProjects(t)
+	v := g.vouchedBy(g.request(g.snapOf(wire.SnapshotChange_CREATE, "s", 0)))
+	g.ok(g.renameOf("d/f", "p/newcomer"))
+	for _, p := range []string{"q/theirs", "p/newcomer"} {
+		equal(t, "its waiting for "+p, v.InSnapshot(g.keys, g.stat(p).Ino), false)
+	}
+}
+
 func TestY33NoAnswerToABackgroundSaveWaitsForACopy(t *testing.T) {
 	g := newReturning(t)
 	save := g.appendOf(g.ref("d/f"), nil, "a line")
@@ -106,4 +163,28 @@ func TestY26TheMarkFollowsNamesAndAttributes(t *testing.T) {
 		g.env.Parted = 0
 		equal(t, "the mark after the site's return", wire.Sites(g.ok(ask).Layout.Sites), wire.BothSites)
 	}
+}
+
+func TestX3110ARestoreThatIsRunAgainWaitsForWhatTheFirstLeftShort(t *testing.T) {
+	knownbug.Open(t, "X3110")
+	g := newReturning(t)
+	g.project("p", 1<<30, 100)
+	g.leave()
+	g.put("p/result", 100)
+	g.snap("s")
+	g.ok(g.removeOf("p/result", false))
+	g.rejoin()
+	for _, run := range []string{"first", "second"} {
+		v := g.vouchedBy(g.request(g.restoreFromSOf("result")))
+		equal(t, "the safety of the "+run+" restore", v.Safe(wire.BothSites), false)
+	}
+}
+
+func TestX3111TheMarkFollowsTheNamesOfDirectoriesAbove(t *testing.T) {
+	knownbug.Open(t, "X3111")
+	g := newReturning(t)
+	g.leave()
+	g.env.Parted = 1000
+	g.ok(g.renameOf("d", "e"))
+	equal(t, "the mark of e/f", wire.Sites(g.ok(&wire.GetAttr{File: g.ref("e/f"), Sites: true}).Layout.Sites), wire.SiteSet(0))
 }

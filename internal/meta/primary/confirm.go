@@ -9,7 +9,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/repair"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -97,8 +96,7 @@ func (c *change) makeSafe(ctx context.Context, sites wire.Sites) error {
 		})
 	}
 	if v.Project != 0 && sites == wire.BothSites {
-		shown := func(r kv.Reader, ino uint64) bool { return namespace.MayBeInSnapshotOf(r, v.Project, ino) }
-		err := p.repairer.EachSingleSite(ctx, shown, func(ino uint64) {
+		err := p.repairer.EachSingleSite(ctx, v.InSnapshot, func(ino uint64) {
 			files.Go(func() error { return p.repairer.ExpediteVersion(ctx, ino, repair.AllVersions) })
 		})
 		files.Go(func() error { return err })

@@ -91,3 +91,16 @@ func (s *Scopes) List() (list []string) {
 	}
 	return list
 }
+
+// Covers reports whether s allows all that other does.
+func (s *Scopes) Covers(other *Scopes) bool {
+	if s == nil || other == nil {
+		return s == nil
+	}
+	for p, access := range other.paths {
+		if access&^s.At(p) != 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -85,14 +85,19 @@ func Key(r kv.Reader, id string) (*wire.AccessKey, auth.Identity, error) {
 	role, name, _ := strings.Cut(key.Owner, "/")
 	// To a store, which asks only about accounts, it is like a token from when the key was made.
 	who := auth.Identity{Role: auth.Role(role), Name: name, Key: id, Subject: id, TokenIssued: key.Created}
+	who.Scopes, err = scopesOf(key)
+	return key, who, err
+}
+
+func scopesOf(key *wire.AccessKey) (scopes *auth.Scopes, err error) {
 	if key.Maker.GetScoped() {
 		paths := map[string]auth.Access{}
 		for _, scope := range key.Maker.Scopes {
 			paths[scope.Path] = auth.Access(scope.Access)
 		}
-		who.Scopes, err = auth.NewScopes(paths)
+		scopes, err = auth.NewScopes(paths)
 	}
-	return key, who, err
+	return scopes, err
 }
 
 // makerRevoked reports whether the credential that made a key may no longer act for its owner.
@@ -132,7 +137,7 @@ func keyOwner(r kv.Reader, peer auth.Identity, who Principal, user string) (stri
 }
 
 // keysOf returns the keys that a peer may see and revoke. Several people's tokens can stand
-// for one account, so a token has only those made with tokens of its subject.
+// for one account, so a token has only those made with tokens of its subject, and none that may do more than it may.
 func keysOf(r kv.Reader, peer auth.Identity, owner string) (keys []*wire.AccessKey, err error) {
 	ids, _ := keyIDs(r, owner)
 	for _, id := range ids {
@@ -140,7 +145,11 @@ func keysOf(r kv.Reader, peer auth.Identity, owner string) (keys []*wire.AccessK
 		if _, err := get(r, nameKey(keyTable, id), key); err != nil {
 			return nil, err
 		}
-		if peer.Subject == "" || peer.Subject == key.Maker.GetSubject() {
+		scopes, err := scopesOf(key)
+		if err != nil {
+			return nil, err
+		}
+		if (peer.Subject == "" || peer.Subject == key.Maker.GetSubject()) && peer.Scopes.Covers(scopes) {
 			key.Secret, key.MakerRevoked = "", makerRevoked(r, key)
 			keys = append(keys, key)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/nodes"
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -30,7 +31,7 @@ type fileSystem struct {
 	threads caller.Threads
 	inodes  caller.Inodes
 	sites   [2]string
-	agent   string
+	agent   agent.Address
 	log     *slog.Logger
 
 	kernelJudges bool // it checks permissions too

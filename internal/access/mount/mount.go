@@ -50,6 +50,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/device"
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -87,7 +88,7 @@ type Options struct {
 	// Root is the directory of the grid to mount, as a clean path.
 	Root string
 	// Agent is the socket through which the mount's users run commands.
-	Agent string
+	Agent agent.Address
 	// AllowOther admits users other than the one who mounts.
 	AllowOther       bool
 	ReadOnly, NoExec bool

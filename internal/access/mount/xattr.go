@@ -37,7 +37,9 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 	case name == capabilityXattr:
 		return nil, errno(unix.ENODATA)
 	case name == agent.SocketXattr:
-		return []byte(l.fs.agent), nil
+		return []byte(l.fs.agent.Socket), nil
+	case name == agent.SecretXattr:
+		return []byte(l.fs.agent.Secret), nil
 	}
 	c.fs.untold.beginGetXattr(c, name, room)
 	if name == staleXattr { // which tells of a stale path itself

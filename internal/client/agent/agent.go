@@ -12,7 +12,8 @@
 //   - Each user has a bounded number of connections, and each connection a bounded number of bounded requests.
 //
 // The socket is abstract, and its name is random, so that nobody can take it first. Callers
-// read it from the mount's attribute SocketXattr.
+// read it from the mount's attribute SocketXattr. Anyone can find it in /proc/net/unix, so a caller
+// shows that it can reach the mount by sending SecretXattr too.
 //
 // Why it is built this way:
 //   - journal/078-commands-through-the-mount.md
@@ -28,8 +29,12 @@ import (
 // SocketXattr names the socket. The kernel asks no permission for a system attribute.
 const SocketXattr = "system.twinfs.agent"
 
+// SecretXattr has what a caller must send in secretHeader.
+const SecretXattr = "system.twinfs.agent_secret"
+
 const (
 	socketPrefix = "@twinfs/"
+	secretHeader = "Twinfs-Secret"
 
 	// The protocol is HTTP. Bodies at requestPath are a wire.Request and a wire.Reply. For the last two, see frames.go.
 	sessionPath = "/session"

@@ -3,6 +3,8 @@ package agent
 import (
 	"bytes"
 	"errors"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -48,5 +50,22 @@ func TestAFrameThatIsCutShortOrTooLongIsRefused(t *testing.T) {
 	long := appendFrame(nil, dataFrame, make([]byte, maxPayload+1))
 	if _, _, err := (&frameReader{from: bytes.NewReader(long)}).next(); !errors.Is(err, wire.Invalid) {
 		t.Errorf("a frame beyond the limit gave %v", err)
+	}
+}
+
+func TestA25TheSocketsNameLetsNobodyIn(t *testing.T) {
+	s, err := Start(Options{AllowOther: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for secret, want := range map[string]string{"": "403", s.Address().Socket: "403", s.Address().Secret: "405"} {
+		c := &Client{socket: s.Address().Socket, secret: secret}
+		c.speak(nil)
+		// No path takes this method, so one who is let in is told that.
+		if _, err := c.call(t.Context(), http.MethodPut, requestPath, nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("the secret %q got %v, want %s", secret, err, want)
+		}
+		c.Close()
 	}
 }

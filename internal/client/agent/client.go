@@ -27,6 +27,7 @@ type Client struct {
 	Session
 	Mount  Mount
 	socket string
+	secret string
 	web    *http.Client
 
 	translations sync.Map // see ids.go
@@ -38,6 +39,7 @@ func Dial(ctx context.Context, m Mount) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.secret, _ = m.attribute(SecretXattr) // a mount that has been running since release 0.3.0 has none
 	body, err := c.call(ctx, http.MethodGet, sessionPath, nil)
 	if err != nil {
 		return nil, err
@@ -54,13 +56,20 @@ func Dial(ctx context.Context, m Mount) (*Client, error) {
 	return c, nil
 }
 
-func connect(m Mount) (*Client, error) {
+func (m Mount) attribute(name string) (string, error) {
 	value := make([]byte, 64)
-	n, err := unix.Getxattr(m.Dir, SocketXattr, value)
+	n, err := unix.Getxattr(m.Dir, name, value)
 	if err != nil {
-		return nil, fmt.Errorf("the mount on %s: %w", m.Dir, err)
+		return "", fmt.Errorf("the mount on %s: %w", m.Dir, err)
 	}
-	socket := string(value[:n])
+	return string(value[:n]), nil
+}
+
+func connect(m Mount) (*Client, error) {
+	socket, err := m.attribute(SocketXattr)
+	if err != nil {
+		return nil, err
+	}
 	if !strings.HasPrefix(socket, socketPrefix) {
 		return nil, fmt.Errorf("%s is not a twinfs mount", m.Dir)
 	}
@@ -99,6 +108,7 @@ func (c *Client) open(ctx context.Context, method, target string, body io.Reader
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(secretHeader, c.secret)
 	response, err := c.web.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("the mount on %s does not answer: %w", c.Mount.Dir, err)

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/rand"
+	"crypto/subtle"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -51,6 +52,7 @@ type Options struct {
 type Server struct {
 	o       Options
 	socket  string
+	secret  string
 	web     *http.Server
 	serving sync.WaitGroup
 
@@ -60,7 +62,7 @@ type Server struct {
 
 // Start serves until Close.
 func Start(o Options) (*Server, error) {
-	s := &Server{o: o, socket: socketPrefix + rand.Text()}
+	s := &Server{o: o, socket: socketPrefix + rand.Text(), secret: rand.Text()}
 	socket, err := net.ListenUnix("unix", &net.UnixAddr{Name: s.socket, Net: "unix"})
 	if err != nil {
 		return nil, err
@@ -79,7 +81,7 @@ func Start(o Options) (*Server, error) {
 	s.web = &http.Server{
 		Protocols: protocols,
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: connectionCalls, MaxReceiveBufferPerStream: streamWindow, MaxReceiveBufferPerConnection: connectionWindow},
-		Handler:   mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 4 << 10,
+		Handler:   s.requireSecret(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 4 << 10,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, userKey{}, c.(*connection).user)
@@ -92,8 +94,22 @@ func Start(o Options) (*Server, error) {
 	return s, nil
 }
 
-// Socket returns the value for SocketXattr.
-func (s *Server) Socket() string { return s.socket }
+// An Address is the values for SocketXattr and SecretXattr.
+type Address struct{ Socket, Secret string }
+
+// Address returns what the mount is to show.
+func (s *Server) Address() Address { return Address{s.socket, s.secret} }
+
+// requireSecret keeps out those whom the directories above the mount do. A drain gives no access, and has its own rule.
+func (s *Server) requireSecret(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != drainPath && subtle.ConstantTimeCompare([]byte(r.Header.Get(secretHeader)), []byte(s.secret)) != 1 {
+			http.Error(w, "only one who can reach the mount may ask", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
 
 // Close breaks off the calls in progress.
 func (s *Server) Close() error {

@@ -8,6 +8,7 @@
 //   - An account belongs to one entry, by the entry's id and never by its name or number. The
 //     grid chooses the account's number, so a newcomer cannot come to own another's files.
 //   - Accounts and mappings of other sources, or that were made by hand, are not changed.
+//     Nor are those that the filter leaves out.
 //   - Each change is to one account, and a plan depends only on the directory and the grid. After
 //     an interruption, the next plan is what was left to do.
 //
@@ -37,6 +38,9 @@ type Entry struct {
 
 	GID     uint32   // a user's primary group
 	Members []string // a group's users, by name
+
+	memberDNs []string // the Where of further users, whom Select adds to Members
+	ambiguous []string // members whose name is that of two users, of whom one is left out
 }
 
 // A Listing is all of a directory.
@@ -44,49 +48,85 @@ type Listing struct {
 	Users, Groups []Entry
 	// PermanentIDs says that no entry ever gets the ID of an earlier one.
 	PermanentIDs bool
+
+	// What Select went by, and set aside.
+	filter                      Filter
+	usersLeftOut, groupsLeftOut []Entry
 }
 
 // A Filter chooses the entries that the grid is to have.
 type Filter struct {
-	// MinNumber leaves out a system's own accounts. A group below it is kept if it is a user's primary group.
+	// MinNumber leaves out a system's own accounts. A group below it is kept if it is a user's primary
+	// group, or if the grid follows it already.
 	MinNumber uint32
 	Exclude   []string // names, with shell wildcards
 }
 
-// Select drops the entries that the filter leaves out, and root and nobody, and checks the rest.
+// Select sets aside the entries that the filter leaves out, and root and nobody, and checks the rest.
 func (l *Listing) Select(f Filter) error {
 	for _, pattern := range f.Exclude {
 		if _, err := path.Match(pattern, ""); err != nil {
 			return fmt.Errorf("%q is not a name or a pattern such as 'test-*'", pattern)
 		}
 	}
-	excluded := func(e Entry) bool {
-		return slices.ContainsFunc(f.Exclude, func(pattern string) bool {
-			matches, _ := path.Match(pattern, e.Name)
-			return matches
-		})
-	}
-	leftOut := map[string]bool{"root": true, "nobody": true}
+	l.filter = f
 	l.Users = slices.DeleteFunc(l.Users, func(u Entry) bool {
-		leftOut[u.Name] = true // unless it stays
-		return u.Number < f.MinNumber || accounts.Reserved(u.Number) || excluded(u)
+		out := u.Number < f.MinNumber || accounts.Reserved(u.Number) || f.excludes(u.Name)
+		if out {
+			l.usersLeftOut = append(l.usersLeftOut, u)
+		}
+		return out
 	})
+	l.selectMembers()
 	primary := make(map[uint32]bool)
 	for _, user := range l.Users {
 		primary[user.GID] = true
-		delete(leftOut, user.Name)
 	}
 	l.Groups = slices.DeleteFunc(l.Groups, func(g Entry) bool {
 		system := g.Number < f.MinNumber && !primary[g.Number] || accounts.Reserved(g.Number)
-		return system && g.Number != NoNumber || excluded(g)
+		out := system && g.Number != NoNumber || f.excludes(g.Name)
+		if out {
+			l.groupsLeftOut = append(l.groupsLeftOut, g)
+		}
+		return out
 	})
-	for i, group := range l.Groups {
-		l.Groups[i].Members = slices.DeleteFunc(group.Members, func(name string) bool { return leftOut[name] || excluded(Entry{Name: name}) })
-	}
 	var found faults
 	found.check("user", l.Users)
 	found.check("group", l.Groups)
 	return found.err()
+}
+
+func (f Filter) excludes(name string) bool {
+	return slices.ContainsFunc(f.Exclude, func(pattern string) bool {
+		matches, _ := path.Match(pattern, name)
+		return matches
+	})
+}
+
+// selectMembers leaves each group the names of those members who cannot be users that are left out.
+func (l *Listing) selectMembers() {
+	leftOut, kept, nameAt := map[string]bool{}, map[string]bool{}, map[string]string{}
+	for _, user := range l.Users {
+		kept[user.Name], nameAt[user.Where] = true, user.Name
+	}
+	leftOut["root"], leftOut["nobody"] = !kept["root"], !kept["nobody"]
+	for _, user := range l.usersLeftOut {
+		leftOut[user.Name] = true
+	}
+	for i := range l.Groups {
+		group := &l.Groups[i]
+		group.Members = slices.DeleteFunc(group.Members, func(name string) bool {
+			if leftOut[name] && kept[name] {
+				group.ambiguous = append(group.ambiguous, name)
+			}
+			return leftOut[name] || l.filter.excludes(name)
+		})
+		for _, dn := range group.memberDNs {
+			if name, stays := nameAt[dn]; stays {
+				group.Members = append(group.Members, name)
+			}
+		}
+	}
 }
 
 // UnknownMembers describes each member of a group who is a user neither of a listing that has been through

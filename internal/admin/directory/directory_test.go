@@ -258,3 +258,45 @@ func TestAnyDirectoryIsReachedFromAnyInterruption(t *testing.T) {
 		}
 	}
 }
+
+func TestA30WhatTheFilterLeavesOutIsNotChanged(t *testing.T) {
+	const users, groups = "ada:701:700 bob:502:502 eve:703:600", "staff:700:bob lab:600:ada,bob"
+	for _, options := range []Options{kestrel, {Source: "kestrel", Centre: "harwell", MapOnly: true}} {
+		for _, filter := range []Filter{{Exclude: []string{"bob"}}, {Exclude: []string{"lab"}}, {MinNumber: 650}} {
+			g := newGrid(t)
+			g.sync(g.files(users, groups), kestrel)
+			listing := g.files(users, groups)
+			g.must(listing.Select(filter))
+			plan, err := NewPlan(listing, g.tables(), options)
+			g.must(err)
+			for _, change := range slices.Concat(plan.Stages[:]...) {
+				t.Errorf("with %+v and %+v, a run would %s", filter, options, accounts.Describe(change))
+			}
+		}
+	}
+}
+
+func TestA30ANewcomerIsNotMappedToAnExcludedUser(t *testing.T) {
+	g := newGrid(t)
+	g.sync(g.files("bob:502:700", "staff:700:"), kestrel)
+	listing := g.files("eve:502:700", "staff:700:")
+	g.must(listing.Select(Filter{Exclude: []string{"bob"}}))
+	plan, err := NewPlan(listing, g.tables(), kestrel)
+	g.must(err)
+	for _, change := range slices.Concat(plan.Stages[:]...) {
+		g.change(change)
+	}
+	g.want("bob staff []", "eve staff [] 502", "local local [] 900")
+}
+
+func TestA32ALowGroupIsFollowedForAsLongAsTheDirectoryHasIt(t *testing.T) {
+	g := newGrid(t)
+	g.sync(g.files("ada:501:700 bob:502:60", "staff:700: lab:60:ada"), kestrel)
+	g.sync(g.files("ada:501:700", "staff:700: lab:60:ada"), kestrel)
+	g.want("ada staff [lab] 501", "local local [] 900")
+	g.sync(g.files("ada:501:700", "staff:700: lab:60:"), kestrel)
+	g.want("ada staff [] 501", "local local [] 900")
+	if removed := g.sync(g.files("ada:501:700", "staff:700:"), kestrel).Groups.Removed; removed != 1 {
+		t.Errorf("once lab has left the directory, %d groups are removed", removed)
+	}
+}

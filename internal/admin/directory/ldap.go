@@ -205,14 +205,15 @@ func (s LDAP) interpret(users, groups []*ldap.Entry) (*Listing, error) {
 		user.Number = found.number(raw.DN+": uidNumber", raw.GetEqualFoldAttributeValue("uidNumber"))
 		user.GID = found.number(raw.DN+": gidNumber", raw.GetEqualFoldAttributeValue("gidNumber"))
 		listing.Users = append(listing.Users, user)
-		tree.users[canonical(raw.DN)] = user.Name
+		tree.users[canonical(raw.DN)] = user.Where
 	}
 	for _, raw := range groups {
 		tree.groups[canonical(raw.DN)] = raw
 	}
 	for _, raw := range groups {
 		group := s.entry(raw, "cn", &found)
-		group.Number, group.Members = NoNumber, tree.members(raw, make(map[*ldap.Entry]bool))
+		group.Number = NoNumber
+		tree.addMembers(&group, raw, make(map[*ldap.Entry]bool))
 		if gid := raw.GetEqualFoldAttributeValue("gidNumber"); gid != "" {
 			group.Number = found.number(raw.DN+": gidNumber", gid)
 		}
@@ -255,25 +256,25 @@ type memberTree struct {
 // optionalUID may follow a uniqueMember's distinguished name (RFC 4517, section 3.3.21).
 var optionalUID = regexp.MustCompile(`#'[01]*'B$`)
 
-// members returns the names of a group's users, and of those in the groups that it contains.
+// addMembers gives an entry a group's users, and those in the groups that it contains.
 // A member that the searches did not find keeps its distinguished name, which is no user's name.
-func (t memberTree) members(group *ldap.Entry, visited map[*ldap.Entry]bool) []string {
+func (t memberTree) addMembers(to *Entry, group *ldap.Entry, visited map[*ldap.Entry]bool) {
 	visited[group] = true
-	names, dns := slices.Clone(group.GetEqualFoldAttributeValues("memberUid")), slices.Clone(group.GetEqualFoldAttributeValues("member"))
+	to.Members = append(to.Members, group.GetEqualFoldAttributeValues("memberUid")...)
+	dns := slices.Clone(group.GetEqualFoldAttributeValues("member"))
 	for _, member := range group.GetEqualFoldAttributeValues("uniqueMember") {
 		dns = append(dns, optionalUID.ReplaceAllString(member, ""))
 	}
 	for _, dn := range dns {
 		key := canonical(dn)
-		name, isUser := t.users[key]
+		where, isUser := t.users[key]
 		switch inner := t.groups[key]; {
 		case isUser:
-			names = append(names, name)
+			to.memberDNs = append(to.memberDNs, where)
 		case inner == nil && dn != "": // an empty one fills a groupOfNames that has no members
-			names = append(names, dn)
+			to.Members = append(to.Members, dn)
 		case inner != nil && !visited[inner]:
-			names = append(names, t.members(inner, visited)...)
+			t.addMembers(to, inner, visited)
 		}
 	}
-	return names
 }

@@ -107,6 +107,9 @@ func TestAllOfAnLDAPDirectoryIsReadOrNone(t *testing.T) {
 		server.SkipReferrals = c.skip
 		listing, err := server.Read(t.Context())
 		if err == nil {
+			err = listing.Select(Filter{})
+		}
+		if err == nil {
 			err = errors.New("[" + strings.Join(listing.Groups[0].Members, " ") + "]")
 		}
 		if !strings.Contains(err.Error(), c.want) {
@@ -153,5 +156,24 @@ func TestAMemberWhomNobodyKnowsIsNamed(t *testing.T) {
 	}
 	if err == nil || !slices.Equal(got, want) {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestA33APersonGetsNoGroupOfASystemAccountOfTheSameName(t *testing.T) {
+	done := success(searchDone)
+	for member, want := range map[string]string{
+		"member uid=ada,dc=test":             "[lab]",
+		"member uid=ada,ou=services,dc=test": "[]",
+		"memberUid ada":                      "[]",
+	} {
+		service := ldapEntry("uid=ada,ou=services,dc=test", "uid ada", "uidNumber 33", "gidNumber 33")
+		listing, err := mockLDAP(t, map[string][]string{
+			"posixAccount": {ldapUser("ada", "2001"), service, done},
+			"posixGroup":   {ldapGroup(member), done},
+		}).Read(t.Context())
+		g := newGrid(t)
+		g.must(err)
+		g.sync(listing, kestrel)
+		g.want("ada ada "+want+" 2001", "local local [] 900")
 	}
 }

@@ -3,7 +3,9 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -16,6 +18,8 @@ type account struct {
 	// listedName is what the directory's groups call it, which is its entry's name unless that is taken.
 	listedName string
 	aside      string // the name that it is given to free its own for another
+	// leftOut is what the filter keeps it from following, if anything. It is then treated like one made by hand.
+	leftOut *Entry
 
 	primary *account   // of a user
 	others  []*account // likewise
@@ -75,6 +79,55 @@ func (t *table) byName() map[string]*account {
 		names[a.name] = a
 	}
 	return names
+}
+
+// spare marks the accounts that the filter leaves out: by their entries, or by their names if those have gone.
+func (p *planner) spare(t *table, selected, leftOut []Entry, filter Filter) {
+	key := func(name, id string) string {
+		if p.MapOnly {
+			return name
+		}
+		return id
+	}
+	entries := make(map[string]*Entry) // nil for one that is selected
+	for i, entry := range leftOut {
+		entries[key(entry.Name, entry.ID)] = &leftOut[i]
+	}
+	for _, entry := range selected {
+		entries[key(entry.Name, entry.ID)] = nil
+	}
+	for _, a := range t.existing {
+		entry, listed := entries[key(a.name, a.origin.GetId())]
+		if !listed && filter.excludes(a.name) {
+			entry = &Entry{Name: a.name, Number: NoNumber}
+		}
+		if entry == nil || !p.MapOnly && !p.manages(a) {
+			continue
+		}
+		a.leftOut = entry
+		if !p.MapOnly {
+			p.note("%s %s is left out by --exclude or --min-id, and stays unchanged", t.kind(), a.name)
+		}
+	}
+}
+
+// groupsToFollow adds to those selected the low groups that the grid follows. Each was once somebody's
+// primary group, and may have files and other members.
+func (p *planner) groupsToFollow(listing *Listing) []Entry {
+	followed := make(map[string]bool)
+	for _, a := range p.groups.existing {
+		if p.manages(a) {
+			followed[a.origin.Id] = true
+		}
+	}
+	groups := slices.Clone(listing.Groups)
+	for _, g := range listing.groupsLeftOut {
+		if followed[g.ID] && !accounts.Reserved(g.Number) && !listing.filter.excludes(g.Name) {
+			groups = append(groups, g)
+		}
+	}
+	p.faults.check("group", groups)
+	return groups
 }
 
 // match gives each entry its account: the one that has its id, else one to adopt, else a new one.

@@ -67,7 +67,9 @@ type planner struct {
 func NewPlan(listing *Listing, grid *wire.AccountReply, options Options) (*Plan, error) {
 	p := &planner{Options: options, permanent: listing.PermanentIDs}
 	p.users, p.groups = tablesOf(grid)
+	p.spare(p.users, listing.Users, listing.usersLeftOut, listing.filter)
 	if p.MapOnly {
+		p.spare(p.groups, listing.Groups, listing.groupsLeftOut, listing.filter)
 		p.matchNames(p.users, listing.Users)
 		p.matchNames(p.groups, listing.Groups)
 	} else {
@@ -80,7 +82,9 @@ func NewPlan(listing *Listing, grid *wire.AccountReply, options Options) (*Plan,
 	return &p.Plan, p.faults.err()
 }
 
-func (p *planner) manages(a *account) bool { return a.origin.GetSource() == p.Source }
+func (p *planner) manages(a *account) bool {
+	return a.origin.GetSource() == p.Source && a.leftOut == nil
+}
 
 func (p *planner) note(format string, args ...any) {
 	p.Notes = append(p.Notes, fmt.Sprintf(format, args...))
@@ -92,7 +96,9 @@ func (p *planner) sync(stage int, op *wire.AccountChange_Sync) {
 
 func (p *planner) planAccounts(listing *Listing) {
 	p.match(p.users, listing.Users)
-	p.match(p.groups, slices.Concat(listing.Groups, p.ownGroups(listing)))
+	groups := p.groupsToFollow(listing)
+	p.spare(p.groups, groups, listing.groupsLeftOut, listing.filter)
+	p.match(p.groups, slices.Concat(groups, p.ownGroups(groups)))
 	for _, user := range p.users.departed {
 		p.sync(removingUsers, &wire.AccountChange_Sync{Number: user.number, Name: user.name, Origin: user.origin, Remove: true})
 		p.Users.Before++
@@ -109,15 +115,16 @@ func (p *planner) planAccounts(listing *Listing) {
 }
 
 // ownGroups makes up a group for each user whose gid has no entry. A shared one could give files away.
-func (p *planner) ownGroups(listing *Listing) (own []Entry) {
+func (p *planner) ownGroups(groups []Entry) (own []Entry) {
 	numbers, names := make(map[uint32]bool), make(map[string]bool)
-	for _, group := range listing.Groups {
+	for _, group := range groups {
 		numbers[group.Number], names[group.Name] = group.Number != NoNumber, true
 	}
 	for _, user := range p.users.followers {
 		e := user.entry
 		switch {
 		case numbers[e.GID]:
+		case user.primary != nil && user.primary.leftOut != nil && user.primary.leftOut.Number == e.GID:
 		case names[e.Name]:
 			p.faults.add(e.Where, "no group has the gid %d, and the group %s has another", e.GID, e.Name)
 		default:
@@ -174,6 +181,9 @@ func (p *planner) planUsers() {
 		byID[group.entry.ID] = group
 		if group.entry.Number != NoNumber {
 			byGID[group.entry.Number] = group
+		}
+		for _, name := range group.entry.ambiguous {
+			p.note("group %s names a member %s, which counts for nothing, as a system account has that name too", group.entry.Name, name)
 		}
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(group.entry.Members))) {
 			memberOf[name] = append(memberOf[name], group)
@@ -271,6 +281,10 @@ func (p *planner) planMap(t *table, mappings []*wire.Mapping) {
 		p.Stages[stage] = append(p.Stages[stage], &wire.AccountChange{Op: &wire.AccountChange_Map_{Map: op}})
 	}
 	byLocal, byAccount := make(map[uint32]*wire.Mapping), make(map[*account]*wire.Mapping)
+	claimed := make(map[uint32]bool)
+	for _, a := range t.followers {
+		claimed[a.entry.Number] = true
+	}
 	for _, m := range mappings {
 		a := t.byNumber[m.Grid]
 		if m.Group != t.group || a == nil {
@@ -280,7 +294,9 @@ func (p *planner) planMap(t *table, mappings []*wire.Mapping) {
 		if ours {
 			p.Mappings.Before++
 		}
-		if !ours || a.entry != nil && a.entry.Number == m.Local {
+		// A number that has gone to another user must not go on leading to this one's files.
+		spared := a.leftOut != nil && !claimed[m.Local] && (a.leftOut.Number == m.Local || a.leftOut.Number == NoNumber)
+		if !ours || spared || a.entry != nil && a.entry.Number == m.Local {
 			byLocal[m.Local], byAccount[a] = m, m
 			continue
 		}

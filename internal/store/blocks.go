@@ -33,7 +33,7 @@ func (s blockServer) admit(ctx context.Context, req *wire.BlockRequest) error {
 	if err := netrelay.CheckRequest(req); err != nil {
 		return err
 	}
-	if err := s.revocations.admit(peer); err != nil {
+	if err := s.revocations.admit(ctx, peer); err != nil {
 		return err
 	}
 	return s.mayRead(ctx, client, &wire.ReadCopy{Grant: req.Grant, Copy: &wire.CopyName{Ino: req.Ino}})

@@ -57,7 +57,7 @@ func (s *server) checkGrant(ctx context.Context, peer auth.Identity, g *wire.Gra
 	if err := s.checkExpiry(ctx, g, reading); err != nil {
 		return err
 	}
-	return s.revocations.admit(peer)
+	return s.revocations.admit(ctx, peer)
 }
 
 // coversUpload lets a session's grant name any inode. The blob's name is the session's own,

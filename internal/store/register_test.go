@@ -116,7 +116,7 @@ func TestNoHeartbeatVouchesForADiskThatWasSwappedSinceTheLast(t *testing.T) {
 		check(err)
 		otherID := other.ID()
 		check(other.Close())
-		s := &server{Options: Options{Dialer: dialer, Meta: primary, FS: mem, Dir: "/data", Log: log}}
+		s := &server{Options: Options{Dialer: dialer, Meta: primary, FS: mem, Dir: "/data", Log: log}, revocations: newRevocations()}
 		s.disk, err = disk.Open(mem, s.Dir, disk.Options{Log: log})
 		check(err)
 		defer s.disk.Close()

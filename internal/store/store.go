@@ -132,7 +132,7 @@ type server struct {
 	uploadCount    uploadCount
 	unhashed       chan struct{} // see digester
 	attempts       attempts
-	revocations    revocations
+	revocations    *revocations
 	repair, urgent *semaphore.Weighted // memory for commands
 }
 
@@ -151,13 +151,13 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		o.Pacer = (*pace.Pacer)(nil)
 	}
 	s := &server{
-		Options: o,
-		seal:    o.Dialer.Cred.Seal(),
-		clocks:  gridclock.NewAsker(o.Dialer),
-		damage:  make(chan disk.Name, damageQueue),
-		limits:  newPeerLimits(),
-		repair:  semaphore.NewWeighted(commandMemory),
-		urgent:  semaphore.NewWeighted(commandMemory),
+		Options: o, revocations: newRevocations(),
+		seal:   o.Dialer.Cred.Seal(),
+		clocks: gridclock.NewAsker(o.Dialer),
+		damage: make(chan disk.Name, damageQueue),
+		limits: newPeerLimits(),
+		repair: semaphore.NewWeighted(commandMemory),
+		urgent: semaphore.NewWeighted(commandMemory),
 	}
 	s.milestones.news = wait.NewNotifier()
 	s.unhashed = make(chan struct{}, maxUnhashed)

@@ -78,6 +78,7 @@ func (s *server) awaitHeartbeat(ctx context.Context) bool {
 	select {
 	case <-time.After(wait.Coarse(about(heartbeatEvery))):
 	case <-s.SitesChanged:
+	case <-s.revocations.wanted:
 	case <-ctx.Done():
 		return false
 	}
@@ -101,7 +102,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 		return false
 	}
 	s.milestones.learn(milestone, reply.GetMilestone())
-	s.revocations.heard(credentials, reply.GetRevoked())
+	s.revocations.heard(credentials, reply.GetRevoked(), reply.GetRevocationMark())
 	return reply.GetRegister()
 }
 

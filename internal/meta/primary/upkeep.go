@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/meta/sessions"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -98,25 +100,22 @@ func (p *Primary) Upkeep(c Call) (*wire.Reply, error) {
 	if answer != nil {
 		steady := p.clocks.Steady()
 		answer.Clock, answer.Now = steady.Clock, steady.Now
-		answer.Revoked = p.revokedAmong(c.GetUpkeep().GetHeartbeat().GetCredentials())
+		if beat := c.GetUpkeep().GetHeartbeat(); beat != nil && err == nil {
+			answer.Revoked, answer.RevocationMark, err = p.revokedAmong(beat.Credentials)
+		}
 	}
 	return &wire.Reply{Upkeep: answer}, err
 }
 
-// revokedAmong tells a store whose grants it is to stop honouring.
-func (p *Primary) revokedAmong(credentials []*wire.ClientCredential) []*wire.ClientCredential {
-	if len(credentials) == 0 {
-		return nil
-	}
+// revokedAmong tells a store whose grants it is to stop honouring, and as of which accounts.RevocationMark.
+func (p *Primary) revokedAmong(credentials []*wire.ClientCredential) ([]*wire.ClientCredential, uint64, error) {
 	view := p.database.View(metadb.Committed)
+	mark, err := accounts.RevocationMark(view)
 	revoked := slices.DeleteFunc(credentials, func(v *wire.ClientCredential) bool {
 		id := auth.Identity{Role: auth.Role(v.Role), Name: v.Name, Serial: v.Serial, TokenIssued: v.TokenIssued}
 		return !errors.Is(namespace.Admit(view, id), wire.Unauthorized)
 	})
-	if view.Close() != nil {
-		return nil
-	}
-	return revoked
+	return revoked, mark, cmp.Or(view.Close(), err)
 }
 
 // TakeReceipts accepts receipts from a store that is in good standing with this primary.

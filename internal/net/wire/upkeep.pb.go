@@ -990,21 +990,22 @@ func (x *StoreReport) GetMoreCopies() bool {
 }
 
 type UpkeepReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`      // the time on the primary's clock, by which grants expire
-	Clock         uint64                 `protobuf:"fixed64,6,opt,name=clock,proto3" json:"clock,omitempty"` // and which clock that is
-	Register      bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
-	Milestone     *Milestone             `protobuf:"bytes,7,opt,name=milestone,proto3" json:"milestone,omitempty"` // for a store to remember in place of the one that it sent
-	Stores        []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
-	Backlog       *Backlog               `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Record        uint64                 `protobuf:"varint,26,opt,name=record,proto3" json:"record,omitempty"` // that has the change
-	Revoked       []*ClientCredential    `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
-	SlowHolders   []*SlowHolder          `protobuf:"bytes,144,rep,name=slow_holders,json=slowHolders,proto3" json:"slow_holders,omitempty"` // for an Evict: all, or the one that was evicted
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Store          uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation    uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Epoch          uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Now            int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`      // the time on the primary's clock, by which grants expire
+	Clock          uint64                 `protobuf:"fixed64,6,opt,name=clock,proto3" json:"clock,omitempty"` // and which clock that is
+	Register       bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
+	Milestone      *Milestone             `protobuf:"bytes,7,opt,name=milestone,proto3" json:"milestone,omitempty"` // for a store to remember in place of the one that it sent
+	Stores         []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
+	Backlog        *Backlog               `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Record         uint64                 `protobuf:"varint,26,opt,name=record,proto3" json:"record,omitempty"` // that has the change
+	Revoked        []*ClientCredential    `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	RevocationMark uint64                 `protobuf:"varint,355,opt,name=revocation_mark,json=revocationMark,proto3" json:"revocation_mark,omitempty"` // for a heartbeat: it changes with every revocation
+	SlowHolders    []*SlowHolder          `protobuf:"bytes,144,rep,name=slow_holders,json=slowHolders,proto3" json:"slow_holders,omitempty"`           // for an Evict: all, or the one that was evicted
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpkeepReply) Reset() {
@@ -1112,6 +1113,13 @@ func (x *UpkeepReply) GetRevoked() []*ClientCredential {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *UpkeepReply) GetRevocationMark() uint64 {
+	if x != nil {
+		return x.RevocationMark
+	}
+	return 0
 }
 
 func (x *UpkeepReply) GetSlowHolders() []*SlowHolder {
@@ -1338,7 +1346,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\xbb\x03\n" +
+	"moreCopies\"\xe5\x03\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1351,7 +1359,8 @@ const file_upkeep_proto_rawDesc = "" +
 	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12,\n" +
 	"\abacklog\x18\v \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x12\x16\n" +
 	"\x06record\x18\x1a \x01(\x04R\x06record\x125\n" +
-	"\arevoked\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\arevoked\x129\n" +
+	"\arevoked\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\arevoked\x12(\n" +
+	"\x0frevocation_mark\x18\xe3\x02 \x01(\x04R\x0erevocationMark\x129\n" +
 	"\fslow_holders\x18\x90\x01 \x03(\v2\x15.twinfs.v1.SlowHolderR\vslowHolders\"\xb5\x03\n" +
 	"\aBacklog\x12*\n" +
 	"\x11single_site_files\x18\x01 \x01(\x04R\x0fsingleSiteFiles\x12\x14\n" +

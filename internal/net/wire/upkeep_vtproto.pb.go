@@ -346,6 +346,7 @@ func (m *UpkeepReply) CloneVT() *UpkeepReply {
 	r.Milestone = m.Milestone.CloneVT()
 	r.Backlog = m.Backlog.CloneVT()
 	r.Record = m.Record
+	r.RevocationMark = m.RevocationMark
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreReport, len(rhs))
 		for k, v := range rhs {
@@ -1040,6 +1041,9 @@ func (this *UpkeepReply) EqualVT(that *UpkeepReply) bool {
 				return false
 			}
 		}
+	}
+	if this.RevocationMark != that.RevocationMark {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2034,6 +2038,13 @@ func (m *UpkeepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationMark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationMark))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.SlowHolders) > 0 {
 		for iNdEx := len(m.SlowHolders) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SlowHolders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2667,6 +2678,9 @@ func (m *UpkeepReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RevocationMark != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationMark))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4962,6 +4976,25 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationMark", wireType)
+			}
+			m.RevocationMark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationMark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

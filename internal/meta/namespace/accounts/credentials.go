@@ -116,8 +116,25 @@ func (e editor) issue(op *wire.AccountChange_Issue) error {
 	})
 }
 
+func revocationsKey() []byte { return nameKey(counterTable, "revocations") }
+
+// RevocationMark returns a number that changes whenever Admit may have begun to refuse a credential.
+func RevocationMark(r kv.Reader) (uint64, error) {
+	count, _, err := getNumber(r, revocationsKey())
+	if err != nil {
+		return 0, err
+	}
+	era, _, err := getNumber(r, nameKey(keyEraTable, "")) // a restore or a forced promotion begins one
+	return uint64(era)<<32 | uint64(count), err
+}
+
 // revoke refuses one certificate or, with no serial, all that exist.
 func (e editor) revoke(name, serial string) error {
+	count, _, err := getNumber(e.tx, revocationsKey())
+	if err != nil {
+		return err
+	}
+	putNumber(e.tx, revocationsKey(), count+1)
 	return e.editHolder(name, func(holder *wire.Holder) error {
 		if serial == "" {
 			holder.Certificates, holder.UnlistedRevoked, holder.TokensRevoked = nil, true, e.now

@@ -1,0 +1,9 @@
+# X3495. A discard destroys versions of another directory
+
+- **Found by:** independent testing of earlier versions.
+- **Class:** loss.
+- **Promise:** PR131, and versions.md: a discard frees "your versions of the names there".
+- **Showed:** a file with two earlier versions was moved into `scratch` and back. `versions discard scratch` destroyed both, though neither was ever of a name there. A hard link that was made there and removed does the same.
+- **Cause:** `discarding.below` in `client/discard.go` bounds a moved file's discard by when it left, but not by when it came (read).
+- **Fix:** open. Discard only the versions that ended while the file had the name, or spare a file that has older ones and say so.
+- **Test:** `test/finds/X3495-a-discard-destroys-versions-of-another-directory.py`.

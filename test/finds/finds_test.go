@@ -2,7 +2,6 @@
 //
 // A script's name starts with its bug's ID, and harness.py says how it gives its verdict. When the bug
 // is fixed it gets a test in Go, at the lowest level that fails without the fix, and its script is deleted.
-// Besides what .ci/run installs, some scripts need Debian's iproute2, logrotate, python3-cryptography and python3-jwt.
 package finds
 
 import (

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -197,11 +195,8 @@ func notNil(value []byte) []byte {
 }
 
 func (v *View) fail(err error) {
-	if errors.Is(err, io.EOF) { // Pebble takes a table's length on trust once it is open
-		err = fmt.Errorf("%w: a table is cut short", ErrDamaged)
-	}
-	if v.err == nil {
-		v.err = err
+	if v.err == nil && err != nil {
+		v.err = v.base.lifetime.Blame(err)
 	}
 }
 

@@ -60,7 +60,7 @@ func Open(c Config, lifetime *Lifetime) (_ *Engine, err error) {
 	e.options = e.NewOptions()
 	e.options.Experimental.CompactionScheduler = e.compactions
 	if e.DB, err = pebble.Open(c.Dir, e.options); err != nil {
-		return nil, e.blame(err)
+		return nil, e.lifetime.Blame(err)
 	}
 	e.compactions.Start()
 	return e, nil
@@ -93,10 +93,10 @@ func (e *Engine) NewOptions() *pebble.Options {
 					e.config.Log.Warn("there is no room to compact the namespace", "error", err)
 					e.compactions.Pause(fullPause)
 				} else {
-					e.lifetime.Stop(e.blame(err))
+					e.lifetime.Stop(e.lifetime.Blame(err))
 				}
 			}),
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.lifetime.Stop(e.blame(info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.lifetime.Stop(e.lifetime.Blame(info.Details)) },
 			FlushEnd:       func(pebble.FlushInfo) { e.config.OnFlush() },
 		},
 	}
@@ -114,12 +114,12 @@ func (e *Engine) NewOptions() *pebble.Options {
 	return o
 }
 
-// blame explains an error of Pebble's. If the disk has given none, the files are at fault.
-func (e *Engine) blame(err error) error {
+// Blame explains an error of Pebble's. If the disk has given none, the files are at fault.
+func (l *Lifetime) Blame(err error) error {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
-		return cmp.Or(e.lifetime.Err(), err)
+		return cmp.Or(l.Err(), err)
 	}
-	return cmp.Or(e.lifetime.Err(), fmt.Errorf("%w: %v", journal.ErrDamaged, err))
+	return cmp.Or(l.Err(), fmt.Errorf("%w: %v", journal.ErrDamaged, err))
 }
 
 // Flush makes all that has been applied durable in Pebble.

@@ -159,8 +159,12 @@ func (f *guardedFile) Read(p []byte) (int, error) {
 	return n, f.guard.watch(err)
 }
 
+// ReadAt is used only for tables, whose length Pebble takes on trust once they are open.
 func (f *guardedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
+	if err == io.EOF && n < len(p) {
+		f.guard.lifetime.Stop(f.guard.lifetime.Blame(errors.New("a table is cut short")))
+	}
 	return n, f.guard.watch(err)
 }
 

@@ -396,12 +396,13 @@ type Replies struct {
 	Availability *Availability          `protobuf:"bytes,2,opt,name=availability,proto3" json:"availability,omitempty"` // sent first, on every change, and for a ping
 	// The primary's replies that are final once their records are committed. The ordinary ones still follow.
 	Provisional  []*Reply    `protobuf:"bytes,6,rep,name=provisional,proto3" json:"provisional,omitempty"`
-	Committed    *Position   `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`                             // a record that is at both sites
-	Lease        *LeaseReply `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                     // takes effect before the replies
-	Stamp        int64       `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
-	EchoWanted   bool        `protobuf:"varint,38,opt,name=echo_wanted,json=echoWanted,proto3" json:"echo_wanted,omitempty"`       // a change is waiting for the echo of this stamp
-	LastSync     int64       `protobuf:"varint,14,opt,name=last_sync,json=lastSync,proto3" json:"last_sync,omitempty"`             // the nanoseconds that the latest sync of its journal took
-	LockQuestion uint64      `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
+	Committed    *Position   `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`                                  // a record that is at both sites
+	Lease        *LeaseReply `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                          // takes effect before the replies
+	Stamp        int64       `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // the server's own steady clock, for Requests.echo
+	EchoWanted   bool        `protobuf:"varint,38,opt,name=echo_wanted,json=echoWanted,proto3" json:"echo_wanted,omitempty"`            // a change is waiting for the echo of this stamp
+	LastSync     int64       `protobuf:"varint,14,opt,name=last_sync,json=lastSync,proto3" json:"last_sync,omitempty"`                  // the nanoseconds that the latest sync of its journal took
+	LockQuestion uint64      `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"`      // if not zero, see AskHolder
+	FilesOpened  []uint64    `protobuf:"varint,375,rep,packed,name=files_opened,json=filesOpened,proto3" json:"files_opened,omitempty"` // with a lock_question: the inodes that others have opened to read
 	// The nanoseconds by which the server has lengthened the gap between its words to a waiting client,
 	// as it does while a crowd is waiting. Pings would only add to its work.
 	KeepAliveStretch int64    `protobuf:"varint,21,opt,name=keep_alive_stretch,json=keepAliveStretch,proto3" json:"keep_alive_stretch,omitempty"`
@@ -503,6 +504,13 @@ func (x *Replies) GetLockQuestion() uint64 {
 		return x.LockQuestion
 	}
 	return 0
+}
+
+func (x *Replies) GetFilesOpened() []uint64 {
+	if x != nil {
+		return x.FilesOpened
+	}
+	return nil
 }
 
 func (x *Replies) GetKeepAliveStretch() int64 {
@@ -1941,9 +1949,10 @@ type Reply struct {
 	Vacate          bool                   `protobuf:"varint,162,opt,name=vacate,proto3" json:"vacate,omitempty"` // for a change under a delegation: a limit is near, so the holder is to end it
 	StoredEntries   []*StoredEntry         `protobuf:"bytes,163,rep,name=stored_entries,json=storedEntries,proto3" json:"stored_entries,omitempty"`
 	Watched         *Watched               `protobuf:"bytes,223,opt,name=watched,proto3" json:"watched,omitempty"`
-	HoldGranted     bool                   `protobuf:"varint,274,opt,name=hold_granted,json=holdGranted,proto3" json:"hold_granted,omitempty"` // with a new hold: the client's stream already has callbacks on its HoldSubjects
-	Safe            bool                   `protobuf:"varint,275,opt,name=safe,proto3" json:"safe,omitempty"`                                  // for an open to write: a save of nothing would find every copy in place, at both sites
-	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                               // for a change that names a range lease, if that is live
+	HoldGranted     bool                   `protobuf:"varint,274,opt,name=hold_granted,json=holdGranted,proto3" json:"hold_granted,omitempty"`    // with a new hold: the client's stream already has callbacks on its HoldSubjects
+	Safe            bool                   `protobuf:"varint,275,opt,name=safe,proto3" json:"safe,omitempty"`                                     // for an open to write: a save of nothing would find every copy in place, at both sites
+	BeingWritten    bool                   `protobuf:"varint,375,opt,name=being_written,json=beingWritten,proto3" json:"being_written,omitempty"` // for an open to read: another session has a live range lease on the file
+	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                                  // for a change that names a range lease, if that is live
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2289,6 +2298,13 @@ func (x *Reply) GetHoldGranted() bool {
 func (x *Reply) GetSafe() bool {
 	if x != nil {
 		return x.Safe
+	}
+	return false
+}
+
+func (x *Reply) GetBeingWritten() bool {
+	if x != nil {
+		return x.BeingWritten
 	}
 	return false
 }
@@ -5252,11 +5268,13 @@ func (x *SetLock) GetGrant() *Grant {
 	return nil
 }
 
-// AskHolder is for a client that has been refused a lock. The primary sends the session a
-// lock_question, and replies once that has been answered, or after two seconds.
+// AskHolder is for a client that has been refused a lock, or has opened a file that is being_written. The primary sends
+// the sessions a lock_question, and replies once that has been answered, or after two seconds. Reply: more, if the file is unfinished.
 type AskHolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Opened        *Grant                 `protobuf:"bytes,2,opt,name=opened,proto3" json:"opened,omitempty"` // in place of a session: all others that have range leases on this file
+	Wait          *LockWait              `protobuf:"bytes,3,opt,name=wait,proto3" json:"wait,omitempty"`     // in place of a question: the caller waits for the session. It fails with Locked if that would never end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5298,18 +5316,94 @@ func (x *AskHolder) GetSession() uint64 {
 	return 0
 }
 
+func (x *AskHolder) GetOpened() *Grant {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
+func (x *AskHolder) GetWait() *LockWait {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+// LockWait is one process's wait for another's fcntl lock.
+type LockWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // the same for as long as the wait lasts
+	Pid           uint32                 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	HolderPid     uint32                 `protobuf:"varint,3,opt,name=holder_pid,json=holderPid,proto3" json:"holder_pid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockWait) Reset() {
+	*x = LockWait{}
+	mi := &file_meta_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockWait) ProtoMessage() {}
+
+func (x *LockWait) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
+func (*LockWait) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *LockWait) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LockWait) GetPid() uint32 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
+}
+
+func (x *LockWait) GetHolderPid() uint32 {
+	if x != nil {
+		return x.HolderPid
+	}
+	return 0
+}
+
 // AnswerHolder says that the client has released the locks of every file that was closed
-// before this lock_question came, on the same stream.
+// before this lock_question came, on the same stream, and has saved what readers of the files_opened are to see.
 type AnswerHolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Question      uint64                 `protobuf:"varint,1,opt,name=question,proto3" json:"question,omitempty"`
+	Unfinished    []uint64               `protobuf:"varint,2,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"` // those files that have been closed, and are still being saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5321,7 +5415,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5334,7 +5428,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{48}
+	return file_meta_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -5342,6 +5436,13 @@ func (x *AnswerHolder) GetQuestion() uint64 {
 		return x.Question
 	}
 	return 0
+}
+
+func (x *AnswerHolder) GetUnfinished() []uint64 {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
 }
 
 // Switchover hands the write lease to an in-sync server at a site.
@@ -5354,7 +5455,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5366,7 +5467,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5379,7 +5480,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{49}
+	return file_meta_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -5399,7 +5500,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5411,7 +5512,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5424,7 +5525,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{50}
+	return file_meta_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FinishUpgrade) GetForce() bool {
@@ -5445,7 +5546,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +5558,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +5571,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{51}
+	return file_meta_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -5490,7 +5591,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5502,7 +5603,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5515,7 +5616,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{52}
+	return file_meta_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetStatus) GetActivity() bool {
@@ -5537,7 +5638,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +5650,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5663,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{53}
+	return file_meta_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -5589,7 +5690,7 @@ type Join_Range struct {
 
 func (x *Join_Range) Reset() {
 	*x = Join_Range{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5702,7 @@ func (x *Join_Range) String() string {
 func (*Join_Range) ProtoMessage() {}
 
 func (x *Join_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5641,7 +5742,7 @@ type Rename_Aside struct {
 
 func (x *Rename_Aside) Reset() {
 	*x = Rename_Aside{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +5754,7 @@ func (x *Rename_Aside) String() string {
 func (*Rename_Aside) ProtoMessage() {}
 
 func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5698,7 +5799,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
 	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x1c\n" +
 	"\twithdrawn\x18P \x03(\x04R\twithdrawn\x12(\n" +
-	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x02\x10\x03\"\x97\x04\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x02\x10\x03\"\xbb\x04\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
@@ -5709,7 +5810,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vecho_wanted\x18& \x01(\bR\n" +
 	"echoWanted\x12\x1b\n" +
 	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
-	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\x12,\n" +
+	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\x12\"\n" +
+	"\ffiles_opened\x18\xf7\x02 \x03(\x04R\vfilesOpened\x12,\n" +
 	"\x12keep_alive_stretch\x18\x15 \x01(\x03R\x10keepAliveStretch\x12\x18\n" +
 	"\aunheard\x18' \x01(\bR\aunheard\x12\x1e\n" +
 	"\n" +
@@ -5842,7 +5944,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03way\x18\xa2\x02 \x03(\fR\x03way\x12\x1d\n" +
 	"\n" +
 	"checks_era\x18H \x01(\bR\tchecksEra\x12\x10\n" +
-	"\x03era\x18I \x01(\x04R\x03era\"\xb5\x0e\n" +
+	"\x03era\x18I \x01(\x04R\x03era\"\xdb\x0e\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -5897,7 +5999,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0estored_entries\x18\xa3\x01 \x03(\v2\x16.twinfs.v1.StoredEntryR\rstoredEntries\x12-\n" +
 	"\awatched\x18\xdf\x01 \x01(\v2\x12.twinfs.v1.WatchedR\awatched\x12\"\n" +
 	"\fhold_granted\x18\x92\x02 \x01(\bR\vholdGranted\x12\x13\n" +
-	"\x04safe\x18\x93\x02 \x01(\bR\x04safe\x12/\n" +
+	"\x04safe\x18\x93\x02 \x01(\bR\x04safe\x12$\n" +
+	"\rbeing_written\x18\xf7\x02 \x01(\bR\fbeingWritten\x12/\n" +
 	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\"8\n" +
 	"\bWatching\x12\x16\n" +
 	"\x06wanted\x18\x01 \x03(\x04R\x06wanted\x12\x14\n" +
@@ -6174,11 +6277,21 @@ const file_meta_proto_rawDesc = "" +
 	"\aSetLock\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12#\n" +
 	"\x04lock\x18\x02 \x01(\v2\x0f.twinfs.v1.LockR\x04lock\x12&\n" +
-	"\x05grant\x18\x03 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"%\n" +
+	"\x05grant\x18\x03 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"x\n" +
 	"\tAskHolder\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"*\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12(\n" +
+	"\x06opened\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x06opened\x12'\n" +
+	"\x04wait\x18\x03 \x01(\v2\x13.twinfs.v1.LockWaitR\x04wait\"S\n" +
+	"\bLockWait\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1d\n" +
+	"\n" +
+	"holder_pid\x18\x03 \x01(\rR\tholderPid\"J\n" +
 	"\fAnswerHolder\x12\x1a\n" +
-	"\bquestion\x18\x01 \x01(\x04R\bquestion\" \n" +
+	"\bquestion\x18\x01 \x01(\x04R\bquestion\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x02 \x03(\x04R\n" +
+	"unfinished\" \n" +
 	"\n" +
 	"Switchover\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\"%\n" +
@@ -6209,7 +6322,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),   // 0: twinfs.v1.Availability.Role
 	(Availability_Saves)(0),  // 1: twinfs.v1.Availability.Saves
@@ -6264,84 +6377,85 @@ var file_meta_proto_goTypes = []any{
 	(*TestLock)(nil),         // 50: twinfs.v1.TestLock
 	(*SetLock)(nil),          // 51: twinfs.v1.SetLock
 	(*AskHolder)(nil),        // 52: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),     // 53: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),       // 54: twinfs.v1.Switchover
-	(*FinishUpgrade)(nil),    // 55: twinfs.v1.FinishUpgrade
-	(*ForceSingleSite)(nil),  // 56: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),        // 57: twinfs.v1.GetStatus
-	(*Promote)(nil),          // 58: twinfs.v1.Promote
-	(*Join_Range)(nil),       // 59: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),     // 60: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),     // 61: twinfs.v1.LeaseRequest
-	(*Position)(nil),         // 62: twinfs.v1.Position
-	(*Receipt)(nil),          // 63: twinfs.v1.Receipt
-	(*LeaseReply)(nil),       // 64: twinfs.v1.LeaseReply
-	(*Caller)(nil),           // 65: twinfs.v1.Caller
-	(*Delegated)(nil),        // 66: twinfs.v1.Delegated
-	(*AccountQuery)(nil),     // 67: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),       // 68: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),       // 69: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),         // 70: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),   // 71: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),     // 72: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),      // 73: twinfs.v1.OpenVersion
-	(*SnapshotQuery)(nil),    // 74: twinfs.v1.SnapshotQuery
-	(*SnapshotDiff)(nil),     // 75: twinfs.v1.SnapshotDiff
-	(*AccountChange)(nil),    // 76: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),      // 77: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),      // 78: twinfs.v1.TrashChange
-	(*VersionChange)(nil),    // 79: twinfs.v1.VersionChange
-	(*Delegate)(nil),         // 80: twinfs.v1.Delegate
-	(*EndDelegation)(nil),    // 81: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),        // 82: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),   // 83: twinfs.v1.AbortMultipart
-	(*SnapshotChange)(nil),   // 84: twinfs.v1.SnapshotChange
-	(*SnapshotRestore)(nil),  // 85: twinfs.v1.SnapshotRestore
-	(*Upkeep)(nil),           // 86: twinfs.v1.Upkeep
-	(*Ref)(nil),              // 87: twinfs.v1.Ref
-	(*Failure)(nil),          // 88: twinfs.v1.Failure
-	(*Attr)(nil),             // 89: twinfs.v1.Attr
-	(*Layout)(nil),           // 90: twinfs.v1.Layout
-	(*Grant)(nil),            // 91: twinfs.v1.Grant
-	(*StoreInfo)(nil),        // 92: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),     // 93: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),      // 94: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),        // 95: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),        // 96: twinfs.v1.TrashPage
-	(*AccessKey)(nil),        // 97: twinfs.v1.AccessKey
-	(*Multipart)(nil),        // 98: twinfs.v1.Multipart
-	(*HistoryPage)(nil),      // 99: twinfs.v1.HistoryPage
-	(*ProjectSnapshots)(nil), // 100: twinfs.v1.ProjectSnapshots
-	(*DifferencePage)(nil),   // 101: twinfs.v1.DifferencePage
-	(*Restored)(nil),         // 102: twinfs.v1.Restored
-	(*Status)(nil),           // 103: twinfs.v1.Status
-	(*Dependencies)(nil),     // 104: twinfs.v1.Dependencies
-	(*Delegation)(nil),       // 105: twinfs.v1.Delegation
-	(*StoredEntry)(nil),      // 106: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),     // 107: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),       // 108: twinfs.v1.LostChange
-	(*SnapshotCopy)(nil),     // 109: twinfs.v1.SnapshotCopy
-	(*Digest)(nil),           // 110: twinfs.v1.Digest
-	(*RangeLease)(nil),       // 111: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),   // 112: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),           // 113: twinfs.v1.BlobID
+	(*LockWait)(nil),         // 53: twinfs.v1.LockWait
+	(*AnswerHolder)(nil),     // 54: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),       // 55: twinfs.v1.Switchover
+	(*FinishUpgrade)(nil),    // 56: twinfs.v1.FinishUpgrade
+	(*ForceSingleSite)(nil),  // 57: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),        // 58: twinfs.v1.GetStatus
+	(*Promote)(nil),          // 59: twinfs.v1.Promote
+	(*Join_Range)(nil),       // 60: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),     // 61: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),     // 62: twinfs.v1.LeaseRequest
+	(*Position)(nil),         // 63: twinfs.v1.Position
+	(*Receipt)(nil),          // 64: twinfs.v1.Receipt
+	(*LeaseReply)(nil),       // 65: twinfs.v1.LeaseReply
+	(*Caller)(nil),           // 66: twinfs.v1.Caller
+	(*Delegated)(nil),        // 67: twinfs.v1.Delegated
+	(*AccountQuery)(nil),     // 68: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),       // 69: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),       // 70: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),         // 71: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),   // 72: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),     // 73: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),      // 74: twinfs.v1.OpenVersion
+	(*SnapshotQuery)(nil),    // 75: twinfs.v1.SnapshotQuery
+	(*SnapshotDiff)(nil),     // 76: twinfs.v1.SnapshotDiff
+	(*AccountChange)(nil),    // 77: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),      // 78: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),      // 79: twinfs.v1.TrashChange
+	(*VersionChange)(nil),    // 80: twinfs.v1.VersionChange
+	(*Delegate)(nil),         // 81: twinfs.v1.Delegate
+	(*EndDelegation)(nil),    // 82: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),        // 83: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),   // 84: twinfs.v1.AbortMultipart
+	(*SnapshotChange)(nil),   // 85: twinfs.v1.SnapshotChange
+	(*SnapshotRestore)(nil),  // 86: twinfs.v1.SnapshotRestore
+	(*Upkeep)(nil),           // 87: twinfs.v1.Upkeep
+	(*Ref)(nil),              // 88: twinfs.v1.Ref
+	(*Failure)(nil),          // 89: twinfs.v1.Failure
+	(*Attr)(nil),             // 90: twinfs.v1.Attr
+	(*Layout)(nil),           // 91: twinfs.v1.Layout
+	(*Grant)(nil),            // 92: twinfs.v1.Grant
+	(*StoreInfo)(nil),        // 93: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),     // 94: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),      // 95: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),        // 96: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),        // 97: twinfs.v1.TrashPage
+	(*AccessKey)(nil),        // 98: twinfs.v1.AccessKey
+	(*Multipart)(nil),        // 99: twinfs.v1.Multipart
+	(*HistoryPage)(nil),      // 100: twinfs.v1.HistoryPage
+	(*ProjectSnapshots)(nil), // 101: twinfs.v1.ProjectSnapshots
+	(*DifferencePage)(nil),   // 102: twinfs.v1.DifferencePage
+	(*Restored)(nil),         // 103: twinfs.v1.Restored
+	(*Status)(nil),           // 104: twinfs.v1.Status
+	(*Dependencies)(nil),     // 105: twinfs.v1.Dependencies
+	(*Delegation)(nil),       // 106: twinfs.v1.Delegation
+	(*StoredEntry)(nil),      // 107: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),     // 108: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),       // 109: twinfs.v1.LostChange
+	(*SnapshotCopy)(nil),     // 110: twinfs.v1.SnapshotCopy
+	(*Digest)(nil),           // 111: twinfs.v1.Digest
+	(*RangeLease)(nil),       // 112: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),   // 113: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),           // 114: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	8,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	61,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	62,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	63,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	62,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	63,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	64,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	11,  // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	7,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
 	11,  // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	62,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	64,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	63,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	65,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	62,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	63,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
 	1,   // 11: twinfs.v1.Availability.saves:type_name -> twinfs.v1.Availability.Saves
-	65,  // 12: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	66,  // 12: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	10,  // 13: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	66,  // 14: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	67,  // 14: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
 	12,  // 15: twinfs.v1.Request.watching:type_name -> twinfs.v1.Watching
 	15,  // 16: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	16,  // 17: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
@@ -6353,15 +6467,15 @@ var file_meta_proto_depIdxs = []int32{
 	23,  // 23: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
 	50,  // 24: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	24,  // 25: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	67,  // 26: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	68,  // 27: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	69,  // 28: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	70,  // 29: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	71,  // 30: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	72,  // 31: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	73,  // 32: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
-	74,  // 33: twinfs.v1.Request.snapshot_query:type_name -> twinfs.v1.SnapshotQuery
-	75,  // 34: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
+	68,  // 26: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	69,  // 27: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	70,  // 28: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	71,  // 29: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	72,  // 30: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	73,  // 31: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	74,  // 32: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	75,  // 33: twinfs.v1.Request.snapshot_query:type_name -> twinfs.v1.SnapshotQuery
+	76,  // 34: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
 	25,  // 35: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	27,  // 36: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	26,  // 37: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
@@ -6373,131 +6487,133 @@ var file_meta_proto_depIdxs = []int32{
 	43,  // 43: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
 	44,  // 44: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
 	51,  // 45: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	76,  // 46: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	77,  // 47: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	78,  // 48: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	79,  // 49: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	77,  // 46: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	78,  // 47: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	79,  // 48: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	80,  // 49: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
 	34,  // 50: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
 	33,  // 51: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	80,  // 52: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	81,  // 53: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	81,  // 52: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	82,  // 53: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
 	45,  // 54: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
 	46,  // 55: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	82,  // 56: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	83,  // 57: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	84,  // 58: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
-	85,  // 59: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
+	83,  // 56: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	84,  // 57: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	85,  // 58: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
+	86,  // 59: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
 	28,  // 60: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	86,  // 61: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	54,  // 62: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	56,  // 63: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	55,  // 64: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	87,  // 61: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	55,  // 62: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	57,  // 63: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	56,  // 64: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
 	52,  // 65: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	57,  // 66: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	58,  // 67: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	53,  // 68: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	58,  // 66: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	59,  // 67: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	54,  // 68: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
 	9,   // 69: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
-	87,  // 70: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	88,  // 71: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	89,  // 72: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	90,  // 73: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	91,  // 74: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	88,  // 70: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	89,  // 71: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	90,  // 72: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	91,  // 73: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	92,  // 74: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
 	19,  // 75: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
 	49,  // 76: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	92,  // 77: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	93,  // 78: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	94,  // 79: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	95,  // 80: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	96,  // 81: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	97,  // 82: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	98,  // 83: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	99,  // 84: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	100, // 85: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
-	101, // 86: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
-	102, // 87: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
-	103, // 88: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	104, // 89: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	62,  // 90: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	93,  // 77: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	94,  // 78: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	95,  // 79: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	96,  // 80: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	97,  // 81: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	98,  // 82: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	99,  // 83: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	100, // 84: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	101, // 85: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
+	102, // 86: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
+	103, // 87: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
+	104, // 88: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	105, // 89: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	63,  // 90: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
 	14,  // 91: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	105, // 92: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	81,  // 93: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	106, // 94: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	106, // 92: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	82,  // 93: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	107, // 94: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
 	13,  // 95: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
-	107, // 96: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	108, // 96: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
 	19,  // 97: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
 	19,  // 98: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
-	104, // 99: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
-	87,  // 100: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	87,  // 101: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	87,  // 102: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	105, // 99: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	88,  // 100: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	88,  // 101: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	88,  // 102: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
 	39,  // 103: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	87,  // 104: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	91,  // 105: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	89,  // 106: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	90,  // 107: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	91,  // 108: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	87,  // 109: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	87,  // 110: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	91,  // 111: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	87,  // 112: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	87,  // 113: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	88,  // 104: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	92,  // 105: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	90,  // 106: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	91,  // 107: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	92,  // 108: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	88,  // 109: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	88,  // 110: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	92,  // 111: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	88,  // 112: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	88,  // 113: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
 	31,  // 114: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	108, // 115: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	109, // 115: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
 	31,  // 116: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	91,  // 117: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
-	87,  // 118: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	92,  // 117: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
+	88,  // 118: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
 	44,  // 119: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
 	2,   // 120: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	109, // 121: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	110, // 121: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
 	39,  // 122: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
 	43,  // 123: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	110, // 124: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	87,  // 125: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	87,  // 126: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	87,  // 127: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	87,  // 128: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	111, // 124: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	88,  // 125: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	88,  // 126: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	88,  // 127: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	88,  // 128: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
 	36,  // 129: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	59,  // 130: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	60,  // 130: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
 	32,  // 131: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	87,  // 132: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	87,  // 133: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	87,  // 134: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	60,  // 135: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	87,  // 136: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	88,  // 132: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	88,  // 133: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	88,  // 134: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	61,  // 135: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	88,  // 136: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
 	39,  // 137: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
 	42,  // 138: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
 	40,  // 139: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	110, // 140: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	87,  // 141: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	111, // 140: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	88,  // 141: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
 	40,  // 142: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	87,  // 143: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	91,  // 144: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	88,  // 143: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	92,  // 144: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
 	47,  // 145: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
 	48,  // 146: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
 	39,  // 147: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	111, // 148: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	87,  // 149: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	91,  // 150: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	111, // 151: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	112, // 152: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	113, // 153: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	63,  // 154: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	112, // 148: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	88,  // 149: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	92,  // 150: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	112, // 151: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	113, // 152: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	114, // 153: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	64,  // 154: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
 	3,   // 155: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
 	4,   // 156: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	87,  // 157: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	88,  // 157: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
 	49,  // 158: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	87,  // 159: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	88,  // 159: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
 	49,  // 160: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	91,  // 161: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	5,   // 162: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	29,  // 163: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	6,   // 164: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	30,  // 165: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	164, // [164:166] is the sub-list for method output_type
-	162, // [162:164] is the sub-list for method input_type
-	162, // [162:162] is the sub-list for extension type_name
-	162, // [162:162] is the sub-list for extension extendee
-	0,   // [0:162] is the sub-list for field type_name
+	92,  // 161: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	92,  // 162: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
+	53,  // 163: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
+	5,   // 164: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	29,  // 165: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	6,   // 166: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	30,  // 167: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	166, // [166:168] is the sub-list for method output_type
+	164, // [164:166] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -6580,7 +6696,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

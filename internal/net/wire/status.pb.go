@@ -87,6 +87,7 @@ type Status struct {
 	Sites            uint32                 `protobuf:"varint,6,opt,name=sites,proto3" json:"sites,omitempty"`       // the Sites that the membership counts in sync
 	Voters           []*VoterStatus         `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
 	Stores           []*StoreInfo           `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
+	RemovedStores    []string               `protobuf:"bytes,365,rep,name=removed_stores,json=removedStores,proto3" json:"removed_stores,omitempty"` // which an older configuration may still list
 	Backlog          *Backlog               `protobuf:"bytes,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Snapshots        *SnapshotTotals        `protobuf:"bytes,240,opt,name=snapshots,proto3" json:"snapshots,omitempty"`                                   // from the primary; it may lag by some seconds
 	Events           []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                                          // the last membership changes, oldest first
@@ -204,6 +205,13 @@ func (x *Status) GetVoters() []*VoterStatus {
 func (x *Status) GetStores() []*StoreInfo {
 	if x != nil {
 		return x.Stores
+	}
+	return nil
+}
+
+func (x *Status) GetRemovedStores() []string {
+	if x != nil {
+		return x.RemovedStores
 	}
 	return nil
 }
@@ -898,7 +906,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xc6\r\n" +
+	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xee\r\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -907,7 +915,8 @@ const file_status_proto_rawDesc = "" +
 	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x14\n" +
 	"\x05sites\x18\x06 \x01(\rR\x05sites\x12.\n" +
 	"\x06voters\x18\a \x03(\v2\x16.twinfs.v1.VoterStatusR\x06voters\x12,\n" +
-	"\x06stores\x18\b \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12,\n" +
+	"\x06stores\x18\b \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12&\n" +
+	"\x0eremoved_stores\x18\xed\x02 \x03(\tR\rremovedStores\x12,\n" +
 	"\abacklog\x18\t \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x128\n" +
 	"\tsnapshots\x18\xf0\x01 \x01(\v2\x19.twinfs.v1.SnapshotTotalsR\tsnapshots\x12(\n" +
 	"\x06events\x18\n" +

@@ -62,6 +62,11 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.Stores = tmpContainer
 	}
+	if rhs := m.RemovedStores; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RemovedStores = tmpContainer
+	}
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*Event, len(rhs))
 		for k, v := range rhs {
@@ -612,6 +617,15 @@ func (this *Status) EqualVT(that *Status) bool {
 	if !this.Snapshots.EqualVT(that.Snapshots) {
 		return false
 	}
+	if len(this.RemovedStores) != len(that.RemovedStores) {
+		return false
+	}
+	for i, vx := range this.RemovedStores {
+		vy := that.RemovedStores[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -860,6 +874,17 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RemovedStores) > 0 {
+		for iNdEx := len(m.RemovedStores) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedStores[iNdEx])
+			copy(dAtA[i:], m.RemovedStores[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedStores[iNdEx])))
+			i--
+			dAtA[i] = 0x16
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if m.Snapshots != nil {
 		size, err := m.Snapshots.MarshalToSizedBufferVT(dAtA[:i])
@@ -1932,6 +1957,12 @@ func (m *Status) SizeVT() (n int) {
 	if m.Snapshots != nil {
 		l = m.Snapshots.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RemovedStores) > 0 {
+		for _, s := range m.RemovedStores {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3450,6 +3481,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if err := m.Snapshots.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 365:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedStores", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedStores = append(m.RemovedStores, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -75,6 +75,9 @@ func (d *Dir) openFile(ctx context.Context, name string, flag int, perm fs.FileM
 	} else if err = f.openExisting(); errors.Is(err, wire.Gone) {
 		err = f.openExisting() // as the kernel does: the name may lead to another file by now
 	}
+	if f.flags.Truncate { // which is a save
+		err = saveOutcome(ctx, err)
+	}
 	if err != nil {
 		return nil, err
 	}

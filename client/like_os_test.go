@@ -2,6 +2,10 @@ package client_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -45,4 +49,26 @@ func TestW14ASnapshotsFileCanBeSynced(test *testing.T) {
 	f, err := d.Open(ctx, "p/"+client.SnapshotsDir+"/monday/f")
 	t.must(err)
 	t.must(f.Sync(), f.Close())
+}
+
+// The deadlines grow until they have fallen in every stage of the call.
+func TestX3029AnOpenThatMayHaveEmptiedAFileSaysSo(test *testing.T) {
+	t := newTrial(test)
+	for _, create := range []int{0, os.O_CREATE} {
+		err := context.DeadlineExceeded
+		for patience := 100 * time.Microsecond; errors.Is(err, context.DeadlineExceeded); patience += patience / 4 {
+			name := fmt.Sprint(create, "-within-", patience)
+			t.write(name, "old")
+			ctx, cancel := context.WithTimeout(t.ctx, patience)
+			var f *client.File
+			if f, err = t.near.OpenFile(ctx, name, os.O_WRONLY|os.O_TRUNC|os.O_APPEND|create, 0o644); err == nil {
+				_ = f.Close() // its time may be up
+			}
+			if cancel(); err != nil && !errors.Is(err, client.ErrUnknownOutcome) {
+				t.must(t.near.Chmod(t.ctx, name, 0o644)) // which is committed after it
+				t.holds(name, "old")
+			}
+		}
+		t.must(err)
+	}
 }

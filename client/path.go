@@ -240,6 +240,9 @@ func (at *place) descend(ctx context.Context, names []string) (int, error) {
 		return at.descend(ctx, names)
 	}
 	if errors.Is(err, wire.NotFound) && slices.Contains(names, history.DirName) {
+		if at.client.mount != nil { // where it does exist
+			return 0, wire.Errorf(wire.NotSupported, "this command does not enter %s; use an ordinary program, or `twinfs versions`", history.DirName)
+		}
 		return 0, fmt.Errorf("%w; only a mount shows %s, so use a path on one, or `twinfs versions`", err, history.DirName)
 	} else if err != nil {
 		return 0, err

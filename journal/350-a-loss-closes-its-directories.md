@@ -13,6 +13,6 @@ The others were reasoned, and not built.
 
 Only an `fsync` of a directory opens what is within it. An `fsync` of a file there fails, and opens nothing, since a logger's would come first.
 One check in `Keeper.Change` covers every change, background saves and commands too. It finds an inode's place from the mount's nodes,
-so a command that goes through the mount's socket, to a subdirectory that the kernel does not know, is not stopped.
+so the mount's socket adds the way that a command came by (X3192).
 
 The one `EIO` elsewhere stays. A job that removes its input after a lost result has nothing else to stop it.

@@ -124,9 +124,24 @@ func (a *app) commandOnMount(cmd *cobra.Command, last linkRule, run func(ctx con
 	return cmd
 }
 
+// changeOnMount is commandOnMount, for a command that restores or destroys files. Even with a
+// credential of its own, it does not do so by way of a mount that would refuse.
+func (a *app) changeOnMount(cmd *cobra.Command, last linkRule, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	change := a.commandOnMount(cmd, last, run).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dryRun, _ := cmd.Flags().GetBool("dry-run") // not all have it
+		a.changesFiles = !dryRun
+		return change(cmd, args)
+	}
+	return cmd
+}
+
 // leaveMount returns the grid's path for a path that is on a mount, or is the grid's already.
 func (a *app) leaveMount(ctx context.Context, written string, last linkRule) (string, error) {
 	name, c, err := a.throughMount(ctx, written, last)
+	if err == nil && c != nil && a.changesFiles {
+		err = c.CheckWritable()
+	}
 	if err != nil {
 		return "", err
 	}
@@ -178,10 +193,9 @@ func checkWorkingDir(written string) error {
 
 // mountsAround implements treecopy.Options.Mounts.
 func (a *app) mountsAround(ctx context.Context, local string) (map[string]string, error) {
-	shown := map[string]string{}
-	for _, m := range agent.Mounts() {
-		above, below := treecopy.Within(local, m.Dir), treecopy.Within(m.Dir, local)
-		if !above && !below {
+	shown, table := map[string]string{}, agent.ReadTable()
+	for _, m := range append(table.Below(local), table.At(local)) {
+		if shown[m.Dir] = "device " + m.Device + m.Bound; !m.Twinfs {
 			continue
 		}
 		c, err := agent.Dial(ctx, m)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,7 +62,7 @@ run again continues each directory that it had made and not finished.`,
 // copyCommand is fileCommand for cp and sync.
 func (a *app) copyCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
 	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		args, err := bypassKernel(ctx, args)
+		args, err := bypassKernel(ctx, c, args)
 		if err != nil {
 			return err
 		}
@@ -119,6 +120,7 @@ type transfer struct {
 	treecopy.Options
 	cmd           *cobra.Command
 	verbose, json bool
+	stale         atomic.Bool // an answer that came through the kernel possibly was
 }
 
 func (a *app) newTransfer(cmd *cobra.Command) *transfer {
@@ -132,6 +134,15 @@ func (a *app) newTransfer(cmd *cobra.Command) *transfer {
 	cmd.Flags().BoolVarP(&t.verbose, "verbose", "v", false, "list each change and each failure")
 	cmd.Flags().BoolVar(&t.json, "json", false, "print the totals, and any listed changes, as lines of JSON")
 	return t
+}
+
+// noteStale implements treecopy.Options.Stale.
+func (t *transfer) noteStale() error {
+	if t.cmd.Flag("stale").Value.String() == "refuse" {
+		return client.ErrStale
+	}
+	t.stale.Store(true)
+	return nil
 }
 
 func (t *transfer) run(ctx context.Context, c *client.Client, args []string, work func(*treecopy.Job) error) error {
@@ -150,12 +161,19 @@ func (t *transfer) run(ctx context.Context, c *client.Client, args []string, wor
 			fmt.Fprintf(out, "%-6s %s\n", c.Action, human.Printable(cmp.Or(c.Error, c.Path)))
 		}
 	}
+	t.Stale = t.noteStale
+	for _, m := range agent.Mounts() {
+		t.Flagging = append(t.Flagging, m.Device)
+	}
 	job, start, hide := treecopy.New(c, t.Options), time.Now(), func() {}
 	if t.Changed == nil && isTerminal(os.Stderr) {
 		hide = job.ShowProgress(ctx, os.Stderr, sources)
 	}
 	err := work(job)
-	if hide(); err != nil {
+	if hide(); t.stale.Load() && c.StaleAnswers() == 0 { // or else fileCommand warns
+		warnOfStale(t.cmd)
+	}
+	if err != nil {
 		return err
 	}
 
@@ -166,7 +184,7 @@ func (t *transfer) run(ctx context.Context, c *client.Client, args []string, wor
 			Seconds float64 `json:"seconds"`
 			DryRun  bool    `json:"dry_run"`
 			Stale   bool    `json:"stale"`
-		}{totals, took.Seconds(), t.DryRun, c.StaleAnswers() > 0})
+		}{totals, took.Seconds(), t.DryRun, c.StaleAnswers() > 0 || t.stale.Load()})
 	}
 	files := fmt.Sprintf("%s (%s)", human.Count(totals.Copied, "file"), human.Bytes(totals.Bytes))
 	summary := fmt.Sprintf("copied %s in %s", files, human.Duration(took))

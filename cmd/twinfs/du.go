@@ -25,7 +25,7 @@ func duCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolP("human-readable", "h", false, "as always")
 	cmd.Flags().BoolP("summarize", "s", false, "as always")
 	asJSON := cmd.Flags().Bool("json", false, "print each total as a line of JSON")
-	return a.commandOnGridOrMount(cmd, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGridOrMount(cmd, followsLink, true, func(ctx context.Context, c *client.Client, args []string) error {
 		var unreadable int64
 		for _, arg := range args {
 			hide := showWalk(c)

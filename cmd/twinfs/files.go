@@ -120,6 +120,24 @@ func (a *app) fileCommand(cmd *cobra.Command, run func(ctx context.Context, c *c
 	return cmd
 }
 
+// eachPath goes on past a failure that concerns one path, as the system's commands do, and fails in the end.
+func eachPath(cmd *cobra.Command, written []string, do func(name string) error) (failure error) {
+	for _, arg := range written {
+		err := do(gridPath(arg))
+		if err == nil {
+			continue
+		}
+		if failure != nil {
+			cmd.PrintErrf("%s: %s\n", cmd.CommandPath(), oneLine(failure))
+		}
+		general := []error{client.ErrUnknownOutcome, client.ErrReadOnly, client.ErrUnreachable, client.ErrStale, wire.Unauthorized}
+		if failure = err; cmd.Context().Err() != nil || slices.ContainsFunc(general, func(kind error) bool { return errors.Is(err, kind) }) {
+			break
+		}
+	}
+	return failure
+}
+
 // remedies is in order: the first that matches is given.
 var remedies = []struct {
 	err  error

@@ -57,7 +57,7 @@ For a mount's user, they are whole paths on that mount.
 		return nil
 	}
 	a.fileCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		starts, err := a.gridPaths(ctx, starts, takesLink)
+		starts, err := a.gridPaths(ctx, starts, takesLink, true)
 		if err != nil {
 			return err
 		}
@@ -91,6 +91,7 @@ type finder struct {
 	named              [][2]string // the kind and name of each owner that a test names
 	references         []*reference
 	visiting           *client.Entry
+	untested           error // why it is not known whether that passes
 }
 
 // A reference is a file that -newer or -cnewer names.
@@ -133,18 +134,19 @@ func (f *finder) isSingleSite(_ string, info *client.Info) bool {
 		return false
 	}
 	info, err := f.visiting.Stat(f.cmd.Context())
-	f.note(err)
+	f.untested = cmp.Or(f.untested, err)
 	return err == nil && len(info.Sites()) < 2
 }
 
 func (f *finder) visit(ctx context.Context, name string, entry *client.Entry, depth int) error {
 	info := entry.Info()
-	f.visiting = entry
-	if shown := f.shown(name); depth >= f.minDepth && f.passes(shown, info) {
+	f.visiting, f.untested = entry, nil
+	if shown := f.shown(name); depth >= f.minDepth && f.passes(shown, info) && f.untested == nil {
 		if err := f.print(ctx, name, shown, info); err != nil {
 			return err
 		}
 	}
+	f.note(f.untested)
 	if !info.IsDir() || depth >= f.maxDepth {
 		return nil
 	}

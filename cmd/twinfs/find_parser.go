@@ -261,11 +261,10 @@ func (p *findParser) ownerTest(kind, owner string) fileTest {
 		p.named = append(p.named, [2]string{kind, owner})
 	}
 	return func(_ string, info *client.Info) bool {
-		switch {
-		case err == nil && kind == "user":
-			return info.UID() == number
-		case err == nil:
-			return info.GID() == number
+		if err == nil {
+			has, err := ownerNumber(p.cmd.Context(), kind, info)
+			p.untested = cmp.Or(p.untested, err)
+			return has == number
 		}
 		user, group := p.owners(info)
 		return kind == "user" && user == owner || kind == "group" && group == owner

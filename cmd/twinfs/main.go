@@ -91,7 +91,8 @@ type app struct {
 	credential string
 	log        *slog.Logger
 
-	shownOn *agent.Client // the mount whose paths the user goes by, if any
+	shownOn      *agent.Client // the mount whose paths the user goes by, if any
+	changesFiles bool          // see changeOnMount
 }
 
 func rootCommand() *cobra.Command {

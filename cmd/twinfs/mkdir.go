@@ -24,11 +24,6 @@ func mkdirCommand(a *app) *cobra.Command {
 		if *parents {
 			mkdir = c.MkdirAll
 		}
-		for _, arg := range args {
-			if err := mkdir(ctx, gridPath(arg), fs.ModePerm); err != nil {
-				return err
-			}
-		}
-		return nil
+		return eachPath(cmd, args, func(name string) error { return mkdir(ctx, name, fs.ModePerm) })
 	})
 }

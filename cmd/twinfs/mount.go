@@ -173,7 +173,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		return err
 	}
 	defer commands.Close()
-	o.Agent = commands.Address()
+	o.Agent, o.GuardAgent = commands.Address(), commands.GuardWith
 
 	var refresher sync.WaitGroup
 	defer refresher.Wait()

@@ -9,7 +9,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -34,9 +33,6 @@ func (a *app) orOnMount(cmd *cobra.Command, choose func(ctx context.Context, arg
 			return run(cmd, args)
 		}
 		defer through.Close()
-		if !through.ServesFiles {
-			return fmt.Errorf("the mount on %s is of an older release, which cannot do this; use ordinary programs on it, or a credential", through.Mount.Dir)
-		}
 		if err := through.CheckTop(cmd.Context()); err != nil {
 			return err
 		}
@@ -56,9 +52,9 @@ func (a *app) agentOfPaths(ctx context.Context, written []string) (*agent.Client
 }
 
 // commandOnGridOrMount is commandOnGrid, for a command that also takes a mount's paths. Run is given the grid's.
-func (a *app) commandOnGridOrMount(cmd *cobra.Command, last linkRule, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+func (a *app) commandOnGridOrMount(cmd *cobra.Command, last linkRule, walks bool, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
 	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		args, err := a.gridPaths(ctx, args, last)
+		args, err := a.gridPaths(ctx, args, last, walks)
 		if err != nil {
 			return err
 		}
@@ -67,7 +63,8 @@ func (a *app) commandOnGridOrMount(cmd *cobra.Command, last linkRule, run func(c
 }
 
 // gridPaths returns the grid's paths for those that a user wrote. To a mount's user, a path without twinfs: is a local one.
-func (a *app) gridPaths(ctx context.Context, written []string, last linkRule) (meant []string, err error) {
+// Walks says that the command goes on to all that is below them.
+func (a *app) gridPaths(ctx context.Context, written []string, last linkRule, walks bool) (meant []string, err error) {
 	through := agent.From(ctx)
 	if through == nil {
 		return written, a.checkGridPaths(ctx, written)
@@ -75,8 +72,8 @@ func (a *app) gridPaths(ctx context.Context, written []string, last linkRule) (m
 	for _, name := range written {
 		if name == "" || onGrid(name) {
 			err = checkPath(name)
-		} else {
-			name, err = gridPathThrough(through, name, last)
+		} else if name, err = gridPathThrough(through, name, last); err == nil && walks {
+			err = checkNothingMounted(through, name)
 		}
 		if err != nil {
 			return nil, err
@@ -102,7 +99,7 @@ func gridPathThrough(through *agent.Client, local string, last linkRule) (string
 			return "", fmt.Errorf("%s: %w", local, err)
 		}
 	}
-	if !found || m.Dir != through.Mount.Dir || isCovered(m.Dir, below) {
+	if !found || m.Dir != through.Mount.Dir {
 		return "", fmt.Errorf("%s is not on the mount %s; for one of the grid's paths, write %sPATH", local, through.Mount.Dir, treecopy.Scheme)
 	}
 	// The links were read, and not followed. The kernel refuses to follow one that another user has planted in a sticky directory.
@@ -129,15 +126,13 @@ func isSymlink(local string) bool {
 	return err == nil && info.Mode().Type() == os.ModeSymlink
 }
 
-// isCovered reports whether another file system is mounted over a path below a mount.
-func isCovered(mount, below string) bool {
-	var top, at syscall.Stat_t
-	for ; below != "."; below = path.Dir(below) {
-		if syscall.Lstat(path.Join(mount, below), &at) == nil {
-			return syscall.Lstat(mount, &top) == nil && top.Dev != at.Dev
-		}
+// checkNothingMounted fails if a walk of the kernel's would leave the grid's tree that gridPathThrough has named.
+func checkNothingMounted(through *agent.Client, name string) error {
+	local, _ := through.LocalPath(path.Clean(gridPath(name)))
+	if below := agent.ReadTable().Below(local); len(below) > 0 {
+		return fmt.Errorf("%s has a mount in it, on %s; use an ordinary program, or name the other parts", local, below[0].Dir)
 	}
-	return false
+	return nil
 }
 
 // agentOfCopy returns the mount that a copy is to go through: its destination's if it can. Even a user
@@ -156,25 +151,32 @@ func (a *app) agentOfCopy(ctx context.Context, args []string) (*agent.Client, er
 	return nil, nil
 }
 
-// bypassKernel rewrites a copy's paths on the agent's mount as the grid's. Any other is left to the kernel, which is
-// slower and as right. That includes the past, and a source whose last name on the grid is not the one that the user wrote.
-func bypassKernel(ctx context.Context, args []string) ([]string, error) {
+// bypassKernel rewrites a copy's paths on the agent's mount as the grid's, where that is sure to mean the same. The rest are left to
+// the kernel: the past, a tree with a mount in it, and a source whose last name on the grid is not the one that the user wrote.
+func bypassKernel(ctx context.Context, c *client.Client, args []string) ([]string, error) {
 	through := agent.From(ctx)
 	args = slices.Clone(args)
 	for i, local := range args {
 		if through == nil || local == "-" || onGrid(local) {
 			continue
 		}
-		isDest := i == len(args)-1
-		if !isDest && isSymlink(local) {
-			continue
+		anyName := i == len(args)-1 || args[len(args)-1] == "-"
+		if anyName || !isSymlink(local) {
+			name, err := gridPathThrough(through, local, followsLink)
+			if errors.Is(err, fs.ErrPermission) {
+				return nil, err
+			}
+			if err == nil && (anyName || path.Base(name) == path.Base(local)) &&
+				!slices.Contains(strings.Split(name, "/"), history.DirName) && checkNothingMounted(through, name) == nil {
+				args[i] = name
+				continue
+			}
 		}
-		name, err := gridPathThrough(through, local, followsLink)
-		if errors.Is(err, fs.ErrPermission) {
-			return nil, err
-		}
-		if err == nil && (isDest || path.Base(name) == path.Base(local)) && !slices.Contains(strings.Split(name, "/"), history.DirName) {
-			args[i] = name
+		// A link that leads off the mount may itself be stale.
+		if m, _, found := agent.Locate(local); found && m.Device == through.Mount.Device {
+			if _, err := c.Stat(ctx, "/"); err != nil && !errors.Is(err, fs.ErrPermission) {
+				return nil, err
+			}
 		}
 	}
 	return args, nil

@@ -43,12 +43,12 @@ func mvCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return moveInto(ctx, c, sources, dest)
+		return moveInto(ctx, cmd, c, sources, dest)
 	})
 }
 
 // moveInto moves nothing if one source would replace another, or itself.
-func moveInto(ctx context.Context, c *client.Client, sources []string, dir string) error {
+func moveInto(ctx context.Context, cmd *cobra.Command, c *client.Client, sources []string, dir string) error {
 	target := func(source string) string { return strings.TrimRight(dir, "/") + "/" + path.Base(gridPath(source)) }
 	taken := map[string]string{}
 	for _, source := range sources {
@@ -60,12 +60,7 @@ func moveInto(ctx context.Context, c *client.Client, sources []string, dir strin
 		}
 		taken[target(source)] = source
 	}
-	for _, source := range sources {
-		if err := c.Rename(ctx, gridPath(source), target(source)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return eachPath(cmd, sources, func(source string) error { return c.Rename(ctx, source, target(source)) })
 }
 
 // checkDistinct refuses to move a file onto itself, which would do nothing, and a symbolic

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -134,4 +135,21 @@ func (o *ownerNames) ask(t *nameTable, query *wire.AccountQuery) error {
 		t.names[group.Gid] = group.Name
 	}
 	return err
+}
+
+// ownerNumber returns a file's user or group by the grid's numbers or, for a mount's user, by that mount's.
+func ownerNumber(ctx context.Context, kind string, info *client.Info) (int, error) {
+	number := info.UID()
+	if kind == "group" {
+		number = info.GID()
+	}
+	through := agent.From(ctx)
+	if through == nil {
+		return number, nil
+	}
+	shown, err := through.ShownOwner(kind, number)
+	if err != nil {
+		return number, err
+	}
+	return shown, nil
 }

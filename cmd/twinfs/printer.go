@@ -158,6 +158,9 @@ func describeFile(ctx context.Context, c *client.Client, name string, info *clie
 		UID: info.UID(), GID: info.GID(), Links: info.Links(), Inode: info.ShownInode(), Modified: info.ModTime(),
 		Generation: info.Generation(), Sites: info.Sites(), Stale: info.Stale(),
 	}
+	// A number that cannot be translated is shown as the grid has it.
+	d.UID, _ = ownerNumber(ctx, "user", info)
+	d.GID, _ = ownerNumber(ctx, "group", info)
 	if info.Type() == fs.ModeSymlink {
 		d.Target, err = c.Readlink(ctx, name)
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/paths"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -79,9 +79,9 @@ func projectsAround(ctx context.Context, c *client.Client, name string) ([]clien
 	slices.SortFunc(all, func(a, b client.Quota) int { return cmp.Compare(a.Path, b.Path) })
 	var around []client.Quota
 	for _, p := range all {
-		if treecopy.Within(dir.Path(), p.Path) {
+		if paths.Within(dir.Path(), p.Path) {
 			around = []client.Quota{p} // the nearest sorts last
-		} else if treecopy.Within(p.Path, dir.Path()) {
+		} else if paths.Within(p.Path, dir.Path()) {
 			around = append(around, p)
 		}
 	}

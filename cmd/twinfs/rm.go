@@ -28,10 +28,9 @@ func rmCommand(a *app) *cobra.Command {
 	recursiveFlag(cmd, recursive, "remove directories and all that is in them")
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return refuseLinksAsDirs(args) }
-	return a.commandOnGridOrMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGridOrMount(cmd, takesLink, true, func(ctx context.Context, c *client.Client, args []string) error {
 		defer showWalk(c)()
-		for _, arg := range args {
-			name := gridPath(arg)
+		return eachPath(cmd, args, func(name string) error {
 			info, err := c.Lstat(ctx, name)
 			switch {
 			case *force && errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale):
@@ -46,11 +45,8 @@ func rmCommand(a *app) *cobra.Command {
 			default:
 				err = c.Remove(ctx, name)
 			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+			return err
+		})
 	})
 }
 

@@ -216,7 +216,7 @@ func snapshotRestoreCommand(a *app) *cobra.Command {
 	}
 	from := cmd.Flags().String("from", "", "the snapshot's name, unless the path leads through it")
 	asJSON := cmd.Flags().Bool("json", false, "print the totals as JSON")
-	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.changeOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		if *from == "" && !strings.Contains(args[0], client.SnapshotsDir+"/") {
 			return errors.New("no snapshot is named; give --from, and a name from `twinfs snapshot list`")
 		}

@@ -24,7 +24,7 @@ func statCommand(a *app) *cobra.Command {
 	}
 	follow := cmd.Flags().BoolP("dereference", "L", false, "follow a symbolic link")
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
-	return a.commandOnGridOrMount(cmd, func(string) bool { return *follow }, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnGridOrMount(cmd, func(string) bool { return *follow }, false, func(ctx context.Context, c *client.Client, args []string) error {
 		stat := c.Lstat
 		if *follow {
 			stat = c.Stat

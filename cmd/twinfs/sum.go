@@ -40,7 +40,7 @@ Paths are the grid's, or those on a mount, whose users need no credential.`,
 	relative := cmd.Flags().Bool("relative", false, "print paths from the directory that is given")
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
 	a.fileCommand(cmd, func(ctx context.Context, c *client.Client, written []string) error {
-		starts, err := a.gridPaths(ctx, written, followsLink)
+		starts, err := a.gridPaths(ctx, written, followsLink, true)
 		if err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ func trashCommand(a *app) *cobra.Command {
 		Example: "  twinfs trash empty /projects/lhc/scratch",
 		Args:    argCount(1, 1),
 	}
-	a.commandOnMount(empty, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
+	a.changeOnMount(empty, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		n, err := c.EmptyTrash(ctx, gridPath(args[0]))
 		if err == nil || n > 0 {
 			fmt.Fprintf(empty.OutOrStdout(), "deleted %s for good\n", human.Count(n, "file"))
@@ -242,7 +242,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 	inode := cmd.Flags().Uint64("inode", 0, "which of the files that have had the path, from the list")
 	cmd.Flags().BoolVar(&o.All, "all", false, "also spent journals and locks; an old journal can make a database undo a commit")
 	since := cmd.Flags().String("since", "", "only what was deleted within this time, such as 2h")
-	return a.commandOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.changeOnMount(cmd, takesLink, func(ctx context.Context, c *client.Client, args []string) error {
 		if *since != "" {
 			age, err := parseAge("since", *since)
 			if err != nil {

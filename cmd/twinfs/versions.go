@@ -36,7 +36,7 @@ func versionsCommand(a *app) *cobra.Command {
 		}
 		return c.KeepVersions(ctx, project, 0)
 	})
-	restore := a.commandOnMount(&cobra.Command{
+	restore := a.changeOnMount(&cobra.Command{
 		Use:     "restore PATH@TIME",
 		Short:   "Give a name back a version from the list, and keep what it has now",
 		Example: "  twinfs versions restore /projects/lhc/notes.txt@2027-01-05T09.12.33.123Z",
@@ -54,7 +54,7 @@ func versionsCommand(a *app) *cobra.Command {
 		Example: "  twinfs versions discard /projects/lhc/scratch",
 		Args:    argCount(1, 1),
 	}
-	a.commandOnMount(discard, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
+	a.changeOnMount(discard, followsLink, func(ctx context.Context, c *client.Client, args []string) error {
 		n, err := c.DiscardVersions(ctx, gridPath(args[0]))
 		if err == nil {
 			fmt.Fprintf(discard.OutOrStdout(), "deleted the earlier versions of %s for good; any deleted files stay until `twinfs trash empty`\n", human.Count(n, "file"))
@@ -179,7 +179,7 @@ func rollbackCommand(a *app) *cobra.Command {
 	to := cmd.Flags().String("to", "", "the time: local unless it ends in Z or an offset; or an age, such as 90m or 2d")
 	dryRun := cmd.Flags().BoolP("dry-run", "n", false, "print what would be done, and change nothing")
 	quiet := cmd.Flags().BoolP("quiet", "q", false, "print only what has to be left, and the totals")
-	return a.commandOnMount(cmd, followsLinkToDir, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.changeOnMount(cmd, followsLinkToDir, func(ctx context.Context, c *client.Client, args []string) error {
 		at, err := parseMoment("to", *to)
 		if err != nil {
 			return err

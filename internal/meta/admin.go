@@ -97,9 +97,16 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	status.DiskFaults, status.Forwarded = s.holder.DiskFaults(), s.relay.Forwarded()
 	s.stores.addDisks(s.holder.Now(), status)
 	status.DamagedDatabases = *s.damagedDatabases.Load()
-	var storesErr, backlogErr, policyErr error
+	var backlogErr, policyErr error
 	view := s.database.View(metadb.Latest)
-	status.Stores, storesErr = catalog.Stores(view)
+	stores, storesErr := catalog.Table(view)
+	for _, store := range stores {
+		if store.State == catalog.Removed {
+			status.RemovedStores = append(status.RemovedStores, store.Name)
+		} else {
+			status.Stores = append(status.Stores, store.Info())
+		}
+	}
 	status.Backlog, backlogErr = catalog.Backlog(view)
 	status.LinkPolicy, policyErr = catalog.LinkPolicy(view)
 	if err := errors.Join(storesErr, backlogErr, policyErr, view.Close()); err != nil {

@@ -4,6 +4,6 @@
 - **Class:** wrong answer.
 - **Promise:** PR99: `ErrUnknownOutcome` marks every save that may have happened.
 - **Showed:** when its context ended during the truncation, the call gave `ErrUnreachable`, or only the cancellation. The file was emptied all the same. `Truncate` reports the doubt.
-- **Cause:** `openAt` and `create` in `client/file.go` do not pass the error through `saveOutcome`, though this open saves. So the call also does not wait until its change can no longer begin (read).
-- **Fix:** open. Have the engine report the doubt wherever a caller leaves a save that is under way.
-- **Test:** `test/finds/X3029-a-failed-go-open-empties-a-log.py`.
+- **Cause:** `openAt` and `create` in `client/file.go` do not pass the error through `saveOutcome`, though this open saves. So the call also does not wait until its change can no longer begin.
+- **Fix:** such an open reports the doubt as `Truncate` does.
+- **Test:** `TestX3029...` in `client`.

@@ -5,5 +5,5 @@
 - **Promise:** PR97: commands refuse a source that overlaps its destination.
 - **Showed:** `twinfs mv /latest/ /run7` exited 0, and left only a link to itself. With no slash it is refused.
 - **Cause:** `checkDistinct` takes the `ENOTDIR` of `latest/` to mean that there is no such file. `Dir.entry` then trims the slash, as in W13.
-- **Fix:** open. A final slash on a rename's source, as on its destination, must name a directory.
-- **Test:** `test/finds/X3032-mv-puts-a-link-over-its-own-file.py`.
+- **Fix:** W13's, which covers a rename's source too.
+- **Test:** `TestX3032...` in `test/posix`.

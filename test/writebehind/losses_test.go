@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -119,7 +118,6 @@ func TestJ34ALossStaysUntilItIsReportedInItsDirectory(t *testing.T) {
 }
 
 func TestX3192ALossStopsCommandsThatGoThroughTheMount(t *testing.T) {
-	knownbug.Open(t, "X3192")
 	gridtest.Long(t)
 	t.Parallel()
 	g, dir, strict := loseRename(t)
@@ -131,6 +129,12 @@ func TestX3192ALossStopsCommandsThatGoThroughTheMount(t *testing.T) {
 	said, err := remove.CombinedOutput()
 	if _, gone := os.Stat(strict + "/tree/unseen/deep/part"); gone != nil || err == nil {
 		t.Errorf("the command gave %v (%s), and a stat of a file in the tree %v", err, said, gone)
+	}
+	shell(t, g.Mount(gridtest.North), "mkdir -p elsewhere/unseen/deep; printf old >elsewhere/unseen/deep/part")
+	remove = exec.Command(gridtest.Binary(t), "rm", "-r", g.Mount(behind)+"/elsewhere/unseen")
+	remove.Env = []string{}
+	if said, err := remove.CombinedOutput(); err != nil {
+		t.Errorf("another job's command gave %v: %s", err, said)
 	}
 }
 

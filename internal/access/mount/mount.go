@@ -89,6 +89,8 @@ type Options struct {
 	Root string
 	// Agent is the socket through which the mount's users run commands.
 	Agent agent.Address
+	// GuardAgent, if set, is given the checks that those commands must pass.
+	GuardAgent func(agent.Guards)
 	// AllowOther admits users other than the one who mounts.
 	AllowOther       bool
 	ReadOnly, NoExec bool
@@ -139,6 +141,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 		o.Log.Warn("cannot learn the mount's device, and so which mappings are of its files", "error", err)
 	}
 	fs.adapt(kernel)
+	if o.GuardAgent != nil {
+		o.GuardAgent(commandGuards{liveChanges{fs}})
+	}
 	if runtime.NumCPU() >= 4 { // so that one can be spared
 		kernel.AllowPolling()
 	}

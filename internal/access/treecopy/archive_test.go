@@ -125,7 +125,7 @@ func TestExcludedFilesAreNeitherCopiedNorDeleted(t *testing.T) {
 func TestALinkSwappedInDuringACopyIsNotFollowed(t *testing.T) {
 	for _, name := range []string{"src/f", "src/d"} {
 		plant(t, "src/f", "src/d/f", "secret/f")
-		l := newLocator(nil)
+		l := newLocator(nil, localSide{new(Options)})
 		defer l.close()
 		from, errFrom := l.source(t.Context(), name, false)
 		to, errTo := l.dest(t.Context(), "dst", false)
@@ -149,7 +149,7 @@ func TestTheSmallestHolesAreFilledFirst(t *testing.T) {
 	}
 	fd, err := unix.Open("f", unix.O_RDONLY, 0)
 	must(t, err)
-	f, err := newLocalFile(fd, "f")
+	f, err := localSide{new(Options)}.newFile(fd, "f")
 	must(t, err)
 	defer f.close()
 	if spans, _, _ := dataOf(t.Context(), f, 3); len(spans) != 3 {

@@ -33,7 +33,7 @@ var foreignACLs = []string{"system.nfs4_acl", "system.nfs4_dacl", "system.richac
 // shares it and may be withdrawn.
 func travels(xattr string) bool {
 	switch xattr {
-	case markXattr, modeXattr, "security.selinux", "security.evm", "trusted.lov", "trusted.lma", "trusted.lmv", "trusted.link", "trusted.som":
+	case markXattr, "security.selinux", "security.evm", "trusted.lov", "trusted.lma", "trusted.lmv", "trusted.link", "trusted.som":
 		return false
 	}
 	return !strings.HasPrefix(xattr, "lustre.") && !strings.HasPrefix(xattr, wire.LinkXattrs)

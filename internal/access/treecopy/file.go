@@ -100,7 +100,13 @@ func (j *Job) keep(ctx context.Context, source file, from, to entry) (_ fileRef,
 		return fileRef{}, false, err
 	}
 	defer dest.close()
-	if same, err := j.sameContents(ctx, source, dest); err != nil || !same {
+	if lost, err := isLost(ctx, dest); err != nil || lost {
+		return fileRef{}, false, err
+	}
+	switch same, err := j.sameContents(ctx, source, dest); {
+	case errors.Is(err, client.ErrDamaged): // if that is the source, the copy will say so
+		return fileRef{}, false, nil
+	case err != nil || !same:
 		return fileRef{}, false, err
 	}
 	if j.keeps(Links) && !j.links.claim(dest.info(), from.info) {
@@ -129,6 +135,16 @@ func (j *Job) keep(ctx context.Context, source file, from, to entry) (_ fileRef,
 	}
 	j.skip(from)
 	return dest.ref(), true, nil
+}
+
+// isLost reports whether a file is on the grid, and neither site has all its contents.
+func isLost(ctx context.Context, f file) (bool, error) {
+	onGrid, is := f.(gridFile)
+	if !is || !f.info().mode.IsRegular() || onGrid.entry.Info().Stored() == 0 {
+		return false, nil
+	}
+	now, err := onGrid.entry.Stat(ctx)
+	return err == nil && len(now.Sites()) == 0, err
 }
 
 func (j *Job) skip(from entry) {
@@ -258,7 +274,7 @@ func (j *Job) howToReplace(from, to entry) client.Replace {
 	switch {
 	case to.info == nil:
 		return client.Never
-	case !j.Archive && to.work == nil && from.info.mode.IsRegular() && to.info.mode.IsRegular():
+	case !j.Archive && from.info.mode.IsRegular() && to.info.mode.IsRegular():
 		return client.Overwrite
 	}
 	return client.Unlink

@@ -197,8 +197,8 @@ func (d *gridDir) link(ctx context.Context, to fileRef, name string, replace boo
 	return nil
 }
 
-func (d *gridDir) mkdir(ctx context.Context, name, mark string) (file, error) {
-	n := client.NewFile{Mode: fs.ModeDir | ownerOnly}
+func (d *gridDir) mkdir(ctx context.Context, name string, mode fs.FileMode, mark string) (file, error) {
+	n := client.NewFile{Mode: fs.ModeDir | mode}
 	if mark != "" {
 		n.Xattrs = map[string][]byte{markXattr: []byte(mark)}
 	}

@@ -20,14 +20,14 @@ import (
 	"github.com/twinfs/twinfs/client"
 )
 
-type localSide struct{}
+type localSide struct{ *Options }
 
-func (localSide) openDir(_ context.Context, path string) (dir, error) {
+func (s localSide) openDir(_ context.Context, path string) (dir, error) {
 	fd, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
-	f, err := newLocalFile(fd, path)
+	f, err := s.newFile(fd, path)
 	if err != nil {
 		return nil, err
 	}
@@ -57,13 +57,17 @@ func (d localDir) list(context.Context) iter.Seq2[*info, error] {
 	return func(yield func(*info, error) bool) {
 		names, err := d.names()
 		if err != nil {
-			yield(nil, d.self.failure("readdir", err))
+			yield(nil, err)
 			return
 		}
 		for _, name := range names {
 			var s unix.Stat_t
 			switch err := unix.Fstatat(d.self.fd, name, &s, unix.AT_SYMLINK_NOFOLLOW); {
 			case errors.Is(err, unix.ENOENT):
+				if err := d.self.checkFlag(d.self.fd); err != nil {
+					yield(nil, err)
+					return
+				}
 			case err != nil:
 				yield(nil, d.failure("lstat", name, err))
 				return
@@ -71,19 +75,22 @@ func (d localDir) list(context.Context) iter.Seq2[*info, error] {
 				return
 			}
 		}
+		if err := d.self.checkFlag(d.self.fd); err != nil {
+			yield(nil, err)
+		}
 	}
 }
 
 func (d localDir) names() ([]string, error) {
 	fd, err := unix.Openat(d.self.fd, ".", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, d.self.failure("readdir", err)
 	}
 	f := os.NewFile(uintptr(fd), d.self.path)
 	defer f.Close()
 	names, err := f.Readdirnames(0)
 	slices.Sort(names)
-	return names, err
+	return names, cmp.Or(d.self.failure("readdir", err), d.self.checkFlag(fd))
 }
 
 func (d localDir) find(_ context.Context, name string) (file, error) {
@@ -99,7 +106,7 @@ func (d localDir) open(name string, flags int) (*localFile, error) {
 	if err != nil {
 		return nil, d.failure("open", name, err)
 	}
-	return newLocalFile(fd, d.pathOf(name))
+	return d.self.side.newFile(fd, d.pathOf(name))
 }
 
 func (d localDir) listed(ctx context.Context, seen *info) (file, error) {
@@ -253,7 +260,7 @@ func (d localDir) link(_ context.Context, to fileRef, name string, replace bool)
 	if err != nil {
 		return &fs.PathError{Op: "link", Path: to.path, Err: err}
 	}
-	f, err := newLocalFile(fd, to.path)
+	f, err := d.self.side.newFile(fd, to.path)
 	if err != nil {
 		return err
 	}
@@ -272,8 +279,8 @@ func (d localDir) link(_ context.Context, to fileRef, name string, replace bool)
 }
 
 // mkdir's mark is an empty file, as not every file system has extended attributes.
-func (d localDir) mkdir(_ context.Context, name, mark string) (file, error) {
-	if err := unix.Mkdirat(d.self.fd, name, uint32(ownerOnly)); err != nil {
+func (d localDir) mkdir(_ context.Context, name string, mode fs.FileMode, mark string) (file, error) {
+	if err := unix.Mkdirat(d.self.fd, name, unixBits(mode)); err != nil {
 		return nil, d.failure("mkdir", name, err)
 	}
 	f, err := d.open(name, unix.O_PATH|unix.O_DIRECTORY)

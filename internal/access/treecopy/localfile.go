@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A localFile is a descriptor, usually opened with O_PATH. Calls that take no such
@@ -23,11 +25,12 @@ type localFile struct {
 	fd   int
 	path string // for messages, and for finding it again
 	stat *info
+	side localSide
 }
 
-// newLocalFile takes the descriptor over, even if it fails.
-func newLocalFile(fd int, path string) (*localFile, error) {
-	f := &localFile{fd: fd, path: path}
+// newFile takes the descriptor over, even if it fails.
+func (side localSide) newFile(fd int, path string) (*localFile, error) {
+	f := &localFile{fd: fd, path: path, side: side}
 	var s unix.Stat_t
 	if err := unix.Fstat(fd, &s); err != nil {
 		f.close()
@@ -52,6 +55,16 @@ func unixType(kind fs.FileMode) uint32 {
 		}
 	}
 	return unix.S_IFREG
+}
+
+func unixBits(mode fs.FileMode) uint32 {
+	bits := uint32(mode.Perm())
+	for bit, special := range specialBits {
+		if mode&special != 0 {
+			bits |= bit
+		}
+	}
+	return bits
 }
 
 func localInfo(name string, s *unix.Stat_t) *info {
@@ -142,8 +155,12 @@ func (f *localFile) open(context.Context) (contents, error) {
 	if err != nil {
 		return nil, f.failure("open", err)
 	}
-	opened, err := newLocalFile(fd, f.path)
+	opened, err := f.side.newFile(fd, f.path)
 	if err != nil {
+		return nil, err
+	}
+	if err := opened.checkFlag(fd); err != nil {
+		opened.close()
 		return nil, err
 	}
 	return opened, nil
@@ -183,7 +200,24 @@ func (f *localFile) checkUnchanged() error {
 	if now := localInfo(f.stat.name, &s); now.size != f.stat.size || !now.mtime.Equal(f.stat.mtime) {
 		return fmt.Errorf("%s changed while it was read, and was left out; copy it again once it is at rest", f.path)
 	}
-	return nil
+	return f.checkFlag(f.fd)
+}
+
+// checkFlag follows a read through a descriptor of the file's. The kernel's answers cannot say that a mount may be stale.
+func (f *localFile) checkFlag(fd int) error {
+	const flag = wire.StateXattrs + "stale"
+	if device := f.stat.id.device; !slices.Contains(f.side.Flagging, fmt.Sprint(unix.Major(device), ":", unix.Minor(device))) {
+		return nil
+	}
+	value := make([]byte, 1)
+	_, err := unix.Fgetxattr(fd, flag, value)
+	if errors.Is(err, unix.EBADF) { // it has O_PATH
+		_, err = unix.Getxattr(f.procPath(), flag, value)
+	}
+	if err == nil && value[0] == '1' {
+		err = f.side.Stale()
+	}
+	return f.failure("read", err)
 }
 
 func (f *localFile) enter(context.Context) (dir, error) {
@@ -191,7 +225,7 @@ func (f *localFile) enter(context.Context) (dir, error) {
 	if err != nil {
 		return nil, f.failure("open", err)
 	}
-	return localDir{&localFile{fd: fd, path: f.path, stat: f.stat}}, nil
+	return localDir{&localFile{fd: fd, path: f.path, stat: f.stat, side: f.side}}, nil
 }
 
 func (f *localFile) set(_ context.Context, change client.Attrs) error {
@@ -201,13 +235,7 @@ func (f *localFile) set(_ context.Context, change client.Attrs) error {
 		}
 	}
 	if change.Mode != nil {
-		bits := uint32(change.Mode.Perm())
-		for bit, special := range specialBits {
-			if *change.Mode&special != 0 {
-				bits |= bit
-			}
-		}
-		if err := unix.Chmod(f.procPath(), bits); err != nil {
+		if err := unix.Chmod(f.procPath(), unixBits(*change.Mode)); err != nil {
 			return f.failure("chmod", err)
 		}
 	}

@@ -21,10 +21,13 @@ var ErrEmptyPath = errors.New("a path is empty; write " + Scheme + "/ if you mea
 // A locator finds paths as the user wrote them. The entries are good until it is closed.
 type locator struct {
 	grid    *client.Client
+	local   localSide
 	parents map[string]dir
 }
 
-func newLocator(grid *client.Client) *locator { return &locator{grid, map[string]dir{}} }
+func newLocator(grid *client.Client, local localSide) *locator {
+	return &locator{grid, local, map[string]dir{}}
+}
 
 func (l *locator) close() {
 	for _, d := range l.parents {
@@ -61,7 +64,7 @@ func (l *locator) locate(ctx context.Context, written string, follow bool) (entr
 	if written == "" || written == Scheme {
 		return entry{}, ErrEmptyPath
 	}
-	s, p := side(localSide{}), written
+	s, p := side(l.local), written
 	if rest, ok := strings.CutPrefix(written, Scheme); ok {
 		s, p = gridSide{l.grid}, "/"+strings.TrimLeft(rest, "/")
 	}

@@ -8,12 +8,9 @@ import (
 	"os"
 	"path"
 	"strings"
-)
 
-// Within reports whether a clean, absolute path is top or lies below it.
-func Within(name, top string) bool {
-	return strings.HasPrefix(name+"/", strings.TrimSuffix(top, "/")+"/")
-}
+	"github.com/twinfs/twinfs/internal/base/paths"
+)
 
 // HasMoved reports whether a directory that is in hand is no longer at the path that the kernel has for it.
 func HasMoved(held, name string) bool {
@@ -31,21 +28,21 @@ func (j *Job) checkApart(ctx context.Context, from, to entry) error {
 	switch {
 	case !from.isDir() && to.info == nil:
 		return nil
-	case !from.isDir() && from.onGrid() && to.onGrid() && from.info.id == to.info.id:
+	case !from.isDir() && from.onGrid() == to.onGrid() && from.info.id == to.info.id:
 		return same
 	}
-	sources, err := j.treesOnGrid(ctx, from)
+	sources, err := j.treesOf(ctx, from)
 	if err != nil {
 		return err
 	}
-	dests, err := j.treesOnGrid(ctx, to)
+	dests, err := j.treesOf(ctx, to)
 	if err != nil {
 		return err
 	}
 	for _, source := range sources {
 		for _, dest := range dests {
 			switch {
-			case !Within(source, dest) && !Within(dest, source):
+			case !paths.Within(source, dest) && !paths.Within(dest, source):
 			case !from.isDir():
 				return same
 			default:
@@ -56,8 +53,8 @@ func (j *Job) checkApart(ctx context.Context, from, to entry) error {
 	return nil
 }
 
-// treesOnGrid returns the grid's paths, free of symbolic links, for all of it that is at or below an entry.
-func (j *Job) treesOnGrid(ctx context.Context, e entry) (trees []string, err error) {
+// treesOf names all that is at or below an entry, as Options.Mounts does, and so whatever links or binds lead there.
+func (j *Job) treesOf(ctx context.Context, e entry) (trees []string, err error) {
 	if d, ok := e.dir.(*gridDir); ok {
 		return []string{path.Join(d.Path(), e.name)}, nil
 	}
@@ -75,7 +72,7 @@ func (j *Job) treesOnGrid(ctx context.Context, e entry) (trees []string, err err
 		return nil, fmt.Errorf("the directory of %s has been renamed or removed; name it by its new path", e.path)
 	}
 	for dir, shown := range mounts {
-		if Within(local, dir) {
+		if paths.Within(local, dir) {
 			trees = append(trees, path.Join(shown, local[len(dir):]))
 		} else if !j.excludesDir(strings.TrimPrefix(dir[len(local):], "/")) {
 			trees = append(trees, shown)

@@ -25,7 +25,7 @@ func (j *Job) ShowProgress(ctx context.Context, terminal io.Writer, sources []st
 	var size measure
 	var group sync.WaitGroup
 	group.Go(func() {
-		l := newLocator(j.grid)
+		l := newLocator(j.grid, localSide{new(Options)})
 		defer l.close()
 		exclude, _ := parsePatterns(j.Exclude)
 		for _, source := range sources {

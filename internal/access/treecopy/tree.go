@@ -34,8 +34,8 @@ type dir interface {
 	// put makes anything but a directory. It gets its name, contents and attributes in one step.
 	put(ctx context.Context, name string, n newFile) (file, error)
 	link(ctx context.Context, to fileRef, name string, replace bool) error
-	// mkdir makes a directory that only the caller can use, with a mark unless that is empty.
-	mkdir(ctx context.Context, name, mark string) (file, error)
+	// mkdir makes a directory with a mark unless that is empty.
+	mkdir(ctx context.Context, name string, mode fs.FileMode, mark string) (file, error)
 	hasMark(ctx context.Context, mark string) bool
 	unmark(ctx context.Context, mark string) error
 	remove(ctx context.Context, name string) error // a file, or an empty directory

@@ -65,9 +65,13 @@ type Options struct {
 	// Follow, if set, is asked about each symbolic link on the grid, by its path from the top. It returns the absolute
 	// path of a regular file to copy in the link's place, or a relative one for the new link to have, or "" for a copy of the link.
 	Follow func(ctx context.Context, in *client.Dir, link *client.Info, below string) (string, error)
-	// Mounts, if set, returns the grid's mounts that are at, above or below a local path: for
-	// each one's directory, the grid's path that it shows.
+	// Mounts, if set, returns the mount that has a local path, and those below it. For each one's directory it gives
+	// the grid's path that is shown there, or else the name of some other file system followed by a path in that.
 	Mounts func(ctx context.Context, local string) (map[string]string, error)
+	// Stale, if set, hears of each possibly stale answer that comes through the kernel from one of
+	// the Flagging devices, which are twinfs mounts, written as "major:minor". An error refuses the answer.
+	Stale    func() error
+	Flagging []string
 	// Changed, if set, hears of each change once it is made or has failed, one call at a time.
 	Changed func(Change)
 }
@@ -220,7 +224,7 @@ func (j *Job) run(ctx context.Context, find func(*locator) ([]pair, error)) (err
 	if j.excluded, err = parsePatterns(j.Exclude); err != nil {
 		return err
 	}
-	l := newLocator(j.grid)
+	l := newLocator(j.grid, localSide{&j.Options})
 	defer l.close()
 	pairs, err := find(l)
 	if err != nil {

@@ -202,3 +202,40 @@ func TestJ21ACopyThatStopsLeavesADirectoryReadOnly(t *testing.T) {
 		t.Errorf("it now has the mode %v", info.Mode())
 	}
 }
+
+func wantMode(t *testing.T, want fs.FileMode, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		info, err := os.Stat(name)
+		if must(t, err); info.Mode()&^fs.ModeType != want {
+			t.Errorf("%s has the mode %v, want %v", name, info.Mode(), want)
+		}
+	}
+}
+
+func TestJ21ACopyThatIsKilledAfterOneChangeOfModeIsMendedByTheNext(t *testing.T) {
+	plant(t, "src/a", "dst/src/old")
+	must(t, os.Chmod("dst/src", 0o555|widened))
+	defer func() { must(t, os.Chmod("dst/src", 0o755)) }()
+	must(t, New(nil, Options{Recursive: true}).Copy(t.Context(), []string{"src"}, "dst"))
+	wantMode(t, 0o555, "dst/src")
+}
+
+func TestX3031ARepeatedCopyOpensNothingThatHasBeenClosed(t *testing.T) {
+	plant(t, "src/sub/table", "dst/other")
+	must(t, syscall.Mkfifo("src/progress", 0o600))
+	copyAllButThePipe := func() {
+		if err := New(nil, Options{Recursive: true}).Copy(t.Context(), []string{"src"}, "dst"); err == nil || !strings.Contains(err.Error(), "pipe") {
+			t.Fatalf("the copy gave %v", err)
+		}
+	}
+	copyAllButThePipe()
+	wantMode(t, 0o750, "dst/src", "dst/src/sub")
+	must(t, os.Chmod("dst/src", 0o700), os.Chmod("dst/src/sub", 0o700), os.Chmod("dst/src/sub/table", 0o600), os.WriteFile("src/sub/table", []byte("secret"), 0))
+	copyAllButThePipe()
+	wantMode(t, 0o700, "dst/src", "dst/src/sub")
+	wantMode(t, 0o600, "dst/src/sub/table")
+	if got, err := os.ReadFile("dst/src/sub/table"); string(got) != "secret" {
+		t.Errorf("the copy has %q: %v", got, err)
+	}
+}

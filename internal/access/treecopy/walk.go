@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"iter"
 	"path"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,8 +67,9 @@ const (
 	markPrefix = ".twinfs-unfinished-"    // of a local file's name
 	markBytes  = 12
 
-	// modeXattr has the mode of a directory that a plain copy has made writable, until that is put back.
-	modeXattr = "user.twinfs-mode"
+	// A plain copy shows a directory's state by bits of its mode that mean nothing there, and so change in one step with the rest.
+	unfinished = ownerOnly | fs.ModeSticky                  // it has yet to be given its source's mode
+	widened    = ownerWrite | fs.ModeSetuid | fs.ModeSticky // these were added, so that the copy could write to it
 )
 
 func (j *Job) markOf(source file) string {
@@ -311,8 +311,8 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 		err = j.checkWhole(ctx, from, source, before)
 	}
 	if err != nil || ctx.Err() != nil {
-		if dest.widened {
-			_ = j.finish(context.WithoutCancel(ctx), dest) // or else the next run does
+		if dest.settled && dest.final != nil {
+			_ = dest.give(context.WithoutCancel(ctx), attrs{}) // or else the next run does
 		}
 		return err
 	}
@@ -341,7 +341,7 @@ type destDir struct {
 	dir
 	self    entry  // with the work and the default ACL that hold inside it
 	marked  bool   // it is the top of its work
-	widened bool   // it is not the copy's own, and final is the mode that it had
+	settled bool   // it is to keep its own mode, whatever final says
 	final   *attrs // to be given when it is full, if any
 	refusal error  // why it cannot be given its source's attributes
 }
@@ -354,8 +354,12 @@ func (j *Job) mkdir(ctx context.Context, to entry, want attrs, mark string) (*de
 	if to.work == nil {
 		dest.self.work = &ownWork{mark: mark}
 	}
+	mode := ownerOnly
+	if j.resumable && !j.Archive {
+		mode = unfinished
+	}
 	return dest, j.change("mkdir", to, func() error {
-		f, err := to.dir.mkdir(ctx, to.name, mark)
+		f, err := to.dir.mkdir(ctx, to.name, mode, mark)
 		if err != nil {
 			return err
 		}
@@ -381,15 +385,14 @@ func (j *Job) reopen(ctx context.Context, to entry, want attrs, mark string) (_ 
 	if dest.marked {
 		dest.self.work = &ownWork{mark: mark}
 	}
-	// Under the copy's own work, every directory has inherited the same default ACL.
-	if dest.self.work == nil && !j.Archive {
+	if !j.Archive {
 		if dest.self.forbidden, err = forbiddenIn(ctx, f); err != nil {
 			return nil, err
 		}
 	}
 	mode := f.info().mode &^ fs.ModeType
 	switch {
-	case dest.self.work != nil:
+	case dest.self.work != nil && (j.Archive || mode&^fs.ModeSetgid|ownerOnly == unfinished):
 		dest.final = &want
 	case j.Archive:
 		// Before anything goes into it, as it may be open to more people than its source is.
@@ -403,6 +406,9 @@ func (j *Job) reopen(ctx context.Context, to entry, want attrs, mark string) (_ 
 		}
 		dest.final, mode = &want, want.mode
 	case !j.DryRun:
+		if dest.self.work != nil {
+			dest.final = &want // for its times
+		}
 		return dest, dest.widen(ctx, f)
 	}
 	if mode&ownerOnly == ownerOnly || j.DryRun {
@@ -411,22 +417,27 @@ func (j *Job) reopen(ctx context.Context, to entry, want attrs, mark string) (_ 
 	return dest, f.set(ctx, client.Attrs{Mode: new(mode | ownerOnly)})
 }
 
-// widen lets a directory's owner write to it until it is finished. Its mode is noted on it, for a run that does not get so far.
+// widen lets the owner of a read-only directory write to it until it is finished.
 func (dest *destDir) widen(ctx context.Context, f file) error {
-	now := f.info().mode &^ fs.ModeType
-	note, _ := f.xattr(ctx, modeXattr) // not every file system has attributes
-	if was, err := strconv.ParseUint(string(note), 8, 32); err == nil && fs.FileMode(was)|ownerOnly == now {
-		dest.widened, dest.final = true, &attrs{mode: fs.FileMode(was)}
-	}
-	if now&ownerOnly == ownerOnly {
+	dest.settled = true
+	mode := ownMode(f)
+	if !canWiden(mode) {
 		return nil
 	}
-	if err := f.set(ctx, client.Attrs{Mode: new(now | ownerOnly)}); err != nil {
-		return err
+	dest.final = cmp.Or(dest.final, new(attrs))
+	return f.set(ctx, client.Attrs{Mode: new(mode | widened)})
+}
+
+// canWiden is false if anyone else may write, since the sticky bit would then mean something.
+func canWiden(mode fs.FileMode) bool { return mode&(widened|0o022) == 0 }
+
+// ownMode returns the mode that a directory has when it is not widened.
+func ownMode(f file) fs.FileMode {
+	mode := f.info().mode &^ fs.ModeType
+	if mode&widened == widened && canWiden(mode&^widened) {
+		return mode &^ widened
 	}
-	dest.widened, dest.final = true, &attrs{mode: now}
-	_ = f.setXattr(ctx, modeXattr, strconv.AppendUint(nil, uint64(now), 8)) // likewise
-	return nil
+	return mode
 }
 
 // forbiddenIn returns the permissions that a directory withholds from new files.
@@ -514,13 +525,17 @@ func (j *Job) finish(ctx context.Context, dest *destDir) error {
 			return err
 		}
 	}
+	return dest.give(ctx, *dest.final)
+}
+
+func (dest *destDir) give(ctx context.Context, want attrs) error {
 	f, err := dest.find(ctx, ".")
 	if err != nil {
 		return err
 	}
 	defer f.close()
-	if dest.widened {
-		_ = f.removeXattr(ctx, modeXattr) // it may never have been set
+	if dest.settled {
+		want.mode = ownMode(f)
 	}
-	return update(ctx, f, *dest.final)
+	return update(ctx, f, want)
 }

@@ -304,7 +304,7 @@ func (s *survey) stores(r *Report) (nodes []Node) {
 		})
 	}
 	for _, n := range s.grid.Nodes {
-		if n.Role == "store" && !listed[n.Name] {
+		if n.Role == "store" && !listed[n.Name] && !slices.Contains(s.best.RemovedStores, n.Name) {
 			add(Node{Name: n.Name, Site: n.Site, Role: n.Role, State: Down})
 		}
 	}

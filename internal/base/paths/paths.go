@@ -31,3 +31,9 @@ func Dir(p string) string {
 	dir, _ := path.Split(p)
 	return Clean(dir)
 }
+
+// Within reports whether a clean, absolute path is top or lies below it.
+func Within(name, top string) bool {
+	rest, ok := strings.CutPrefix(name, strings.TrimSuffix(top, "/"))
+	return ok && (rest == "" || rest[0] == '/')
+}

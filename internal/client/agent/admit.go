@@ -128,7 +128,7 @@ func (r *remounts) isReadOnly(dir string) bool {
 	if r.answered < turn {
 		r.answered = r.asked.Load()
 		m, _ := MountedOn(dir)
-		r.readOnly = m.ReadOnly
+		r.readOnly = m.allReadOnly
 	}
 	return r.readOnly
 }

@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - The kernel says who is calling. Nothing that a caller sends can change that.
-//   - A caller gets no more than the mount gives the same user, and is refused if the mount would refuse.
+//   - A caller gets no more than the mount gives the same user, and is refused if the mount would refuse: see Guards.
 //   - Only the requests that the commands need are passed on, with nothing of the caller's
 //     envelope but its condition, and only about inodes that a look-up has led to.
 //   - The mount opens no local file for a caller, and gives out no grant. Only a file's bytes cross the socket.
@@ -18,6 +18,7 @@
 // Why it is built this way:
 //   - journal/078-commands-through-the-mount.md
 //   - journal/121-unmounting.md
+//   - journal/365-commands-keep-the-mounts-rules.md
 package agent
 
 import (
@@ -54,9 +55,9 @@ type Session struct {
 	Grid string `json:"grid"` // its ID
 	Root string `json:"root"` // the directory of the grid that is mounted
 
-	// A mount of release 0.2.0 leaves out these two, and serves only quota, trash and versions.
-	Sites       []string `json:"sites,omitempty"`
-	ServesFiles bool     `json:"serves_files,omitempty"`
+	Sites []string `json:"sites,omitempty"`
+	// ServesFiles is always set. The commands of release 0.3.0 ask for it.
+	ServesFiles bool `json:"serves_files,omitempty"`
 
 	// The mount's credential.
 	Role    auth.Role `json:"role"`
@@ -67,4 +68,6 @@ type Session struct {
 	// The caller, in the grid's numbers.
 	UID uint32 `json:"uid"`
 	GID uint32 `json:"gid"`
+	// Refusal is why the mount would let this process restore nothing, such as a lost lock. It is usually empty.
+	Refusal string `json:"refusal,omitempty"`
 }

@@ -13,7 +13,7 @@ import (
 func TestX1920OneUsersSignatureVouchesForNoOther(t *testing.T) {
 	var s signatures
 	ada, bob, dir := &wire.Caller{Uid: 1}, &wire.Caller{Uid: 2}, &wire.Attr{Ino: 7, Signature: 99}
-	s.noteGiven(ada, &wire.Reply{Attr: dir, Entries: []*wire.Entry{{Attr: &wire.Attr{Ino: 8}}}})
+	s.noteGiven(ada, nil, &wire.Reply{Attr: dir, Entries: []*wire.Entry{{Attr: &wire.Attr{Ino: 8}}}})
 	if !s.has(ada, dir.Ref()) || s.has(bob, dir.Ref()) {
 		t.Error("a signature should count for the user who was given it, and for no other")
 	}
@@ -67,5 +67,23 @@ func TestA25TheSocketsNameLetsNobodyIn(t *testing.T) {
 			t.Errorf("the secret %q got %v, want %s", secret, err, want)
 		}
 		c.Close()
+	}
+}
+
+func TestU12TheTableOfMountsIsReadAsTheKernelDoes(t *testing.T) {
+	table := parseTable(`1 0 8:1 / / rw - ext4 /dev/a rw
+2 1 0:9 / /grid/covered rw - tmpfs none rw
+3 1 0:7 / /grid rw - fuse.twinfs twinfs:north rw,user_id=0
+4 3 0:7 /sets /grid/run\0407/data ro,nosuid - fuse.twinfs twinfs:north rw,user_id=0
+5 3 0:8 / /grid/tmp rw - tmpfs none rw
+6 5 0:6 / /grid/tmp rw - tmpfs none rw
+`)
+	for path, want := range map[string]string{"/gridx": "1", "/grid/covered/a": "3", "/grid/run 7": "3", "/grid/run 7/data/a": "4", "/grid/tmp": "6"} {
+		if got := table.At(path); got.id != want || got.ReadOnly != (want == "4") || got.allReadOnly {
+			t.Errorf("%s is on %+v, want mount %s", path, got, want)
+		}
+	}
+	if below := table.Below("/grid"); len(below) != 2 || below[0].id != "4" || below[1].id != "6" {
+		t.Errorf("below /grid are %+v", below)
 	}
 }

@@ -39,6 +39,9 @@ func Dial(ctx context.Context, m Mount) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	multiplexed := new(http.Protocols)
+	multiplexed.SetUnencryptedHTTP2(true)
+	c.speak(multiplexed)
 	c.secret, _ = m.attribute(SecretXattr) // a mount that has been running since release 0.3.0 has none
 	body, err := c.call(ctx, http.MethodGet, sessionPath, nil)
 	if err != nil {
@@ -46,12 +49,6 @@ func Dial(ctx context.Context, m Mount) (*Client, error) {
 	}
 	if err := json.Unmarshal(body, &c.Session); err != nil {
 		return nil, err
-	}
-	if c.ServesFiles {
-		c.web.CloseIdleConnections()
-		multiplexed := new(http.Protocols)
-		multiplexed.SetUnencryptedHTTP2(true)
-		c.speak(multiplexed)
 	}
 	return c, nil
 }
@@ -148,6 +145,9 @@ func (c *Client) send(ctx context.Context, target string, request *wire.Request)
 
 // exchange posts a body that is answered with a wire.Reply.
 func (c *Client) exchange(ctx context.Context, target string, sent io.Reader, changes bool) (*wire.Reply, error) {
+	if changes && c.Mount.ReadOnly { // the mount's process does not know by which bind it was reached
+		return nil, c.CheckWritable()
+	}
 	body, err := c.call(ctx, http.MethodPost, target, sent)
 	if err != nil && changes {
 		return nil, wire.Errorf(wire.Unknown, "%v", err)
@@ -159,6 +159,17 @@ func (c *Client) exchange(ctx context.Context, target string, sent io.Reader, ch
 		return nil, err
 	}
 	return reply, reply.Failure.Err()
+}
+
+// CheckWritable fails if the mount would not let this process restore files. It is for a command that has its own credential too.
+func (c *Client) CheckWritable() error {
+	switch {
+	case c.Mount.ReadOnly:
+		return wire.Errorf(wire.ReadOnly, "the mount on %s is read-only; use one that is not", c.Mount.Dir)
+	case c.Refusal != "":
+		return errors.New(c.Refusal)
+	}
+	return nil
 }
 
 // CheckTop fails if the directory that the mount shows no longer has the path that it was mounted by.
@@ -211,9 +222,8 @@ func From(ctx context.Context) *Client {
 	return c
 }
 
-// isShownAs reports whether a mount could show an inode by a number: in full, with --ino32, or as a mount that
-// has been running since release 0.2.0 does.
+// isShownAs reports whether a mount could show an inode by a number: in full, or with --ino32.
 func isShownAs(ino, stIno uint64) bool {
 	shown := wire.ShownIno(ino)
-	return stIno == shown || stIno == uint64(uint32(shown)) || stIno == ino
+	return stIno == shown || stIno == uint64(uint32(shown))
 }

@@ -33,7 +33,7 @@ type drained struct {
 // drain makes all that has been written behind safe, and keeps the mount strict until the caller
 // hangs up. So no change can come between this and the caller's unmount.
 func (s *Server) drain(w http.ResponseWriter, r *http.Request) {
-	if uid := r.Context().Value(userKey{}).(localUser).uid; uid != 0 && int(uid) != os.Geteuid() {
+	if uid := processOf(r).UID; uid != 0 && int(uid) != os.Geteuid() {
 		http.Error(w, "only one who could unmount may ask", http.StatusForbidden)
 		return
 	}

@@ -27,6 +27,8 @@ func (s *Server) translate(w http.ResponseWriter, r *http.Request) {
 	pairs := s.o.IDs.AsMounted()
 	find := map[string]func(uint32) (uint32, bool){
 		"grid-uid": pairs.GridUID, "grid-gid": pairs.GridGID, "local-uid": pairs.LocalUID, "local-gid": pairs.LocalGID,
+		"shown-user":  func(id uint32) (uint32, bool) { return s.o.IDs.LocalUID(id), true },
+		"shown-group": func(id uint32) (uint32, bool) { return s.o.IDs.LocalGID(id), true },
 	}[r.PathValue("to")]
 	id, err := strconv.ParseUint(r.PathValue("id"), 10, 32)
 	if find == nil || err != nil {
@@ -64,3 +66,15 @@ func (c *Client) LocalUID(grid uint32) (uint32, bool) { return c.translate("loca
 
 // LocalGID is the inverse of GridGID.
 func (c *Client) LocalGID(grid uint32) (uint32, bool) { return c.translate("local-gid", grid) }
+
+// ShownOwner returns the number that a stat on the mount gives for one of the grid's, which may be a stand-in. The kind is "user" or "group".
+func (c *Client) ShownOwner(kind string, grid int) (int, error) {
+	shown, found := c.translate("local-"+kind[:1]+"id", uint32(grid)) // a mount of release 0.3.0 answers only this
+	if !found {
+		shown, found = c.translate("shown-"+kind, uint32(grid))
+	}
+	if !found {
+		return 0, fmt.Errorf("the mount on %s does not say how it shows the %s %d; mount it again", c.Mount.Dir, kind, grid)
+	}
+	return int(shown), nil
+}

@@ -8,38 +8,84 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/twinfs/twinfs/internal/base/paths"
 )
 
-// A Mount is a twinfs mount on this machine.
+// A Mount is one on this machine. It is a twinfs mount, unless it comes from a Table.
 type Mount struct {
-	Dir   string
-	Bound string // the part of the mount that Dir shows: "/", unless this is a bind mount
+	Dir    string
+	Bound  string // the part of the mount that Dir shows: "/", unless this is a bind mount
+	Device string // as "major:minor", which its binds share
+	Twinfs bool
 
-	ReadOnly bool
-	Strict   bool // it is marked as dirsync, and writes behind only where a user has chosen that
-	device   string
-	owner    uint32 // who made it
+	ReadOnly    bool
+	allReadOnly bool   // and so is every bind of it
+	Strict      bool   // it is marked as dirsync, and writes behind only where a user has chosen that
+	owner       uint32 // who made it
+	id, parent  string
+}
+
+// A Table is all the mounts that this process can see, of any type.
+type Table []Mount
+
+// ReadTable returns the mounts as they are now.
+func ReadTable() Table {
+	text, _ := os.ReadFile("/proc/self/mountinfo")
+	return parseTable(string(text))
+}
+
+func parseTable(text string) (t Table) {
+	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+	for line := range strings.Lines(text) {
+		where, what, _ := strings.Cut(strings.TrimSpace(line), " - ")
+		fields, options := strings.Split(where, " "), strings.Split(what[strings.LastIndexByte(what, ' ')+1:], ",")
+		if len(fields) < 6 {
+			continue
+		}
+		m := Mount{
+			id: fields[0], parent: fields[1], Device: fields[2], Bound: unescape(fields[3]), Dir: unescape(fields[4]),
+			Twinfs: strings.HasPrefix(what, "fuse.twinfs "), Strict: slices.Contains(options, "dirsync"), allReadOnly: options[0] == "ro",
+		}
+		m.ReadOnly = m.allReadOnly || strings.HasPrefix(fields[5], "ro")
+		for _, option := range options {
+			if m.Twinfs {
+				_, _ = fmt.Sscanf(option, "user_id=%d", &m.owner) // only one matches
+			}
+		}
+		t = append(t, m)
+	}
+	return t
+}
+
+// At returns the mount that shows a clean, absolute path with no symbolic links. As the
+// kernel does, it enters each that it meets on the way down, and so misses those that are covered.
+func (t Table) At(path string) (at Mount) {
+	above := slices.DeleteFunc(slices.Clone(t), func(m Mount) bool { return !paths.Within(path, m.Dir) })
+	slices.SortStableFunc(above, func(a, b Mount) int { return len(a.Dir) - len(b.Dir) })
+	for range above {
+		next := slices.IndexFunc(above, func(m Mount) bool { return at.id == "" || m.parent == at.id && m.id != at.id })
+		if next < 0 {
+			break
+		}
+		at = above[next]
+	}
+	return at
+}
+
+// Below returns the mounts that a walk down from such a path would enter.
+func (t Table) Below(path string) (below []Mount) {
+	for _, m := range t {
+		if m.Dir != path && paths.Within(m.Dir, path) && t.At(m.Dir).id == m.id {
+			below = append(below, m)
+		}
+	}
+	return below
 }
 
 // Mounts lists the twinfs mounts that this process can see.
-func Mounts() (mounts []Mount) {
-	table, _ := os.ReadFile("/proc/self/mountinfo")
-	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
-	for line := range strings.Lines(string(table)) {
-		where, what, _ := strings.Cut(line, " - ")
-		if fields := strings.Split(where, " "); len(fields) > 4 && strings.HasPrefix(what, "fuse.twinfs ") {
-			options := strings.Split(what[strings.LastIndexByte(what, ' '):], ",")
-			var owner uint32
-			for _, option := range options {
-				_, _ = fmt.Sscanf(option, "user_id=%d", &owner) // only one matches
-			}
-			mounts = append(mounts, Mount{
-				Dir: unescape(fields[4]), Bound: unescape(fields[3]), owner: owner,
-				device: fields[2], Strict: slices.Contains(options, "dirsync"), ReadOnly: strings.TrimSpace(options[0]) == "ro",
-			})
-		}
-	}
-	return mounts
+func Mounts() []Mount {
+	return slices.DeleteFunc(ReadTable(), func(m Mount) bool { return !m.Twinfs })
 }
 
 // MountedOn returns the last twinfs mount that was made on a directory. It examines
@@ -65,8 +111,7 @@ func MountedOn(dir string) (Mount, bool) {
 // exist. Symbolic links are followed as far as the mount; those on it are left to FollowLinks,
 // unless ".." comes after them. An empty path is on no mount.
 func Locate(local string) (m Mount, below string, found bool) {
-	mounts := Mounts()
-	slices.SortFunc(mounts, func(a, b Mount) int { return len(b.Dir) - len(a.Dir) }) // the innermost first
+	mounts := ReadTable()
 	if local == "" {
 		return Mount{}, "", false
 	}
@@ -79,9 +124,11 @@ func Locate(local string) (m Mount, below string, found bool) {
 	}
 	names := strings.Split(local, "/")[1:]
 	for at := "/"; err == nil; names = names[1:] {
-		for _, m := range mounts {
-			if inside, err := filepath.Rel(m.Dir, at); err == nil && filepath.IsLocal(inside) && !slices.Contains(names, "..") {
-				return m, filepath.Join(inside, filepath.Join(names...)), true
+		if mounts.At(at).Twinfs && !slices.Contains(names, "..") {
+			whole := filepath.Join(at, filepath.Join(names...))
+			if m := mounts.At(whole); m.Twinfs {
+				below, err := filepath.Rel(m.Dir, whole)
+				return m, below, err == nil
 			}
 		}
 		if len(names) == 0 {

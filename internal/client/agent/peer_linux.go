@@ -17,7 +17,7 @@ func peerOf(c *net.UnixConn) (user localUser, err error) {
 	closed := raw.Control(func(fd uintptr) {
 		var peer *unix.Ucred
 		if peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
-			user.uid, user.gid = peer.Uid, peer.Gid
+			user.Process = Process{PID: uint32(peer.Pid), UID: peer.Uid, GID: peer.Gid}
 			user.groups, err = peerGroups(fd)
 		}
 	})

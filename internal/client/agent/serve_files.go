@@ -25,11 +25,15 @@ func (s *Server) receive(r *http.Request) (*wire.Reply, error) {
 	} else if first.GetCreate() == nil {
 		return nil, errMalformed
 	}
+	if _, err := s.beforeChange(r, first); err != nil {
+		return nil, err
+	}
 	put, err := s.o.Engine.Put(ctx, first.Caller, first.GetCreate())
 	if err != nil {
 		return nil, err
 	}
 	defer put.Abort()
+	put.WorkUnder(s.guards().LocksOver(ctx, processOf(r)))
 	for {
 		kind, payload, err := frames.next()
 		switch {
@@ -64,13 +68,19 @@ func (s *Server) commit(r *http.Request, put *files.Put, payload []byte) (*wire.
 	} else if last.GetCreate() == nil {
 		return nil, errMalformed
 	}
+	put.WorkUnder(s.guards().LocksOver(r.Context(), processOf(r)))
+	if _, err := s.beforeChange(r, last); err != nil {
+		return nil, err
+	}
 	put.Expect = last.Expect
 	put.Recreate(last.GetCreate())
 	attr, err := put.Commit(r.Context())
-	return &wire.Reply{Attr: attr, Layout: &wire.Layout{Sites: uint32(put.Sites())}}, err
+	reply := &wire.Reply{Attr: attr, Layout: &wire.Layout{Sites: uint32(put.Sites())}}
+	s.signatures.noteGiven(last.Caller, dirOf(last), reply)
+	return reply, err
 }
 
-// read serves one generation of a file until the caller hangs up.
+// read serves a file until the caller hangs up. That is one generation, unless the mount has unsaved writes to it.
 func (s *Server) read(w http.ResponseWriter, r *http.Request) {
 	frames, out := &frameReader{from: r.Body}, &readReplies{w: w}
 	handle, err := s.openToRead(r, frames)
@@ -79,7 +89,9 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer handle.Discard()
-	err = out.send(&wire.Reply{Attr: handle.Attr(), Layout: &wire.Layout{Sites: uint32(handle.Sites())}, Stale: handle.Stale()}, nil)
+	attr := handle.Attr()
+	out.size = int64(attr.Size)
+	err = out.send(&wire.Reply{Attr: attr, Layout: &wire.Layout{Sites: uint32(handle.Sites())}, Stale: handle.Stale()}, nil)
 	for err == nil {
 		var kind frameKind
 		var payload []byte
@@ -96,13 +108,24 @@ func (s *Server) openToRead(r *http.Request, frames *frameReader) (*files.Handle
 	} else if first.GetOpen() == nil {
 		return nil, errMalformed
 	}
-	return s.o.Engine.Open(r.Context(), first.Caller, first.GetOpen().File, files.Flags{Read: true, Private: true, Stale: r.URL.Query().Has(foundStale)})
+	file := first.GetOpen().File
+	private := file.GetSnapshot() != 0
+	if !private {
+		if err := s.guards().BeforeRead(r.Context(), processOf(r), file.GetIno()); err != nil {
+			return nil, err
+		}
+		private = !s.o.Engine.HasUnsaved(file.GetIno())
+	}
+	return s.o.Engine.Open(r.Context(), first.Caller, file, files.Flags{Read: true, Private: private, Stale: r.URL.Query().Has(foundStale)})
 }
 
 type readReplies struct {
 	w            http.ResponseWriter
+	size         int64  // when the file was opened
 	data, frames []byte // reused
 }
+
+var errShrank = wire.Errorf(wire.Changed, "it was cut short while it was read; try again once it is at rest")
 
 func (o *readReplies) answer(ctx context.Context, handle *files.Handle, kind frameKind, payload []byte) error {
 	var data []byte
@@ -112,10 +135,12 @@ func (o *readReplies) answer(ctx context.Context, handle *files.Handle, kind fra
 	case offset < 0:
 		err = errMalformed
 	case kind == readFrame && length > 0 && length <= maxPayload:
-		o.data = slices.Grow(o.data[:0], int(length))[:length]
+		o.data = slices.Grow(o.data[:0], int(length))[:min(length, max(0, o.size-offset))]
 		var n int
-		if n, err = handle.ReadAt(ctx, o.data, offset); err == nil {
-			data = o.data[:n]
+		if n, err = handle.ReadAt(ctx, o.data, offset); err == nil && n < len(o.data) {
+			err = errShrank
+		} else if err == nil {
+			data = o.data
 		}
 	case kind == seekDataFrame:
 		offset, err = handle.SeekData(ctx, offset)

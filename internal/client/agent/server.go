@@ -11,13 +11,13 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
-	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -56,6 +56,7 @@ type Server struct {
 	web     *http.Server
 	serving sync.WaitGroup
 
+	guarded    atomic.Pointer[Guards]
 	signatures signatures
 	remounts   remounts
 }
@@ -119,15 +120,15 @@ func (s *Server) Close() error {
 
 // A localUser is a process's identity, in this machine's numbers.
 type localUser struct {
-	uid, gid uint32
-	groups   []uint32
+	Process
+	groups []uint32
 }
 
 type userKey struct{}
 
 func (s *Server) caller(r *http.Request) *wire.Caller {
 	user := r.Context().Value(userKey{}).(localUser)
-	return s.o.IDs.Caller(user.uid, user.gid, user.groups)
+	return s.o.IDs.Caller(user.UID, user.GID, user.groups)
 }
 
 // session is the first call of every command that is given a path on the mount. That may go on to list
@@ -135,9 +136,13 @@ func (s *Server) caller(r *http.Request) *wire.Caller {
 func (s *Server) session(w http.ResponseWriter, r *http.Request) {
 	s.o.Router.Leases().AwaitOrdered(r.Context())
 	id, caller := s.o.Dialer.Cred.Identity(), s.caller(r)
+	var refusal string
+	if _, err := s.beforeChange(r, &wire.Request{Caller: caller}); err != nil {
+		refusal = err.Error()
+	}
 	json.NewEncoder(w).Encode(Session{
 		Grid: s.o.Dialer.Grid.ID, Root: s.o.Root, UID: caller.Uid, GID: caller.Gid, Sites: s.o.Dialer.Grid.Sites[:], ServesFiles: true,
-		Role: id.Role, Name: id.Name, Expires: id.Expires, Scopes: id.Scopes.List(),
+		Role: id.Role, Name: id.Name, Expires: id.Expires, Scopes: id.Scopes.List(), Refusal: refusal,
 	})
 }
 
@@ -176,22 +181,29 @@ func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx := leases.Strictly(r.Context())      // a command has no close that would make its changes safe
-	if set := req.GetSetAttr(); set != nil { // a program may have written to the file through this mount
-		if err := s.o.Engine.SaveBeforeChange(ctx, set.File.GetIno()); err != nil {
+	ctx, do, shown := r.Context(), s.o.Router.Do, false
+	switch {
+	case req.Class() == wire.Change:
+		if ctx, err = s.beforeChange(r, req); err != nil {
 			return nil, err
 		}
-	}
-	do := s.o.Router.Do
-	if r.URL.Query().Has(beforeChange) && req.Class() == wire.Read {
+	case r.URL.Query().Has(beforeChange) && req.Class() == wire.Read:
 		do = s.o.Router.DoBeforeChange
+	default:
+		shown = true
+	}
+	if l := req.GetLookup(); len(l.GetNames()) > 1 && s.o.Router.Leases().CheckAllWritable(req.Caller) != nil {
+		s.traceWay(ctx, req.Caller, l)
 	}
 	reply, err := do(ctx, req)
 	if err != nil {
 		return reply, err
 	}
-	s.signatures.noteGiven(req.Caller, reply)
-	return s.forCaller(reply, req.Caller), nil
+	s.signatures.noteGiven(req.Caller, dirOf(req), reply)
+	if reply = s.forCaller(reply, req.Caller); shown {
+		s.showUnsaved(reply)
+	}
+	return reply, nil
 }
 
 // listener passes on the connections of those users who may have another.
@@ -214,8 +226,8 @@ func (l listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		user, err := peerOf(c)
-		who := limits.User(user.uid)
-		if admitted := err == nil && (l.allowOther || int(user.uid) == os.Geteuid()); admitted {
+		who := limits.User(user.UID)
+		if admitted := err == nil && (l.allowOther || int(user.UID) == os.Geteuid()); admitted {
 			if l.places.TryAcquire(who, 1) {
 				return &connection{c, user, sync.OnceFunc(func() { l.places.Release(who, 1) })}, nil
 			}

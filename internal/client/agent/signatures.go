@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -8,7 +9,11 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-const rememberedSignatures = 1 << 15
+const (
+	rememberedSignatures = 1 << 15
+	// maxDepth bounds a walk up the tree, which renames could have made circular here.
+	maxDepth = 4096
+)
 
 // signatures checks the handle signatures that callers send. The servers ask for none on an inode that
 // the mount's own session numbered, so without this any of the mount's users could guess the number
@@ -18,7 +23,7 @@ const rememberedSignatures = 1 << 15
 // So each user's signatures are remembered apart.
 type signatures struct {
 	mu            sync.Mutex
-	recent, older map[signature]struct{}
+	recent, older map[signature]signature // to that of the directory in which it was last found, or zero
 }
 
 type signature struct {
@@ -39,7 +44,7 @@ func (s *signatures) check(ctx context.Context, router *metaclient.Router, calle
 		if reply.Attr.GetSignature() != ref.Signature {
 			return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ref.Ino)
 		}
-		s.noteGiven(caller, reply)
+		s.noteGiven(caller, nil, reply)
 	}
 	return nil
 }
@@ -47,21 +52,30 @@ func (s *signatures) check(ctx context.Context, router *metaclient.Router, calle
 func (s *signatures) has(caller *wire.Caller, ref *wire.Ref) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	given := signature{caller.Uid, ref.Ino, ref.Snapshot, ref.Signature}
+	given := signatureOf(caller, ref)
 	if _, found := s.older[given]; found {
-		s.remember(given)
+		s.remember(given, signature{})
 	}
 	_, found := s.recent[given]
 	return found
 }
 
-// noteGiven remembers the signatures in a reply, which spares a look-up when they come back.
-func (s *signatures) noteGiven(caller *wire.Caller, reply *wire.Reply) {
+func signatureOf(caller *wire.Caller, ref *wire.Ref) signature {
+	if ref.GetIno() == wire.RootIno && ref.Snapshot == 0 { // which needs none
+		return signature{ino: wire.RootIno}
+	} else if ref == nil {
+		return signature{}
+	}
+	return signature{caller.Uid, ref.Ino, ref.Snapshot, ref.Signature}
+}
+
+// noteGiven remembers the signatures in a reply, which spares a look-up when they come back. They were found in dir, unless that is nil.
+func (s *signatures) noteGiven(caller *wire.Caller, dir *wire.Ref, reply *wire.Reply) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	note := func(a *wire.Attr) {
-		if a.GetSignature() != 0 { // a directory that may not be searched is listed without them
-			s.remember(signature{caller.Uid, a.Ino, a.Snapshot, a.Signature})
+		if a.GetSignature() != 0 && a.Ino != dir.GetIno() { // a directory that may not be searched is listed without them
+			s.remember(signatureOf(caller, a.Ref()), signatureOf(caller, dir))
 		}
 	}
 	note(reply.Attr)
@@ -70,9 +84,24 @@ func (s *signatures) noteGiven(caller *wire.Caller, reply *wire.Reply) {
 	}
 }
 
-func (s *signatures) remember(given signature) {
+func (s *signatures) remember(given, dir signature) {
+	dir = cmp.Or(dir, s.dirOf(given))
 	if s.recent == nil || len(s.recent) == rememberedSignatures {
-		s.older, s.recent = s.recent, map[signature]struct{}{}
+		s.older, s.recent = s.recent, map[signature]signature{}
 	}
-	s.recent[given] = struct{}{}
+	s.recent[given] = dir
+}
+
+func (s *signatures) dirOf(given signature) signature { return cmp.Or(s.recent[given], s.older[given]) }
+
+// wayUp returns an inode and the directories through which the caller came to it, and whether that reaches the root.
+func (s *signatures) wayUp(caller *wire.Caller, ref *wire.Ref) (way []uint64, whole bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for at := signatureOf(caller, ref); at.ino != 0 && len(way) < maxDepth; at = s.dirOf(at) {
+		if way = append(way, at.ino); at.ino == wire.RootIno {
+			return way, true
+		}
+	}
+	return way, false
 }

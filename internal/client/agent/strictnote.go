@@ -21,9 +21,9 @@ import (
 
 func (m Mount) notePath() string {
 	if m.owner == 0 {
-		return "/run/twinfs-strict/" + m.device
+		return "/run/twinfs-strict/" + m.Device
 	}
-	return fmt.Sprintf("/tmp/twinfs-strict-%d-%s", m.owner, m.device) // not $TMPDIR, which an unmount need not share
+	return fmt.Sprintf("/tmp/twinfs-strict-%d-%s", m.owner, m.Device) // not $TMPDIR, which an unmount need not share
 }
 
 // NoteStrict records that this process's mount on dir has written nothing behind. Nothing may be

@@ -72,6 +72,17 @@ func (v *sharedFile) committed(a *wire.Attr, unchecked bool) *wire.Attr {
 	return a
 }
 
+// HasUnsaved reports whether the inode's shared vnode has work that a private handle would miss.
+func (e *Engine) HasUnsaved(ino uint64) bool {
+	v := e.vnodes.find(ino)
+	if v == nil {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.latest() != nil
+}
+
 // OpenGeneration returns the generation of the inode's shared vnode, if it has one.
 func (e *Engine) OpenGeneration(ino uint64) (generation uint64, open bool) {
 	v := e.vnodes.find(ino)

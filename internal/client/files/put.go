@@ -86,6 +86,17 @@ func (p *Put) Recreate(create *wire.Create) {
 	}
 }
 
+// WorkUnder adds to the locks that the file relies on. Their unlocks do not save it, since it is not yet whole.
+func (p *Put) WorkUnder(locks Guards) {
+	h, v := p.handle, p.file
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(locks) > 0 && h.refusal() == nil {
+		h.under = h.under.With(locks)
+		v.dirtySetFor(&h.writer)
+	}
+}
+
 // toReplace returns the regular file that a creation would replace now, if any, and
 // refuses what is bound to fail before it is uploaded. The commit has the last word.
 func (e *Engine) toReplace(ctx context.Context, caller *wire.Caller, create *wire.Create) (*wire.Ref, error) {

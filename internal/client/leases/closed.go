@@ -101,3 +101,11 @@ func (k *Keeper) CheckWritable(caller *wire.Caller, ino uint64) error {
 	}
 	return k.closed.check(caller.GetUid(), ino)
 }
+
+// CheckAllWritable fails if CheckWritable would for any file.
+func (k *Keeper) CheckAllWritable(caller *wire.Caller) error {
+	for _, why := range k.closed.of(caller.GetUid()) {
+		return why
+	}
+	return nil
+}

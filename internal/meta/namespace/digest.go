@@ -3,6 +3,7 @@ package namespace
 import (
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -44,16 +45,22 @@ func readDigests(r *codec.Reader) (known []*wire.Digest) {
 }
 
 // visibleDigests keeps digests from those who could use one to confirm a guess at the contents.
-// A token that may only upload does see them, since that is how a transfer is checked.
+// A token that may not read sees those of its own uploads, since that is how a transfer is checked.
 func (c *call) visibleDigests(n *inode) []*wire.Digest {
 	known := n.currentDigests()
 	if known == nil || !c.owns(n) && !c.surelyPermits(n, mayRead) {
 		return nil
 	}
-	if c.env.Peer.Scopes != nil && c.reachOfInode(n.ino).at == 0 {
+	if c.env.Peer.Scopes != nil && !c.listsInScope && !c.madeByHolder(n.ino) && c.reachOfInode(n.ino).at&auth.Read == 0 {
 		return nil
 	}
 	return known
+}
+
+// madeByHolder reports whether a client that is still running made an inode, with a token of the caller's subject and scopes.
+func (c *call) madeByHolder(ino uint64) bool {
+	s, _, err := loadSession(c.r, sessionOf(c.r, ino))
+	return err == nil && string(s.holder) == c.holder
 }
 
 // addDigests leaves it to the caller to store n.

@@ -21,6 +21,7 @@ type historyListing struct {
 	dir    *inode
 	page   *wire.HistoryPage
 	places *pathCache
+	came   arrival // the directory's
 }
 
 func (c *call) historyQuery(op *wire.HistoryQuery) error {
@@ -50,7 +51,7 @@ func (c *call) historyQuery(op *wire.HistoryQuery) error {
 	}
 	c.reply.History = &wire.HistoryPage{Since: dir.historySince(project, c.env.Now), Trash: keeps, Partial: isPartial(c.r, dir)}
 	c.reply.History.BoundsDiscards = gate.Retired(c.r)
-	l := historyListing{c, op, dir, c.reply.History, c.newPathCache(0)}
+	l := historyListing{c, op, dir, c.reply.History, c.newPathCache(0), c.arrivalOf(dir, 0)}
 
 	// The present comes first, so that an entry which ends meanwhile is not missed.
 	present, past := entryKey(dir.ino, nil), key(formerTable, dir.ino, nil)
@@ -87,6 +88,15 @@ func (l *historyListing) scan(lo, hi []byte, add func(key, value []byte) error) 
 	return err
 }
 
+// pastInScope counts the names that may be looked at as work for the page.
+func (l *historyListing) pastInScope(ino uint64) bool {
+	var n inode
+	if l.env.Peer.Scopes != nil && n.glance(l.r, ino) && n.links > 1 {
+		l.places.work += int(n.links)
+	}
+	return l.call.pastInScope(ino)
+}
+
 func (l *historyListing) addPresent(key, value []byte) error {
 	ino, _, err := decodeEntry(value)
 	if err != nil {
@@ -109,7 +119,7 @@ func (l *historyListing) addFormer(key, value []byte) error {
 	}
 	entry := &wire.HistoryEntry{From: e.from, Until: e.until, Removed: e.why != moved}
 	l.page.Entries = append(l.page.Entries, entry)
-	if !l.concerns(e.record) || !l.pastInScope(e.ino) {
+	if !l.concerns(e.record) || !l.endedInScope(l.came, e.until, e.project) || !l.pastInScope(e.ino) {
 		return nil
 	}
 	entry.Name, entry.By = e.name, e.by
@@ -148,9 +158,13 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 	entry.Born, entry.Filled, entry.Saved = n.stamps.born, n.stamps.filled, n.stamps.saved
 	versions, err := oldestVersions(l.r, n, maxVersions)
 	l.places.work += len(versions)
+	if len(versions) == 0 {
+		return err
+	}
+	came := l.arrivalOf(n, pastAccess)
 	for i, v := range versions {
 		shown := &wire.Version{From: v.from, Until: v.until}
-		if l.concerns(v.record) && err == nil {
+		if l.concerns(v.record) && l.endedInScope(came, v.until, v.project) && err == nil {
 			shown.By = v.by
 			shown.Attr, err = l.attr(v.asInode(), l.r.Peek)
 		}

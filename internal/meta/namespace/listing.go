@@ -37,6 +37,7 @@ func (c *call) readDir(op *wire.ReadDir) error {
 	if err := c.seeEntries(dir); err != nil {
 		return err
 	}
+	c.listsInScope = true
 	if op.Stored {
 		return c.listStored(dir, op)
 	}

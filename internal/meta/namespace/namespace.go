@@ -137,6 +137,8 @@ type call struct {
 
 	snapshot *snapshotReader // the same as r while a snapshot is being read, and otherwise nil
 
+	listsInScope bool // it lists a directory that the scopes allow it to read, and so all that is in it
+
 	ignoreHolds bool
 	vacating    bool          // a directory's holder is giving it back
 	rests       *dependencies // nil unless the answer is to be cached

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"encoding/binary"
+	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ import (
 
 // These bound the cost of one check. What lies beyond them is out of scope.
 const (
-	maxAliases     = 32 // further names of one file
+	maxScopedDirs  = 16384 // above all the names of one file
 	maxScopedDepth = 128
 )
 
@@ -33,17 +34,34 @@ func (c *call) reachOf(p string) reach {
 }
 
 // pathOf returns "" for a directory that no longer leads to the root.
-func pathOf(r kv.Reader, dir uint64) string {
-	var names []string
-	for dir != wire.RootIno {
-		n, err := loadInode(r, dir)
-		if err != nil || len(names) == maxScopedDepth {
-			return ""
-		}
-		names, dir = append(names, string(n.name)), n.parent
+func pathOf(r kv.Reader, dir uint64) string { return new(dirPaths).find(r, dir, maxScopedDepth) }
+
+// dirPaths finds the paths of directories.
+type dirPaths struct {
+	known map[uint64]string // nil if none is to be remembered
+	reads int
+}
+
+func (d *dirPaths) find(r kv.Reader, dir uint64, depth int) string {
+	if dir == wire.RootIno {
+		return "/"
+	} else if p, found := d.known[dir]; found || depth == 0 {
+		return p
 	}
-	slices.Reverse(names)
-	return "/" + strings.Join(names, "/")
+	d.reads++
+	n, err := loadInode(r, dir)
+	if err != nil {
+		return ""
+	}
+	above := d.find(r, n.parent, depth-1)
+	if above == "" {
+		return ""
+	}
+	p := strings.TrimSuffix(above, "/") + "/" + string(n.name)
+	if d.known != nil {
+		d.known[dir] = p
+	}
+	return p
 }
 
 func (c *call) reachOfName(dir uint64, name []byte) reach {
@@ -54,23 +72,41 @@ func (c *call) reachOfName(dir uint64, name []byte) reach {
 	return c.reachOf(path.Join(parent, string(name)))
 }
 
-// reachOfInode is the sum over the inode's names.
-func (c *call) reachOfInode(ino uint64) reach {
-	n, err := loadInode(c.r, ino)
-	if err != nil {
-		return reach{}
-	}
-	sum := c.reachOfName(n.parent, n.name) // the root is its own parent, and has no name
-	var aliases [][]byte
-	if n.links > 1 {
-		c.r.Scan(key(aliasTable, ino, nil), key(aliasTable, ino+1, nil), func(key, _ []byte) bool {
-			aliases = append(aliases, slices.Clone(key[keyHead:]))
-			return len(aliases) < maxAliases
+// A scopedName is one of an inode's names, and what the scopes allow there.
+type scopedName struct {
+	dir   uint64
+	name  []byte
+	reach reach
+}
+
+// namesOf yields an inode's names. The root is its own parent, and has an empty one.
+func (c *call) namesOf(n *inode) iter.Seq[scopedName] {
+	return func(yield func(scopedName) bool) {
+		if !yield(scopedName{n.parent, n.name, c.reachOfName(n.parent, n.name)}) || n.links < 2 {
+			return
+		}
+		dirs := dirPaths{known: map[uint64]string{}}
+		c.r.Scan(key(aliasTable, n.ino, nil), key(aliasTable, n.ino+1, nil), func(key, _ []byte) bool {
+			at := scopedName{dir: binary.BigEndian.Uint64(key[keyHead:]), name: slices.Clone(key[keyHead+8:])}
+			if parent := dirs.find(c.r, at.dir, maxScopedDepth); parent != "" {
+				at.reach = c.reachOf(path.Join(parent, string(at.name)))
+			}
+			return yield(at) && dirs.reads < maxScopedDirs
 		})
 	}
-	for _, alias := range aliases {
-		r := c.reachOfName(binary.BigEndian.Uint64(alias), alias[8:])
-		sum = reach{sum.at | r.at, sum.within | r.within}
+}
+
+// reachOfInode is the sum over the inode's names.
+func (c *call) reachOfInode(ino uint64) (sum reach) {
+	n, err := loadInode(c.r, ino)
+	if err != nil {
+		return sum
+	}
+	for name := range c.namesOf(n) {
+		sum = reach{sum.at | name.reach.at, sum.within | name.reach.within}
+		if n.links > 1 && sum.at == c.env.Peer.Scopes.Within("/") {
+			break
+		}
 	}
 	return sum
 }
@@ -156,7 +192,10 @@ func (c *call) inScope(req *wire.Request) bool {
 	case *wire.Request_ListXattr:
 		return may(op.ListXattr.GetFile(), mayRead)
 	case *wire.Request_HistoryQuery:
-		return sees(op.HistoryQuery.GetDir()) && (len(op.HistoryQuery.GetName()) > 0 || may(op.HistoryQuery.GetDir(), mayRead))
+		if name := op.HistoryQuery.GetName(); len(name) > 0 {
+			return c.lookupInScope(&wire.Lookup{Dir: op.HistoryQuery.Dir, Names: [][]byte{name}})
+		}
+		return may(op.HistoryQuery.GetDir(), mayRead)
 	case *wire.Request_TrashChange:
 		return c.restoreInScope(op.TrashChange)
 	case *wire.Request_OpenVersion:
@@ -202,12 +241,6 @@ func (c *call) inScope(req *wire.Request) bool {
 		return c.renameInScope(op.Rename)
 	}
 	return false
-}
-
-// pastInScope keeps earlier versions, restores and changes to snapshots from a token that may only read, such as a link's.
-func (c *call) pastInScope(ino uint64) bool {
-	const needed = auth.Read | auth.Modify
-	return c.env.Peer.Scopes == nil || c.reachOfInode(ino).at&needed == needed
 }
 
 func (c *call) lookupInScope(op *wire.Lookup) bool {

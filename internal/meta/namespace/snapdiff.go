@@ -44,10 +44,10 @@ func (c *call) snapshotDiff(op *wire.SnapshotDiff) error {
 	if err != nil {
 		return err
 	}
-	older, err := snapshots.ByName(c.r, top.ino, op.Older)
+	older, err := c.snapshotNamed(top, op.Older)
 	newer := &snapshots.Snapshot{Number: wire.SnapshotList}
 	if err == nil && len(op.Newer) > 0 {
-		newer, err = snapshots.ByName(c.r, top.ino, op.Newer)
+		newer, err = c.snapshotNamed(top, op.Newer)
 	}
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
@@ -227,7 +228,7 @@ func (c *call) lookupInSnapshots(top *inode, at *wire.Ref, names [][]byte, open 
 			_, err := c.follow(top, names, open)
 			return err
 		default:
-			s, err := snapshots.ByName(c.r, top.ino, name)
+			s, err := c.snapshotNamed(top, name)
 			if err != nil {
 				return err
 			}
@@ -242,7 +243,8 @@ func (c *call) listSnapshots(top *inode, op *wire.ReadDir) error {
 	if err := cmp.Or(err, c.require(top, mayRead)); err != nil {
 		return err
 	}
-	all = slices.DeleteFunc(all, func(s *snapshots.Snapshot) bool { return s.Name <= string(op.After) })
+	came := c.arrivalOf(top, auth.Read).renamed
+	all = slices.DeleteFunc(all, func(s *snapshots.Snapshot) bool { return s.Name <= string(op.After) || s.Taken < came })
 	slices.SortFunc(all, func(a, b *snapshots.Snapshot) int { return strings.Compare(a.Name, b.Name) })
 	if limit := int(min(cmp.Or(op.Limit, MaxPage), MaxPage)); len(all) > limit {
 		all, c.reply.More = all[:limit], true

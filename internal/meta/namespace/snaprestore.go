@@ -91,7 +91,7 @@ func (c *call) snapshotRestore(op *wire.SnapshotRestore) error {
 	if err != nil {
 		return err
 	}
-	s, err := snapshots.ByName(c.r, top.ino, op.Snapshot)
+	s, err := c.snapshotNamed(top, op.Snapshot)
 	if err != nil {
 		return err
 	}
@@ -137,6 +137,9 @@ func (c *call) restoreCopy(op *wire.Create) (res result, err error) {
 	}
 	if dir, err := loadInode(c.r, op.Dir.Ino); err != nil || dir.project != top.ino || !c.pastInScope(top.ino) || c.mayEnterSnapshots(top) != nil {
 		return res, cmp.Or(err, error(wire.AccessDenied))
+	}
+	if err := c.snapshotInScope(top, s); err != nil {
+		return res, err
 	}
 	r := c.newRestoration(top, s)
 	res = result{show: showAttr | showCreated | showLayout | showGrant, rights: mayWrite}

@@ -395,6 +395,9 @@ func (c *call) readableVersion(n *inode, until int64, held rights) (*version, er
 	if err == nil && !(c.concerns(v.record) && c.permits(v.asInode(), mayRead)) {
 		return nil, wire.AccessDenied
 	}
+	if err == nil && !c.endedInScope(c.arrivalOf(n, pastAccess), v.until, v.project) {
+		return nil, errOutOfScope
+	}
 	return v, err
 }
 

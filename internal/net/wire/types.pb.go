@@ -324,6 +324,9 @@ type Caller struct {
 	// The client has not found out the groups. Whatever they could decide is
 	// refused with AccessDenied, and it may then ask again with them.
 	GroupsLeftOut bool `protobuf:"varint,4,opt,name=groups_left_out,json=groupsLeftOut,proto3" json:"groups_left_out,omitempty"`
+	// The centre's own number for the user, if it was translated by a map that came
+	// flagged. The request is refused if that is no longer the user's number.
+	DoubtedLocal  uint32 `protobuf:"varint,5,opt,name=doubted_local,json=doubtedLocal,proto3" json:"doubted_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +387,13 @@ func (x *Caller) GetGroupsLeftOut() bool {
 		return x.GroupsLeftOut
 	}
 	return false
+}
+
+func (x *Caller) GetDoubtedLocal() uint32 {
+	if x != nil {
+		return x.DoubtedLocal
+	}
+	return 0
 }
 
 // Attr is what stat shows. Times are nanoseconds since 1970.
@@ -1745,12 +1755,13 @@ const file_types_proto_rawDesc = "" +
 	"\x03Ref\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"l\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\x91\x01\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
-	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xd9\x03\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\x12#\n" +
+	"\rdoubted_local\x18\x05 \x01(\rR\fdoubtedLocal\"\xd9\x03\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +

@@ -65,6 +65,7 @@ func (m *Caller) CloneVT() *Caller {
 	r.Uid = m.Uid
 	r.Gid = m.Gid
 	r.GroupsLeftOut = m.GroupsLeftOut
+	r.DoubtedLocal = m.DoubtedLocal
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -578,6 +579,9 @@ func (this *Caller) EqualVT(that *Caller) bool {
 		}
 	}
 	if this.GroupsLeftOut != that.GroupsLeftOut {
+		return false
+	}
+	if this.DoubtedLocal != that.DoubtedLocal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1335,6 +1339,11 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtedLocal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedLocal))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.GroupsLeftOut {
 		i--
@@ -2617,6 +2626,9 @@ func (m *Caller) SizeVT() (n int) {
 	if m.GroupsLeftOut {
 		n += 2
 	}
+	if m.DoubtedLocal != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtedLocal))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3462,6 +3474,25 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.GroupsLeftOut = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedLocal", wireType)
+			}
+			m.DoubtedLocal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtedLocal |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,5 +5,6 @@
 - **Promise:** PR34, PR144 and PR146. A cut-off site may keep old accounts only "until it catches up", and this one took part in the change.
 - **Showed:** a group's file was replaced while Southmere was away. On the two-site grid, before the new contents had crossed, bob was taken out of the group, and was refused the file. Southmere was cut off again. His mount and `twinfs cat` then gave him the older contents.
 - **Cause:** the look-up gives the replaced inode as a stand-in, with no grant, and the client opens it by number. That inode is `Gone` from the latest state, so `ReadStale` (`meta/namespace/stale.go`) hands the whole request to a checkpoint, which judges the caller by its own accounts. He is rightly refused while the safety net keeps the inode.
-- **Fix:** open. Resolve the caller once, in the latest state, and use that principal in every older one. By reading, that would also end `EIO` for those who joined a group, or got an account, during the absence.
-- **Test:** [the find](../../test/finds/X3000-a-cut-off-site-forgets-that-a-member-left.py).
+- **Fix:** every older state takes the caller from the latest one. That also lets in those who joined a group during the absence.
+- **Test:** `TestX3000...` in `internal/meta/namespace`.
+- **Cost:** None.

@@ -4,6 +4,7 @@
 - **Class:** security.
 - **Promise:** PR147, and security.md: whoever is not mapped "can read what is open to all".
 - **Showed:** a file of ada's, with group 65534 and mode 640, was imported by `twinfs sync --centre`. A local user with no account on the grid could not read the original, and read the copy.
-- **Cause:** `accounts.Resolve` gives the anonymous principal the group 65534. `owns` in `namespace/permission.go` allows for that as an owner, but `InGroup` does not (read).
-- **Fix:** open. An anonymous principal is in no group, and matches no named entry of an ACL.
-- **Test:** `test/finds/X3030-the-unmapped-read-nogroups-files.py`.
+- **Cause:** `accounts.Resolve` gives the anonymous principal the group 65534. `owns` in `namespace/permission.go` allows for that as an owner, but `InGroup` does not.
+- **Fix:** an anonymous principal gets no right that others lack. An entry for nobody or `nogroup` can still shut it out.
+- **Test:** `TestX3030...` in `internal/meta/namespace`.
+- **Cost:** None.

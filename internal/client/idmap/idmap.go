@@ -53,6 +53,7 @@ type tables struct {
 	users, groups table
 	self          *wire.User // whose credential it is, if a user's
 	version       int64      // of a centre's map
+	doubted       bool       // it came flagged, and may be out of date by any length of time
 }
 
 // A table translates one kind of number.
@@ -139,6 +140,7 @@ func (m *Map) Run(ctx context.Context, log *slog.Logger) {
 	}
 }
 
+// refresh takes a flagged answer only if it is the first, or is known to be newer.
 func (m *Map) refresh(ctx context.Context) (err error) {
 	open := m.role != auth.RoleCentre
 	t := &tables{users: newTable(open), groups: newTable(open)}
@@ -148,19 +150,20 @@ func (m *Map) refresh(ctx context.Context) (err error) {
 	case auth.RoleCentre:
 		err = m.fetchCentre(ctx, t)
 	}
-	if err == nil {
+	if old := m.tables.Load(); err == nil && (old == nil || !t.doubted || t.version > old.version) {
 		m.tables.Store(t)
 	}
 	return err
 }
 
-func (m *Map) query(ctx context.Context, q *wire.AccountQuery) (*wire.AccountReply, error) {
+func (m *Map) query(ctx context.Context, t *tables, q *wire.AccountQuery) (*wire.AccountReply, error) {
 	reply, err := m.asker.Do(ctx, &wire.Request{Op: &wire.Request_AccountQuery{AccountQuery: q}})
+	t.doubted = t.doubted || reply.GetStale()
 	return reply.GetAccount(), err
 }
 
 func (m *Map) fetchUser(ctx context.Context, t *tables) error {
-	reply, err := m.query(ctx, &wire.AccountQuery{Table: wire.AccountQuery_SELF})
+	reply, err := m.query(ctx, t, &wire.AccountQuery{Table: wire.AccountQuery_SELF})
 	for _, user := range reply.GetUsers() {
 		t.self = user
 		uid, gid := uint32(os.Getuid()), uint32(os.Getgid())
@@ -184,13 +187,13 @@ func (m *Map) fetchCentre(ctx context.Context, t *tables) error {
 		query.MapVersion = old.version
 	}
 	for {
-		page, err := m.query(ctx, query)
+		page, err := m.query(ctx, t, query)
 		if query.MapVersion != 0 && query.MapVersion == page.GetMapVersion() {
-			*t = *old
+			t.users, t.groups, t.version = old.users, old.groups, old.version
 			return nil
 		}
-		if len(query.From) == 0 {
-			t.version = page.GetMapVersion() // a change during the later pages raises it
+		if len(query.From) == 0 || page.GetMapVersion() < t.version {
+			t.version = page.GetMapVersion() // the oldest page's, so that a mixed map is fetched again
 		}
 		for _, mapping := range page.GetMappings() {
 			if mapping.Group {
@@ -216,7 +219,11 @@ func (m *Map) Caller(uid, gid uint32, groups []uint32) *wire.Caller {
 		return &wire.Caller{Uid: uid, Gid: gid, Groups: groups}
 	}
 	t := m.tables.Load()
-	return &wire.Caller{Uid: t.users.toGrid.or(uid, Nobody), Gid: t.groups.toGrid.or(gid, Nobody)}
+	caller := &wire.Caller{Uid: t.users.toGrid.or(uid, Nobody), Gid: t.groups.toGrid.or(gid, Nobody)}
+	if t.doubted && m.role == auth.RoleCentre {
+		caller.DoubtedLocal = uid
+	}
+	return caller
 }
 
 // LocalUID translates a file's owner for stat.

@@ -24,10 +24,11 @@ const adaUID = 2001
 
 // server answers one peer from real tables, which have a user ada and a centre harwell.
 type server struct {
-	t    *testing.T
-	peer auth.Identity
-	mu   sync.Mutex
-	keys kv.Memory
+	t      *testing.T
+	peer   auth.Identity
+	mu     sync.Mutex
+	keys   kv.Memory
+	cutOff kv.Reader // if set, an older state that answers instead
 }
 
 func load(t *testing.T, role auth.Role, name string) (*Map, *server) {
@@ -57,6 +58,10 @@ func (s *server) mapAda(local uint32) {
 func (s *server) Do(_ context.Context, req *wire.Request) (*wire.Reply, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.cutOff != nil {
+		account, err := accounts.Query(s.cutOff, s.peer, req.GetAccountQuery())
+		return &wire.Reply{Account: account, Stale: true}, err
+	}
 	account, err := accounts.Query(&s.keys, s.peer, req.GetAccountQuery())
 	return &wire.Reply{Account: account}, err
 }
@@ -170,4 +175,34 @@ func TestAChangedMapIsPickedUp(t *testing.T) {
 			t.Errorf("Ada is %d", got)
 		}
 	})
+}
+
+func TestX3004AFlaggedMapMakesNobodyAnotherUser(t *testing.T) {
+	running, s := load(t, auth.RoleCentre, "harwell")
+	old := s.keys.Clone()
+	s.cutOff = old
+	startedInACut, err := Load(t.Context(), s, auth.RoleCentre)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isAda := func(m *Map, local uint32, want bool) {
+		t.Helper()
+		if err := m.refresh(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if who, _ := accounts.Resolve(&s.keys, s.peer, m.Caller(local, 1, nil)); (who.UID == adaUID) != want {
+			t.Errorf("the centre's %d acts as %d", local, who.UID)
+		}
+	}
+	isAda(startedInACut, 500, true)
+
+	s.cutOff = nil
+	s.mapAda(501)
+	isAda(running, 501, true)
+	s.cutOff = old
+	isAda(running, 500, false)
+	isAda(running, 501, true)
+	isAda(startedInACut, 500, false)
+	s.cutOff = nil
+	isAda(startedInACut, 501, true)
 }

@@ -55,7 +55,8 @@ type Env struct {
 	// StoresSaved has the mapping leases whose holders have saved all their stores at this change's request.
 	StoresSaved map[uint64]bool
 
-	leases leaseFacts
+	leases   leaseFacts
+	accounts kv.Reader // if set, a later state, which says who the caller is
 }
 
 // A Lister fills in the reply to a ListStores that has been allowed.
@@ -162,6 +163,9 @@ func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 	if c.mayCache(req) {
 		c.rests = new(dependencies)
 		r = accountReads{r, c.rests}
+	}
+	if env.accounts != nil {
+		r = env.accounts
 	}
 	var err error
 	c.who, err = accounts.Resolve(r, env.Peer, req.GetCaller())

@@ -32,7 +32,7 @@ func (c *call) permits(n *inode, want rights) bool {
 	switch {
 	case c.who.Root():
 		return want&mayExec == 0 || n.isDir() || n.mode&0o111 != 0
-	case c.who.Anonymous && want&mayWrite != 0:
+	case c.who.Anonymous && (want&mayWrite != 0 || rights(bits)&want != want): // naming Nobody can shut them out, but lets none in
 		return false
 	case c.owns(n):
 		bits >>= 6

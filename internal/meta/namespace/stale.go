@@ -17,7 +17,7 @@ import (
 // A site that catches up learns of generations long before it has their contents. So
 // a file is shown as it was in the newest state whose contents have reached the site.
 // A copy that is lost or in doubt afterwards is no reason to go back on a confirmed save.
-// Going back undoes only what the site missed. Names, owners and modes are the newest known,
+// Going back undoes only what the site missed. Accounts, names, owners and modes are the newest known,
 // and the search ends at a state that lacks the name, or at a change to the newer file that the
 // site took part in. A file that the site has in no state is shown as it is, and cannot be read.
 //
@@ -25,7 +25,9 @@ import (
 //
 // See journal/067-checkpoints-for-stale-reads.md.
 func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.Reply {
-	req = pastHolds(req)
+	if req = pastHolds(req); env.accounts == nil {
+		env.accounts = states[0]
+	}
 	reply := Read(states[0], env, req)
 	f := fallback{latest: states[0], older: states[1:], site: site, env: env, req: req}
 	switch {

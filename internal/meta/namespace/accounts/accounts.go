@@ -107,8 +107,11 @@ func Resolve(r kv.Reader, peer auth.Identity, claim *wire.Caller) (Principal, er
 		if _, err := get(r, numberKey(userTable, claim.Uid), &user); err != nil {
 			return nobody, err
 		}
-		if localIndex(user.Locals, centre.Name) < 0 {
+		switch i := localIndex(user.Locals, centre.Name); {
+		case i < 0:
 			return nobody, wire.Errorf(wire.Unauthorized, "user %d is not one of centre %s's", claim.Uid, centre.Name)
+		case claim.DoubtedLocal != 0 && claim.DoubtedLocal != user.Locals[i].Id:
+			return nobody, wire.Errorf(wire.Unauthorized, "centre %s's number %d is no longer user %d", centre.Name, claim.DoubtedLocal, claim.Uid)
 		}
 		return principalOf(&user, claim), nil
 	case auth.RoleMeta, auth.RoleStore, auth.RoleWitness, auth.RoleGuest, auth.RoleGateway, auth.RoleRelay:

@@ -12,11 +12,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -55,12 +57,35 @@ func appendTo(path string, entries []Entry) error {
 			return err
 		}
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
-	_, err = lines.WriteTo(file)
-	return cmp.Or(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
+	return cmp.Or(appendLines(file, lines.Bytes()), file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
+}
+
+// appendLines leaves no part of a line behind: neither its own, nor one from a command that crashed.
+func appendLines(file *os.File, lines []byte) error {
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	text, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	whole := bytes.LastIndexByte(text, '\n') + 1
+	if json.Valid(text[whole:]) { // it lacks only its newline, as after some editors
+		whole, lines = len(text), append([]byte{'\n'}, lines...)
+	}
+	if whole < len(text) {
+		if err := file.Truncate(int64(whole)); err != nil {
+			return err
+		}
+	}
+	if _, err := file.Write(lines); err != nil {
+		return errors.Join(err, file.Truncate(int64(whole)))
+	}
+	return nil
 }
 
 // Load returns the list, which is empty if there is none.

@@ -147,8 +147,13 @@ func (c *Credential) Certificate() tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{h.cert.Raw}, PrivateKey: h.key, Leaf: h.cert}
 }
 
-// Replaces reports whether the credential's file now holds another certificate than one that it once gave.
+// Replaces reports whether a certificate that the credential once gave has a successor: in its
+// file, or from a new token after a revocation.
 func (c *Credential) Replaces(shown *x509.Certificate) bool {
+	if c.renewal != nil && c.renewal.revoked.Load() != 0 {
+		id, err := identityOf(shown)
+		return err == nil && c.isRevoked(id) && !c.HasRevokedToken()
+	}
 	c.reload()
 	return c.path != "" && !c.held.Load().cert.Equal(shown)
 }

@@ -169,6 +169,7 @@ type renewal struct {
 	refused atomic.Bool           // a server has turned the certificate down
 	denied  atomic.Bool           // and the last attempt to replace it was refused too
 	lapsed  atomic.Pointer[lapse] // nil unless it had expired before the last attempt, which was refused
+	revoked atomic.Int64          // the TokenIssued of the last certificate that was refused as revoked, or zero
 
 	mu    sync.Mutex
 	tried time.Time
@@ -225,6 +226,25 @@ func (c *Credential) Refused() {
 	}
 }
 
+// Revoked notes that a server has refused a certificate because its token was revoked. It gets another if there is a newer token.
+func (c *Credential) Revoked(shown *x509.Certificate) {
+	id, err := identityOf(shown)
+	if c.renewal == nil || err != nil {
+		return
+	}
+	if id.TokenIssued > c.renewal.revoked.Load() {
+		c.renewal.revoked.Store(id.TokenIssued)
+	}
+	c.renew()
+}
+
+// HasRevokedToken reports whether the present certificate is known to be of a revoked token.
+func (c *Credential) HasRevokedToken() bool { return c.isRevoked(c.Identity()) }
+
+func (c *Credential) isRevoked(id Identity) bool {
+	return c.renewal != nil && id.TokenIssued != 0 && id.TokenIssued <= c.renewal.revoked.Load()
+}
+
 // Denied reports whether a short-lived certificate has been turned down, and so has its proof. Its holder
 // sees only connections that fail, since TLS cannot say why.
 func (c *Credential) Denied() bool { return c.renewal != nil && c.renewal.denied.Load() }
@@ -248,10 +268,10 @@ func (c *Credential) renew() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	old := c.Identity()
-	if time.Until(old.Expires) > renewAhead && !r.refused.Load() || time.Since(r.tried) < renewPause {
+	if time.Until(old.Expires) > renewAhead && !r.refused.Load() && !c.isRevoked(old) || time.Since(r.tried) < renewPause {
 		return
 	}
-	refused, asked := r.refused.Swap(false), time.Now()
+	refused, asked := r.refused.Swap(false) || c.isRevoked(old), time.Now()
 	next, err := c.redeemed(r.redeem)
 	r.tried = time.Now()
 	r.denied.Store((refused || r.denied.Load()) && errors.Is(err, wire.Unauthorized))

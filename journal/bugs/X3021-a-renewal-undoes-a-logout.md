@@ -4,6 +4,7 @@
 - **Class:** security.
 - **Promise:** user-guide.md: "The login renews itself until your institution ends it, or you run `twinfs logout`."
 - **Showed:** another command was waiting 1 s for the issuer when `logout` exited 0. Later commands acted as the user. A mount renews by the same code.
-- **Cause:** `login.Forget` does not take the lock that `refresh` holds, which then saves the file again. Nor does the `Save` of `twinfs login`, so a renewal could also put the last login back over a new one (read).
-- **Fix:** open. Take the lock in both.
-- **Test:** `test/finds/X3021-a-renewal-undoes-a-logout.py`.
+- **Cause:** `login.Forget` does not take the lock that `refresh` holds, which then saves the file again. Nor does the `Save` of `twinfs login`, so a renewal could also put the last login back over a new one.
+- **Fix:** a logout and a login take the lock too.
+- **Test:** `TestX3021...` in `internal/auth/token/login`.
+- **Cost:** each waits for a renewal that is under way.

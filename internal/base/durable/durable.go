@@ -22,13 +22,17 @@ var syncFile = (*os.File).Sync
 
 // WriteFile replaces the file at path.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	return WriteLater(path, 0, perm, func() ([]byte, error) { return data, nil })
+}
+
+// WriteLater is WriteFile for contents that can be had only once. It asks for them after it has taken so many bytes of room.
+func WriteLater(path string, room int, perm fs.FileMode, contents func() ([]byte, error)) error {
 	dir := filepath.Dir(path)
 	f, err := os.CreateTemp(dir, TempPrefix)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Chmod(perm), syncFile(f), f.Close()); err == nil {
+	if err = errors.Join(fill(f, room, contents), f.Chmod(perm), syncFile(f), f.Close()); err == nil {
 		err = os.Rename(f.Name(), path)
 	}
 	if err != nil {
@@ -36,6 +40,23 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 		return err
 	}
 	return SyncDir(dir)
+}
+
+func fill(f *os.File, room int, contents func() ([]byte, error)) error {
+	if room > 0 {
+		_, err := f.Write(make([]byte, room))
+		if err := errors.Join(err, syncFile(f)); err != nil { // NFS tells of a spent quota only at the sync
+			return err
+		}
+	}
+	data, err := contents()
+	if err == nil {
+		_, err = f.WriteAt(data, 0)
+	}
+	if err == nil && len(data) < room {
+		err = f.Truncate(int64(len(data)))
+	}
+	return err
 }
 
 // Replace is WriteFile on a node's disk. Two callers must not replace the same file at once.

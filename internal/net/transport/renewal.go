@@ -36,8 +36,8 @@ type renewingStream struct {
 
 func (s renewingStream) RecvMsg(m any) error {
 	err := s.ClientStream.RecvMsg(m)
-	if refuses(m, err) {
-		if p, ok := peer.FromContext(s.Context()); ok && hangUpIfRenewed(s.cred, p) {
+	if why := refusalIn(m, err); why != nil {
+		if p, ok := peer.FromContext(s.Context()); ok && hangUpIfRenewed(s.cred, p, why) {
 			return errRenewed
 		}
 	}
@@ -49,7 +49,7 @@ func watchUnaryRefusals(cred *auth.Credential) grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, request, reply any, channel *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 		var p peer.Peer
 		err := invoke(ctx, method, request, reply, channel, append(slices.Clip(opts), grpc.Peer(&p))...)
-		if refuses(reply, err) && hangUpIfRenewed(cred, &p) {
+		if why := refusalIn(reply, err); why != nil && hangUpIfRenewed(cred, &p, why) {
 			return errRenewed
 		}
 		return err
@@ -58,8 +58,11 @@ func watchUnaryRefusals(cred *auth.Credential) grpc.UnaryClientInterceptor {
 
 var errRenewed = status.Error(codes.Unavailable, "the credential has been renewed, so the connection is made again")
 
-func hangUpIfRenewed(cred *auth.Credential, server *peer.Peer) bool {
+func hangUpIfRenewed(cred *auth.Credential, server *peer.Peer, why *wire.Failure) bool {
 	info, ok := server.AuthInfo.(peerInfo)
+	if ok && why.RevokesTokens() {
+		cred.Revoked(info.shown)
+	}
 	if !ok || !cred.Replaces(info.shown) {
 		return false
 	}
@@ -67,19 +70,28 @@ func hangUpIfRenewed(cred *auth.Credential, server *peer.Peer) bool {
 	return true
 }
 
-func refuses(m any, err error) bool {
+// refusalIn returns nil unless the credential has been refused.
+func refusalIn(m any, err error) *wire.Failure {
 	if err != nil {
-		return errors.Is(FromError(err), wire.Unauthorized)
+		if err = FromError(err); errors.Is(err, wire.Unauthorized) {
+			return wire.FailureOf(err)
+		}
+		return nil
 	}
 	switch batch := m.(type) {
 	case *wire.Replies:
-		return slices.ContainsFunc(batch.Replies, unauthorized)
+		return firstRefusal(batch.Replies)
 	case *wire.StoreReplies:
-		return slices.ContainsFunc(batch.Replies, unauthorized)
+		return firstRefusal(batch.Replies)
 	}
-	return false
+	return nil
 }
 
-func unauthorized[R interface{ GetFailure() *wire.Failure }](reply R) bool {
-	return reply.GetFailure() != nil && wire.Kind(reply.GetFailure().Kind) == wire.Unauthorized
+func firstRefusal[R interface{ GetFailure() *wire.Failure }](replies []R) *wire.Failure {
+	for _, reply := range replies {
+		if f := reply.GetFailure(); f != nil && wire.Kind(f.Kind) == wire.Unauthorized {
+			return f
+		}
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -28,6 +29,17 @@ const (
 // A Source gives the newest proof that it has, with no key in it.
 type Source func(context.Context) (*wire.Proof, error)
 
+// within asks for a proof, with a time of its own.
+func (s Source) within(ctx context.Context, renewing bool) (*wire.Proof, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	proof, err := s(ctx)
+	if err != nil && renewing && ctx.Err() == nil { // as when the institution has ended the login
+		return nil, wire.Errorf(wire.Unauthorized, "%v", err)
+	}
+	return proof, err
+}
+
 // Dialer returns a dialer that acts for the user whom source proves, and renews its
 // certificate from source as needed. From is a guest's or a gateway's. The context covers
 // only the first certificate.
@@ -39,26 +51,30 @@ func Dialer(ctx context.Context, from *transport.Dialer, source Source) (*transp
 // KeyDialer is Dialer, and if the proof is a signed S3 request also returns the terms of its key.
 func KeyDialer(ctx context.Context, from *transport.Dialer, source Source) (*transport.Dialer, *wire.KeyTerms, error) {
 	var terms atomic.Pointer[wire.KeyTerms]
-	var renewing bool
+	var cred *auth.Credential // nil until the first certificate has come
+	var judged string         // the last token that a server accepted, or knew to be revoked
 	cred, err := from.Cred.WithShortLived(func(key ed25519.PublicKey) ([]byte, error) {
+		proof, err := source.within(ctx, cred != nil)
+		if err != nil {
+			return nil, err
+		} else if cred != nil && cred.HasRevokedToken() && proof.Token == judged {
+			return nil, wire.TokensRevoked(cred.Identity().Account())
+		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		proof, err := source(ctx)
-		if err != nil && renewing && ctx.Err() == nil { // as when the institution has ended the login
-			return nil, wire.Errorf(wire.Unauthorized, "%v", err)
-		} else if err != nil {
-			return nil, err
-		}
 		proof = proof.CloneVT()
 		proof.PublicKey = key
 		issued, err := redeem(ctx, from, proof)
+		if err == nil || wire.FailureOf(err).RevokesTokens() {
+			judged = proof.Token
+		}
 		terms.CompareAndSwap(nil, issued.GetKey())
 		return issued.GetCertificate(), err
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, renewing = context.WithoutCancel(ctx), true
+	ctx = context.WithoutCancel(ctx)
 	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site, Place: from.Place}, terms.Load(), nil
 }
 

@@ -66,8 +66,7 @@ func (p *Provider) Finish(ctx context.Context, a Attempt, answer url.Values) (*L
 		return nil, err
 	}
 	l := new(Login)
-	l.take(granted)
-	return l, nil
+	return l, l.take(granted)
 }
 
 // Renew exchanges a refresh token for a new login.

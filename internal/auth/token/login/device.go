@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -26,6 +27,8 @@ const (
 	// refreshAhead is more than the margin at which a short-lived certificate is renewed.
 	refreshAhead   = 2 * time.Minute
 	requestTimeout = 20 * time.Second
+	turnTimeout    = requestTimeout + 5*time.Second
+	retryAfter     = 30 * time.Second
 )
 
 // A Login is what an issuer gave the user.
@@ -73,17 +76,23 @@ func Device(ctx context.Context, issuer config.Issuer, scopes []string, prompt f
 		return nil, fmt.Errorf("the login was not approved: %w; run it again", err)
 	}
 	l := &Login{Version: savedVersion, TokenURL: flow.Endpoint.TokenURL, ClientID: issuer.ClientID}
-	l.take(granted)
-	return l, nil
+	return l, l.take(granted)
 }
 
+var errOpaque = errors.New("the issuer gave no token that the grid could check")
+
 // take falls back on the ID token where access tokens are opaque. The grid accepts
-// that only if the operator lists the client among the audiences.
-func (l *Login) take(granted *oauth2.Token) {
-	l.Token, l.Refresh = granted.AccessToken, cmp.Or(granted.RefreshToken, l.Refresh)
-	if _, err := token.Peek(l.Token); err != nil {
-		l.Token, _ = granted.Extra("id_token").(string)
+// that only if the operator lists the client among the audiences. A renewal need not bring one.
+func (l *Login) take(granted *oauth2.Token) error {
+	l.Refresh = cmp.Or(granted.RefreshToken, l.Refresh)
+	idToken, _ := granted.Extra("id_token").(string)
+	for _, raw := range []string{granted.AccessToken, idToken} {
+		if _, err := token.Peek(raw); err == nil {
+			l.Token = raw
+			return nil
+		}
 	}
+	return errOpaque
 }
 
 func (l *Login) left() time.Duration {
@@ -109,22 +118,40 @@ func (l *Login) Save(grid *config.Grid) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, text, 0o600)
+	return inTurn(context.Background(), path, func() error { return durable.WriteFile(path, text, 0o600) })
 }
 
 // Forget deletes the saved login, if there is one.
 func Forget(grid *config.Grid) error {
 	path, err := savedPath(grid)
 	if err == nil {
-		err = os.Remove(path)
+		_, err = os.Lstat(path)
+	}
+	if err == nil {
+		err = inTurn(context.Background(), path, func() error { return cmp.Or(os.Remove(path), durable.SyncDir(filepath.Dir(path))) })
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
+}
+
+// inTurn changes a saved login while none of the user's other programs does. Many issuers accept
+// a refresh token only once, and end the login if they see it twice.
+func inTurn(ctx context.Context, path string, change func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, turnTimeout)
+	defer cancel()
+	lock, err := config.LockDir(filepath.Dir(path))
+	for errors.Is(err, config.ErrInUse) && ctx.Err() == nil {
+		lock, err = config.LockDir(filepath.Dir(path))
+	}
+	if errors.Is(err, config.ErrInUse) {
+		return errors.New("another of your programs is still renewing the login; try again")
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return change()
 }
 
 func load(path string) (*Login, error) {
@@ -148,39 +175,46 @@ func savedToken(ctx context.Context, grid *config.Grid) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if l.left() < refreshAhead {
-		if err := l.refresh(ctx, grid, path); err != nil && l.left() <= 0 {
-			return "", fmt.Errorf("the login has expired and cannot be renewed (%v); run `twinfs login` again", err)
-		}
+	if last := lastFailure.Load(); l.left() >= refreshAhead || last != nil && last.token == l.Token && l.left() > 0 && time.Since(last.at) < retryAfter {
+		return l.Token, nil
+	}
+	if err := inTurn(ctx, path, func() error { return l.refresh(ctx, path) }); errors.Is(err, fs.ErrNotExist) {
+		return "", err // the user has logged out meanwhile
+	} else if err != nil && l.left() <= 0 {
+		return "", fmt.Errorf("the login has expired and cannot be renewed (%v); run `twinfs login` again", err)
+	} else if err != nil {
+		lastFailure.Store(&failure{l.Token, time.Now()})
 	}
 	return l.Token, nil
 }
 
-// refresh takes turns with the user's other programs. Many issuers accept a refresh
-// token only once, and end the login if they see it twice.
-func (l *Login) refresh(ctx context.Context, grid *config.Grid, path string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	lock, err := config.LockDir(filepath.Dir(path))
-	for errors.Is(err, config.ErrInUse) && ctx.Err() == nil {
-		lock, err = config.LockDir(filepath.Dir(path))
-	}
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
+// lastFailure spares a program a second wait for a silent issuer, while its token is good.
+var lastFailure atomic.Pointer[failure]
+
+type failure struct {
+	token string
+	at    time.Time
+}
+
+// refresh spends the refresh token only once there is room for the next, and then waits for that even if ctx ends.
+func (l *Login) refresh(ctx context.Context, path string) error {
 	newest, err := load(path)
 	if err != nil {
 		return err
 	}
-	if *newest != *l {
-		*l = *newest
-		return nil
+	renewed := newest.Token != l.Token
+	if *l = *newest; renewed || ctx.Err() != nil {
+		return ctx.Err()
 	}
-	if err := l.renew(ctx); err != nil {
-		return err
-	}
-	return l.Save(grid)
+	const spare = 4096
+	var refusal error
+	err = durable.WriteLater(path, 2*(len(l.Token)+len(l.Refresh))+spare, 0o600, func() ([]byte, error) {
+		if refusal = l.renew(context.WithoutCancel(ctx)); refusal != nil && !errors.Is(refusal, errOpaque) {
+			return nil, refusal
+		}
+		return json.Marshal(l)
+	})
+	return cmp.Or(err, refusal)
 }
 
 func (l *Login) renew(ctx context.Context) error {
@@ -189,6 +223,5 @@ func (l *Login) renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.take(granted)
-	return nil
+	return l.take(granted)
 }

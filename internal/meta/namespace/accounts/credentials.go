@@ -50,7 +50,7 @@ func checkRevoked(r kv.Reader, peer auth.Identity) error {
 	distrusted := distrustOf(r, holder.Name)
 	if peer.TokenIssued != 0 {
 		if err == nil && peer.TokenIssued <= max(holder.TokensRevoked, distrusted.time()) {
-			return wire.Errorf(wire.Unauthorized, "the tokens of %s were revoked; log in again", holder.Name)
+			return wire.TokensRevoked(holder.Name)
 		}
 		return err
 	}

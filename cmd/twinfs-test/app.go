@@ -42,10 +42,10 @@ func (a *app) grid() (*config.Grid, error) {
 	if a.configPath != "" {
 		return config.Load(a.configPath)
 	}
-	for _, path := range []string{config.FileName, filepath.Join("twinfs-grid", config.FileName)} {
-		if _, err := os.Stat(path); err == nil {
-			return config.Load(path)
-		}
+	if path, err := config.Here(config.FileName, filepath.Join("twinfs-grid", config.FileName)); err != nil {
+		return nil, err
+	} else if path != "" {
+		return config.Load(path)
 	}
 	return nil, errors.New("no grid was named; give --config or set TWINFS_CONFIG, or start one with `twinfs up`")
 }

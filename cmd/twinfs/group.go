@@ -78,6 +78,7 @@ func groupAddCommand(a *app) *cobra.Command {
 		return err
 	})
 	cmd.Flags().Uint32Var(&add.Gid, "gid", 0, "the group's grid-wide number (otherwise a new one)")
+	refuseZero(cmd, "gid")
 	return cmd
 }
 

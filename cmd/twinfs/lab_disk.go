@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
@@ -77,7 +78,7 @@ func (v *labVerbs) rot() *cobra.Command {
 				file = args[1]
 			}
 			if len(args) > 2 {
-				if offset, err = strconv.ParseInt(args[2], 0, 64); err != nil || offset < 0 {
+				if offset, err = strconv.ParseInt(human.Unpadded(args[2]), 0, 64); err != nil || offset < 0 {
 					return fmt.Errorf("%q is not an offset; give a number of bytes", args[2])
 				}
 			}

@@ -135,6 +135,7 @@ func rootCommand() *cobra.Command {
 	}
 	a.addCompletion(root)
 	refuseMistypedCommands(root)
+	readNumbersAsDecimal(root)
 	return root
 }
 
@@ -155,12 +156,19 @@ func (a *app) grid() (*config.Grid, error) {
 	if a.configPath != "" {
 		return config.Load(a.configPath)
 	}
-	for _, path := range []string{config.FileName, filepath.Join(defaultLabDir, config.FileName), systemConfig} {
-		if _, err := os.Stat(path); err == nil {
-			return config.Load(path)
-		}
+	path, foreign := config.Here(config.FileName, filepath.Join(defaultLabDir, config.FileName))
+	if path != "" {
+		return config.Load(path)
 	}
-	return nil, errNoGrid
+	here, _ := os.Stat(config.FileName)
+	system, systemErr := os.Stat(systemConfig)
+	if foreign != nil && !os.SameFile(here, system) {
+		return nil, foreign
+	}
+	if systemErr != nil {
+		return nil, errNoGrid
+	}
+	return config.Load(systemConfig)
 }
 
 var errNoGrid = errors.New("no grid was named; give --config or set TWINFS_CONFIG, or start one with `twinfs up`")

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 // argCount checks the number of arguments. A most of -1 is no limit.
@@ -76,4 +78,22 @@ func (a *app) quietLog(ctx context.Context) *slog.Logger {
 		return a.log
 	}
 	return slog.New(slog.DiscardHandler)
+}
+
+func readNumbersAsDecimal(cmd *cobra.Command) {
+	human.Decimal(cmd.Flags())
+	human.Decimal(cmd.PersistentFlags())
+	for _, child := range cmd.Commands() {
+		readNumbersAsDecimal(child)
+	}
+}
+
+// refuseZero is for an account's number, where the protocol takes zero to mean any.
+func refuseZero(cmd *cobra.Command, name string) {
+	cmd.Args = cobra.MatchAll(cmd.Args, func(cmd *cobra.Command, _ []string) error {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "0" {
+			return fmt.Errorf("--%s 0 is root's; choose another number, or leave it out", name)
+		}
+		return nil
+	})
 }

@@ -57,6 +57,7 @@ func userAddCommand(a *app) *cobra.Command {
 		return err
 	})
 	cmd.Flags().Uint32Var(&add.Uid, "uid", 0, "the user's grid-wide number (otherwise a new one)")
+	refuseZero(cmd, "uid")
 	cmd.Flags().StringVar(&add.Group, "group", "", "the user's primary group (otherwise a new one of the same name)")
 	cmd.Flags().StringVar(&home, "home", "", "make a `directory` that only the user can enter, as a project with a daily snapshot")
 	cmd.Flags().BoolVar(&scratch, "scratch", false, "give the home no scheduled snapshots")

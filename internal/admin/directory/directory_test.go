@@ -289,6 +289,21 @@ func TestA30ANewcomerIsNotMappedToAnExcludedUser(t *testing.T) {
 	g.want("bob staff []", "eve staff [] 502", "local local [] 900")
 }
 
+func TestX3492AnyEntryTakesItsNumberFromAnExcludedLeaver(t *testing.T) {
+	for _, excluded := range [][]string{{"bob"}, {"bob", "eve"}} {
+		g := newGrid(t)
+		g.sync(g.files("ada:501:700 bob:502:700", "staff:700:"), kestrel)
+		listing := g.files("ada:501:700 eve:502:700", "staff:700:")
+		g.must(listing.Select(Filter{Exclude: excluded}))
+		plan, err := NewPlan(listing, g.tables(), Options{Source: "kestrel", Centre: "harwell", MapOnly: true})
+		g.must(err)
+		for _, change := range slices.Concat(plan.Stages[:]...) {
+			g.change(change)
+		}
+		g.want("ada staff [] 501", "bob staff []", "local local [] 900")
+	}
+}
+
 func TestA32ALowGroupIsFollowedForAsLongAsTheDirectoryHasIt(t *testing.T) {
 	g := newGrid(t)
 	g.sync(g.files("ada:501:700 bob:502:60", "staff:700: lab:60:ada"), kestrel)

@@ -38,6 +38,7 @@ type table struct {
 	group    bool
 	existing []*account
 	byNumber map[uint32]*account
+	inUse    map[uint32]bool // the numbers of the directory's entries, whether they are followed or not
 
 	followers []*account // those with an entry, in the directory's order
 	departed  []*account // the source's, whose entries have gone
@@ -95,6 +96,10 @@ func (p *planner) spare(t *table, selected, leftOut []Entry, filter Filter) {
 	}
 	for _, entry := range selected {
 		entries[key(entry.Name, entry.ID)] = nil
+	}
+	t.inUse = make(map[uint32]bool)
+	for _, entry := range slices.Concat(selected, leftOut) {
+		t.inUse[entry.Number] = true
 	}
 	for _, a := range t.existing {
 		entry, listed := entries[key(a.name, a.origin.GetId())]

@@ -295,7 +295,7 @@ func (p *planner) planMap(t *table, mappings []*wire.Mapping) {
 			p.Mappings.Before++
 		}
 		// A number that has gone to another user must not go on leading to this one's files.
-		spared := a.leftOut != nil && !claimed[m.Local] && (a.leftOut.Number == m.Local || a.leftOut.Number == NoNumber)
+		spared := a.leftOut != nil && !claimed[m.Local] && (a.leftOut.Number == m.Local || a.leftOut.Number == NoNumber && !t.inUse[m.Local])
 		if !ours || spared || a.entry != nil && a.entry.Number == m.Local {
 			byLocal[m.Local], byAccount[a] = m, m
 			continue

@@ -250,3 +250,28 @@ func TestX3082ARestoreGivesTheLastFileAndNotTheOneThatItReplaced(t *testing.T) {
 	succeed(t, err)
 	ada.holds("/f", "new")
 }
+
+func TestX3493ALinkDoesNotReplaceOneThatItLeadsThrough(t *testing.T) {
+	_, ada, files := adasWorld(t)
+	ada.makes("/lib/", "/lib/z.1.3")
+	for link, text := range map[string]string{"/lib/z.1": "z.1.3", "/lib/z": "z.1", "/latest": "/lib", "/far": "./latest/../lib/z.1.3", "/near": "/lib/z.1.3"} {
+		succeed(t, files.Symlink(t.Context(), text, link))
+	}
+	ada.want(403, "MOVE /lib/z", "", "Destination: /lib/z.1")
+	ada.want(403, "MOVE /far", "", "Destination: /latest")
+	ada.want(204, "MOVE /near", "", "Destination: /lib/z.1")
+	ada.holds("/lib/z", "/lib/z.1.3")
+}
+
+func TestX3494WhatALinkBringsFromAClosedDirectoryStaysPrivate(t *testing.T) {
+	_, ada, files := adasWorld(t)
+	ctx := t.Context()
+	ada.makes("/home/", "/home/study/", "/home/study/f", "/open/", "/open/f", "/run/")
+	succeed(t, errors.Join(files.Chmod(ctx, "/home", 0o700), files.Symlink(ctx, "../home/study/f", "/run/closed"), files.Symlink(ctx, "../open/f", "/run/open")))
+	ada.want(201, "COPY /run", "", "Destination: /copy")
+	for p, want := range map[string]bool{"/copy/closed": false, "/copy/open": true} {
+		made, err := files.Lstat(ctx, p)
+		succeed(t, err)
+		equal(t, "that others may read "+p, made.Mode()&0o044 != 0, want)
+	}
+}

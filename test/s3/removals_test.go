@@ -281,3 +281,21 @@ func TestX3079APrefixGoesWhoeverDeletesItsLastKey(t *testing.T) {
 	succeed(t, errors.Join(putObject(ctx, b.s3, "run/f", "x"), deleteObject(ctx, b.connect(t, b.keys["bob"]), "run/f")))
 	succeed(t, putObject(ctx, b.s3, "run", "x"))
 }
+
+func TestX3491ACopyTakesNoFileFromItsOwner(t *testing.T) {
+	ctx, b := newBench(t)
+	const his = "/ada/partly/his"
+	admin := b.Client(gridtest.North)
+	succeed(t, errors.Join(putObject(ctx, b.s3, "closed", "hers"), putObject(ctx, b.s3, "his", "his"), b.files.Chmod(ctx, "/ada/partly/closed", 0o640)))
+	succeed(t, errors.Join(admin.Chmod(ctx, his, 0o666), admin.Chown(ctx, his, 4242, 4242)))
+	for name, copyKey := range map[string]func(context.Context, string, string) error{"whole": b.copyWhole, "in parts": b.copyInParts} {
+		if err := copyKey(ctx, "closed", "his"); err == nil || !strings.Contains(err.Error(), "AccessDenied") {
+			t.Errorf("a copy %s gives %v", name, err)
+		}
+		b.holds(t, "his", "his")
+		succeed(t, errors.Join(putObject(ctx, b.s3, "own", "open"), b.files.Chmod(ctx, "/ada/partly/own", 0o644), copyKey(ctx, "closed", "own")))
+		if own, err := b.files.Stat(ctx, "/ada/partly/own"); err != nil || own.Mode() != 0o640 {
+			t.Errorf("after a copy %s, her own file is %v: %v", name, own, err)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/resolve"
@@ -49,7 +50,7 @@ func follower(top string) func(context.Context, *client.Dir, *client.Info, strin
 	}
 }
 
-// checkMovedLinks keeps a MOVE from putting a link in the place of what it leads to. A client sees
+// checkMovedLinks keeps a MOVE from putting a link in the place of what it leads to or through. A client sees
 // the two as equal files, and would be left with neither.
 func (x *exchange) checkMovedLinks(from string, info *client.Info, to destination) error {
 	if info.Type() != fs.ModeSymlink && (!info.IsDir() || to.old == nil) {
@@ -60,7 +61,11 @@ func (x *exchange) checkMovedLinks(from string, info *client.Info, to destinatio
 			return nil
 		}
 		target, err := targetOf(x.ctx, in, entry.Name())
-		if target != "" && within(target, to.path) {
+		if target == "" {
+			return err
+		}
+		way, err := resolve.Way(x.ctx, in, entry.Name())
+		if slices.ContainsFunc(way, func(p string) bool { return within(p, to.path) }) {
 			return errOverlap
 		}
 		return err

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"strings"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -132,4 +133,27 @@ func Follow(ctx context.Context, from *client.Dir, p string) (string, error) {
 		from = dir
 	}
 	return "", wire.SymlinkLoop
+}
+
+// Way returns the path of each name that is passed in following one of a directory's, links included.
+func Way(ctx context.Context, from *client.Dir, name string) (passed []string, err error) {
+	at, names := from.Path(), []string{name}
+	for links := 0; len(names) > 0; {
+		next := path.Join(at, names[0])
+		passed, names = append(passed, next), names[1:]
+		text, err := from.Readlink(ctx, next)
+		if errors.Is(err, wire.Invalid) { // it is no link
+			at = next
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if links++; links > maxSymlinks {
+			return nil, wire.SymlinkLoop
+		} else if path.IsAbs(text) {
+			at = "/"
+		}
+		names = append(strings.Split(text, "/"), names...)
+	}
+	return passed, nil
 }

@@ -66,19 +66,20 @@ func (x *exchange) target(bucketName, key string) (t target, err error) {
 
 // place has save put a new file at the target.
 func (x *exchange) place(t target, n client.NewFile, save func(dir *client.Dir, name string, n client.NewFile) (*client.Info, error)) (info *client.Info, err error) {
-	if t.hasOwnRights() { // so it takes neither the owner nor the rights of a file that it replaces
-		n.Replace = client.Unlink
-	}
-	if t.ifAbsent {
-		n.Replace = client.Never
-	}
 	err = x.inParent(t, func(at resolve.Place) error {
 		n, err := x.protect(t, at.Dir, n)
 		if err != nil {
 			return err
 		}
-		if at.ThroughLink {
+		switch {
+		case t.ifAbsent, at.ThroughLink:
 			n.Replace = client.Never
+		case t.private: // so it takes neither the owner nor the rights of a file that it replaces
+			n.Replace = client.Unlink
+		case t.guards[0] != nil:
+			if n.Replace, err = t.guards[0].Replacing(x.ctx, x.grid, at.Dir, at.Name); err != nil {
+				return err
+			}
 		}
 		if info, err = save(at.Dir, at.Name, n); !t.ifAbsent && errors.Is(err, fs.ErrExist) {
 			return cmp.Or(at.MayRemove(), err)

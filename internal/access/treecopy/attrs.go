@@ -129,6 +129,9 @@ func (j *Job) attrsFor(ctx context.Context, source file, from, to entry) (attrs,
 	if err != nil {
 		return attrs{}, err
 	}
+	if from.private {
+		a.mode, a.access = a.mode&^0o077, nil
+	}
 	if kind := source.info().mode.Type(); j.Guarded && a.keepsOut(kind) {
 		guard := a.guard(kind)
 		guard.mtime = a.mtime

@@ -56,7 +56,8 @@ func (j *Job) follow(ctx context.Context, from entry) (entry, error) {
 		return from, fmt.Errorf("%s: %w", from.path, ErrNotWhole)
 	}
 	from.dir, from.name, from.info = &gridDir{Dir: parent}, found.Name(), infoOf(found)
-	return from, nil
+	from.private, err = isClosedOff(ctx, in.Dir, parent.Path())
+	return from, err
 }
 
 // leafOf closes the source.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
@@ -19,6 +21,20 @@ func (a attrs) keepsOut(kind fs.FileMode) bool {
 		needed = 5
 	}
 	return a.leastOf(^(acl.Owner|acl.Mask))&needed != needed
+}
+
+// isClosedOff reports whether anyone is kept out of the directory at a path, or of one above it that is not above from too.
+func isClosedOff(ctx context.Context, from *client.Dir, dir string) (bool, error) {
+	for ; dir != "/" && !strings.HasPrefix(from.Path()+"/", dir+"/"); dir = path.Dir(dir) {
+		found, err := from.Lookup(ctx, dir)
+		if err != nil {
+			return false, err
+		}
+		if guard, err := GuardOf(ctx, found); err != nil || guard != nil {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // guard returns only what decides who else may use the file. A group that decides nothing is left out.

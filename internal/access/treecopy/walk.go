@@ -34,6 +34,7 @@ type entry struct {
 	// For a destination:
 	work      *ownWork    // nil unless it is in a tree that this copy made
 	forbidden fs.FileMode // the permissions that its directory's default ACL withholds
+	private   bool        // a link has led to it in a closed directory
 }
 
 func (e entry) isDir() bool { return e.info != nil && e.info.mode.IsDir() }

@@ -243,3 +243,28 @@ func TestKL39WrongClocksDoNotEmptyTheTrash(t *testing.T) {
 	g.restart("", 30*day, 30*day, 30*day, 30*day)
 	expectKept("after a restart with every clock ahead")
 }
+
+func TestKL74ASlowClockSparesNoTokenFromARevocation(t *testing.T) {
+	for name, atFirst := range map[string]time.Duration{"from the start": -time.Hour, "after a step": 0} {
+		t.Run(name, func(t *testing.T) {
+			g := newSkewedGrid(t)
+			g.begin(atFirst, atFirst, atFirst, atFirst)
+			ada := g.dial(g.withToken(g.issuer.Token(nil)))
+			g.read(ada, "first")
+			g.step(-time.Hour, -time.Hour, -time.Hour, -time.Hour)
+			router := metaclient.New(metaclient.Options{Dialer: g.Dialer(config.Admin)})
+			defer router.Close()
+			revoke := &wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: &wire.AccountChange_Revoke{Holder: "user/ada"}}}
+			_, err := router.Do(t.Context(), &wire.Request{Op: &wire.Request_AccountChange{AccountChange: revoke}})
+			g.check(err)
+			if _, err := ada.Stat(t.Context(), "first"); !errors.Is(err, wire.Unauthorized) {
+				t.Errorf("her token gives %v", err)
+			}
+			guest := &transport.Dialer{Grid: g.Grid.Grid, Cred: g.Issue(auth.RoleGuest, "guest"), Site: g.Sites[0]}
+			g.eventually("a new token", func() error {
+				_, err := certs.Dialer(t.Context(), guest, func(context.Context) (*wire.Proof, error) { return &wire.Proof{Token: g.issuer.Token(nil)}, nil })
+				return err
+			})
+		})
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/gateway/signin"
+	"github.com/twinfs/twinfs/internal/auth/token"
 )
 
 // An action is what the file browser needs and WebDAV lacks. A request names one in its query, as in ?do=list.
@@ -79,7 +80,8 @@ func (x *exchange) whoami() error {
 		"sites": grid.Sites, "site": gateway.Site, "linkDays": gateway.LinkDays,
 	}
 	if x.proof.Token != "" && x.proof.Token == signin.Token(x.Request) {
-		issued := time.Unix(0, x.identity.TokenIssued)
+		claims, _ := token.Peek(x.proof.Token) // which a server has verified
+		issued := time.Unix(int64(claims.Issued), 0)
 		answer["signedIn"], answer["renewIn"] = true, max(time.Until(issued.Add(x.identity.Expires.Sub(issued)/2)), time.Second).Milliseconds()
 	}
 	if x.link != nil {

@@ -33,11 +33,13 @@ const (
 	// MaxLength is the size of the largest token that is looked at.
 	MaxLength = 16 << 10
 	maxScopes = 64
+	dateStep  = time.Second // of the Date header, by which an issuer's clock is known
 )
 
 // Claims is the little that can be done with a token that has not been verified.
 type Claims struct {
 	Issuer  string  `json:"iss"`
+	Issued  float64 `json:"iat"`
 	Expires float64 `json:"exp"`
 }
 
@@ -59,6 +61,8 @@ func Peek(raw string) (c Claims, err error) {
 type Verifier struct {
 	// Wall, if set, stands in for time.Now.
 	Wall func() time.Time
+	// Steady, if set, is the clock that the servers share. No revocation is dated earlier than by it.
+	Steady func() time.Time
 
 	issuers sync.Map // of URL to *keyring
 }
@@ -79,9 +83,15 @@ func (v *Verifier) Verify(ctx context.Context, grid *config.Grid, raw string) (a
 	if err != nil {
 		return auth.Identity{}, err
 	}
-	id, err := identify(issuer, verified, ring.(*keyring).now())
+	atIssuer := ring.(*keyring).now()
+	id, err := identify(issuer, verified, atIssuer)
 	if err != nil {
 		return auth.Identity{}, refusal(err)
+	}
+	if v.Steady != nil {
+		if ahead := atIssuer.Sub(v.Steady()); ahead > dateStep { // so the token is older than a revocation would think
+			id.TokenIssued = max(id.TokenIssued-int64(ahead+dateStep), 1)
+		}
 	}
 	return id, nil
 }

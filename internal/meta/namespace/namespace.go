@@ -303,7 +303,7 @@ func (c *call) change(req *wire.Request) (result, error) {
 	case *wire.Request_SnapshotRestore:
 		return result{show: showRestored}, c.snapshotRestore(op.SnapshotRestore)
 	case *wire.Request_AccountChange:
-		return result{show: showAccount}, accounts.Change(c.tx, c.env.Peer, c.env.Now, op.AccountChange)
+		return result{show: showAccount}, accounts.Change(c.tx, c.env.Peer, c.keptFrom(), op.AccountChange)
 	}
 	return result{}, wire.Errorf(wire.Invalid, "the request is not a change")
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/leases"
-	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -51,9 +50,7 @@ func (c *Client) HandleLease(p *Primary, req *wire.LeaseRequest) {
 // mayHaveLeases reports whether a peer's answered work could be worth waiting for. A revoked credential can commit
 // nothing. A token with scopes is given no lease, and must not pass for another client of its account.
 func (p *Primary) mayHaveLeases(peer auth.Identity) bool {
-	view := p.database.View(metadb.Latest)
-	defer view.Close()
-	return peer.Scopes == nil && namespace.Admit(view, peer) == nil
+	return peer.Scopes == nil && p.admitPeer(peer) == nil
 }
 
 func (c *Client) joinLeases(p *Primary) {

@@ -14,7 +14,7 @@ import (
 // Arriving is told that some changes have been read from a stream, or part of a long one, whenever they may be run. They show that
 // its client lives, though its KeepAlives and renewals may be queued behind many more.
 func (p *Primary) Arriving(from *Client) {
-	p.sessions.HeardAgain(from.session.Load())
+	p.sessions.HeardAgain(p.sessionOf(from))
 	from.holder().Progress(p.clocks.Now())
 }
 

@@ -24,7 +24,8 @@ type Client struct {
 	Replies Replier
 	Wake    wait.Notifier // rings when there is something to send
 
-	session atomic.Uint64 // the last that it has shown to be its own
+	session  atomic.Uint64 // the last that it has shown to be its own
+	admitted atomic.Int64  // when sessionOf last checked its credential
 	// turnedAway says that one of its changes has been, so that none which was sent later may overtake it.
 	turnedAway atomic.Bool
 	echo       atomic.Int64                  // the newest of the server's stamps that it is known to have had

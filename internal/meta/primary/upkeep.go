@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -26,9 +27,27 @@ func IsQuick(req *wire.Request) bool {
 	return keep != nil && !keep.PassOn && len(keep.Holds) <= fewHolds && !sessions.HasPinned(keep.Holds)
 }
 
+// sessionOf returns the session that a stream's traffic keeps alive. A revoked credential's keeps none, or it could keep its locks for ever.
+func (p *Primary) sessionOf(c *Client) uint64 {
+	const admittedFor = time.Second
+	if now := p.clocks.Now(); c.session.Load() != 0 && now-time.Duration(c.admitted.Load()) > admittedFor {
+		c.admitted.Store(int64(now))
+		if errors.Is(p.admitPeer(c.Peer), wire.Unauthorized) {
+			c.session.Store(0)
+		}
+	}
+	return c.session.Load()
+}
+
+func (p *Primary) admitPeer(peer auth.Identity) error {
+	view := p.database.View(metadb.Latest)
+	defer view.Close()
+	return namespace.Admit(view, peer)
+}
+
 // Excuse keeps a client's session alive until the function that it returns is called.
 func (p *Primary) Excuse(c *Client) (end func()) {
-	holder, endForSession := c.holder(), p.sessions.Excuse(c.session.Load())
+	holder, endForSession := c.holder(), p.sessions.Excuse(p.sessionOf(c))
 	holder.BeginDelay()
 	return func() {
 		holder.EndDelay(p.clocks.Now())

@@ -56,6 +56,7 @@ type Clocks struct {
 func NewIssuer(grid *config.Grid, cred *auth.Credential, admit func(auth.Identity) error, keys Keys, clocks Clocks, log *slog.Logger) *Issuer {
 	i := &Issuer{settings: Follow(grid, log), cred: cred, admit: admit, keys: keys, clocks: clocks, places: make(chan struct{}, maxAtOnce)}
 	i.tokens.Wall = clocks.Wall
+	i.tokens.Steady = func() time.Time { return time.Unix(0, clocks.Steady().Now) }
 	return i
 }
 

@@ -163,6 +163,17 @@ func (i issuance) checkFile(path, holder string) (site string, err error) {
 	return cmp.Or(i.site, old.Site), nil
 }
 
+// checkNoVoter refuses a revocation that would shut nobody out, since voters do not check them among themselves.
+// One that follows a replacement is harmless.
+func checkNoVoter(grid *config.Grid, holder string) error {
+	for _, node := range grid.Voters() {
+		if holder == node.Role+"/"+node.Name && time.Since(time.Unix(node.Replaced, 0)) > time.Hour {
+			return fmt.Errorf("nothing was revoked, as the other voters would go on accepting it; `twinfs node replace %s` makes them refuse all its credentials so far", node.Name)
+		}
+	}
+	return nil
+}
+
 func revokeCredential(r *registry, args []string, unlisted bool) error {
 	op := &wire.AccountChange_Revoke{Holder: args[0]}
 	if len(args) > 1 {
@@ -171,6 +182,9 @@ func revokeCredential(r *registry, args []string, unlisted bool) error {
 		if op.Serial == "" || strings.Trim(op.Serial, "0123456789abcdef") != "" {
 			return fmt.Errorf("%q is not a serial; see `twinfs credential list`", args[1])
 		}
+	}
+	if err := checkNoVoter(r.grid, op.Holder); err != nil {
+		return err
 	}
 	if !unlisted {
 		// Revoking what was mistyped would succeed, and leave the real credential good.

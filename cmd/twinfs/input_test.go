@@ -63,3 +63,14 @@ func TestX3361AnotherUsersConfigurationIsNotUsedUnasked(t *testing.T) {
 	t.Setenv("SUDO_UID", "4711")
 	isUsed(&app{}, true)
 }
+
+func TestKL73AVoterIsNotSaidToBeRevoked(t *testing.T) {
+	grid := testgrid.New(t)
+	for _, node := range grid.Voters() {
+		root := rootCommand()
+		root.SetArgs([]string{"credential", "revoke", node.Role + "/" + node.Name, "--config", grid.Path()})
+		if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "node replace "+node.Name) {
+			t.Fatalf("revoking %s gives %v", node.Name, err)
+		}
+	}
+}

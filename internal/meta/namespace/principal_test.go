@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
@@ -52,4 +53,18 @@ func TestX3000AnOlderStateGoesByTheNewestAccounts(t *testing.T) {
 		setMember(joins)
 		equal(t, "that bob reads the older contents", g.ask(bob, &wire.Open{File: old, Read: true}).Failure == nil, joins)
 	}
+}
+
+func TestKJ29LeavingAGroupThatWasShutOutShowsNoFormerName(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 0, 0)
+	g.keepVersions("p", time.Hour)
+	c := g.root.as(0, 50)
+	c.create("p/d", typeDir|0o705)
+	c.write("p/d/secret", "x")
+	c.ok(c.removeOf("p/d/secret", false))
+	leaver := c.as(7, 7)
+	entries := leaver.ok(&wire.HistoryQuery{Dir: leaver.ref("p/d")}).History.Entries
+	equal(t, "the number of entries", len(entries), 1)
+	equal(t, "the name", string(entries[0].Name), "")
 }

@@ -113,6 +113,7 @@ func (c *Coordinator) handOut() time.Duration {
 	earned := max(now-max(c.filled, c.governor.drainUntil), 0)
 	c.tally.pass(now - c.filled)
 	c.tokens, c.filled = min(c.tokens+rate*earned.Seconds(), rate*(burst+c.governor.starved()).Seconds()), now
+	c.queue.large.bounded = now < c.governor.waryUntil && !c.blind
 	for c.tokens > 0 && c.queue.root.wants(c.window.room(now)) {
 		claim, bytes := c.queue.take(quantum, c.window.room(now))
 		c.tokens -= float64(bytes)
@@ -120,7 +121,7 @@ func (c *Coordinator) handOut() time.Duration {
 		if claim.Class == Repair {
 			c.demand.repair += bytes
 		}
-		if claim.Class.background() {
+		if c.queue.bounds(claim.Class) {
 			c.window.add(now, bytes)
 		}
 		c.tally.add(claim.Flow, bytes)

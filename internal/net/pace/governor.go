@@ -11,6 +11,14 @@ const (
 	// floorDivisor keeps some of the link for paced traffic when the journal, or
 	// someone else's traffic, keeps the queue long whatever we do.
 	floorDivisor = 16
+	// Beyond floodQueue, leases and signs of life would soon be late. The floor may be more than
+	// a link that has slowed can carry, so it gives way to floodRate.
+	floodQueue = 250 * time.Millisecond
+	floodRate  = leastRate / 8
+	// floodSteps in a row must show that. The late echoes of a server that was paused come all at once.
+	floodSteps = 4
+	// floodMemory is how long after that the guess is not trusted with large saves and reads.
+	floodMemory = time.Minute
 
 	// The queue to aim for on a short link. Repair is in no hurry, so it gives up a
 	// little of the link to keep out of the way of saves.
@@ -60,6 +68,8 @@ type governor struct {
 	emptyFor   time.Duration // while senders were kept waiting
 	surge      float64       // the bold growth that is too recent to have shown in the delay
 	drainUntil time.Duration
+	flooded    int           // steps in a row
+	waryUntil  time.Duration // see floodMemory
 
 	// farLateness is that of the server which stamps the probes. It stamps them late while it waits for a processor.
 	farLateness time.Duration
@@ -157,7 +167,21 @@ func (g *governor) adjust(now time.Duration, d demand) bool {
 	correction := max(ratio(g.target()-g.queue, lag*5/2), -0.5)
 	g.guess(min(elapsed, lag), lag, correction, limited)
 	g.rate = max(g.capacity*(1+correction), g.peak/floorDivisor, leastRate)
+	g.yieldToFlood(now)
 	return true
+}
+
+// yieldToFlood lets the whole queue drain, since what was left would come to pass for the base.
+func (g *governor) yieldToFlood(now time.Duration) {
+	bearable := floodQueue + g.starved()
+	if g.flooded >= floodSteps {
+		bearable = g.target()
+	}
+	if g.flooded++; g.queue <= bearable {
+		g.flooded = 0
+	} else if g.flooded >= floodSteps {
+		g.rate, g.peak, g.waryUntil = floodRate, min(g.peak, g.capacity), now+floodMemory
+	}
 }
 
 // noteRepair follows repair's part in the traffic. Light traffic leaves the guess too

@@ -11,7 +11,7 @@ import (
 type pipe struct {
 	governor
 	capacity, foreign float64 // bytes a second
-	delay             time.Duration
+	delay, depth      time.Duration
 	drift             float64       // of the far clock
 	stalls            bool          // some probes are held up by a busy processor
 	farWait           time.Duration // in the far server's run queue, which is empty for a moment each second
@@ -26,7 +26,7 @@ type pipe struct {
 type probeInFlight struct{ sent, queued time.Duration }
 
 func newPipe(mbit float64, roundTrip time.Duration) *pipe {
-	return &pipe{governor: newGovernor(), capacity: mbit * 1e6 / 8, delay: roundTrip, dice: rand.New(rand.NewPCG(1, 2))}
+	return &pipe{governor: newGovernor(), capacity: mbit * 1e6 / 8, delay: roundTrip, depth: 50 * time.Millisecond, dice: rand.New(rand.NewPCG(1, 2))}
 }
 
 // run returns the part of the link that paced traffic got, and the longest queue.
@@ -38,7 +38,7 @@ func (p *pipe) run(d time.Duration) (share float64, longest time.Duration) {
 			total, p.granted, p.backlog = total+bytes, p.granted+bytes, p.backlog+bytes
 		}
 		p.backlog = max(p.backlog+(p.foreign-p.capacity)*busyProbeGap.Seconds(), 0)
-		p.backlog = min(p.backlog, p.capacity*0.05) // the rest is dropped
+		p.backlog = min(p.backlog, p.capacity*p.depth.Seconds()) // the rest is dropped
 		queued := time.Duration(p.backlog / p.capacity * float64(time.Second))
 		if longest = max(longest, queued); p.stalls && p.dice.IntN(4) == 0 {
 			queued += time.Duration(p.dice.IntN(4)) * time.Millisecond

@@ -49,9 +49,6 @@ func (c Class) String() string {
 	return [...]string{"small", "awaited", "large", "repair", "unknown"}[min(c, classes)]
 }
 
-// background reports whether the class is the grid's own work, which the window bounds.
-func (c Class) background() bool { return c == Awaited || c == Repair }
-
 // A Flow says on whose account bytes cross the link.
 type Flow struct {
 	Class Class

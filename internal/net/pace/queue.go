@@ -40,14 +40,15 @@ type share struct {
 //	       └─ large ─── user ─┬─ flows with no turn
 //	repair ─ flows            └─ files, in turn
 type queue struct {
-	root          share
-	saves, repair *share
+	root                 share
+	saves, large, repair *share
 }
 
 func newQueue() *queue {
 	q := &queue{}
 	q.saves, q.repair = &share{parent: &q.root}, &share{parent: &q.root, bounded: true}
 	q.saves.group(int64(Awaited), weights[Awaited]).bounded = true
+	q.large = q.saves.group(int64(Large), weights[Large])
 	q.setRepairPercent(DefaultRepairPercent)
 	return q
 }
@@ -79,6 +80,11 @@ func (q *queue) groupOf(f Flow) *share {
 	files := user.group(1, 1)
 	files.inTurn = true
 	return files
+}
+
+// bounds reports whether the window does. It always bounds the grid's own work.
+func (q *queue) bounds(c Class) bool {
+	return c == Awaited || c == Repair || c == Large && q.large.bounded
 }
 
 func (q *queue) empty() bool { return len(q.root.waiting) == 0 }
@@ -136,7 +142,7 @@ func (q *queue) take(quantum, room int64) (c *claim, bytes int64) {
 	}
 	c = s.claim
 	bytes = min(c.wanted, max(quantum, c.unit))
-	if c.Class.background() {
+	if q.bounds(c.Class) {
 		bytes = min(bytes, max(room, minQuantum))
 	}
 	for ; s.parent != nil; s = s.parent {

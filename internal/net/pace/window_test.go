@@ -70,7 +70,7 @@ func TestAFullWindowHoldsBackOnlyTheGridsOwnWorkAndOwesItNothing(t *testing.T) {
 		q.add(&claim{Flow: Flow{Class: class}, wanted: 1 << 40})
 	}
 	for range 1000 {
-		if c, _ := q.take(minQuantum, 0); c.Class.background() {
+		if c, _ := q.take(minQuantum, 0); c.Class == Awaited || c.Class == Repair {
 			t.Fatalf("%v was served", c.Class)
 		}
 	}

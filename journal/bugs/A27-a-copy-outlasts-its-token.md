@@ -6,3 +6,4 @@
 - **Fix.** A tree's copy stops with 401 while the token still has time to remove it.
 - **Test.** `TestA27...` in `test/access`.
 - **Cost.** A copy has the token's time less a tenth and five seconds, and at least a third of it.
+- **Left.** A token that is revoked in mid-copy leaves the partial tree, since a gateway has no rights of its own.

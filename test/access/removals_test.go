@@ -269,9 +269,20 @@ func TestX3494WhatALinkBringsFromAClosedDirectoryStaysPrivate(t *testing.T) {
 	ada.makes("/home/", "/home/study/", "/home/study/f", "/open/", "/open/f", "/run/")
 	succeed(t, errors.Join(files.Chmod(ctx, "/home", 0o700), files.Symlink(ctx, "../home/study/f", "/run/closed"), files.Symlink(ctx, "../open/f", "/run/open")))
 	ada.want(201, "COPY /run", "", "Destination: /copy")
-	for p, want := range map[string]bool{"/copy/closed": false, "/copy/open": true} {
+	ada.want(201, "COPY /run/closed", "", "Destination: /single")
+	ada.want(201, "COPY /run/closed", "", "Destination: /home/beside")
+	for p, want := range map[string]bool{"/copy/closed": false, "/copy/open": true, "/single": false, "/home/beside": true} {
 		made, err := files.Lstat(ctx, p)
 		succeed(t, err)
 		equal(t, "that others may read "+p, made.Mode()&0o044 != 0, want)
 	}
+}
+
+func TestW2ALinkThatIsTooDeepToCheckReplacesNothing(t *testing.T) {
+	_, ada, files := adasWorld(t)
+	ada.makes("/data/", "/data/f")
+	deepest := "/picked" + strings.Repeat("/d", 64)
+	succeed(t, errors.Join(files.MkdirAll(t.Context(), deepest, 0o755), files.Symlink(t.Context(), "/data/f", deepest+"/f")))
+	ada.want(403, "MOVE /picked", "", "Destination: /data")
+	ada.holds("/data/f", "/data/f")
 }

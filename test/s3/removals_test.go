@@ -299,3 +299,15 @@ func TestX3491ACopyTakesNoFileFromItsOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestX3494ACopyOfALinkIntoAClosedDirectoryIsPrivate(t *testing.T) {
+	ctx, b := newBench(t)
+	succeed(t, errors.Join(putObject(ctx, b.s3, "private/deep/f", "secret"), b.files.Symlink(ctx, "private/deep/f", "/ada/partly/input")))
+	succeed(t, errors.Join(b.copyWhole(ctx, "input", "whole"), b.copyInParts(ctx, "input", "joined")))
+	for _, made := range []string{"whole", "joined"} {
+		b.holds(t, made, "secret")
+		if got := startOf(ctx, b.connect(t, b.keys["bob"]), made); got != "(AccessDenied)" {
+			t.Errorf("%s gives Bob %s", made, got)
+		}
+	}
+}

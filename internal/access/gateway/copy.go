@@ -206,9 +206,14 @@ func (x *exchange) copyHere() error {
 	if to.old != nil && to.old.Inode() == info.Inode() {
 		return errSameFile
 	}
+	private, err := treecopy.ClosedOff(x.ctx, x.grid.Dir, from, x.path, to.path)
+	if err != nil {
+		return err
+	}
 	withContents := depth != "0"
 	job := treecopy.New(x.grid, treecopy.Options{
-		Recursive: info.IsDir(), Whole: withContents, Guarded: true, Width: copiesAtOnce, Admit: admitter(version, withContents), Follow: follower(from),
+		Recursive: info.IsDir(), Whole: withContents, Guarded: true, Private: private, Width: copiesAtOnce,
+		Admit: admitter(version, withContents), Follow: follower(from),
 	})
 	if info.IsDir() || to.old != nil && to.old.IsDir() {
 		err = x.onTree(func() error { return x.copyBeside(job, from, to) })

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/resolve"
@@ -57,7 +58,9 @@ func (x *exchange) checkMovedLinks(from string, info *client.Info, to destinatio
 		return nil
 	}
 	err := x.eachBelow(from, func(in *client.Dir, entry *client.Info) error {
-		if entry.Type() != fs.ModeSymlink {
+		if entry.IsDir() && strings.Count(path.Join(in.Path(), entry.Name()), "/")-strings.Count(from, "/") >= maxCopyDepth {
+			return refuse(http.StatusForbidden, "the tree is too deep to check its links; move it to a name that is free")
+		} else if entry.Type() != fs.ModeSymlink {
 			return nil
 		}
 		target, err := targetOf(x.ctx, in, entry.Name())

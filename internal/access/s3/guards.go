@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/resolve"
 	"github.com/twinfs/twinfs/internal/access/treecopy"
 )
 
@@ -35,6 +36,9 @@ func (x *exchange) guardsOf(source *object, fromBucket, fromKey, toBucket, toKey
 	}
 	bucket, err := x.bucket(fromBucket)
 	above, to := path.Dir(strings.TrimSuffix(fromKey, "/")), x.pathOf(toBucket, toKey)
+	if err == nil && !isFolderKey(fromKey) && !isFolderKey(toKey) {
+		err = x.guardLinked(found, bucket, fromKey, to)
+	}
 	for height := 1; err == nil && above != "." && !strings.HasPrefix(to, x.pathOf(fromBucket, above)+"/"); height++ {
 		var folder *client.Entry
 		if folder, err = x.lookUp(bucket, above); err == nil {
@@ -43,6 +47,19 @@ func (x *exchange) guardsOf(source *object, fromBucket, fromKey, toBucket, toKey
 		above = path.Dir(above)
 	}
 	return found, x.unlessStale(err)
+}
+
+// guardLinked makes a copy private if its source's key leads by a link into a closed directory.
+func (x *exchange) guardLinked(found guards, bucket *client.Dir, key, to string) error {
+	actual, err := resolve.Follow(x.ctx, bucket, key)
+	if err != nil {
+		return err
+	}
+	closed, err := treecopy.ClosedOff(x.ctx, bucket, actual, path.Join(bucket.Path(), key), to)
+	if closed {
+		found[0] = &treecopy.Guard{Mode: 0o600}
+	}
+	return err
 }
 
 func (t target) hasOwnRights() bool { return t.private || t.guards[0] != nil }

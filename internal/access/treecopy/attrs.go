@@ -129,7 +129,7 @@ func (j *Job) attrsFor(ctx context.Context, source file, from, to entry) (attrs,
 	if err != nil {
 		return attrs{}, err
 	}
-	if from.private {
+	if from.private || j.Private {
 		a.mode, a.access = a.mode&^0o077, nil
 	}
 	if kind := source.info().mode.Type(); j.Guarded && a.keepsOut(kind) {

@@ -56,7 +56,7 @@ func (j *Job) follow(ctx context.Context, from entry) (entry, error) {
 		return from, fmt.Errorf("%s: %w", from.path, ErrNotWhole)
 	}
 	from.dir, from.name, from.info = &gridDir{Dir: parent}, found.Name(), infoOf(found)
-	from.private, err = isClosedOff(ctx, in.Dir, parent.Path())
+	from.private, err = ClosedOff(ctx, in.Dir, target, in.Path())
 	return from, err
 }
 

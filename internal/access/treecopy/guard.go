@@ -23,9 +23,12 @@ func (a attrs) keepsOut(kind fs.FileMode) bool {
 	return a.leastOf(^(acl.Owner|acl.Mask))&needed != needed
 }
 
-// isClosedOff reports whether anyone is kept out of the directory at a path, or of one above it that is not above from too.
-func isClosedOff(ctx context.Context, from *client.Dir, dir string) (bool, error) {
-	for ; dir != "/" && !strings.HasPrefix(from.Path()+"/", dir+"/"); dir = path.Dir(dir) {
+// ClosedOff reports whether anyone is kept out of a directory that is above a file, and above none of some other paths.
+func ClosedOff(ctx context.Context, from *client.Dir, file string, others ...string) (bool, error) {
+	for dir := path.Dir(file); dir != "/"; dir = path.Dir(dir) {
+		if slices.ContainsFunc(others, func(p string) bool { return strings.HasPrefix(p+"/", dir+"/") }) {
+			break
+		}
 		found, err := from.Lookup(ctx, dir)
 		if err != nil {
 			return false, err

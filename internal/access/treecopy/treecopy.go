@@ -43,6 +43,7 @@ type Options struct {
 	NoPreserve Properties
 	// Guarded gives the copy of what not everyone may read the group and ACLs of its source, or else fewer rights.
 	Guarded bool
+	Private bool     // give the copies no rights but their owner's
 	Exclude []string // patterns for files that are neither copied nor deleted
 	// Centre names the centre whose numbers this machine's users and groups have. NumericIDs says instead
 	// that they have the grid's. With neither, only the numbers that the credential vouches for are carried.

@@ -55,19 +55,35 @@ func TestA22AKindOfRequestIsOutOfScopeUnlessItIsListed(t *testing.T) {
 		"end_delegation":   "likewise",
 	}
 	narrow := scopedGrid(t).withScopes(scopes{"/in": auth.Read})
-	outside := narrow.forged(narrow.root.ref("out"))
+	narrow.tryEveryKind("out", func(name string) bool { return passes[name] != "" })
+
+	// Within its path, a token passes only what its access allows. An empty save is an fsync.
+	const looks = " lookup get_attr access read_link end_hold snapshot_query snapshot_diff "
+	for access, allowed := range map[auth.Access]string{
+		auth.Read:   looks + "read_dir open get_xattr list_xattr history_query test_lock save ",
+		auth.Create: looks + "create reserve link rename ",
+	} {
+		narrow := scopedGrid(t).withScopes(scopes{"/in": access})
+		narrow.tryEveryKind("in", func(name string) bool { return passes[name] != "" || strings.Contains(allowed, " "+name+" ") })
+	}
+}
+
+// tryEveryKind checks the scopes for an empty request of each kind, about one path.
+func (c *client) tryEveryKind(p string, passes func(kind string) bool) {
+	ref := c.forged(c.root.ref(p)).ProtoReflect()
 	kinds := new(wire.Request).ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
 	for i := range kinds.Len() {
 		req, name := new(wire.Request), string(kinds.Get(i).Name())
 		op := req.ProtoReflect().Mutable(kinds.Get(i)).Message()
 		for fields, j := op.Descriptor().Fields(), 0; j < fields.Len(); j++ {
-			if f := fields.Get(j); !f.IsList() && f.Message() == outside.ProtoReflect().Descriptor() {
-				op.Set(f, protoreflect.ValueOfMessage(outside.ProtoReflect()))
+			if f := fields.Get(j); !f.IsList() && f.Message() == ref.Descriptor() {
+				op.Set(f, protoreflect.ValueOfMessage(ref))
 			}
 		}
-		narrow.update(func(tx kv.Txn) error {
-			c := &call{r: tx, env: Env{Peer: narrow.peer}}
-			equal(t, "that "+name+" passes", c.checkScope(req) == nil, passes[name] != "")
+		c.update(func(tx kv.Txn) error {
+			if err := (&call{r: tx, env: Env{Peer: c.peer}}).checkScope(req); (err == nil) != passes(name) {
+				c.Errorf("with %s, %s at %s gives %v", c.peer.Scopes.List(), name, p, err)
+			}
 			return nil
 		})
 	}

@@ -93,10 +93,10 @@ func (e *Engine) NewOptions() *pebble.Options {
 					e.config.Log.Warn("there is no room to compact the namespace", "error", err)
 					e.compactions.Pause(fullPause)
 				} else {
-					e.lifetime.Stop(e.lifetime.Blame(err))
+					e.lifetime.fail(err)
 				}
 			}),
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.lifetime.Stop(e.lifetime.Blame(info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.lifetime.fail(info.Details) },
 			FlushEnd:       func(pebble.FlushInfo) { e.config.OnFlush() },
 		},
 	}
@@ -121,6 +121,9 @@ func (l *Lifetime) Blame(err error) error {
 	}
 	return cmp.Or(l.Err(), fmt.Errorf("%w: %v", journal.ErrDamaged, err))
 }
+
+// fail stops the database for an error of Pebble's.
+func (l *Lifetime) fail(err error) { _ = l.Stop(l.Blame(err)) }
 
 // Flush makes all that has been applied durable in Pebble.
 func (e *Engine) Flush() error {

@@ -163,7 +163,7 @@ func (f *guardedFile) Read(p []byte) (int, error) {
 func (f *guardedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	if err == io.EOF && n < len(p) {
-		f.guard.lifetime.Stop(f.guard.lifetime.Blame(errors.New("a table is cut short")))
+		f.guard.lifetime.fail(errors.New("a table is cut short"))
 	}
 	return n, f.guard.watch(err)
 }

@@ -30,7 +30,7 @@ func (e *Engine) Scrub(ctx context.Context, bytesPerSecond int64, rest time.Dura
 				continue
 			}
 			if err != nil {
-				e.lifetime.Stop(e.lifetime.Blame(fmt.Errorf("scrubbing %s: %w", table, err)))
+				e.lifetime.fail(fmt.Errorf("scrubbing %s: %w", table, err))
 			}
 			if !e.sleep(ctx, time.Duration(float64(size)/float64(bytesPerSecond)*float64(time.Second))) {
 				return

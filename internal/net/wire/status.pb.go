@@ -102,6 +102,8 @@ type Status struct {
 	FailoverNeeds    []string               `protobuf:"bytes,101,rep,name=failover_needs,json=failoverNeeds,proto3" json:"failover_needs,omitempty"`      // from the primary: a failover would wait for some of these stores, which are down
 	ShortOfStores    uint32                 `protobuf:"varint,102,opt,name=short_of_stores,json=shortOfStores,proto3" json:"short_of_stores,omitempty"`   // likewise, the Sites that could not record that they go on alone
 	HoldsNoSaves     bool                   `protobuf:"varint,103,opt,name=holds_no_saves,json=holdsNoSaves,proto3" json:"holds_no_saves,omitempty"`      // likewise: there are too few stores for a save, and dropping a site would not help
+	SaveSites        uint32                 `protobuf:"varint,393,opt,name=save_sites,json=saveSites,proto3" json:"save_sites,omitempty"`                 // likewise: the Sites that a save must reach, with any whose return is not yet on record
+	UnusedRestore    string                 `protobuf:"bytes,394,opt,name=unused_restore,json=unusedRestore,proto3" json:"unused_restore,omitempty"`      // the path of its note that a restored backup was dropped for the others' metadata
 	OnlySite         uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`                     // as in the membership
 	Traffic          *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	SilentStores     uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
@@ -312,6 +314,20 @@ func (x *Status) GetHoldsNoSaves() bool {
 		return x.HoldsNoSaves
 	}
 	return false
+}
+
+func (x *Status) GetSaveSites() uint32 {
+	if x != nil {
+		return x.SaveSites
+	}
+	return 0
+}
+
+func (x *Status) GetUnusedRestore() string {
+	if x != nil {
+		return x.UnusedRestore
+	}
+	return ""
 }
 
 func (x *Status) GetOnlySite() uint32 {
@@ -906,7 +922,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
-	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xee\r\n" +
+	"link.proto\x1a\vrelay.proto\x1a\x0fsnapshots.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xb6\x0e\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -933,7 +949,10 @@ const file_status_proto_rawDesc = "" +
 	"\x0erestore_awaits\x18d \x03(\tR\rrestoreAwaits\x12%\n" +
 	"\x0efailover_needs\x18e \x03(\tR\rfailoverNeeds\x12&\n" +
 	"\x0fshort_of_stores\x18f \x01(\rR\rshortOfStores\x12$\n" +
-	"\x0eholds_no_saves\x18g \x01(\bR\fholdsNoSaves\x12\x1b\n" +
+	"\x0eholds_no_saves\x18g \x01(\bR\fholdsNoSaves\x12\x1e\n" +
+	"\n" +
+	"save_sites\x18\x89\x03 \x01(\rR\tsaveSites\x12&\n" +
+	"\x0eunused_restore\x18\x8a\x03 \x01(\tR\runusedRestore\x12\x1b\n" +
 	"\tonly_site\x18\r \x01(\rR\bonlySite\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
 	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +

@@ -41,6 +41,8 @@ func (m *Status) CloneVT() *Status {
 	r.Contradicted = m.Contradicted
 	r.ShortOfStores = m.ShortOfStores
 	r.HoldsNoSaves = m.HoldsNoSaves
+	r.SaveSites = m.SaveSites
+	r.UnusedRestore = m.UnusedRestore
 	r.OnlySite = m.OnlySite
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
@@ -626,6 +628,12 @@ func (this *Status) EqualVT(that *Status) bool {
 			return false
 		}
 	}
+	if this.SaveSites != that.SaveSites {
+		return false
+	}
+	if this.UnusedRestore != that.UnusedRestore {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -874,6 +882,22 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnusedRestore) > 0 {
+		i -= len(m.UnusedRestore)
+		copy(dAtA[i:], m.UnusedRestore)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnusedRestore)))
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.SaveSites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SaveSites))
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.RemovedStores) > 0 {
 		for iNdEx := len(m.RemovedStores) - 1; iNdEx >= 0; iNdEx-- {
@@ -1963,6 +1987,13 @@ func (m *Status) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SaveSites != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SaveSites))
+	}
+	l = len(m.UnusedRestore)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3513,6 +3544,57 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RemovedStores = append(m.RemovedStores, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 393:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaveSites", wireType)
+			}
+			m.SaveSites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SaveSites |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 394:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedRestore", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnusedRestore = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

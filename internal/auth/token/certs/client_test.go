@@ -116,7 +116,7 @@ func TestX3035ARevokedCertificateGivesWayToANewLogin(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go server.Serve(listener)
+	go func() { _ = server.Serve(listener) }() // until Stop
 
 	var login atomic.Int64
 	login.Store(1)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,17 +31,25 @@ func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, er
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	job := &discarding{from: dir, workers: parallel.New(), fail: fail}
+	job := &discarding{from: dir, workers: parallel.New(), fail: fail, moved: map[uint64][]*wire.HistoryEntry{}}
 	if last != nil {
 		if err := job.versions(ctx, at.ref, 0); err != nil {
 			return 0, err
 		}
 	}
 	job.below(ctx, dir.ref, string(last))
-	for ino := range job.spared.Range {
-		if _, metElsewhere := job.seen.Load(ino); !metElsewhere {
-			fail(wire.Errorf(wire.NotSupported, "files that were moved away keep their versions until the grid's upgrade is finished; the rest are discarded"))
+	var moved sync.WaitGroup
+	var spared atomic.Bool
+	for ino, stays := range job.moved {
+		if _, done := job.seen.Load(ino); !done {
+			job.workers.Leaf(ctx, &moved, 1, func() { spared.CompareAndSwap(false, !job.during(ctx, stays)) })
 		}
+	}
+	if moved.Wait(); spared.Load() && job.unbounded {
+		fail(wire.Errorf(wire.NotSupported, "files that were moved away keep their versions until the grid's upgrade is finished; the rest are discarded"))
+	} else if spared.Load() {
+		fail(wire.Errorf(wire.NotSupported, "a file that was moved away keeps its versions, as it has older ones from elsewhere; "+
+			"the rest are discarded, and you can discard those by its present path"))
 	}
 	return job.files.Load(), context.Cause(ctx)
 }
@@ -52,7 +61,27 @@ type discarding struct {
 	fail    context.CancelCauseFunc
 	files   atomic.Int64
 	seen    sync.Map // of inode numbers: the files that have been counted, and the directories that have been entered
-	spared  sync.Map // of inode numbers: the moved files that would have lost their later versions too
+
+	mu        sync.Mutex
+	moved     map[uint64][]*wire.HistoryEntry // the former entries of each file that has gone on to another name
+	unbounded bool                            // a discard would end such a file's later versions too
+}
+
+// during discards the versions that ended while a file had one of some names. Only the oldest can go, so it reports whether that was all.
+func (j *discarding) during(ctx context.Context, stays []*wire.HistoryEntry) (all bool) {
+	versions := stays[0].Versions
+	isHere := func(v *wire.Version) bool {
+		return slices.ContainsFunc(stays, func(e *wire.HistoryEntry) bool { return e.From < v.Until && v.Until <= e.Until })
+	}
+	var through int64
+	for ; len(versions) > 0 && isHere(versions[0]) && !j.unbounded; versions = versions[1:] {
+		through = versions[0].Until
+	}
+	if through != 0 {
+		j.unlessOthers(j.versions(ctx, stays[0].Attr.Ref(), through))
+	}
+	isOwn := j.from.client.uid == 0 || j.from.client.uid == stays[0].Attr.Uid
+	return !isOwn || !slices.ContainsFunc(versions, isHere)
 }
 
 func (j *discarding) isNew(ino uint64) bool {
@@ -106,11 +135,13 @@ func (j *discarding) below(ctx context.Context, dir *wire.Ref, name string) {
 				}
 				j.unlessOthers(err)
 			})
-		case deletedHere || len(e.Versions) == 0 || e.Until != 0 && e.Versions[0].Until > e.Until:
-		case e.Until != 0 && !past.BoundsDiscards:
-			j.spared.Store(e.Attr.Ino, nil)
+		case deletedHere || len(e.Versions) == 0:
+		case e.Until != 0:
+			j.mu.Lock()
+			j.moved[e.Attr.Ino], j.unbounded = append(j.moved[e.Attr.Ino], e), j.unbounded || !past.BoundsDiscards
+			j.mu.Unlock()
 		default:
-			j.workers.Leaf(ctx, &children, 1, func() { j.unlessOthers(j.versions(ctx, e.Attr.Ref(), e.Until)) })
+			j.workers.Leaf(ctx, &children, 1, func() { j.unlessOthers(j.versions(ctx, e.Attr.Ref(), 0)) })
 		}
 	}
 }

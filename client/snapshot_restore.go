@@ -108,7 +108,7 @@ var ErrPartlyRestored = errors.New("some files could not be put back")
 // RestoreSnapshot puts a file or a tree back as a snapshot has it. It only adds and replaces: names that the snapshot lacks
 // are left alone, and what is replaced is kept for seven days. What was deleted, or overwritten where it lies, comes back
 // with no copying, and a project's owner can do that for anyone. A file that has since been moved, linked or given other
-// permissions is copied back with the caller's own rights. No directory is made more open than it is.
+// permissions is copied back with the caller's own rights, and is the caller's unless a project's owner's copy can be proven. No directory is made more open than it is.
 // If the path leads through a snapshot, that one need not be named again. If the call is interrupted, call it again.
 func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done SnapshotRestored, err error) {
 	defer d.describe(ctx, &err, "restore", name)

@@ -298,7 +298,7 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 		return true
 	})
 	if err == nil && !o.All {
-		err = r.leaveSpent(ctx, above.toChange())
+		err = r.leaveSpent(ctx, above.toChange(), o.To == "")
 	}
 	if err == nil {
 		err = r.begin(ctx, d, name, top, o)

@@ -18,11 +18,11 @@ func (t Trashed) deletion() history.Deletion {
 }
 
 // leaveSpent strikes off the journals and locks that programs had finished with. If one is in doubt, the restore will fail.
-func (r *restoration) leaveSpent(ctx context.Context, from *Dir) error {
+func (r *restoration) leaveSpent(ctx context.Context, from *Dir, inPlace bool) error {
 	var spent []Trashed
 	for _, names := range r.inside {
 		for _, t := range names {
-			verdict, err := r.judge(ctx, from, t)
+			verdict, err := r.judge(ctx, from, t, inPlace)
 			if err != nil {
 				return err
 			}
@@ -42,20 +42,23 @@ func (r *restoration) leaveSpent(ctx context.Context, from *Dir) error {
 	return nil
 }
 
-func (r *restoration) judge(ctx context.Context, from *Dir, t Trashed) (history.Verdict, error) {
+func (r *restoration) judge(ctx context.Context, from *Dir, t Trashed, inPlace bool) (history.Verdict, error) {
 	guard, is := history.GuardNamed(path.Base(t.Path))
 	if !is || !t.Mode.IsRegular() {
 		return history.Wanted, nil
 	}
 	dir := history.Deletion{Deleted: cmp.Or(r.dirs[t.parent], history.NotDeleted)}
+	var earlier history.Deletion
 	if guarded, deleted := r.inside[t.parent][guard.Of]; deleted {
-		return guard.Judge(t.deletion(), guarded.deletion(), dir), nil
+		earlier = guarded.deletion()
 	}
-	var guarded history.Deletion
+	if !inPlace && earlier.Deleted != 0 { // they come back together, to another path
+		return guard.Judge(t.deletion(), earlier, dir), nil
+	}
 	if at, err := from.walk(ctx, path.Join(path.Dir(t.Path), guard.Of), false); err == nil {
-		guarded = history.Deletion{Written: at.attr.GetMtime(), Deleted: history.NotDeleted}
+		return guard.JudgeBeside(t.deletion(), earlier, history.Deletion{Written: at.attr.GetMtime(), Deleted: history.NotDeleted}, dir), nil
 	} else if !absent(err) && !errors.Is(err, wire.NotDirectory) && !errors.Is(err, wire.AccessDenied) {
 		return history.Wanted, err
 	}
-	return guard.Judge(t.deletion(), guarded, dir), nil
+	return guard.Judge(t.deletion(), earlier, dir), nil
 }

@@ -30,8 +30,6 @@ Among 1,700 seeds it found three ways through the first draft, after all the scr
 
 ## Left
 
-- X3151. A bystander's descriptor outlives the closing of a directory, as it does a `chmod`. Preventing that would mean copying every changed file below any private directory whose times had been set.
-- X3150. An inode does not remember that it was once exposed, by a hard link or a mode that has gone again. Whoever opened it then reads what is restored in place, as they would a later write. Seed 84 of the model shows it.
-- X3153. The project's top is not held to its old rights. Otherwise one new member would end all restores from older snapshots.
+- X3150, X3151 and X3153, which [366](366-what-a-restore-may-reveal.md) ends.
 - Two names of one file that are both copied become two files.
 - A directory's replaced extended attributes are not kept.

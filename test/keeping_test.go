@@ -128,3 +128,29 @@ func TestX3171ADiscardInMidUpgradeSparesAMovedFilesLaterVersions(t *testing.T) {
 	}
 	u.Run("versions", "discard", "/p")
 }
+
+func TestX3495ADiscardSparesTheVersionsOfAFileThatPassedThrough(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	ctx := t.Context()
+	g.Run("mkdir", "-p", "/p/scratch")
+	g.Run("versions", "on", "/p")
+	pass := func(texts ...string) {
+		succeed(t, c.Rename(ctx, "/p/thesis", "/p/scratch/thesis"))
+		for _, text := range texts {
+			succeed(t, writeInPlace(ctx, c, "/p/scratch/thesis", []byte(text), 0o644))
+		}
+		succeed(t, c.Rename(ctx, "/p/scratch/thesis", "/p/thesis"))
+	}
+	for _, text := range []string{"first", "second"} {
+		succeed(t, writeInPlace(ctx, c, "/p/thesis", []byte(text), 0o644))
+	}
+	pass()
+	g.Run("versions", "discard", "/p/scratch")
+	pass("third")
+	wantRefusal(t, g, "older ones from elsewhere", "versions", "discard", "/p/scratch")
+	if q := projectAt(t, c, "/p"); q.DeletedBytes != int64(len("first"+"second")) {
+		t.Errorf("the project is %+v", q)
+	}
+}

@@ -224,3 +224,17 @@ func TestX3075ARemovalThatPausedComesBackWhole(t *testing.T) {
 		t.Errorf("the tree has %q, want %q", got, names)
 	}
 }
+
+func TestX3490ARestoreLeavesTheJournalOfARebuiltDatabase(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, _ := startQuickGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	top := g.Mount(gridtest.North) + "/p"
+	shell(t, top, "mkdir run; cd run; echo old >db; rm db; echo >notes; echo undo >db-journal; echo rows >db; rm db-journal; touch -d tomorrow db; rm notes")
+	g.Run("trash", "restore", "/p/run")
+	if got := shell(t, top, "ls run"); got != "db notes" {
+		t.Errorf("the directory has %q", got)
+	}
+}

@@ -3,5 +3,5 @@
 - **Found by:** the model of restores, and a review of what it excused.
 - **Showed:** a private directory was opened, and another user opened a file there. Its owner's restore closed the directory and put the old secret into that file, where the other read it.
 - **Cause:** `site.unsealed` asks only whether the caller was kept out.
-- **Fix:** open. Asking that for everyone would copy each changed file below any private directory whose times had been set, and a project's owner could restore none of those. It needs the record that X3150 does.
-- **Test:** `TestX3151...`, expected to fail. The model excuses just this case, in `excuseBystanders`. It used to forget all of a bystander's descriptors, anywhere.
+- **Fix:** as for X3150, with the counts of the directories on the way.
+- **Test:** `TestX3151...`, and the model, which no longer excuses it.

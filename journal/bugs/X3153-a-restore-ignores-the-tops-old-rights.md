@@ -3,5 +3,6 @@
 - **Found by:** a review of the restore's rules.
 - **Showed:** a file was deleted, and the top then opened to others. After a restore they read it, though the snapshot keeps them out.
 - **Cause:** every directory but the top must guard its files as it did.
-- **Fix:** open. With the same check for the top, one new member would end all restores from older snapshots. Narrowing each restored file's own rights might do.
-- **Test:** `TestX3153...`, expected to fail. The model leaves tops' rights alone.
+- **Fix:** what comes back is closed to those whom the old top kept out. See [366](../366-what-a-restore-may-reveal.md).
+- **Test:** `TestX3153...`.
+- **Cost:** it can have a narrower mode than it had, and an overwritten file that they could have opened is copied.

@@ -71,6 +71,17 @@ func (g Guard) Judge(own, guarded, dir Deletion) Verdict {
 	return Wanted // a log that is replayed twice does no harm
 }
 
+// JudgeBeside is Judge where the guarded name is in use. Earlier is the last file that was deleted under it, or zero.
+func (g Guard) JudgeBeside(own, earlier, present, dir Deletion) Verdict {
+	if g.suffix == ".lock" || own.Written > earlier.Deleted || own.Deleted-tidiedWithin > earlier.Deleted {
+		return g.Judge(own, present, dir)
+	}
+	if own.Empty || g.Judge(own, earlier, dir) == Spent || g.Judge(own, present, dir) == Spent {
+		return Spent
+	}
+	return Doubtful // it would be played into another file than its own
+}
+
 func (f File) deletion() Deletion {
 	if isDir(f.Attr) {
 		return Deletion{Deleted: f.Entry.Until}

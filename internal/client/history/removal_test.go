@@ -65,3 +65,13 @@ func TestX3077ADeletedFileIsNotReplacedByALaterOne(t *testing.T) {
 		t.Errorf("the replaced entries are %v, want only %v", got, edited)
 	}
 }
+
+func TestX3490NoJournalComesBackBesideALaterDatabase(t *testing.T) {
+	const s = int64(time.Second)
+	earlier, present := Deletion{Written: 1 * s, Deleted: 10 * s}, Deletion{Written: 20 * s, Deleted: NotDeleted}
+	for name, own := range map[string]Deletion{"db-journal": {20 * s, 20*s + 1, false}, "db.lock": {20 * s, 20*s + 1, true}, "db-wal": {2 * s, 10*s + 1, false}} {
+		if g, _ := GuardNamed(name); g.JudgeBeside(own, earlier, present, Deletion{Deleted: NotDeleted}) != Spent {
+			t.Errorf("%s is not taken to be spent", name)
+		}
+	}
+}

@@ -181,6 +181,7 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	keepers := dir.ownKeepers(c.tx, nil)
 	c.tx.Put(entryKey(dir.ino, name), withStamp(codec.NewWriter(16).Ino(n.ino).Uint32(n.kind()>>12), keepers.Stamp()))
 	n.links++
+	n.guarded.moved = n.guarded.moved || n.parent != dir.ino
 	if n.misplacedIn(dir) {
 		if err := n.adoptInto(c.tx, dir.project, c.env.Now); err != nil {
 			return err

@@ -56,6 +56,10 @@ type inode struct {
 	stored  standing // likewise
 	parked  bool     // it is gone, but for the snapshots that show it
 
+	exposures  uint64   // see exposure.go
+	guarded    guarding // likewise
+	forAnother bool     // a restore made it for its old owner, so the session that numbered it has no rights by that
+
 	access     acl.List // nil unless it says more than the mode
 	hasXattrs  bool
 	reclaiming bool // its contents are partly dropped, so it counts as gone
@@ -93,6 +97,8 @@ const (
 	hasImaging
 	isParked
 	wasJoined
+	wasExposed
+	isForAnother
 	endOfFlags
 )
 
@@ -114,6 +120,7 @@ func (n *inode) encode() []byte {
 	flags |= flag(hasDigests, n.currentDigests() != nil) | flag(wasDelegated, n.delegation != 0)
 	flags |= flag(hasStamps, n.stamps != stamps{}) | flag(hasKept, n.kept != keptVersions{})
 	flags |= uint64(n.choice) | flag(hasImaging, !n.imaging.isZero()) | flag(isParked, n.parked) | flag(wasJoined, n.joined != 0)
+	flags |= flag(wasExposed, n.exposures != 0) | flag(isForAnother, n.forAnother)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -154,6 +161,9 @@ func (n *inode) encode() []byte {
 	if n.joined != 0 {
 		w = w.Int(n.joined - n.ctime)
 	}
+	if n.exposures != 0 {
+		w = w.Uint(n.exposures)
+	}
 	switch n.kind() {
 	case typeFile:
 		return n.contents.Append(w)
@@ -185,7 +195,7 @@ func (n *inode) decode(ino uint64, value []byte) error {
 	*n = inode{
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
 		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
-		choice: choice(flags & (choseBehind | choseStrict)), parked: flags&isParked != 0,
+		choice: choice(flags & (choseBehind | choseStrict)), parked: flags&isParked != 0, forAnother: flags&isForAnother != 0,
 	}
 	n.mtime = n.ctime + r.Int()
 	n.atime = n.ctime + r.Int()
@@ -230,6 +240,11 @@ func (n *inode) decode(ino uint64, value []byte) error {
 			r.Fail()
 		}
 	}
+	if flags&wasExposed != 0 {
+		if n.exposures = r.Uint(); n.exposures == 0 {
+			r.Fail()
+		}
+	}
 	switch n.kind() {
 	case typeFile:
 		contents, rest, err := catalog.DecodeContents(r.Rest())
@@ -244,7 +259,7 @@ func (n *inode) decode(ino uint64, value []byte) error {
 	default:
 		n.rdev = r.Uint32()
 	}
-	n.charged, n.stored = n.charge(), n.standing()
+	n.charged, n.stored, n.guarded = n.charge(), n.standing(), n.guarding()
 	return r.Close("inode")
 }
 
@@ -271,6 +286,7 @@ func (n *inode) store(tx *quota.Txn) {
 	}
 	n.preserve(tx)
 	n.restamp(tx)
+	n.countExposure(tx)
 	tx.Put(inodeKey(n.ino), n.encode())
 	charge := n.charge()
 	tx.Move(n.charged, charge)

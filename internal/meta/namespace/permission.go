@@ -227,7 +227,7 @@ func (c *call) held(n *inode, g *wire.Grant) rights {
 		return 0
 	case g.Ino == n.ino:
 		return rightsOf(g.Read, g.Write)
-	case g.Ino == 0 && numbers(c.r, g.Session, n.ino) && n.kind() == typeFile:
+	case g.Ino == 0 && numbers(c.r, g.Session, n.ino) && n.kind() == typeFile && !n.forAnother:
 		return mayRead | mayWrite
 	}
 	return 0

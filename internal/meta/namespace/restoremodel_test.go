@@ -29,7 +29,6 @@ type restoreModel struct {
 	snapshots []string
 	written   int
 	history   []string
-	closed    map[uint64]bool // the directories whose rights a restore has changed since the last change that was none
 }
 
 type modelUser struct {
@@ -167,7 +166,7 @@ func (m *restoreModel) change(u *modelUser) {
 		op = save
 	case x < 11:
 		op = &wire.Link{File: ref(file), Dir: ref(dir), Name: name}
-	case len(old) == 1: // a top stays as it is, because of the known bug X3153
+	case len(old) == 1: // a top stays as it is, since every user must be able to look at the snapshots
 		return
 	case x < 14:
 		op = &wire.Rename{FromDir: ref(path.Dir(old)), FromName: []byte(path.Base(old)), ToDir: ref(dir), ToName: name}
@@ -183,7 +182,6 @@ func (m *restoreModel) change(u *modelUser) {
 		for _, u := range m.users {
 			clear(u.keptOpen)
 		}
-		clear(m.closed)
 		m.look()
 	}
 }
@@ -202,12 +200,8 @@ func (m *restoreModel) judge(caller *modelUser, mayReplace func(string) bool, re
 	whole := restore()
 	after, lasting := m.treeAt(""), map[string]bool{}
 	for p, f := range after {
-		if f.kind == typeDir && before[p].ino == f.ino && before[p].attrs != f.attrs {
-			m.closed[f.ino] = true
-		}
 		lasting[fmt.Sprint(asideSuffix.ReplaceAllString(p, ""), f)] = true
 	}
-	m.excuseBystanders(caller, after)
 	gained := m.look()
 	for p, was := range before {
 		if !lasting[fmt.Sprint(asideSuffix.ReplaceAllString(p, ""), was)] && !mayReplace(p) {
@@ -229,19 +223,6 @@ func (m *restoreModel) judge(caller *modelUser, mayReplace func(string) bool, re
 		}
 	}
 	return gained
-}
-
-// excuseBystanders forgets what others had open below the directories that restores have closed. That is the known bug X3151.
-func (m *restoreModel) excuseBystanders(caller *modelUser, tree map[string]modelFile) {
-	for p, f := range tree {
-		for dir := path.Dir(p); dir != "."; dir = path.Dir(dir) {
-			for _, u := range m.users {
-				if u != caller && m.closed[tree[dir].ino] {
-					delete(u.keptOpen, f.ino)
-				}
-			}
-		}
-	}
 }
 
 // hasNewName reports whether one of a file's hard links has come back, and with it the rights that it gave.
@@ -335,7 +316,7 @@ func TestRestoresOnlyAddAndReplace(t *testing.T) {
 	for seed := range *restoreSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m := &restoreModel{grid: newGrid(t), closed: map[uint64]bool{}, random: rand.New(rand.NewPCG(seed, 1))}
+			m := &restoreModel{grid: newGrid(t), random: rand.New(rand.NewPCG(seed, 1))}
 			ada := m.root.as(1000, 100, 200)
 			token := ada.withScopes(scopes{"/p": auth.Read | auth.Modify | auth.Create}).as(1000, 100, 200)
 			for i, c := range []*client{m.root, ada, m.root.as(1001, 100), m.root.as(1002, 200), token} {

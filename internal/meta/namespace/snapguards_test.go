@@ -26,7 +26,8 @@ func TestX2270ARestoreDoesNotOpenWhatAMemberHasSinceMadePrivate(t *testing.T) {
 
 		totals := owner.restoreFromS("")
 		owner.refused(wire.AccessDenied, lookupOf(dir+"/secret"))
-		equal(t, "the paths that are reported", totals.Left, 1)
+		equal(t, "the paths that are reported", totals.Left, flag(1, dir == "p/d"))
+		equal(t, "the owner of the file", root.stat("p/d/f").Uid, 1001)
 		member.wantText(dir+"/secret", "secret")
 		equal(t, "what the member leaves", member.restoreFromS("").Left, flag(1, dir == "p/d"))
 		equal(t, "that it has its old mode", root.stat("p/d").Mode == typeDir|0o755, dir != "p/d")

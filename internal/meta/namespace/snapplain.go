@@ -60,6 +60,8 @@ type whereabouts struct {
 	path    string
 	then    *inode // what the snapshot has there, if the way is still guarded as it was
 	private bool   // the way keeps out some whom the top lets in
+	exposed bool   // a directory on the way, below the top, has been since the snapshot
+	ajar    bool   // the top has, and no directory on the way kept the newcomers out
 }
 
 func (r *restoration) whereIs(ino uint64, height int) whereabouts {
@@ -70,9 +72,14 @@ func (r *restoration) whereIs(ino uint64, height int) whereabouts {
 	if dir, err := loadAnyInode(r.r, ino); ino == r.from.project {
 		w.path = "."
 		w.then, _ = r.from.inode(ino)
+		w.ajar = w.then == nil || w.then.exposures != r.top.exposures || !r.top.givesNoMore(w.then, mayExec)
 	} else if err == nil && !dir.isTop() && ino != wire.RootIno && height > 0 {
 		if above := r.whereIs(dir.parent, height-1); above.path != "" {
-			w = whereabouts{joinPath(above.path, dir.name), r.from.child(above.then, dir.name), above.private || !r.top.guardsLike(dir)}
+			was, _ := r.from.inode(ino) // if it is new, what came into it has counted that itself
+			w = whereabouts{
+				path: joinPath(above.path, dir.name), then: r.from.child(above.then, dir.name), private: above.private || !r.top.guardsLike(dir),
+				exposed: above.exposed || was != nil && was.exposures != dir.exposures, ajar: above.ajar && (was == nil || r.admitsNewcomers(was)),
+			}
 		}
 		if w.then != nil && !dir.guardsLike(w.then) {
 			w.then = nil

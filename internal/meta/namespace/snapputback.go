@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -20,7 +21,8 @@ import (
 //   - What it replaces is kept as the safety net would keep it.
 //
 // A blob belongs to one inode. So the old inode is used again where that is plainly safe (snapplain.go), which copies
-// nothing. Anything else gets a new one. The caller brings its bytes, and so may have only what it could make by hand.
+// nothing. Anything else gets a new one. The caller brings its bytes, and so may have only what it could make by hand,
+// unless their digests prove them.
 // The project's owner may do all the rest, even for files that it cannot reach.
 //
 // See journal/341-a-restore-only-adds-and-replaces.md.
@@ -53,24 +55,35 @@ func (r *restoration) restoreOne(at site, name []byte, then *inode) error {
 		return errIsProject
 	case then.isDir() && (inPlace || r.standsIn(p.file, then)):
 		return r.restoreDir(at, p.file, then)
-	case inPlace, !r.looksRestored(p, then):
+	case inPlace, !r.looksRestored(at, p, then):
 	case !then.hasBytes():
 		return nil
-	case r.mayCopy(at, p, then) == nil:
+	case r.mayCopy(at, p, then) == nil || r.mayCopyFor(at, p, then):
+		r.vouchIfChanged(p.file, then)
 		return errMayBeCopy
 	}
 	sameBytes, err := r.hasBytesOf(n, then)
 	switch fits := !errors.Is(err, wire.TooLarge); {
 	case err != nil && fits:
 		return err
-	case inPlace && sameBytes && r.looksRestored(p, then):
+	case inPlace && sameBytes && r.looksRestored(at, p, then):
+		r.vouchIfChanged(n, then)
 		return nil
-	case fits && r.isPlain(at, p, n, then):
+	case fits && r.isPlain(at, p, n, then) && (sameBytes || !r.wasExposed(n, then)):
 		return r.reuse(at, p, n, then, sameBytes)
+	case then.hasBytes() && r.mayCopyFor(at, p, then):
+		return errNeedsCopy
 	case then.hasBytes():
 		return cmp.Or(r.mayCopy(at, p, then), errNeedsCopy)
 	}
 	return r.makeAnew(at, p, n, then)
+}
+
+// vouchIfChanged is for a file that is found in place. An earlier run may have put it back, and then failed for want of a copy.
+func (r *restoration) vouchIfChanged(n, then *inode) {
+	if (n.ino != then.ino || n.ctime != then.ctime) && n.hasBytes() && !catalog.LacksCopy(r.r, n.ino, n.contents) {
+		r.vouchFor(n)
+	}
 }
 
 func (n *inode) hasBytes() bool { return n.contents.Size > 0 }
@@ -85,13 +98,13 @@ func (r *restoration) hasBytesOf(n, then *inode) (bool, error) {
 }
 
 // looksRestored reports whether what has a name differs from the snapshot's file, or from the caller's copy of it, in its bytes at most.
-func (r *restoration) looksRestored(p place, then *inode) bool {
+func (r *restoration) looksRestored(at site, p place, then *inode) bool {
 	n := p.file
 	if n == nil || n.contents.Size != then.contents.Size || n.rdev != then.rdev || !bytes.Equal(n.target, then.target) {
 		return false
 	}
-	return r.hasLooks(n, looks{then, r.from.xattrsOf(then)}) || r.hasLooks(n, r.looksOf(then)) ||
-		n.ino != then.ino && then.hasBytes() && r.hasLooks(n, r.looksOfCopy(then, p.dir))
+	return r.hasLooks(n, looks{then, r.from.xattrsOf(then)}) || r.hasLooks(n, r.looksOf(at, then)) ||
+		n.ino != then.ino && then.hasBytes() && r.hasLooks(n, r.looksOfCopy(at, then, p.dir))
 }
 
 // standsIn reports whether what has a directory's name now is to take its files, and not be moved aside.
@@ -104,8 +117,12 @@ func (r *restoration) standsIn(now, then *inode) bool {
 }
 
 func (r *restoration) restoreDir(at site, n, then *inode) error {
+	if r.hasLooks(n, r.looksOf(at, then)) {
+		return nil
+	}
+	at.ajar = false // newcomers keep what they have
 	switch {
-	case r.hasLooks(n, r.looksOf(then)):
+	case r.hasLooks(n, r.looksOf(at, then)):
 		return nil
 	case !then.narrows(n), !r.owns(n) && !slices.Equal(n.defaults, then.defaults):
 		return errClosed
@@ -115,7 +132,7 @@ func (r *restoration) restoreDir(at site, n, then *inode) error {
 	if err := r.touch(n); err != nil {
 		return err
 	}
-	return r.finishWith(n, r.looksOf(then))
+	return r.finishWith(n, r.looksOf(at, then))
 }
 
 // readmitOwner gives a directory's owner its own old rights, even if nobody else may have theirs. It could take them by hand.
@@ -169,6 +186,12 @@ func (r *restoration) mayCopy(at site, p place, then *inode) error {
 	return nil
 }
 
+// mayCopyFor reports whether the project's owner may bring a member's file back as that member's, if its bytes prove to be the old ones.
+func (r *restoration) mayCopyFor(at site, p place, then *inode) bool {
+	closed := p.file != nil && p.file.ino == then.ino && !p.file.hasRightsOf(then)
+	return r.forAll && !r.owns(then) && !closed && at.searched && at.reached && r.permits(then, mayRead) && gate.Retired(r.r)
+}
+
 // reuse gives the old inode its name, contents and attributes. Whoever may write another's file may restore its contents.
 func (r *restoration) reuse(at site, p place, n, then *inode, sameBytes bool) (err error) {
 	inPlace, keeper := p.file != nil && p.file.ino == n.ino, quota.SafetyNet(n.uid)
@@ -186,6 +209,9 @@ func (r *restoration) reuse(at site, p place, n, then *inode, sameBytes bool) (e
 	case sameBytes:
 		return nil
 	}
+	if inPlace && sameBytes && n.mode&0o077 == then.mode&0o077 { // it shows nothing new
+		at.ajar = false
+	}
 	if err == nil && !inPlace {
 		if n.links == 0 {
 			r.revive(n, p.dir)
@@ -201,7 +227,7 @@ func (r *restoration) reuse(at site, p place, n, then *inode, sameBytes bool) (e
 		n.mode = r.unprivileged(n)
 		return r.finish(n, false)
 	}
-	return r.finishWith(n, r.looksOf(then))
+	return r.finishWith(n, r.looksOf(at, then))
 }
 
 // makeAnew is for a file of any type that has no bytes. The caller has no say in it, so it can have its old owner.
@@ -219,6 +245,7 @@ func (r *restoration) makeAnew(at site, p place, old, then *inode) error {
 	n := &inode{
 		ino: r.op.Inos[r.numbered], mode: then.mode, ctime: r.now, project: p.dir.project, stamps: r.newStamps(),
 		target: then.target, rdev: then.rdev, choice: (then.choice | old.choice) & choseStrict,
+		forAnother: !r.owns(then) && gate.Retired(r.r),
 	}
 	r.numbered++
 	if err := r.checkUnused(n.ino); err != nil {
@@ -227,7 +254,7 @@ func (r *restoration) makeAnew(at site, p place, old, then *inode) error {
 	if err := r.giveName(at, p, n); err != nil {
 		return err
 	}
-	return r.finishWith(n, r.looksOf(then))
+	return r.finishWith(n, r.looksOf(at, then))
 }
 
 // makeCopy is makeAnew for a file whose bytes the caller has brought.
@@ -244,8 +271,9 @@ func (r *restoration) makeCopy(at site, name []byte, then *inode, op *wire.Creat
 		return nil, errIsProject
 	}
 	n, err := r.newInode(p.dir, typeFile, op)
-	if err := cmp.Or(err, r.mayCopy(at, p, then)); err != nil {
-		return nil, err
+	refusal, forAnother := r.mayCopy(at, p, then), r.mayCopyFor(at, p, then)
+	if err != nil || refusal != nil && !forAnother {
+		return nil, cmp.Or(err, refusal)
 	}
 	if err := r.giveName(at, p, n); err != nil {
 		return nil, err
@@ -253,7 +281,13 @@ func (r *restoration) makeCopy(at site, name []byte, then *inode, op *wire.Creat
 	if err := r.applySave(n, op.Save, true, false); err != nil {
 		return nil, err
 	}
-	return n, r.finishWith(n, r.looksOfCopy(then, p.dir))
+	if forAnother && n.contents.Size == then.contents.Size && catalog.IsCopyOf(r.r, n.ino, then.ino, then.imaging.pinned) {
+		n.forAnother, n.digests = true, digests{n.contents.Generation, then.currentDigests()}
+		return n, r.finishWith(n, r.looksOf(at, then))
+	} else if refusal != nil {
+		return nil, refusal
+	}
+	return n, r.finishWith(n, r.looksOfCopy(at, then, p.dir))
 }
 
 // revive prepares an inode that has no name to be given one.
@@ -337,17 +371,17 @@ type looks struct {
 	xattrs xattrs
 }
 
-func (r *restoration) looksOf(then *inode) looks {
+func (r *restoration) looksOf(at site, then *inode) looks {
 	l := looks{new(*then), r.from.xattrsOf(then)}
 	if !then.isDir() && !r.who.Root() { // a privilege may have been withdrawn for good reason
 		l.mode = r.unprivileged(then)
 	}
-	return l
+	return r.closeToNewcomers(at, l)
 }
 
 // looksOfCopy has only what the caller may give a file of its own. Under another group, it lets in only whom the old one surely did.
-func (r *restoration) looksOfCopy(then, dir *inode) looks {
-	l := r.looksOf(then)
+func (r *restoration) looksOfCopy(at site, then, dir *inode) looks {
+	l := r.looksOf(at, then)
 	if r.who.Root() {
 		return l
 	}
@@ -362,7 +396,7 @@ func (r *restoration) looksOfCopy(then, dir *inode) looks {
 	}
 	all := then.leastOfGroups() & then.mode & 0o7
 	l.mode, l.access = l.mode&^(setgid|0o077)|all<<3|all, nil
-	return l
+	return r.closeToNewcomers(at, l)
 }
 
 func (r *restoration) hasLooks(n *inode, l looks) bool {

@@ -56,6 +56,7 @@ type site struct {
 	reached  bool // likewise, now
 	named    bool // the caller may be told its path
 	unsealed bool // it, or one above it, kept the caller out then, and may have let it open the files since
+	ajar     bool // some can search it now whom the project's top kept out then
 }
 
 // progressKey is for the place at which a restore goes on. The server keeps that, as it has names that the caller must not learn.
@@ -147,6 +148,9 @@ func (c *call) restoreCopy(op *wire.Create) (res result, err error) {
 		res.file, err = r.makeCopy(at, name, then, op)
 		return err
 	})
+	if res.file != nil && res.file.forAnother {
+		res.rights = mayRead
+	}
 	return res, cmp.Or(r.from.Err, err)
 }
 
@@ -159,7 +163,7 @@ func (r *restoration) run(names [][]byte, visit func(at site, name []byte, then 
 	if top == nil || len(names) > maxWalked {
 		return wire.NameTooLong
 	}
-	at := site{path: ".", then: top, now: top.ino, searched: r.permits(top, mayExec), reached: true, named: true}
+	at := site{path: ".", then: top, now: top.ino, searched: r.permits(top, mayExec), reached: true, named: true, ajar: !r.top.givesNoMore(top, mayExec)}
 	if len(names) == 0 && at.searched { // the top's own rights stay as they are, since they say who belongs to the project now
 		return r.restoreEntries(at)
 	}
@@ -195,6 +199,7 @@ func (r *restoration) run(names [][]byte, visit func(at site, name []byte, then 
 func (r *restoration) siteBelow(at site, name []byte, then, now *inode) site {
 	untouched := now.ino == then.ino && (now.revision == then.revision || now.ctime == now.stamps.born)
 	return site{
+		ajar:     at.ajar && (r.admitsNewcomers(now) || now.uid != then.uid),
 		unsealed: at.unsealed || !untouched && !r.permits(then, mayExec),
 		path:     joinPath(at.path, name), then: then, now: now.ino, named: r.mayTellNames(at),
 		searched: at.searched && r.permits(then, mayExec), reached: at.reached && r.permits(now, mayExec),

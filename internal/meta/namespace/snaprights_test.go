@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // restoreUnderDescriptor has a member restore a secret, while the project's owner holds open the file that once had it.
@@ -31,12 +30,10 @@ func restoreUnderDescriptor(t *testing.T, byLink bool) {
 }
 
 func TestX3150NoSecretIsRestoredIntoAFileThatWasOpenedByALinkThatHasGone(t *testing.T) {
-	knownbug.Open(t, "X3150")
 	restoreUnderDescriptor(t, true)
 }
 
 func TestX3151NorIntoOneThatABystanderOpenedBeforeTheRestoreClosedItsDirectory(t *testing.T) {
-	knownbug.Open(t, "X3151")
 	restoreUnderDescriptor(t, false)
 }
 
@@ -65,7 +62,6 @@ func TestX3152ARestoreDoesNotReplaceWhatItHasJustMovedAside(t *testing.T) {
 }
 
 func TestX3153ARestoreShowsNothingToThoseWhomTheTopKeptOut(t *testing.T) {
-	knownbug.Open(t, "X3153")
 	root, owner, _ := snapProject(t)
 	owner.setText("p/f", "secret")
 	owner.snap("s")
@@ -90,4 +86,62 @@ func TestX3155AMemberWhoHasShutHimselfOutRestoresHisFiles(t *testing.T) {
 	member.wantText("p/d/f", "old")
 	equal(t, "his own rights", root.stat("p/d").Mode&0o700, 0o700)
 	equal(t, "what a second restore changes", member.restoreFromS("").Changed, 0)
+}
+
+func TestX3153WhatComesBackIsClosedOnlyToNewcomers(t *testing.T) {
+	root, owner, member := snapProject(t)
+	for _, dir := range []string{"p/gone", "p/stays"} {
+		owner.create(dir, typeDir|0o755)
+	}
+	for _, p := range []string{"p/gone/f", "p/stays/f", "p/stays/same"} {
+		owner.setText(p, "secret")
+		owner.ok(owner.chmodOf(p, 0o644))
+	}
+	owner.snap("s")
+	owner.ok(owner.removeOf("p/gone/f", false))
+	owner.ok(owner.removeOf("p/gone", true))
+	owner.setText("p/stays/f", "public")
+	owner.ok(owner.chmodOf("p", 0o775))
+	outsider := root.as(1002, 200)
+	opened := outsider.ok(&wire.Open{File: outsider.ref("p/stays/f"), Read: true})
+
+	equal(t, "what is left", owner.restoreFromS("").Left, 0)
+	for p, mode := range map[string]uint32{"p": 0o775, "p/gone": 0o750, "p/gone/f": 0o644, "p/stays": 0o755, "p/stays/f": 0o640, "p/stays/same": 0o644} {
+		equal(t, "the mode of "+p, root.stat(p).Mode&permMask, mode)
+	}
+	member.wantText("p/gone/f", "secret")
+	member.wantText("p/stays/f", "secret")
+	equal(t, "the open file", inlineContents(outsider.ok(&wire.Open{File: opened.Attr.Ref(), Read: true, Held: opened.Grant})), "public")
+	again := owner.restoreFromS("")
+	equal(t, "what a second restore changes or leaves", again.Changed+again.Left, 0)
+}
+
+func TestX3076AProvenCopyBelongsToItsOldOwner(t *testing.T) {
+	root, owner, member := snapProject(t)
+	member.create("p/his", typeDir|0o755)
+	names := []string{"p/shared", "p/his/f"}
+	for _, p := range names {
+		member.setText(p, "good")
+		member.ok(member.chmodOf(p, 0o644))
+	}
+	owner.snap("s")
+	for _, p := range names {
+		member.ok(member.renameOf(p, p+"~"))
+		member.setText(p, "bad")
+	}
+	listing := owner.restoreFromSOf("his/f")
+	listing.Copies = true
+	forged := owner.createOf("p/his/f", 0o600)
+	forged.Save, forged.Replace, forged.Restores = owner.appendOf(nil, nil, "evil"), wire.Create_UNLINK, owner.ok(listing).Restored.Copies[0]
+	owner.refused(wire.NotPermitted, forged)
+
+	equal(t, "what is left", owner.restoreFromS("").Left, 0)
+	sessions := &wire.Grant{Holder: owner.peer.Holder(), Session: owner.session}
+	root.env.Seal.SealGrant(sessions)
+	for _, p := range names {
+		member.wantText(p, "good")
+		member.wantText(p+"~", "good")
+		equal(t, "the owner of "+p, root.stat(p).Uid, 1001)
+		owner.refused(wire.AccessDenied, owner.appendOf(owner.ref(p), sessions, "evil"))
+	}
 }

@@ -166,7 +166,6 @@ func TestY26TheMarkFollowsNamesAndAttributes(t *testing.T) {
 }
 
 func TestX3110ARestoreThatIsRunAgainWaitsForWhatTheFirstLeftShort(t *testing.T) {
-	knownbug.Open(t, "X3110")
 	g := newReturning(t)
 	g.project("p", 1<<30, 100)
 	g.leave()

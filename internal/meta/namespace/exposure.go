@@ -1,0 +1,88 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/base/gate"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
+)
+
+// A descriptor outlives the rights by which it was opened:
+//
+//  1. A snapshot has a private file's secret, which is then overwritten.
+//  2. The file is public for a while, by a mode or a name of its own or of a directory's, and someone opens it.
+//  3. A restore puts the secret back into that inode.
+//
+// So an inode that a snapshot may show counts its exposures, and step 3 makes a copy if any count
+// on the way differs from the snapshot's. See journal/366-what-a-restore-may-reveal.md.
+
+// A guarding is what decided who could open an inode when it was last stored. It is zero for a new one.
+type guarding struct {
+	mode, uid, gid uint32
+	access         acl.List
+	moved          bool // it has since been given a name in another directory
+}
+
+func (n *inode) guarding() guarding {
+	return guarding{mode: n.mode, uid: n.uid, gid: n.gid, access: n.access}
+}
+
+// countExposure is for an inode that is being stored.
+func (n *inode) countExposure(r kv.Reader) {
+	was := n.guarded
+	if n.guarded = n.guarding(); was.mode == 0 || n.imaging.stamp == 0 {
+		return
+	}
+	lets := mayRead
+	if n.isDir() {
+		lets = mayExec
+	}
+	if (was.moved || !n.givesNoMore(&inode{mode: was.mode, uid: was.uid, gid: was.gid, access: was.access}, lets)) && gate.Retired(r) {
+		n.exposures++
+	}
+}
+
+// wasExposed reports whether someone whom the snapshot keeps from a file may have opened it since.
+func (r *restoration) wasExposed(n, then *inode) bool {
+	dirs := []uint64{n.parent}
+	if n.links > 1 {
+		dirs = r.dirsOf(n)
+	}
+	return n.exposures != then.exposures || slices.ContainsFunc(dirs, func(dir uint64) bool {
+		w := r.whereIs(dir, maxWalked)
+		return w.exposed || w.ajar && r.admitsNewcomers(then)
+	})
+}
+
+// The project's top keeps its present rights, since they say who belongs to the project now. If those admit newcomers,
+// what comes back is closed to them, at the first directory or file that the restore can give a mode.
+
+// withheldFromNewcomers returns the bits of an inode's mode that could admit someone whom the snapshot's top keeps out.
+func (r *restoration) withheldFromNewcomers(n *inode) uint32 {
+	top, _ := r.from.inode(r.from.project)
+	switch {
+	case top == nil:
+		return 0o077
+	case top.leastOfGroups()&top.mode&uint32(mayExec) != 0:
+		return 0
+	case top.leastOfGroups()&uint32(mayExec) != 0 && n.gid == top.gid && !slices.ContainsFunc(n.access, top.lacksEntryFor):
+		return 0o007
+	}
+	return 0o077
+}
+
+func (n *inode) lacksEntryFor(e acl.Entry) bool {
+	return e.Tag.Named() && !slices.ContainsFunc(n.access, func(own acl.Entry) bool { return acl.Compare(own, e) == 0 })
+}
+
+func (r *restoration) admitsNewcomers(n *inode) bool { return n.mode&r.withheldFromNewcomers(n) != 0 }
+
+// closeToNewcomers narrows what is to be given to a file at a site that they can reach.
+func (r *restoration) closeToNewcomers(at site, l looks) looks {
+	if at.ajar {
+		l.mode &^= r.withheldFromNewcomers(l.inode)
+		l.access = l.access.WithMode(l.mode)
+	}
+	return l
+}

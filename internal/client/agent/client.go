@@ -165,7 +165,7 @@ func (c *Client) exchange(ctx context.Context, target string, sent io.Reader, ch
 func (c *Client) CheckWritable() error {
 	switch {
 	case c.Mount.ReadOnly:
-		return wire.Errorf(wire.ReadOnly, "the mount on %s is read-only; use one that is not", c.Mount.Dir)
+		return wire.Errorf(wire.ReadOnly, "the mount is read-only; use one that is not, in place of %s", c.Mount.Dir)
 	case c.Refusal != "":
 		return errors.New(c.Refusal)
 	}

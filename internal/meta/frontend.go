@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,7 +81,7 @@ func (c call) answer(reply *wire.Reply) {
 	if c.from.count != nil {
 		c.from.count(c.Request, reply.Failure)
 	}
-	if reply.Failure == nil && (c.GetSetLock() != nil || c.GetKeepAlive() != nil) {
+	if reply.Failure == nil && (c.GetSetLock() != nil || c.GetKeepAlive() != nil || reply.Leased != nil) {
 		c.from.holders.heard(c.Session, c.from)
 	}
 	c.from.queue(reply, c.cost)
@@ -109,9 +110,9 @@ type caller struct {
 	primary *primary.Primary
 	parked  []call
 
-	holders      *lockHolders
-	lockSession  uint64        // guarded by their lock
-	lockQuestion atomic.Uint64 // to be sent
+	holders     *lockHolders
+	lockSession uint64          // guarded by their lock
+	questions   unsentQuestions // guarded by mu
 
 	committed atomic.Pointer[wire.Position] // to be sent
 	watched   uint64                        // a session; guarded by the commitWatch's lock
@@ -423,9 +424,12 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.mu.Lock()
 		replies, provisional, cost, tell := c.replies, c.provisional, c.cost, c.pinged
 		c.replies, c.provisional, c.cost, c.pinged = nil, nil, primary.Cost{}, false
+		questions := c.questions
+		c.questions = unsentQuestions{}
 		c.mu.Unlock()
 
-		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), LockQuestion: c.lockQuestion.Swap(0), EchoWanted: c.TakeEchoWanted()}
+		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), EchoWanted: c.TakeEchoWanted()}
+		batch.LockQuestion, batch.FilesOpened = questions.newest, slices.Sorted(maps.Keys(questions.files))
 		batch.Stamp = int64(f.now()) // after that, so that it is late enough
 		batch.LastSync, batch.KeepAliveStretch = int64(f.database.LastSync()), int64(f.keepAlives.stretch(time.Duration(batch.Stamp)))
 		// A crowd is not told, as it would answer with pings.

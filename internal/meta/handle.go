@@ -24,11 +24,13 @@ func (f *frontend) startHandling(c call) {
 func (f *frontend) handle(c call) {
 	var reply *wire.Reply
 	var err error
-	var ask bool
+	var holders []uint64
 	work := func() {
 		reply = f.rules.Contain(c.from.Peer, func() (reply *wire.Reply) {
 			reply, err = f.carryOut(c)
-			ask = err == nil && c.GetAskHolder() != nil && f.mayHoldLocks(c.GetAskHolder().Session)
+			if err == nil && c.GetAskHolder() != nil {
+				holders, err = f.holdersToAsk(c)
+			}
 			return reply
 		})
 	}
@@ -42,10 +44,28 @@ func (f *frontend) handle(c call) {
 		c.refuse(err)
 		return
 	}
-	if ask { // which is only waiting, and so takes no turn
-		f.lockHolders.ask(c.from.Ctx, c.GetAskHolder().Session)
+	if len(holders) > 0 { // which is only waiting, and so takes no turn
+		reply.More = f.lockHolders.ask(c.from.Ctx, holders, c.GetAskHolder().Opened.GetIno())
 	}
 	c.answer(reply)
+}
+
+// holdersToAsk returns the sessions that an AskHolder is to wait for.
+func (f *frontend) holdersToAsk(c call) ([]uint64, error) {
+	switch ask := c.GetAskHolder(); {
+	case ask.Wait != nil:
+		return nil, f.lockHolders.noteWait(c.from, ask.Session, ask.Wait, f.now())
+	case ask.Opened != nil:
+		if ask.Opened.Holder != c.from.Peer.Holder() || !f.rules.Seal.CheckGrant(ask.Opened) {
+			return nil, wire.AccessDenied
+		}
+		view := f.database.View(metadb.Latest)
+		sessions := namespace.OtherWriters(view, ask.Opened.Ino, c.Session)
+		return sessions, view.Close()
+	case f.mayHoldLocks(ask.Session):
+		return []uint64{ask.Session}, nil
+	}
+	return nil, nil
 }
 
 // inTurn reports false if the stream ended before the call's turn came.
@@ -73,7 +93,7 @@ func (f *frontend) carryOut(c call) (*wire.Reply, error) {
 	case *wire.Request_WatchCommits:
 		return f.watchCommits(c)
 	case *wire.Request_AnswerHolder:
-		f.lockHolders.answered(c.from, op.AnswerHolder.GetQuestion())
+		f.lockHolders.answered(c.from, op.AnswerHolder)
 		return &wire.Reply{}, nil
 	}
 	p := f.driver.primary.Load()

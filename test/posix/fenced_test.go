@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -176,7 +175,6 @@ func TestX3063ADeadlockFailsOnlyOneWaiter(t *testing.T) {
 }
 
 func TestX3191ADeadlockAcrossMountsIsReported(t *testing.T) {
-	knownbug.Open(t, "X3191")
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")

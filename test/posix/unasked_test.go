@@ -161,7 +161,6 @@ func runThroughACut(t *testing.T, g *gridtest.Grid, site string, dir twins, job 
 }
 
 func TestJ6NoOverwriteIsDatedBeforeAReadThatLackedIt(t *testing.T) {
-	knownbug.Open(t, "J6")
 	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
@@ -178,7 +177,6 @@ print(flush=True); input(); os.close(fd)`, dir.here)
 }
 
 func TestX3190HalfOfARewriteIsNotSavedSomeTimeAfterAStat(t *testing.T) {
-	knownbug.Open(t, "X3190")
 	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
@@ -191,4 +189,56 @@ os.write(os.open(sys.argv[1], os.O_RDWR), b"NN"); print(flush=True); input()`, f
 	time.Sleep(wire.MaxShownSkew)
 	g.Kill(gridtest.South + "-mount")
 	wantContents(t, file.there, "oooo")
+}
+
+func TestX3390ALateCloseKeepsTheTimeShownForARewrite(t *testing.T) {
+	knownbug.Open(t, "X3390")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	file := gridtest.Start(t, "--rtt=2ms", "--stores=2").Mount(gridtest.South) + "/state"
+	save(t, file, "old")
+	finish := startJob(t, `exec python3 -c "$1" "$2"`, `import os, sys
+fd = os.open(sys.argv[1], os.O_WRONLY); os.write(fd, b"new"); shown = os.fstat(fd).st_mtime_ns
+print(flush=True); input(); os.close(fd); print(os.stat(sys.argv[1]).st_mtime_ns - shown)`, file)
+	time.Sleep(wire.MaxShownSkew + time.Second)
+	must(t, expect(finish(), "0"))
+}
+
+// The other machine has read the log before, so that its cache could answer the open.
+func TestB4CopyAndTruncateElsewhereLosesNoLine(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	log := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("log")
+	save(t, log.there, "one ")
+	for range 20 {
+		wantContents(t, log.there, "one ")
+		time.Sleep(100 * time.Millisecond)
+	}
+	finish := startJob(t, `exec python3 -c "$1" "$2"`, `import os, sys
+fd = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND); os.write(fd, b"two ")
+print(flush=True); input(); os.write(fd, b"three"); os.close(fd)`, log.here)
+	shell(t, `cp "$1" "$1.1"; : >"$1"`, log.there)
+	finish()
+	wantContents(t, log.there+".1", "one two ")
+	wantContents(t, log.there, "three")
+}
+
+func TestZ6AnotherMachineSeesAFinishedProgramsStores(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	for _, size := range []string{"4096", "1048576", "33554432"} {
+		file := dir.join(size)
+		shell(t, `truncate -s "$3" "$2"; exec python3 -c "$1" "$2"`, `import ctypes, mmap, os, sys
+libc, size, fd = ctypes.CDLL(None), os.path.getsize(sys.argv[1]), os.open(sys.argv[1], os.O_RDWR)
+libc.mmap.restype = ctypes.c_void_p
+memory = libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, fd, ctypes.c_long(0))
+os.close(fd); ctypes.memset(memory, ord("x"), size); os._exit(0)`, file.here, size)
+		must(t, expect(shell(t, `tr -cd x <"$1" | wc -c`, file.there), size))
+	}
 }

@@ -42,7 +42,7 @@ func ServeKernel(o Options, machine Machine, attach func(fuse.RawFileSystem) Ker
 
 // serve answers the kernel until it ends the connection.
 func (fs *fileSystem) serve() {
-	fs.router.OnLockQuestion(fs.releaseClosed)
+	fs.router.OnLockQuestion(fs.answerQuestion)
 	defer fs.router.OnLockQuestion(nil)
 	var pruner sync.WaitGroup
 	pruner.Go(fs.prune)

@@ -43,16 +43,12 @@ func (f *openFile) setLock(c *call, lock *wire.Lock, mayWait bool) error {
 
 // watchWait returns when a wait for a lock is to end, with what its caller is told if the lock is still taken.
 func (f *openFile) watchWait(wait context.Context, c *call, lock *wire.Lock) errno {
-	t, w := &c.fs.locks, &lockWait{f, lock}
+	number := c.fs.locks.waits.Add(1)
 	ofProcess := !lock.Flock && lock.Pid != 0 && !c.systemCall().LocksOpenFile()
-	if ofProcess {
-		t.waits.Store(lock.Pid, w)
-		defer t.waits.CompareAndDelete(lock.Pid, w)
-	}
 	for {
 		select {
 		case <-time.After(deadlockCheckEvery):
-			if ofProcess && t.endsDeadlock(wait, c.fs.router, w) {
+			if ofProcess && f.endsDeadlock(wait, c, lock, number) {
 				return errno(unix.EDEADLK)
 			}
 			continue
@@ -62,6 +58,15 @@ func (f *openFile) watchWait(wait context.Context, c *call, lock *wire.Lock) err
 		}
 		return errno(unix.EINTR)
 	}
+}
+
+// deadlockCheckEvery spares short waits the search.
+const deadlockCheckEvery = time.Second
+
+// endsDeadlock reports whether a wait is to fail, since the primary has found it in a cycle.
+func (f *openFile) endsDeadlock(wait context.Context, c *call, lock *wire.Lock, number uint64) bool {
+	held, _ := f.TestLock(wait, lock) // a failure shows no holder
+	return held != nil && c.fs.router.EndsDeadlock(wait, held.Session, &wire.LockWait{Number: number, Pid: lock.Pid, HolderPid: held.Pid})
 }
 
 // maxLockRaces bounds how often a lock is asked for again, because others keep taking it
@@ -99,25 +104,6 @@ func (f *openFile) testLock(c *call, lock *wire.Lock) (*wire.Lock, error) {
 			return held, nil
 		} else if err != nil {
 			return nil, err
-		}
-	}
-}
-
-// releaseClosed returns once the locks of the files that have been closed are gone.
-func (fs *fileSystem) releaseClosed(ctx context.Context) {
-	locked := fs.locks.locked.list()
-	// Any node will do that the kernel has not forgotten, as it may have once it was released.
-	for _, f := range locked {
-		if fs.kernel.Drain(ctx, f.node.ID) {
-			break
-		}
-	}
-	for _, f := range locked {
-		if f.releasing.Load() {
-			select {
-			case <-f.released:
-			case <-ctx.Done():
-			}
 		}
 	}
 }

@@ -45,8 +45,7 @@ type process struct {
 type lockTable struct {
 	locked fileSet
 	taken  atomic.Uint64 // how many lockFiles there have been
-	waits  sync.Map      // of *lockWait, by process
-	victim sync.Mutex    // held while one of a cycle of waits is chosen to fail
+	waits  atomic.Uint64 // how many there have been
 	notes  *lockNotes
 }
 

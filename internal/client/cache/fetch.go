@@ -108,7 +108,7 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 			c.changingSubject(now, wire.EntriesSubject(ino))
 			c.holdOff(now, wire.EntriesSubject(ino))
 		}
-		if p.Does(wire.WritesInode) {
+		if p.Does(wire.WritesInode) || req.GetTakeRanges().GetLease().GetFirst() {
 			c.changingInode(now, ino)
 		}
 	}

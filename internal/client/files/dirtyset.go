@@ -39,6 +39,7 @@ type dirtySet struct {
 	keepsMtime bool           // that has been set since
 	attrs      *deferredAttrs // nil unless some have been put off
 	shown      shownTimes
+	missed     bool // another client has opened the file since the last edit, so no stat may date it
 
 	demand     atomic.Int32 // a saveplan.Demand; the router reads it without the lock
 	background Timer        // see saveSoon
@@ -105,7 +106,7 @@ func (d *dirtySet) top(appending bool) *layer {
 // noteEdit forgets the times that an edit makes obsolete.
 func (d *dirtySet) noteEdit(now time.Time) {
 	d.written, d.keepsMtime = now, false
-	d.shown.mtime, d.shown.ctime = 0, 0
+	d.shown.mtime, d.shown.ctime, d.missed = 0, 0, false
 	if d.attrs != nil {
 		d.attrs.change.Mtime = nil
 	}

@@ -103,6 +103,9 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		ask = e.router.DoAfresh
 	}
 	reply, err := ask(ctx, open)
+	if reply.GetBeingWritten() && !reply.Stale && !f.Truncate && !f.Replace && e.router.AskWriters(ctx, reply.Grant) {
+		reply, err = ask(ctx, open)
+	}
 	if e.siteLacks(reply, err) && !f.Stale && !write {
 		err = errFoundWhileCurrent
 	}

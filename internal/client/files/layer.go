@@ -141,6 +141,14 @@ func (s stack) size(below int64) int64 {
 	return below
 }
 
+// overwrites reports whether the stack writes to any byte of a file of the given size.
+func (s stack) overwrites(size int64) bool {
+	return slices.ContainsFunc(s, func(l *layer) bool {
+		_, some := l.before(size)
+		return some
+	})
+}
+
 func (s stack) hasAppends() bool {
 	return slices.ContainsFunc(s, func(l *layer) bool { return len(l.appends) > 0 })
 }

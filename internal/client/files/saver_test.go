@@ -120,16 +120,17 @@ func stat(t *testing.T, h *Handle) *wire.Attr {
 
 func shownTimesAreSaved(t *testing.T, g *grid, here, there *Engine) {
 	for name, row := range map[string]struct {
+		at      int64 // the file has three bytes
 		size    int
 		unsaved bool // after the stat
 		then    func(*Handle)
 	}{
-		"closed at once": {100, true, func(*Handle) {}},
-		"left open":      {100, true, func(*Handle) { time.Sleep(wire.MaxShownSkew + time.Second) }},
-		"large":          {maxShownBytes + 1, false, func(*Handle) {}},
+		"closed at once": {0, 100, true, func(*Handle) {}},
+		"left open":      {3, 100, true, func(*Handle) { time.Sleep(wire.MaxShownSkew + time.Second) }},
+		"large":          {3, maxShownBytes + 1, false, func(*Handle) {}},
 	} {
 		h := g.create(t, here, []byte("old"))
-		check(t, h.WriteAt(t.Context(), noise(1, row.size), 0))
+		check(t, h.WriteAt(t.Context(), noise(1, row.size), row.at))
 		shown := stat(t, h)
 		if again := stat(t, h); shown.Unsaved != row.unsaved || again.Mtime != shown.Mtime || again.Ctime != shown.Ctime {
 			t.Errorf("%s: a stat showed %v, and the next %v", name, shown, again)
@@ -149,6 +150,14 @@ func shownTimesAreSaved(t *testing.T, g *grid, here, there *Engine) {
 	if saved := h.Attr(); saved.Mtime <= shown.Mtime || saved.Ctime <= shown.Ctime {
 		t.Errorf("a stat showed %v, and a later write left %v", shown, saved)
 	}
+}
+
+func TestX3190NoStatSavesALargeRewrite(t *testing.T) {
+	g := startGrid(t)
+	h := g.create(t, g.engine(t), []byte("old"))
+	check(t, h.WriteAt(t.Context(), noise(1, maxShownBytes+1), 0))
+	stat(t, h)
+	wantSaved(t, g.engine(t), h, []byte("old"))
 }
 
 type slowClock struct{ systemClock }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 //  3. git finds other times than it recorded, and takes its own file for an edited one.
 //
 // So a stat dates the unsaved work by the primary's clock, and the save carries those times. See journal/150-shown-times.md.
+// Two things matter more. Bytes that overwrite others wait for their writer, so that a crash leaves the old contents,
+// even if the time is by then too old to be kept. And no work keeps a time from before a read that lacked it: see OpenedElsewhere.
 //
 // The size: an unsaved append is shown at the end of the file, but another machine's may be saved first. The
 // size then ends inside that machine's record. So a stat saves the appends, unless the vnode leases the whole file.
@@ -45,7 +48,7 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 	if v == nil {
 		return a, nil
 	}
-	if err := e.AwaitSave(ctx, a); err != nil {
+	if err := cmp.Or(e.AwaitSave(ctx, a), v.awaitSaveBeforeRewrite(ctx, q)); err != nil {
 		return nil, err
 	}
 	now, known := e.primaryClock.at(e.clock.Now())
@@ -55,10 +58,10 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 	if !a.Unsaved && e.leaptSince(v.epoch) { // the base may be of a history that was given up, however new it seems
 		committed = a
 	}
-	timesAreSure := d == nil && v.deferred == nil || known && v.saving == nil && (d == nil || d.buffered() <= maxShownBytes)
-	if v.sizeIsSure(committed) && (q == SizeOnly || timesAreSure) {
+	timesAreSure := d == nil && v.deferred == nil || known && v.saving == nil && (d == nil || d.buffered() <= maxShownBytes && !d.missed)
+	if v.sizeIsSure(committed) && (q == SizeOnly || timesAreSure || v.isRewriting()) {
 		defer v.mu.Unlock()
-		if d != nil && q == SizeAndTimes {
+		if d != nil && q == SizeAndTimes && known && !d.missed {
 			v.date(d, committed, now)
 		}
 		return v.show(committed), nil
@@ -79,6 +82,51 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 		return v.show(committed), nil
 	}
 	return committed, nil
+}
+
+// isRewriting reports whether the open dirty set overwrites bytes, and nobody has asked for its save. The caller holds v.mu.
+func (v *sharedFile) isRewriting() bool {
+	d, size := v.open, v.base.size()
+	if v.saving != nil {
+		size = v.saving.layers.size(size)
+	}
+	return d != nil && d.demanded() <= saveplan.Background && d.layers.overwrites(size)
+}
+
+// awaitSaveBeforeRewrite lets an earlier save take its times, so that a rewrite can be given later ones.
+func (v *sharedFile) awaitSaveBeforeRewrite(ctx context.Context, q Question) error {
+	var earlier pendingSave
+	v.mu.Lock()
+	if q == SizeAndTimes && v.isRewriting() {
+		earlier = v.watch(v.saving)
+	}
+	v.mu.Unlock()
+	if earlier.wait(ctx) != nil && ctx.Err() != nil {
+		return work.Interrupted(ctx)
+	}
+	return nil
+}
+
+// OpenedElsewhere comes before another client reads a file. A log's lines are saved for that reader, who may be about to
+// copy and truncate it. So is whatever else a stat has dated, unless it overwrites. The rest takes the time of its save,
+// or make would take what the reader builds from the old bytes to be up to date.
+func (e *Engine) OpenedElsewhere(ctx context.Context, ino uint64) {
+	v := e.vnodes.find(ino)
+	if v == nil {
+		return
+	}
+	v.mu.Lock()
+	pending := v.watch(v.saving)
+	if d := v.open; d != nil {
+		isLog, isDated := d.layers.hasAppends() || v.unfinished, d.shown.ctime != 0
+		if (isLog || isDated) && !v.isRewriting() && !d.lease.isInRecord() && d.buffered() <= maxShownBytes {
+			pending = v.ask(d)
+		} else {
+			d.missed, d.shown.mtime, d.shown.ctime = true, 0, 0
+		}
+	}
+	v.mu.Unlock()
+	_ = pending.wait(ctx) // its writer hears of a failure
 }
 
 // sizeIsSure reports whether no other machine's append can come between some committed attributes and the unsaved appends.
@@ -119,7 +167,7 @@ func (v *sharedFile) date(d *dirtySet, committed *wire.Attr, now int64) {
 		shown.timer = v.engine.clock.AfterFunc(saveShownAfter, func() {
 			v.mu.Lock()
 			defer v.mu.Unlock()
-			if shown.mtime != 0 || shown.ctime != 0 {
+			if (shown.mtime != 0 || shown.ctime != 0) && !v.isRewriting() {
 				v.demand(d, saveplan.Bystander)
 			}
 		})

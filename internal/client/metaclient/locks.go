@@ -2,7 +2,10 @@ package metaclient
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -12,7 +15,11 @@ import (
 type lockQuestion struct {
 	server string
 	number uint64
+	files  []uint64 // that others have opened to read
 }
+
+// A Holder does what a question asks. It returns those of the files that it needs more time for.
+type Holder func(ctx context.Context, filesOpened []uint64) (unfinished []uint64)
 
 // lockQuestions answers those. Only the newest needs an answer. Its lock is taken last.
 type lockQuestions struct {
@@ -21,10 +28,10 @@ type lockQuestions struct {
 
 	mu      sync.Mutex
 	newest  lockQuestion
-	release func(context.Context)
+	release Holder
 }
 
-func (t *lockQuestions) setRelease(release func(context.Context)) {
+func (t *lockQuestions) setRelease(release Holder) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.release = release
@@ -33,6 +40,7 @@ func (t *lockQuestions) setRelease(release func(context.Context)) {
 func (t *lockQuestions) receive(q lockQuestion) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	q.files = slices.Compact(slices.Sorted(slices.Values(append(t.newest.files, q.files...))))
 	t.newest = q
 	t.asked.Notify()
 }
@@ -47,13 +55,50 @@ func (t *lockQuestions) answer(ctx context.Context) {
 		}
 		t.mu.Lock()
 		q, release := t.newest, t.release
+		t.newest.files = nil
 		t.mu.Unlock()
+		answer := &wire.AnswerHolder{Question: q.number}
 		if release != nil {
-			release(ctx)
+			answer.Unfinished = release(ctx, q.files)
 		}
 		// The number means something only to the server that gave it. If this fails,
 		// whoever asked stops waiting by itself.
-		answer := &wire.AnswerHolder{Question: q.number}
 		_, _ = t.ask(ctx, q.server, &wire.Request{Op: &wire.Request_AnswerHolder{AnswerHolder: answer}})
 	}
+}
+
+// OnLockQuestion names the function that releases the locks of all the files that have been closed so far.
+// It is called when another client has been refused one of this client's locks, or has opened a file that this one is writing.
+func (r *Router) OnLockQuestion(release Holder) { r.questions.setRelease(release) }
+
+func (r *Router) askHolder(ctx context.Context, ask *wire.AskHolder) (*wire.Reply, error) {
+	return r.Do(ctx, &wire.Request{Op: &wire.Request_AskHolder{AskHolder: ask}})
+}
+
+// AskHolder returns once a session has released the locks of the files that it has closed,
+// or has had the time to.
+func (r *Router) AskHolder(ctx context.Context, session uint64) error {
+	_, err := r.askHolder(ctx, &wire.AskHolder{Session: session})
+	return err
+}
+
+// writersPatience is a little over the primary's own, so that a reader does not wait out a failover.
+const writersPatience = 2500 * time.Millisecond
+
+// AskWriters tells the other clients that are writing a file that it has been opened. It reports whether they have had the time to answer.
+func (r *Router) AskWriters(ctx context.Context, opened *wire.Grant) bool {
+	for r.Writable() == nil {
+		limited, cancel := context.WithTimeout(ctx, writersPatience)
+		reply, err := r.askHolder(limited, &wire.AskHolder{Opened: opened})
+		if cancel(); !reply.GetMore() {
+			return err == nil
+		}
+	}
+	return false
+}
+
+// EndsDeadlock tells the primary of a wait for a session's lock, and reports whether that wait is to fail.
+func (r *Router) EndsDeadlock(ctx context.Context, holder uint64, w *wire.LockWait) bool {
+	_, err := r.askHolder(ctx, &wire.AskHolder{Session: holder, Wait: w})
+	return errors.Is(err, wire.Locked)
 }

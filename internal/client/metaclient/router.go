@@ -298,17 +298,6 @@ func (r *Router) announce(ctx context.Context, pinned bool) {
 // Leases returns the client's leases on directories.
 func (r *Router) Leases() *leases.Keeper { return r.leases }
 
-// OnLockQuestion names the function that releases the locks of all the files that have been
-// closed so far. It is called when another client has been refused one of this client's locks.
-func (r *Router) OnLockQuestion(release func(context.Context)) { r.questions.setRelease(release) }
-
-// AskHolder returns once a session has released the locks of the files that it has closed,
-// or has had the time to.
-func (r *Router) AskHolder(ctx context.Context, session uint64) error {
-	_, err := r.Do(ctx, &wire.Request{Op: &wire.Request_AskHolder{AskHolder: &wire.AskHolder{Session: session}}})
-	return err
-}
-
 // Abandon says that a user has stopped waiting for a change that another goroutine is making,
 // and that has its outcome once done is closed. Call.Wait says so by itself.
 func (r *Router) Abandon(caller *wire.Caller, done <-chan struct{}) {

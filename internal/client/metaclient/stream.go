@@ -193,7 +193,7 @@ func (r streamer) receive(out *outbox, batch *wire.Replies) {
 		r.d.leases.receive(out, batch.Lease)
 	}
 	if batch.LockQuestion != 0 {
-		r.d.onLockQuestion(lockQuestion{r.l.name, batch.LockQuestion})
+		r.d.onLockQuestion(lockQuestion{r.l.name, batch.LockQuestion, batch.FilesOpened})
 	}
 	if r.l.availability == nil {
 		r.l.roundTrip = now.Sub(out.opened)

@@ -159,11 +159,11 @@ func (c *call) follow(n *inode, names [][]byte, open bool) (left [][]byte, err e
 	return nil, err
 }
 
-// tryOpen returns what an Open for reading would reply, if that would surely succeed.
+// tryOpen returns what an Open for reading would reply, if that would surely succeed, and be the last word.
 func (c *call) tryOpen(n *inode) *wire.Reply {
 	opening := *c
 	opening.reply = new(wire.Reply)
-	if opening.unlessGuessed(opening.openInode(n, &wire.Open{Read: true})) != nil {
+	if c.isBeingWritten(n) || opening.unlessGuessed(opening.openInode(n, &wire.Open{Read: true})) != nil {
 		return nil
 	}
 	return opening.reply

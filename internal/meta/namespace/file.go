@@ -14,6 +14,10 @@ func (c *call) open(op *wire.Open) error {
 	if err != nil {
 		return err
 	}
+	if (op.Read || op.Execute) && op.Held == nil && c.isBeingWritten(n) {
+		c.reply.BeingWritten = true
+		c.rests.forbid() // a lease ends with no recall
+	}
 	return c.openInode(n, op)
 }
 

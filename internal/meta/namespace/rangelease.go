@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -113,6 +114,9 @@ func (c *call) takeRanges(op *wire.TakeRanges) (result, error) {
 	c.makeWay(f, n, needed)
 	if ask.First {
 		l = f.Begin(ask.Id, c.session, ask.Maps)
+		if s, cached := n.subject(); cached { // an open's answer now says that the file is being written
+			c.alsoTouched = append(c.alsoTouched, s)
+		}
 	}
 	f.Grant(l, needed, ranges.FromBounds(ask.Ahead), n.contents.Size)
 	return result{file: n, show: showAttr}, f.Store(c.tx)
@@ -219,4 +223,19 @@ func (c *call) showLease(ino, id uint64) {
 		scope := f.Scope(l)
 		c.reply.Leased = &wire.LeasedRanges{Bounds: scope.Ranges.Bounds(), Appends: scope.Appends, Now: c.now}
 	}
+}
+
+// OtherWriters returns the sessions, but for one, that have live leases on a file. One may come twice.
+func OtherWriters(r kv.Reader, ino, session uint64) (sessions []uint64) {
+	for _, l := range writers.Load(r, ino).Leases {
+		if !l.Lapsed && l.Session != session {
+			sessions = append(sessions, l.Session)
+		}
+	}
+	return sessions
+}
+
+// isBeingWritten reports whether another client may have unsaved work on a file, and so is to hear of a new reader.
+func (c *call) isBeingWritten(n *inode) bool {
+	return n.kind() == typeFile && c.snapshot == nil && c.shadow == nil && !writers.Load(c.r, n.ino).Alone(c.session)
 }

@@ -39,6 +39,9 @@ func (r *Request) IsTracked() bool {
 // Tracks reports whether the request's client accounts by itself for the request's change to a subject. A
 // directory that loses or changes its name is not among the Refs, and its client may not know which it is.
 func (r *Request) Tracks(s Subject) bool {
+	if r.GetTakeRanges() != nil { // it changes only what other clients are told
+		return true
+	}
 	if !r.IsTracked() || s.IsEntries() {
 		return r.IsTracked()
 	}

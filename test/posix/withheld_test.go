@@ -3,6 +3,7 @@ package posix
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -113,4 +114,24 @@ fd = os.open("array", os.O_RDWR | os.O_CREAT); os.ftruncate(fd, 65536)
 m = mmap.mmap(fd, 65536); m[:] = b"x" * 65536
 tar.communicate(b"\n")`, g.Mount(gridtest.North))
 	must(t, expect(archived, "65536"))
+}
+
+func TestZ9DotDotNeverLeadsToAFormerParent(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	shell(t, `cd "$1"; mkdir -p old/job/run new; ln -s ../../result old/job/run/link; printf precious >old/result`, dir.there)
+	finish := startJob(t, `cd "$2/old/job/run"; exec python3 -c "$1"`, `import errno, os
+here = os.open(".", os.O_RDONLY)
+print(flush=True); input()
+for name in "abc": open(name, "w").close(); open("../" + name, "w").close()
+for call in (lambda: open("../../result", "w"), lambda: open("link", "w"), lambda: os.rename("a", "../../result"), lambda: os.stat("../../result"),
+             lambda: os.unlink("../../result", dir_fd=here), lambda: os.chmod("../..", 0o700), lambda: os.listdir("../.."), lambda: os.chdir("../..")):
+    try: call(); print("done")
+    except OSError as e: print(errno.errorcode[e.errno])`, dir.here)
+	must(t, os.Rename(dir.there+"/old/job", dir.there+"/new/job"))
+	must(t, expect(finish()+"\n", strings.Repeat("ESTALE\n", 8)))
+	wantContents(t, dir.there+"/old/result", "precious")
 }

@@ -41,11 +41,12 @@ type call struct {
 	from        origin
 	patience    patience
 	interrupted <-chan struct{}
-	lookedUp    string          // the name, if it is a look-up
-	wantsSize   bool            // of an extended attribute, and not its value
-	corrected   bool            // it has sent the kernel a correction, which voids any size in its reply
-	replied     <-chan struct{} // see Kernel.Replied, which may be asked only once
-	lockChecks  []func() error  // see guard
+	lookedUp    string                      // the name, if it is a look-up
+	wantsSize   bool                        // of an extended attribute, and not its value
+	corrected   bool                        // it has sent the kernel a correction, which voids any size in its reply
+	replied     <-chan struct{}             // see Kernel.Replied, which may be asked only once
+	seen        atomic.Pointer[caller.Call] // by systemCall
+	lockChecks  []func() error              // see guard
 
 	mu      sync.Mutex
 	waiting context.Context // nil until Done is asked for, or the call ends
@@ -102,7 +103,12 @@ func (c *call) systemCall() caller.Call {
 	if !c.fs.seeSyscall {
 		return caller.Unknown
 	}
-	return c.thread().Call(c.stepAside)
+	in := c.seen.Load()
+	if in == nil || c.patience == untilCtrlCInRead { // nobody need be waiting for pages
+		in = new(c.thread().Call(c.stepAside))
+		c.seen.Store(in)
+	}
+	return *in
 }
 
 // Done implements context.Context.

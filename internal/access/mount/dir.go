@@ -41,7 +41,7 @@ func (s *dirStream) note(stale bool) {
 // make some between opening a directory and listing it.
 func (l *live) openDir(c *call) (listing, error) {
 	fs, n := l.fs, c.node()
-	if err := fs.names.checkOpen(c, n); err != nil {
+	if err := cmp.Or(fs.names.checkOpen(c, n), c.checkClimbs()); err != nil {
 		return nil, err
 	}
 	stale, err := fs.paths.revalidateToRead(c, n)

@@ -13,6 +13,9 @@ import (
 
 // lookup is one step of a path. The server checks the right to search.
 func (l *live) lookup(c *call, name string) (stat, error) {
+	if err := c.checkClimbs(); err != nil {
+		return stat{}, err
+	}
 	s, err := l.find(c, c.node(), name)
 	if name == history.DirName && (errors.Is(err, wire.NotFound) || err == errno(unix.ENOENT)) {
 		c.lookedUp = ""
@@ -175,6 +178,10 @@ func (l liveChanges) rename(c *call, from string, toID uint64, to string, flags 
 	if !exchange {
 		doomed = l.fs.names.doomedAt(c, toDir, to)
 	}
+	for _, dir := range [...]*node{fromDir, toDir} {
+		dir.renames.Add(1)
+		defer dir.renames.Add(-1)
+	}
 	defer fromDir.Removals.Add(1)
 	defer toDir.Removals.Add(1)
 	if err := c.fs.paths.revalidateBothPaths(c, fromDir, toDir); err != nil {
@@ -224,5 +231,8 @@ func (l *live) readlink(c *call) ([]byte, error) {
 	}
 	c.fs.paths.follow(c, n)
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
+	if target := string(reply.GetData()); strings.Contains(target, "..") && n.Attr.Load().Nlink == 1 && !c.systemCall().ReadsLink() {
+		err = c.checkClimb(n.parent(), target)
+	}
 	return reply.GetData(), cmp.Or(c.fs.paths.revalidateToShow(c, n), err)
 }

@@ -20,6 +20,7 @@ type node struct {
 	made       atomic.Pointer[newFile] // between the two halves of the open that created it
 	plantedFor userSet                 // those whose last look-up found it as a third party's, in a sticky directory
 	linked     linkedNames             // of a directory
+	renames    atomic.Int32            // into or out of a directory, that are under way
 	nameless   atomic.Bool             // a change of its attributes has been refused, as it has no name left
 
 	open       fileSet

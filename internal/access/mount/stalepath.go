@@ -133,6 +133,11 @@ var errPathChanged = wire.Errorf(wire.Gone, "the name that led here belongs to s
 // for as long as the change would.
 func (p *pathChecker) revalidateToChange(c *call, some ...*node) error {
 	c.fs.untold.take(c.from.Pid) // whatever comes of it rests on no stale answer
+	if some[0].IsDir() {         // a path that ends in ".." has had no look-up
+		if err := c.checkClimbs(); err != nil {
+			return err
+		}
+	}
 	for _, n := range some {
 		if _, err := p.revalidate(c, n.stalePaths.of(c.from.Pid), true); err != nil {
 			return c.fs.names.changeError(c, err)
@@ -189,6 +194,11 @@ func (p *pathChecker) revalidateToLook(c *call, dir *node) error {
 
 // revalidateToShow is the same for a question about the node at which a path ends.
 func (p *pathChecker) revalidateToShow(c *call, n *node) error {
+	if n.IsDir() {
+		if err := c.checkClimbs(); err != nil {
+			return err
+		}
+	}
 	return p.revalidateIf(c, caller.Call.LooksByPath, n)
 }
 

@@ -2,12 +2,14 @@ package caller
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,6 +32,8 @@ type Inodes interface {
 	Find(path string, wanted Wanted, killAfter time.Duration) Inode
 	// Touch starts a Finder that sets a path's times.
 	Touch(ctx context.Context, path string) (wait func() error, err error)
+	// NodeAt returns the node of one of a thread's descriptors, or of AT_FDCWD. It is zero if that is not of this mount, or cannot be seen.
+	NodeAt(tid uint32, fd int32) uint64
 	// RoleOf tells the mount's own children from other callers.
 	RoleOf(pid uint32) Role
 	// IsLocked reports whether the kernel has a lock on some inode with that st_ino, of any file system.
@@ -177,13 +181,28 @@ func (p *Proc) reopen(link string, wanted Wanted) Inode {
 	return nil
 }
 
-// isOtherNode tells a file's nodes apart. A FUSE file handle begins with the two halves of the node's id.
-func isOtherNode(fd int, node uint64) bool {
-	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
+// isOtherNode tells a file's nodes apart.
+func isOtherNode(fd int, node uint64) bool { return cmp.Or(nodeOf(fd, ""), node) != node }
+
+// nodeOf returns zero if it fails. A FUSE file handle begins with the two halves of the node's id.
+func nodeOf(fd int, link string) uint64 {
+	handle, _, err := unix.NameToHandleAt(fd, link, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_FOLLOW)
 	if err != nil || handle.Size() < 8 {
-		return false
+		return 0
 	}
-	return uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32|uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:])) != node
+	return uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32 | uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:]))
+}
+
+// NodeAt implements Inodes.
+func (p *Proc) NodeAt(tid uint32, fd int32) uint64 {
+	link := pathOf(tid, "cwd")
+	if fd != unix.AT_FDCWD {
+		link = pathOf(tid, "fd/"+strconv.Itoa(int(fd)))
+	}
+	if _, ours := inoAt(p.device, unix.AT_FDCWD, link); !ours {
+		return 0
+	}
+	return nodeOf(unix.AT_FDCWD, link)
 }
 
 // An inode is an O_PATH descriptor.

@@ -190,3 +190,28 @@ func (c Call) Needs() (mask uint32, known bool) {
 func (c Call) ChecksRightsUnderLock() bool {
 	return c.Number == unix.SYS_FSETXATTR || c.Number == unix.SYS_FREMOVEXATTR || c.Number == unix.SYS_UTIMENSAT
 }
+
+// A Path is an argument of a call: its address, and the descriptor that it starts from, or AT_FDCWD.
+type Path struct {
+	From    int32
+	Address uint64
+}
+
+// Paths returns those that the call follows.
+func (c Call) Paths() []Path {
+	at := func(i int) Path { return Path{int32(c.Args[i]), c.Args[i+1]} }
+	switch c.Number {
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINKAT:
+		return []Path{at(0), at(2)}
+	case unix.SYS_SYMLINKAT:
+		return []Path{at(1)}
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_EXECVEAT, unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+		unix.SYS_READLINKAT, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT,
+		unix.SYS_UTIMENSAT, unix.SYS_GETXATTRAT, unix.SYS_LISTXATTRAT, unix.SYS_SETXATTRAT, unix.SYS_REMOVEXATTRAT:
+		return []Path{at(0)}
+	case unix.SYS_CHDIR, unix.SYS_EXECVE, unix.SYS_TRUNCATE, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
+		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR:
+		return []Path{{unix.AT_FDCWD, c.Args[0]}}
+	}
+	return nil
+}

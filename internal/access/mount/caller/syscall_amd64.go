@@ -9,16 +9,21 @@ import (
 // modern turns one of the calls that only older architectures have into the call that replaced
 // it, with the arguments that the mount looks at.
 func (c Call) modern() Call {
+	const cwd = unix.AT_FDCWD & math.MaxUint32
 	switch c.Number {
 	case unix.SYS_OPEN:
-		return Call{Number: unix.SYS_OPENAT, Args: [6]uint64{2: c.Args[1]}}
+		return Call{Number: unix.SYS_OPENAT, Args: [6]uint64{cwd, c.Args[0], c.Args[1]}}
 	case unix.SYS_CREAT:
-		return Call{Number: unix.SYS_OPENAT, Args: [6]uint64{2: unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC}}
+		return Call{Number: unix.SYS_OPENAT, Args: [6]uint64{cwd, c.Args[0], unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC}}
 	case unix.SYS_RENAME:
-		return Call{Number: unix.SYS_RENAMEAT, Args: [6]uint64{1: c.Args[0], 3: c.Args[1]}}
+		return Call{Number: unix.SYS_RENAMEAT, Args: [6]uint64{cwd, c.Args[0], cwd, c.Args[1]}}
+	case unix.SYS_LINK:
+		return Call{Number: unix.SYS_LINKAT, Args: [6]uint64{cwd, c.Args[0], cwd, c.Args[1]}}
+	case unix.SYS_SYMLINK:
+		return Call{Number: unix.SYS_SYMLINKAT, Args: [6]uint64{c.Args[0], cwd, c.Args[1]}}
 	}
 	if number, ok := replacedBy[c.Number]; ok {
-		return Call{Number: number}
+		return Call{Number: number, Args: [6]uint64{cwd, c.Args[0]}}
 	}
 	return c
 }
@@ -26,8 +31,7 @@ func (c Call) modern() Call {
 var replacedBy = map[int]int{
 	unix.SYS_STAT: unix.SYS_NEWFSTATAT, unix.SYS_LSTAT: unix.SYS_NEWFSTATAT, unix.SYS_ACCESS: unix.SYS_FACCESSAT,
 	unix.SYS_READLINK: unix.SYS_READLINKAT, unix.SYS_MKDIR: unix.SYS_MKDIRAT, unix.SYS_MKNOD: unix.SYS_MKNODAT,
-	unix.SYS_RMDIR: unix.SYS_UNLINKAT, unix.SYS_UNLINK: unix.SYS_UNLINKAT,
-	unix.SYS_LINK: unix.SYS_LINKAT, unix.SYS_SYMLINK: unix.SYS_SYMLINKAT, unix.SYS_CHMOD: unix.SYS_FCHMODAT,
+	unix.SYS_RMDIR: unix.SYS_UNLINKAT, unix.SYS_UNLINK: unix.SYS_UNLINKAT, unix.SYS_CHMOD: unix.SYS_FCHMODAT,
 	unix.SYS_CHOWN: unix.SYS_FCHOWNAT, unix.SYS_LCHOWN: unix.SYS_FCHOWNAT,
 }
 

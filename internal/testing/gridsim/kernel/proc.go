@@ -56,6 +56,9 @@ func (k *Kernel) MayWriteTo(uint32, uint64) bool { return true }
 // IsLocked implements caller.Inodes. Directories cannot be locked here.
 func (k *Kernel) IsLocked(uint64) bool { return false }
 
+// NodeAt implements caller.Inodes. No path here has "..".
+func (k *Kernel) NodeAt(uint32, int32) uint64 { return 0 }
+
 // RoleOf implements caller.Inodes.
 func (k *Kernel) RoleOf(pid uint32) caller.Role {
 	if t := k.threads[pid]; t != nil {

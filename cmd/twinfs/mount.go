@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
 	"path"
 	"sync"
 	"syscall"
@@ -177,12 +178,21 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 
 	var refresher sync.WaitGroup
 	defer refresher.Wait()
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := untilHangUp(ctx)
 	defer stop()
 	refresher.Go(func() { o.IDs.Run(ctx, a.log) })
 	// Otherwise the first create would wait for this commit, holding its directory's lock.
 	refresher.Go(func() { _, _ = o.Router.Session(ctx) })
 	return mount.Run(ctx, dir, o)
+}
+
+// untilHangUp has a mount end in order when its terminal closes. The pipe to its log may close first.
+func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) { // as under nohup
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 // newCache returns a cache of the size that was asked for, or else one that follows the machine's memory until stop is called.

@@ -135,3 +135,20 @@ for call in (lambda: open("../../result", "w"), lambda: open("link", "w"), lambd
 	must(t, expect(finish()+"\n", strings.Repeat("ESTALE\n", 8)))
 	wantContents(t, dir.there+"/old/result", "precious")
 }
+
+func TestX3066AnAIOWriteAtAChosenOffsetReplacesAnothersBytes(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("data")
+	header, err := unix.Mmap(-1, 0, 6, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	t.Cleanup(func() { must(t, unix.Munmap(header)) })
+	copy(header, "second")
+	save(t, file.there, "")
+	mine := open(t, file.here, os.O_WRONLY)
+	save(t, file.there, "first.")
+	submitAIO(t, aioWrite, 0, mine, header, 0)
+	must(t, mine.Close())
+	wantContents(t, file.there, "second")
+}

@@ -107,7 +107,7 @@ func (f *openFile) writeBytes(c *call, t transfer, data []byte) error {
 	case isAppend(in, t.flags):
 		written = ranges.Range{From: min(t.offset, f.Attr().Size), To: ranges.End}
 		err = f.append(c, t, data)
-	case !in.WritesOpenly() && t.offset == f.node.cache.Bounds().Ceiling:
+	case t.offset == f.node.cache.Bounds().Ceiling && c.thread().MayAppendUnseen(in):
 		// It may have RWF_APPEND, which FUSE does not pass on. The next try has the right size.
 		if err = f.WriteAtEnd(c, data, int64(t.offset)); err == files.ErrOverUnseen && !t.cached {
 			f.catchUp(c)

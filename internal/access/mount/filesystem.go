@@ -68,7 +68,7 @@ type fileSystem struct {
 }
 
 func newFileSystem(o Options, machine Machine) *fileSystem {
-	return &fileSystem{
+	fs := &fileSystem{
 		numbering:    numbering{o.Ino32},
 		router:       o.Router,
 		engine:       o.Engine,
@@ -87,6 +87,8 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		rights:       rightsChecker{o.Protected},
 		drops:        make(chan struct{}, maxDrops),
 	}
+	fs.node(wire.RootIno).stalePaths.ofAll = o.toRoot
+	return fs
 }
 
 func (fs *fileSystem) node(id uint64) *node { return whole(fs.nodes.Get(id)) }

@@ -112,7 +112,8 @@ type Options struct {
 	// Mounted, if set, is called once the directory can be used.
 	Mounted func()
 
-	root *wire.Attr // of Root, unless that is the grid's own
+	root   *wire.Attr // of Root, unless that is the grid's own
+	toRoot *stalePath // nil unless a stale server found that
 }
 
 // Run mounts the grid on dir and serves it until ctx ends or someone unmounts it.
@@ -122,7 +123,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 	machine := new(caller.Proc)
-	if o.root, err = findRoot(ctx, o); err != nil {
+	if o.root, o.toRoot, err = findRoot(ctx, o); err != nil {
 		return err
 	}
 	fs := newFileSystem(o, machine)

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -13,33 +14,36 @@ import (
 
 // findRoot looks up the directory that is to be mounted, as the user who mounts it. As with a
 // bind mount, its users then need no right to the directories above it. It returns nil for
-// the grid's own root, which can be mounted while no server answers.
-func findRoot(ctx context.Context, o Options) (*wire.Attr, error) {
+// the grid's own root, which can be mounted while no server answers. At a site that is cut off, it also returns a stale path.
+func findRoot(ctx context.Context, o Options) (*wire.Attr, *stalePath, error) {
 	lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}}
 	for name := range strings.FieldsFuncSeq(o.Root, func(r rune) bool { return r == '/' }) {
 		lookup.Names = append(lookup.Names, []byte(name))
 	}
 	if len(lookup.Names) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	var groups []uint32
 	gids, _ := os.Getgroups() // without them the user merely has fewer rights
 	for _, gid := range gids {
 		groups = append(groups, uint32(gid))
 	}
-	// A stale answer could name a directory that has since been replaced, for as long as the mount lasts.
-	reply, err := o.Router.DoBeforeChange(ctx, &wire.Request{
-		Caller: o.IDs.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), groups), Op: &wire.Request_Lookup{Lookup: lookup},
-	})
+	find := &wire.Request{Caller: o.IDs.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), groups), Op: &wire.Request_Lookup{Lookup: lookup}}
+	reply, err := o.Router.DoBeforeChange(ctx, find)
+	if errors.Is(err, wire.ReadOnly) { // the last resort, since the mount is of no use if the directory proves to have been replaced
+		reply, err = o.Router.Do(ctx, find)
+	}
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("cannot mount the grid's %s: %w; check --subdir", o.Root, err)
+		return nil, nil, fmt.Errorf("cannot mount the grid's %s: %w; check --subdir", o.Root, err)
 	case reply.Attr.GetMode()&unix.S_IFMT != unix.S_IFDIR:
-		return nil, fmt.Errorf("the grid's %s is not a directory, or leads through a symbolic link; check --subdir", o.Root)
+		return nil, nil, fmt.Errorf("the grid's %s is not a directory, or leads through a symbolic link; check --subdir", o.Root)
 	case reply.Attr.Snapshot != 0:
-		return nil, fmt.Errorf("the grid's %s is in a snapshot; mount its project, and use `mount --bind`", o.Root)
+		return nil, nil, fmt.Errorf("the grid's %s is in a snapshot; mount its project, and use `mount --bind`", o.Root)
+	case reply.Stale:
+		return reply.Attr, &stalePath{caller: find.Caller, dir: lookup.Dir, name: strings.Trim(o.Root, "/"), ino: reply.Attr.Ino, length: 1}, nil
 	}
-	return reply.Attr, nil
+	return reply.Attr, nil, nil
 }
 
 // restrictions returns the options that the kernel enforces by itself.

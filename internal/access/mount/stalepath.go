@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"sync"
@@ -33,6 +34,7 @@ const longestStalePath = 1024
 
 // stalePaths holds a stalePath for each of some threads.
 type stalePaths struct {
+	ofAll    *stalePath  // of a mount's root
 	some     atomic.Bool // spares the lock, as there are seldom any
 	mu       sync.Mutex
 	byThread map[thread]*stalePath
@@ -41,6 +43,9 @@ type stalePaths struct {
 
 // of returns nil unless the thread has a stale path that is still in doubt.
 func (ts *stalePaths) of(t thread) *stalePath {
+	if ts.ofAll != nil && !ts.ofAll.sound.Load() {
+		return ts.ofAll
+	}
 	if !ts.some.Load() {
 		return nil
 	}
@@ -226,7 +231,7 @@ func (p *pathChecker) revalidate(c *call, t *stalePath, toChange bool) (stale bo
 	if toChange {
 		ask = c.fs.router.DoBeforeChange
 	}
-	lookup := &wire.Lookup{Dir: t.dir, Names: [][]byte{[]byte(t.name)}}
+	lookup := &wire.Lookup{Dir: t.dir, Names: bytes.Split([]byte(t.name), []byte("/"))}
 	reply, err := ask(c, &wire.Request{Caller: t.caller, Op: &wire.Request_Lookup{Lookup: lookup}})
 	switch {
 	case reply.GetStale():

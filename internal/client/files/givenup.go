@@ -65,5 +65,5 @@ func (h *Handle) checkHistory(synced bool) error {
 	if synced {
 		h.savedIn = 0
 	}
-	return v.kind.loss(&h.losses, synced)
+	return v.kind.loss(h, synced)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -111,4 +110,4 @@ func (v *pinnedFile) admit(edit) error                       { return nil }
 func (v *pinnedFile) edited(*dirtySet, edit)                 {}
 func (v *pinnedFile) abandoned()                             {}
 func (v *pinnedFile) dropped(*dirtySet, error)               {}
-func (v *pinnedFile) loss(*leases.Mark, bool) error          { return nil }
+func (v *pinnedFile) loss(*Handle, bool) error               { return nil }

@@ -67,9 +67,9 @@ func (h *writer) Save(ctx context.Context) error {
 	v := h.vnode
 	v.mu.Lock()
 	v.want(h.last)
-	all := v.ask(v.latest())
+	all, anothers := v.ask(v.latest()), h.othersWork() != nil
 	v.mu.Unlock()
-	return cmp.Or(h.flush(ctx, false), all.wait(ctx))
+	return cmp.Or(h.flush(ctx, false), unlessTurnedAway(anothers, all.wait(ctx)))
 }
 
 func (h *writer) hasUnreportedFailure() bool { return h.failed != nil && !h.reported }

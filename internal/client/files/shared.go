@@ -3,12 +3,12 @@ package files
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
-	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -148,16 +148,24 @@ func (v *sharedFile) endSave(s *save, reply *wire.Reply, err error) {
 // dropped remembers a loss. A dirty set with only a truncation or the like had a caller waiting.
 func (v *sharedFile) dropped(d *dirtySet, err error) {
 	if len(d.buffers) > 0 || d.attrs != nil {
-		v.engine.losses.Add(v.ino, err)
+		var only *uint32
+		if errors.Is(err, wire.Unauthorized) { // nobody else vouches for the work of a user who is no longer admitted
+			only = new(d.writers[0].user())
+		}
+		v.engine.losses.AddFor(only, v.ino, err)
 		d.under.NoteDropped(err)
 	}
 }
 
-func (v *sharedFile) loss(mark *leases.Mark, fsync bool) error {
-	if fsync {
-		return v.engine.losses.Report(v.ino, mark)
+func (v *sharedFile) loss(h *Handle, fsync bool) error {
+	switch losses := v.engine.losses; {
+	case losses.Spares(h.user(), v.ino):
+		return nil
+	case fsync:
+		return losses.Report(v.ino, &h.losses)
+	default:
+		return losses.Since(v.ino, &h.losses)
 	}
-	return v.engine.losses.Since(v.ino, mark)
 }
 
 // callerLeft lists the save until it ends, for its user's next unlock to wait for.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/locks"
-	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -68,8 +67,8 @@ type fileKind interface {
 	callerLeft(*writer, *dirtySet)
 	// withdrawSaves is for a handle whose user can no longer be told of any save.
 	withdrawSaves()
-	// loss fails if written bytes have been dropped since a mark. An fsync has each loss reported only once.
-	loss(mark *leases.Mark, fsync bool) error
+	// loss fails if written bytes have been dropped since a handle's mark. An fsync has each loss reported only once.
+	loss(h *Handle, fsync bool) error
 
 	// The rest are called with vnode.mu held.
 

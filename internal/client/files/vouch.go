@@ -56,21 +56,29 @@ func (h *Handle) Flush(ctx context.Context) error {
 	}
 	if latest != nil && !work.IsClosed(latest.done) { // it is other handles' work, and its failure is a loss
 		v.mu.Lock()
-		pending := v.ask(latest)
+		pending, anothers := v.ask(latest), h.othersWork() != nil
 		v.mu.Unlock()
-		if err := pending.waitFor(ctx, latest.done); isSetback(err) {
+		if err := unlessTurnedAway(anothers, pending.waitFor(ctx, latest.done)); isSetback(err) {
 			return wire.Errorf(wire.Unknown, "other work on the file could not be saved: %v", err)
 		} else if err != nil {
 			return err
 		}
 	}
-	if err := v.kind.loss(&h.losses, false); err != nil {
+	if err := v.kind.loss(h, false); err != nil {
 		return err
 	}
 	if err := h.confirm(ctx, began); err != nil {
 		return err
 	}
 	return h.checkHistory(false)
+}
+
+// unlessTurnedAway passes on a save's failure, but not that of another user who is no longer admitted.
+func unlessTurnedAway(anothers bool, err error) error {
+	if anothers && errors.Is(err, wire.Unauthorized) {
+		return nil
+	}
+	return err
 }
 
 // Sync is fsync(2). It also brings the vnode up to date with others' saves, since
@@ -82,12 +90,12 @@ func (h *Handle) Sync(ctx context.Context) error {
 	v.mu.Unlock()
 	err := h.Save(ctx)
 	if ctx.Err() == nil { // a caller that has gone hears of nothing
-		err = cmp.Or(err, v.kind.loss(&h.losses, true))
+		err = cmp.Or(err, v.kind.loss(h, true))
 	}
 	if err == nil && !unsaved { // a save's answer is the newest generation
 		err = h.Refresh(ctx)
 	}
-	if err = cmp.Or(err, v.kind.loss(&h.losses, false)); err != nil {
+	if err = cmp.Or(err, v.kind.loss(h, false)); err != nil {
 		return err
 	}
 	if err := h.confirm(ctx, began); err != nil {

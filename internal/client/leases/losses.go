@@ -29,6 +29,7 @@ type Losses struct {
 type loss struct {
 	number Mark
 	err    error
+	only   *uint32 // the user whose descriptors are to report it, unless all are
 	// Which calls are still to fail once. A user has many programs, and most ignore what a
 	// close says, so a user's loss starts with all three. An fsync that reports it clears all three.
 	forClose, forChange, forSync bool
@@ -63,7 +64,18 @@ func (l *loss) report(kind BarrierKind, mark *Mark) error {
 func (l *loss) isUnheard() bool { return l != nil && l.forSync }
 
 // Add records that work on an inode has been lost.
-func (t *Losses) Add(ino uint64, cause error) {
+func (t *Losses) Add(ino uint64, cause error) { t.AddFor(nil, ino, cause) }
+
+// Spares reports whether all of an inode's losses are some other user's affair.
+func (t *Losses) Spares(uid uint32, ino uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.byIno[ino]
+	return l != nil && l.only != nil && *l.only != uid
+}
+
+// AddFor is Add, for work that may concern only one user.
+func (t *Losses) AddFor(only *uint32, ino uint64, cause error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byIno == nil {
@@ -72,11 +84,14 @@ func (t *Losses) Add(ino uint64, cause error) {
 	if len(t.byIno) >= maxLosses {
 		t.forgetOlderHalf()
 	}
+	if last := t.byIno[ino]; only != nil && last != nil && (last.only == nil || *last.only != *only) {
+		only = nil // it stands for the earlier loss too
+	}
 	t.hear(t.byIno[ino])
 	t.count++
 	t.unheard++
 	// It is not the cause's kind, since EROFS or EDQUOT would say that the caller's own work changed nothing.
-	t.byIno[ino] = &loss{number: t.count, err: wire.Errorf(wire.Unknown, "earlier work on the file was lost: %v", cause), forSync: true}
+	t.byIno[ino] = &loss{number: t.count, err: wire.Errorf(wire.Unknown, "earlier work on the file was lost: %v", cause), only: only, forSync: true}
 }
 
 // hear spares an inode's later descriptors a loss.

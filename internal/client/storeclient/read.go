@@ -141,7 +141,8 @@ func (r *reading) tryEach(ctx context.Context) error {
 				failure = wire.Errorf(wire.Damaged, "no copy is good: %s: %v", h.store.Name, err)
 			}
 		case errors.Is(err, wire.Unauthorized):
-			failure = err
+			// Another store may take the grant, but a new one is quicker than a wait for those that seem to be out of reach.
+			failure, holders = err, slices.DeleteFunc(holders, func(h holder) bool { return h.cost >= downCost })
 		case !errors.Is(failure, wire.Unauthorized):
 			r.onlySlow = r.client.onlySlow(h.store, toRead) || r.onlySlow // each is asked, or their waits would follow one another
 			r.hopeful = r.hopeful || listedUp(h.store)
@@ -151,6 +152,9 @@ func (r *reading) tryEach(ctx context.Context) error {
 	return failure
 }
 
+// These add to a holder's cost.
+const stalledCost, farCost, downCost, failingCost, muteCost = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23
+
 type holder struct {
 	copy  *wire.Copy
 	store *wire.StoreInfo
@@ -159,7 +163,6 @@ type holder struct {
 
 // holders returns the blob's copies in the order that they should be tried.
 func (r *reading) holders(ctx context.Context) ([]holder, error) {
-	const stalled, far, down, failing, mute = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23
 	c := r.client
 	ids := make([]uint32, len(r.Blob.Copies))
 	for i, held := range r.Blob.Copies {
@@ -181,19 +184,19 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 			h.cost = i
 		}
 		if health.stalled {
-			h.cost += stalled
+			h.cost += stalledCost
 		}
 		if int(store.Site) != c.site {
-			h.cost += far
+			h.cost += farCost
 		}
 		if store.State == wire.StoreInfo_DOWN || store.State == wire.StoreInfo_GONE || doubted.Has(int(store.Site)) {
-			h.cost += down
+			h.cost += downCost
 		}
 		if health.failing {
-			h.cost += failing
+			h.cost += failingCost
 		}
 		if health.mute {
-			h.cost += mute
+			h.cost += muteCost
 		}
 		holders = append(holders, h)
 	}

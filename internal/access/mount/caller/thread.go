@@ -213,6 +213,24 @@ func (t Thread) Vector(c Call) (parts []ranges.Range) {
 	return parts
 }
 
+// MayAppendUnseen reports whether the thread's write may have an RWF_APPEND that its call's arguments do not show.
+// An append lengthens the file, so the kernel has finished one that comes by AIO before io_submit returns.
+func (t Thread) MayAppendUnseen(c Call) bool {
+	const mostRequests, flagsAt = 1024, 12 // of aio_rw_flags in a struct iocb, on a little-endian machine
+	if c.Number != unix.SYS_IO_SUBMIT || c.narrow || c.Args[1] > mostRequests {
+		return !c.WritesOpenly()
+	}
+	pointers, flags := make([]byte, 8*c.Args[1]), make([]byte, 4*c.Args[1])
+	if !t.Of.Memory(t.ID, pointers, ranges.Of(c.Args[2], uint64(len(pointers)))) {
+		return true
+	}
+	var places []ranges.Range
+	for pointer := range slices.Chunk(pointers, 8) {
+		places = append(places, ranges.Of(binary.NativeEndian.Uint64(pointer)+flagsAt, 4))
+	}
+	return !t.Of.Memory(t.ID, flags, places...) || slices.ContainsFunc(flags, func(b byte) bool { return b&unix.RWF_APPEND != 0 })
+}
+
 // ReadBuffers returns the memory that the thread's call reads into, in order, or nothing if the call is no read.
 func (t Thread) ReadBuffers(c Call) []ranges.Range {
 	switch {

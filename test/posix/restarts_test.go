@@ -1,0 +1,87 @@
+package posix
+
+import (
+	"errors"
+	"os"
+	"os/signal"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func TestX3391AHangUpSavesOpenFiles(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP) // or under nohup the mount would ignore it too
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	extra := mountAgain(t, g)
+	file := twins{extra.dir, g.Mount(gridtest.North)}.join("state")
+	save(t, file.there, "old")
+	startJob(t, `exec python3 -c "$1" "$2"`, `import os, sys
+os.write(os.open(sys.argv[1], os.O_WRONLY), b"new"); print(flush=True); input()`, file.here)
+	must(t, errors.Join(extra.process.Process.Signal(unix.SIGHUP), extra.process.Wait()))
+	wantContents(t, file.there, "new")
+}
+
+func flagOf(path string) string {
+	flag := []byte{'?'}
+	_, _ = unix.Getxattr(path, "user.twinfs.stale", flag) // a failure leaves the mark
+	return string(flag)
+}
+
+func cutSouthOff(t *testing.T, g *gridtest.Grid) {
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	gridtest.Eventually(t, "flagged answers", func() error { return expect(flagOf(g.Mount(gridtest.South)), "1") })
+}
+
+func TestX3026ASubdirIsMountedInACutAndCheckedAfterIt(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	north := g.Mount(gridtest.North) + "/projects"
+	shell(t, `mkdir -p "$1/kept" "$1/replaced"; printf 42 >"$1/kept/input"`, north)
+	cutSouthOff(t, g)
+	gridtest.Eventually(t, "a change", func() error { return os.Rename(north+"/replaced", north+"/old") })
+	must(t, os.Mkdir(north+"/replaced", 0o755))
+	kept, replaced := mountAgain(t, g, "--subdir=/projects/kept").dir, mountAgain(t, g, "--subdir=/projects/replaced").dir
+	wantContents(t, kept+"/input", "42")
+	must(t, expect(flagOf(kept+"/input"), "1"))
+
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "a save", func() error { return os.WriteFile(kept+"/output", []byte("43"), 0o644) })
+	wantContents(t, north+"/kept/output", "43")
+	gridtest.Eventually(t, "a refusal", func() error { return expect(errors.Is(os.Mkdir(replaced+"/astray", 0o755), unix.ESTALE), true) })
+	must(t, expect(shell(t, `ls "$1/old"`, north), ""))
+}
+
+func TestX3008OpenFilesAreReadPromptlyAfterACutOffSitesRestart(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	var files []*os.File
+	for _, name := range []string{"a", "b", "c"} {
+		save(t, dir.join(name).there, strings.Repeat(name, 9<<20))
+		files = append(files, open(t, dir.join(name).here, os.O_RDONLY))
+	}
+	save(t, dir.there+"/probe", strings.Repeat("p", 9<<20))
+	cutSouthOff(t, g)
+	g.Kill(gridtest.South)
+	g.Start(gridtest.South)
+	gridtest.Eventually(t, "the site to serve", func() error { return g.Command("cat", "--site", gridtest.South, "/probe").Run() })
+	time.Sleep(5 * time.Second) // for the mount to dial again
+	for _, f := range files {
+		began := time.Now()
+		_, err := f.ReadAt(make([]byte, 9), 5<<20)
+		if took := time.Since(began); err != nil || took > 4*time.Second {
+			t.Errorf("a read took %v, and gave %v", took, err)
+		}
+	}
+}

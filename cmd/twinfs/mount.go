@@ -41,6 +41,7 @@ type mountFlags struct {
 	cacheDir               string
 	cacheSize, cacheMemory config.SizeFlag
 	fitsMemory             bool
+	choseChecks            bool // --default-permissions was given
 }
 
 func mountCommand(a *app) *cobra.Command {
@@ -54,6 +55,7 @@ command is stopped. A mount that was killed is cleared away first.`,
 		Args:    argCount(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			f.fitsMemory = !cmd.Flags().Changed("cache-memory")
+			f.choseChecks = cmd.Flags().Changed("default-permissions")
 			return runMount(cmd.Context(), a, args[0], f)
 		},
 	}
@@ -89,11 +91,11 @@ command is stopped. A mount that was killed is cleared away first.`,
 	// This serves 32-bit programs built without large-file support, whose stat and readdir fail with EOVERFLOW. It is off
 	// because two files can then have one number. Turn it on in a mount for such programs. See journal/159-inode-numbers.md.
 	flags.BoolVar(&f.options.Ino32, "ino32", false, "show only the low 32 bits of inode numbers, for programs that cannot take more")
-	// The kernel's checks close three gaps that the mount's guards leave, such as a watch on a directory that may only be
-	// searched. They are off because a stat took 2,490 µs instead of 443 to 541 (before names were cached), and they refuse
-	// a centre's users their grid groups. Turn them on where users distrust one another and the machine's groups are the
-	// grid's. See journal/022-permissions-in-the-mount.md.
-	flags.BoolVar(&f.options.DefaultPermissions, "default-permissions", false, "have the kernel check permissions too, by this machine's groups")
+	// Only the kernel's checks keep a machine's users from one another's FIFOs and sockets. They slow every path, and
+	// refuse a centre's users their grid groups. Turn them on at a centre whose groups are the grid's, and off where users
+	// trust one another. See journal/353-the-kernel-checks-permissions.md.
+	flags.BoolVar(&f.options.DefaultPermissions, "default-permissions", false,
+		"have the kernel check permissions too, by this machine's groups (the default if an administrator's credential admits other users)")
 	// This stops links and files that are planted in shared directories; it was not measured by itself. It is off so that
 	// the mount follows the machine's fs.protected_* settings, as a local disk does. Turn it on where those are off and
 	// users distrust one another. See journal/022-permissions-in-the-mount.md.
@@ -140,9 +142,6 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	procs.RelaxTimers()
 	defer procs.Fit(1)()
 	o := f.options
-	if o.Protected = mount.ProtectedHere(); f.protect {
-		o.Protected = mount.ProtectAll
-	}
 	if f.detach {
 		o.Mounted = func() { syscall.Setsid() } // it fails only for a group's leader, which is apart already
 	}
@@ -161,6 +160,14 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	// Only these credentials can tell a machine's users apart.
 	role := dialer.Cred.Identity().Role
 	o.AllowOther = o.AllowOther || os.Geteuid() == 0 && (role == auth.RoleCentre || role == auth.RoleAdmin)
+	if !f.choseChecks { // other credentials' users have the grid's groups, which the kernel does not know
+		o.DefaultPermissions = o.AllowOther && o.IDs.NeedsGroups()
+	}
+	if f.protect {
+		o.Protected = mount.ProtectAll
+	} else if !o.DefaultPermissions { // or the kernel follows its own settings
+		o.Protected = mount.ProtectedHere()
+	}
 	o.Root = path.Clean(gridPath(o.Root))
 	o.Engine = files.New(files.Options{
 		Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool),

@@ -21,18 +21,17 @@ func runGuardTests(t *testing.T, g *gridtest.Grid) {
 		gridtest.Skip(t, "acting as several users needs root")
 	}
 	there := g.Mount(gridtest.North)
-	runEach(t, twins{mountAgain(t, g, "--protect-sticky").dir, there}, []twinTest{
+	runEach(t, twins{mountAgain(t, g, "--protect-sticky", "--default-permissions=false").dir, there}, []twinTest{
 		{"a closed directory cannot be watched", closedDirectoryCannotBeWatched},
 		{"no way opens a FIFO against its mode", fifoIsNotOpenedAgainstItsMode},
 		{"an open directory's watcher sees only this machine's names", searchableDirectoryCanBeWatched},
 		{"a planted link is not followed", plantedLinkIsNotFollowed},
 		{"a planted file is not taken for a new one", plantedFileIsNotTaken},
 	})
-	t.Run("with --default-permissions", func(t *testing.T) {
-		checked := twins{mountAgain(t, g, "--default-permissions").dir, there}
-		runPermissionTests(t, checked)
-		runEach(t, checked, []twinTest{{"a directory that cannot be listed cannot be watched", unlistedDirectoryCannotBeWatched}})
+	t.Run("without the kernel's checks", func(t *testing.T) {
+		runPermissionTests(t, twins{mountAgain(t, g, "--default-permissions=false").dir, there})
 	})
+	runEach(t, twins{g.Mount(gridtest.South), there}, []twinTest{{"a directory that cannot be listed cannot be watched", unlistedDirectoryCannotBeWatched}})
 }
 
 // as checks the outcome of some system calls by a user. Their thread ends with them.
@@ -205,10 +204,21 @@ func plantedFileIsNotTaken(t *testing.T, dir twins) {
 }
 
 func TestD9AFIFOsWriterCannotReadFromIt(t *testing.T) {
-	knownbug.Open(t, "D9")
 	gridtest.Long(t)
 	t.Parallel()
-	start := sharedDirectory(t, "mkfifo -m 622 special")
+	fifosWriterCannotRead(t)
+}
+
+// A centre's mount has none.
+func TestX3392AFIFOsWriterCannotReadFromItWithoutTheKernelsChecks(t *testing.T) {
+	knownbug.Open(t, "X3392")
+	gridtest.Long(t)
+	t.Parallel()
+	fifosWriterCannotRead(t, "--default-permissions=false")
+}
+
+func fifosWriterCannotRead(t *testing.T, flags ...string) {
+	start := sharedDirectory(t, "mkfifo -m 622 special", flags...)
 	service, err := unix.Open(within(start, "special"), unix.O_RDWR|unix.O_CLOEXEC, 0)
 	must(t, err)
 	defer unix.Close(service)
@@ -224,7 +234,6 @@ func TestD9AFIFOsWriterCannotReadFromIt(t *testing.T) {
 
 // The descriptor stands for any way to the socket that the mount's look-up did not see as a connect, as io_uring can arrange.
 func TestD10APrivateSocketIsClosedHoweverItIsReached(t *testing.T) {
-	knownbug.Open(t, "D10")
 	gridtest.Long(t)
 	t.Parallel()
 	path := within(sharedDirectory(t, "true"), "special")
@@ -242,13 +251,13 @@ func TestD10APrivateSocketIsClosedHoweverItIsReached(t *testing.T) {
 	})
 }
 
-// sharedDirectory runs a script in a directory that all may use, on a mount with no flags.
-func sharedDirectory(t *testing.T, prepare string) *os.File {
+// sharedDirectory runs a script in a directory that all may use.
+func sharedDirectory(t *testing.T, prepare string, flags ...string) *os.File {
 	if os.Geteuid() != 0 {
 		gridtest.Skip(t, "acting as several users needs root")
 	}
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
-	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t)
+	dir := twins{mountAgain(t, g, flags...).dir, g.Mount(gridtest.North)}.fresh(t)
 	shell(t, `cd "$1"; `+prepare, dir.there)
 	return openToAll(t, dir)
 }

@@ -51,10 +51,10 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		return k.answerStatter(false)
 	}
 	question := files.SizeAndTimes
-	if kernelAsks {
+	if kernelAsks || fs.kernelJudges && (n.IsDir() || !n.open.empty()) && c.systemCall().ShowsNoStat() {
 		question = files.SizeOnly
 	}
-	if !kernelAsks && n.pages.Load().MayHaveStores() && n.Attr.Load().Stored == 0 && fs.inodes.RoleOf(c.from.Pid) == caller.Program {
+	if question == files.SizeAndTimes && n.pages.Load().MayHaveStores() && n.Attr.Load().Stored == 0 && fs.inodes.RoleOf(c.from.Pid) == caller.Program {
 		_ = k.settlePages(caller.Unlocked) // or the first read would, and change the file under its reader. The stores' maker hears of a failure
 	}
 	if expected := fs.engine.Unseen(n.Ino); expected != nil {
@@ -64,7 +64,7 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		}
 		return k.showAsOf(answer, expected), nil
 	}
-	reply, err := c.getAttr(n, false)
+	reply, err := c.getAttrFor(n, question)
 	if err := fs.paths.revalidateToShow(c, n); err != nil {
 		return nil, err
 	}
@@ -95,6 +95,17 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		return nil, err
 	}
 	return k.showAsOf(answer, newest), nil
+}
+
+// getAttrFor leaves out a directory's times unless they are wanted. They rest on its entries, so the question would end any hold on those.
+func (c *call) getAttrFor(n *node, question files.Question) (*wire.Reply, error) {
+	if question == files.SizeOnly && n.IsDir() {
+		itself := &wire.Lookup{Dir: n.ref(), Names: [][]byte{[]byte(".")}}
+		if reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Lookup{Lookup: itself}}); !errors.Is(err, wire.AccessDenied) {
+			return reply, err
+		}
+	}
+	return c.getAttr(n, false)
 }
 
 // getAttr needs no permission beyond the node's handle signature, and so no groups.

@@ -46,16 +46,29 @@ func (r *rightsChecker) checkFound(c *call, dir *node, a *wire.Attr) (planted bo
 			return false, err
 		}
 	}
-	// The kernel opens a FIFO or a socket by itself. A call that may keep hold of one could go on to any use of it.
-	needs, known := c.systemCall().Needs()
-	switch {
-	case known || c.owns(a): // who could change the mode
-	case a.Mode&unix.S_IFMT == unix.S_IFSOCK:
-		needs = unix.W_OK
-	case a.Mode&unix.S_IFMT == unix.S_IFIFO:
-		needs = unix.R_OK | unix.W_OK
+	return false, nil
+}
+
+// checkSpecial is for a FIFO or a socket, which the kernel opens by itself. A call that may keep hold of one could go on to any use
+// of it. And the call that /proc shows may not be the one that is looking, as with io_uring. So whoever has no right to use it
+// is given a node apart, which shares no pipe or listener with the real one.
+func (r *rightsChecker) checkSpecial(c *call, a *wire.Attr) (apart bool, err error) {
+	kind, all := a.Mode&unix.S_IFMT, uint32(unix.W_OK)
+	if kind != unix.S_IFIFO && kind != unix.S_IFSOCK || c.fs.kernelJudges {
+		return false, nil
 	}
-	return false, c.access(a, needs)
+	if kind == unix.S_IFIFO {
+		all |= unix.R_OK
+	}
+	needs, known := c.systemCall().Needs()
+	// An owner could change the mode. Either right to a FIFO is to the real one, and so gives the other too (X3392).
+	if err := c.access(a, needs); err != nil || c.owns(a) || needs&all != 0 {
+		return false, err
+	}
+	if err = c.access(a, all); known && errors.Is(err, wire.AccessDenied) {
+		return true, nil
+	}
+	return false, err
 }
 
 // checkDirectory keeps a directory from a user who may neither list nor search it, unless the
@@ -63,7 +76,7 @@ func (r *rightsChecker) checkFound(c *call, dir *node, a *wire.Attr) (planted bo
 // way of /proc/self/fd if need be, and so read the names that others use in it.
 func (r *rightsChecker) checkDirectory(c *call, a *wire.Attr) error {
 	everyone := a.Mode & (a.Mode >> 3) & (unix.R_OK | unix.X_OK)
-	if c.from.Uid == 0 || c.owns(a) || everyone != 0 && !a.HasXattrs || c.systemCall().LetsGo() {
+	if c.fs.kernelJudges || c.from.Uid == 0 || c.owns(a) || everyone != 0 && !a.HasXattrs || c.systemCall().LetsGo() {
 		return nil
 	}
 	err := c.access(a, unix.X_OK)

@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -51,6 +52,13 @@ func (l *live) find(c *call, dir *node, name string) (stat, error) {
 	planted, err := fs.rights.checkFound(c, dir, attr)
 	if err != nil {
 		return stat{}, inDir(err)
+	}
+	if apart, err := fs.rights.checkSpecial(c, attr); err != nil {
+		return stat{}, inDir(err)
+	} else if apart {
+		n := whole(fs.nodes.FoundApart(&dir.Node, attr))
+		n.stalePaths.set(c, fs.paths.step(c, dir, name, attr, stale, toLink))
+		return fs.statOf(n, attr), nil
 	}
 	n := fs.names.found(c, seen, attr, stale)
 	c.inKernel(n).growToShow(attr)

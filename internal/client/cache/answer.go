@@ -51,7 +51,6 @@ func (c *Cache) Answer(began, now time.Time, req *wire.Request) Result {
 		c.stats.Hits++
 		return Result{Reply: reply, Listing: listing}
 	}
-	c.stats.Misses++
 	return Result{Await: !c.lease.refused && (reply != nil && c.lease.slow(now) || c.verdictIsLate(now, k)), Listing: listing}
 }
 

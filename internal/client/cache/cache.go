@@ -144,6 +144,22 @@ func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
 	}
 }
 
+// NoteHit is for a read that Answer has missed, and that needed no server after all.
+func (c *Cache) NoteHit() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stats.Hits++
+}
+
+// NoteMiss is for a read that goes to a server.
+func (c *Cache) NoteMiss(req *wire.Request) {
+	if req.Effects().CachedAs != wire.NotCached {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.stats.Misses++
+	}
+}
+
 // Stats returns the cache's figures.
 func (c *Cache) Stats() Stats {
 	c.mu.Lock()

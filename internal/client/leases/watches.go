@@ -139,6 +139,10 @@ func (x *watches) answer(req *wire.Request) *wire.Reply {
 	switch part := e.Parts[0]; {
 	case e.CachedAs == wire.AsksLookup && wire.PlainName(part.Name):
 		return x.lookup(req.Caller, part)
+	case e.CachedAs == wire.AsksLookup && string(part.Name) == ".":
+		if w := x.usable(part.Ref.GetIno(), req.Caller); w != nil && w.self.attr.GetMode()&syscall.S_IXUSR != 0 {
+			return &wire.Reply{Attr: w.self.attr, Resolved: 1}
+		}
 	case e.CachedAs == wire.AsksAttr:
 		if n := x.inode(req.Caller, part.Ref.GetIno()); n != nil {
 			return &wire.Reply{Attr: n.attr}

@@ -70,7 +70,7 @@ func (r *reader) readThroughCache(ctx context.Context, req *wire.Request, curren
 			return cached.Reply, cached.Reply.Failure.Err()
 		}
 		if reply, worthCaching := r.leases.Watched(req); reply != nil {
-			if worthCaching {
+			if r.cache.NoteHit(); worthCaching {
 				wider, _ := r.cache.Widen(asked, req)
 				r.fetchListing(asked, wider)
 			}
@@ -81,6 +81,7 @@ func (r *reader) readThroughCache(ctx context.Context, req *wire.Request, curren
 		}
 		asked = leaseclock.Now()
 	}
+	r.cache.NoteMiss(req)
 	req, listing := r.cache.Widen(asked, req)
 	if listing != nil {
 		r.fetchListing(asked, listing)

@@ -168,6 +168,11 @@ func (c Call) LetsGo() bool {
 	return false
 }
 
+// ShowsNoStat reports whether the call surely shows no attributes. The kernel asks for them all the same, if it checks permissions.
+func (c Call) ShowsNoStat() bool {
+	return c.Paths() != nil && c.Number != unix.SYS_STATX && c.Number != unix.SYS_NEWFSTATAT
+}
+
 // Needs returns the permissions that the call needs on a special file, if the call shows all that can come of it.
 func (c Call) Needs() (mask uint32, known bool) {
 	const creates = unix.O_CREAT | unix.O_EXCL

@@ -98,6 +98,15 @@ func (t *Table) foundFile(dir *Node, a *wire.Attr, stale bool, avoided uint64) *
 	return n
 }
 
+// FoundApart is Found for a file that is to have a node which no other look-up finds.
+func (t *Table) FoundApart(dir *Node, a *wire.Attr) *Node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.remember(t.spareID(), a, dir)
+	t.addSister(n)
+	return n
+}
+
 func (t *Table) addSister(n *Node) {
 	if !slices.Contains(t.sisters[n.Ino], n) {
 		t.sisters[n.Ino] = append(t.sisters[n.Ino], n)

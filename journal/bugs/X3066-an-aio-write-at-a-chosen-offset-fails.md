@@ -5,5 +5,5 @@
 - **Promise:** PR73: several machines' writes take effect in the order made.
 - **Showed:** two machines wrote in turn at offset 0 of a file that had been empty. The second, by AIO and with no `RWF_APPEND`, got `EIO`. It succeeds in 0.3.0.
 - **Cause:** 959ad61e takes every untraced write at the kernel's size for a possible append. The manual now says so, but the promise has no such exception.
-- **Fix:** open. FUSE does not pass the flag on, so the mount cannot tell the two apart. Z4's fix stays: a refusal that a second try gets past is better than a closed record that is overwritten in silence.
-- **Test:** `test/finds/X3066-an-aio-write-at-a-chosen-offset-fails.py`.
+- **Fix:** the mount reads the flags of the requests that `io_submit` was given. If none appends, the write is a plain one. `io_uring` shows nothing of the kind (X3393).
+- **Test:** `TestX3066...`

@@ -3,5 +3,5 @@
 - **Found by:** independent testing of the documented limits.
 - **Showed:** on one mount, both still waited after 40 s.
 - **Cause:** waiters only asked again, and nobody looked for a cycle.
-- **Fix:** each second, a waiter follows the holders that wait on its own mount, and gets `EDEADLK` if they lead back to it. A cycle through two mounts is still not found (X3191).
+- **Fix:** each second, a waiter had its mount search for a cycle. The primary now does that (X3191).
 - **Test:** `TestZ10...`

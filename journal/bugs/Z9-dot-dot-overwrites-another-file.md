@@ -2,6 +2,7 @@
 
 - **Found by:** independent testing of the documented limits.
 - **Showed:** another machine moved `old/job` to `new/job`. The job wrote `../result`, over `old/result`.
-- **Cause:** by reading, the old node keeps its old parent.
-- **Fix:** none yet.
-- **Test:** its script in `test/finds`.
+- **Cause:** the kernel follows `..` by itself, to the parent that it last saw.
+- **Fix:** the mount reads its caller's path. If that, or a symbolic link, climbs out of a directory that has another parent by now, the call gives `ESTALE`. An untraced program's path cannot be read, which stays among the manual's limits.
+- **Test:** `TestZ9...`
+- **Cost:** two more system calls for each look-up.

@@ -4,6 +4,6 @@
 - **Shows:** up to 21 times in 30 beside two uploaders that never pause. Always through an `O_PATH`
   descriptor of an overwritten file that is not otherwise open. Removals and renames [no longer do it](X1455-estale-beside-a-removal.md). `chown` and `setxattr` do the same. Nothing has been changed.
 - **Cause:** the kernel follows the path only twice. FUSE does not tell the mount of an `O_PATH` descriptor, so it takes the call for one by name.
-- **Left to try:** refusing a closed file only once, as an open one is, would cure the `O_PATH` case, but the second of two racing changes would be silently lost, as in
-  [X1305](X1305-change-lost-to-another-name.md). Refusing once for each calling thread might do. For overwrites, the server would have to take the name with the change. None has been built.
-- **Test:** `TestX1443...` in `test/access`, marked as a known bug, shows the `O_PATH` case.
+- **Left to try:** for overwrites, the server would have to look the name up itself, and the reply would describe another file than the kernel asked about.
+- **Test:** `TestX1443...` in `test/access`. That of the overwrites is marked as a known bug.
+- **Fix:** the `O_PATH` case is cured. A change counts as one by name only if its thread has just looked the file up, and a refusal ends that.

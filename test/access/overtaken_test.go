@@ -98,7 +98,6 @@ func TestX1455ARemovedFileCanBeChangedThroughAPathDescriptor(t *testing.T) {
 }
 
 func TestX1443AnOverwrittenFileCanBeChangedThroughAPathDescriptor(t *testing.T) {
-	knownbug.Open(t, "X1443")
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
 	path := g.Mount(gridtest.North) + "/f"
 	succeed(t, os.WriteFile(path, nil, 0o644))
@@ -107,4 +106,35 @@ func TestX1443AnOverwrittenFileCanBeChangedThroughAPathDescriptor(t *testing.T) 
 	defer held.Close()
 	succeed(t, g.Client(gridtest.North).WriteFile(t.Context(), "/f", []byte("x"), 0o644))
 	succeed(t, os.Chmod(fmt.Sprint("/proc/self/fd/", held.Fd()), 0o600))
+}
+
+func TestX1443AChmodBesideConstantOverwritesSucceeds(t *testing.T) {
+	knownbug.Open(t, "X1443")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	race := whileOverwritten(t, g.Client(gridtest.North), "/f")
+	for i := range 100 {
+		race(func() { race(func() { succeed(t, os.Chmod(g.Mount(gridtest.South)+"/f", fs.FileMode(0o600+i))) }) })
+	}
+}
+
+func TestX3394AChmodIsNotLostToAnOverwrittenFilesOtherLink(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=20ms")
+	north, path := g.Client(gridtest.North), g.Mount(gridtest.South)+"/f"
+	save := func() error { return north.WriteFile(t.Context(), "/f", []byte("x"), 0o644) }
+	succeed(t, save())
+	for i := range 40 {
+		succeed(t, os.Link(path, fmt.Sprint(path, i)))
+		var saver errgroup.Group
+		saver.Go(save)
+		mode := fs.FileMode(0o600 + i)
+		succeed(t, os.Chmod(path, mode))
+		succeed(t, saver.Wait())
+		info, err := north.Stat(t.Context(), "/f")
+		succeed(t, err)
+		equal(t, "the mode", info.Mode(), mode)
+	}
 }

@@ -204,27 +204,21 @@ func (l liveChanges) sendAttrs(c *call, n *node, update files.AttrUpdate) (*wire
 	if change := update.Change; change != nil && (change.Mtime != nil || change.MtimeNow) {
 		touched = c.fs.doubts.beginTouch(c, n)
 	}
-	if change := update.Change; change != nil && update.Size == nil && (change.Mode != nil || change.Uid != nil || change.Gid != nil) {
-		update.ByName = l.changesByName(c, n)
+	var attr *wire.Attr
+	send := func(byName bool, last *wire.LastName) (err error) {
+		update.ByName, update.LastName = byName, last
+		if attr, err = l.fs.engine.SetAttr(c, c.caller(), n.ref(), update); err == nil {
+			touched(attr)
+		}
+		return err
 	}
-	attr, err := l.fs.engine.SetAttr(c, c.caller(), n.ref(), update)
-	n.noteIfNameless(err)
-	if err == nil {
-		touched(attr)
+	var err error
+	if change := update.Change; change != nil && update.Size == nil && (change.Mode != nil || change.Uid != nil || change.Gid != nil) {
+		err = l.fs.names.changeByName(c, n, send)
+	} else {
+		err = send(false, nil)
 	}
 	return attr, err
-}
-
-// changesByName reports whether a change of attributes is to fail with ESTALE if the file has been replaced, which makes
-// the kernel follow the path again. An open file is refused only once, as a path through /proc leads back to it.
-func (l liveChanges) changesByName(c *call, n *node) bool {
-	return len(n.open.list()) == 0 || !n.nameless.Load() && c.systemCall().ChangesAttrsOfPath()
-}
-
-func (n *node) noteIfNameless(err error) {
-	if errors.Is(err, wire.Gone) {
-		n.nameless.Store(true)
-	}
 }
 
 // deferAttrs leaves a change for the file's close, and returns the result, or else nil. The caller

@@ -21,7 +21,6 @@ type node struct {
 	plantedFor userSet                 // those whose last look-up found it as a third party's, in a sticky directory
 	linked     linkedNames             // of a directory
 	renames    atomic.Int32            // into or out of a directory, that are under way
-	nameless   atomic.Bool             // a change of its attributes has been refused, as it has no name left
 
 	open       fileSet
 	lockers    atomic.Int32 // of those, how many have asked for a lock

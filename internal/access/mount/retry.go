@@ -67,3 +67,23 @@ func (m *namer) lookUpAgain(c *call, dir *node, name string, found *wire.Attr) *
 	}
 	return found
 }
+
+// changeByName sends a change of attributes. If the thread has just come by a name, and the file has since been overwritten,
+// that fails with ESTALE, and the kernel follows the path again. A path through /proc leads back to the file, but with no look-up.
+func (m *namer) changeByName(c *call, n *node, send func(byName bool, last *wire.LastName) error) error {
+	seen := m.sightings.Last(c.from.Pid)
+	byName := (seen.Node == n.ID || c.from.Pid == 0) && (n.open.empty() || c.systemCall().ChangesAttrsOfPath())
+	var last *wire.LastName
+	// Only the name shows that one of several links was overwritten. It is refused for a removal too, which a last try must not be.
+	if byName && c.from.Pid != 0 && n.Attr.Load().Nlink > 1 && !m.isLastTryToChange(c) {
+		last = &wire.LastName{Dir: seen.Dir.Ino, Name: []byte(seen.Name)}
+	}
+	if c.from.Pid != 0 {
+		m.retries.End(c.from.Pid)
+	}
+	err := send(byName, last)
+	if errors.Is(err, wire.Gone) {
+		m.sightings.Forget(c.from.Pid)
+	}
+	return m.changeError(c, err)
+}

@@ -142,11 +142,12 @@ func (l liveChanges) setXattr(c *call, name string, set *wire.SetXattr) (err err
 	if fs.removesNothing(caller, set) {
 		return nil
 	}
-	set.ByName = l.changesByName(c, n)
-	return fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
-		_, err := fs.router.Do(c, &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: set}})
-		n.noteIfNameless(err)
-		return err
+	return fs.names.changeByName(c, n, func(byName bool, last *wire.LastName) error {
+		set.ByName, set.LastName = byName, last
+		return fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
+			_, err := fs.router.Do(c, &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: set}})
+			return err
+		})
 	})
 }
 

@@ -14,7 +14,8 @@ type AttrUpdate struct {
 	Under  Guards  // as in Flags, for a change of size with no Handle
 	ByName bool    // as in wire.SetAttr
 
-	ClearSetID bool // as in wire.SetAttr
+	LastName   *wire.LastName // as in wire.SetAttr
+	ClearSetID bool           // as in wire.SetAttr
 }
 
 // SetAttr changes an inode's attributes, whether it is open or not, and returns once that
@@ -33,7 +34,7 @@ func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Re
 	}
 	var reply *wire.Reply
 	err := e.ChangeAttrs(ctx, caller, file, change, func() (err error) {
-		set := &wire.SetAttr{File: file, Change: change, ByName: u.ByName, ClearSetId: u.ClearSetID}
+		set := &wire.SetAttr{File: file, Change: change, ByName: u.ByName, LastName: u.LastName, ClearSetId: u.ClearSetID}
 		reply, err = e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
 		return err
 	})

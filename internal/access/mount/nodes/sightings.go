@@ -102,6 +102,9 @@ func (all *Sightings) Earlier(thread uint32, now Sighting, ino uint64) (first Si
 	return first, first.Ino == ino && !first.isAt(now.Dir, now.Name) && first.removals == first.Dir.Removals.Load()
 }
 
+// Last returns a thread's last look-up.
+func (all *Sightings) Last(thread uint32) Sighting { return all.of(thread).last }
+
 // JustFound reports whether a thread's last look-up surely found a node at a name.
 func (all *Sightings) JustFound(thread uint32, dir *Node, name string, n *Node) bool {
 	last := all.of(thread).last

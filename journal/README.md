@@ -279,3 +279,5 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [365. Commands keep the mount's rules](365-commands-keep-the-mounts-rules.md).
 - [366. What a restore may reveal, and whose a copy is](366-what-a-restore-may-reveal.md).
 - [370. Scopes and the past](370-scopes-and-the-past.md).
+- [375. A reader asks the writers](375-a-reader-asks-the-writers.md).
+- [376. Four attempts at what FUSE withholds](376-four-attempts-at-what-fuse-withholds.md).

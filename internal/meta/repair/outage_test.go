@@ -101,3 +101,42 @@ func TestQ1CopiesOnStoresThatAreDownAreNotCounted(t *testing.T) {
 		want(0, 0)
 	})
 }
+
+func TestX3302ADrainInAnOutageEnds(t *testing.T) {
+	for name, before := range map[string]func(*rig){
+		"half destaged": func(g *rig) {
+			g.power(false, north2, north3, south1, south2, south3)
+			g.write(file, "inline")
+			time.Sleep(2*downAfter + firstPatience)
+			g.setSites(northOnly)
+			g.power(true, north2, north3)
+		},
+		"on three stores": func(g *rig) {
+			g.setSites(northOnly)
+			g.write(file, "stored", north1, north2)
+			g.power(false, north1)
+			time.Sleep(2 * downAfter)
+			g.must(g.repairer.Expedite(g.Context(), file))
+			g.power(true, north1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(g *rig) {
+				holds := func() (found bool) {
+					g.must(g.View(g.Context(), func(rd kv.Reader) error {
+						return catalog.EachEntry(rd, north1, 0, func(e catalog.Entry) bool { found = !e.Dead(); return !found })
+					}))
+					return found
+				}
+				before(g)
+				if time.Sleep(aWhile); !holds() {
+					g.Fatal("there is nothing to drain")
+				}
+				g.startDrain(north1)
+				if time.Sleep(aWhile); holds() {
+					g.Error("the store still has its copy")
+				}
+			})
+		})
+	}
+}

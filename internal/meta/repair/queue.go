@@ -106,7 +106,7 @@ func (r *Repairer) nextBatch(ctx context.Context, queues []*queueCursor) (from *
 		return nil, nil, err
 	}
 	for _, q := range queues {
-		if sc.sites == 0 || q.need == catalog.OneSite && sc.sites != wire.BothSites {
+		if sc.sites == 0 || q.need == catalog.OneSite && sc.sites != wire.BothSites && !sc.anyDrain() {
 			continue
 		}
 		if span, ok := q.next(last, sc.news); ok {
@@ -152,10 +152,25 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 	}), nil
 }
 
+// anyDrain reports whether a store that is up, at a site in sync, is being drained.
+func (sc *clusterState) anyDrain() bool {
+	for _, s := range sc.stores {
+		if s.Draining && s.State == catalog.Up && sc.sites.Has(s.Site) {
+			return true
+		}
+	}
+	return false
+}
+
 // canReplicate reports whether anything can be done about an entry just now.
 func (sc *clusterState) canReplicate(d catalog.QueueEntry) bool {
-	if d.Inline != 0 {
-		return d.Inline&^sc.sites == 0
+	// What lacks only the site that is away can wait for it, but a drain cannot.
+	leaving := slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return c.Leaving && sc.sites.Has(c.Site) })
+	switch {
+	case d.Inline != 0:
+		return leaving || d.Inline&^sc.sites == 0
+	case !leaving && sc.sites != wire.BothSites && d.Need() == catalog.OneSite:
+		return false
 	}
 	return slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool {
 		return sc.readable(c.Store) && (c.Unproven || !sc.unreadable.has(suspect{d.BlobName, c.Store, c.Serial}))

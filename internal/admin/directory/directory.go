@@ -52,6 +52,7 @@ type Listing struct {
 	// What Select went by, and set aside.
 	filter                      Filter
 	usersLeftOut, groupsLeftOut []Entry
+	lowGroups                   []Entry // those left out that NewPlan follows all the same
 }
 
 // A Filter chooses the entries that the grid is to have.
@@ -130,7 +131,7 @@ func (l *Listing) selectMembers() {
 }
 
 // UnknownMembers describes each member of a group who is a user neither of a listing that has been through
-// Select, nor of the grid. That is a slip of the pen, or a sign that the listing is only part of the directory.
+// Select and NewPlan, nor of the grid. That is a slip of the pen, or a sign that the listing is only part of the directory.
 // The error, if there are any, has the first few.
 func (l *Listing) UnknownMembers(grid *wire.AccountReply) ([]string, error) {
 	known := make(map[string]bool)
@@ -141,7 +142,7 @@ func (l *Listing) UnknownMembers(grid *wire.AccountReply) ([]string, error) {
 		known[user.Name] = true // so that a user who has left can be removed, though a group still names them
 	}
 	var found faults
-	for _, group := range l.Groups {
+	for _, group := range slices.Concat(l.Groups, l.lowGroups) {
 		for _, name := range group.Members {
 			if !known[name] {
 				found.add(group.Where, "the group %s has a member %.200q, who is no known user", group.Name, name)

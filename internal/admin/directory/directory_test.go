@@ -315,3 +315,15 @@ func TestA32ALowGroupIsFollowedForAsLongAsTheDirectoryHasIt(t *testing.T) {
 		t.Errorf("once lab has left the directory, %d groups are removed", removed)
 	}
 }
+
+func TestX3363ALowGroupThatIsFollowedHasItsMembersChecked(t *testing.T) {
+	g := newGrid(t)
+	g.sync(g.files("ada:501:700 bob:502:60", "staff:700: lab:60:ada"), kestrel)
+	listing := g.files("ada:501:700", "staff:700: lab:60:adda audio:29:pulse")
+	g.must(listing.Select(Filter{MinNumber: 500}))
+	_, err := NewPlan(listing, g.tables(), kestrel)
+	g.must(err)
+	if unknown, _ := listing.UnknownMembers(g.tables()); len(unknown) != 1 || !strings.Contains(unknown[0], "adda") {
+		t.Errorf("the unknown members are %q", unknown)
+	}
+}

@@ -125,12 +125,13 @@ func (p *planner) groupsToFollow(listing *Listing) []Entry {
 			followed[a.origin.Id] = true
 		}
 	}
-	groups := slices.Clone(listing.Groups)
+	listing.lowGroups = nil
 	for _, g := range listing.groupsLeftOut {
 		if followed[g.ID] && !accounts.Reserved(g.Number) && !listing.filter.excludes(g.Name) {
-			groups = append(groups, g)
+			listing.lowGroups = append(listing.lowGroups, g)
 		}
 	}
+	groups := slices.Concat(listing.Groups, listing.lowGroups)
 	p.faults.check("group", groups)
 	return groups
 }

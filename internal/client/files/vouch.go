@@ -141,7 +141,8 @@ func (h *Handle) confirm(ctx context.Context, began time.Time) error {
 		reply, err = router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_Save{Save: body}})
 	}
 	readOnly := errors.Is(err, wire.ReadOnly)
-	if readOnly && !inDoubt && h.wasSafeWhenParted(ctx, generation) || empty && errors.Is(err, wire.Gone) {
+	unanswered := empty && errors.Is(err, wire.Unknown) // a file with contents may have gone unanswered for want of a copy
+	if (readOnly || unanswered) && !inDoubt && h.wasSafeWhenParted(ctx, generation, unanswered) || empty && errors.Is(err, wire.Gone) {
 		return nil
 	}
 	if err == nil && reply.Attr.GetGeneration() < generation {
@@ -174,9 +175,9 @@ func (v *vnode) isConfirmed(began time.Time) bool {
 
 // wasSafeWhenParted is for a client that can reach no primary, which may be its own trouble. It reports whether
 // a server shows that the sites are not working together, and that the generation had reached both by then, or is empty.
-func (h *Handle) wasSafeWhenParted(ctx context.Context, generation uint64) bool {
+func (h *Handle) wasSafeWhenParted(ctx context.Context, generation uint64, onlyIfEmpty bool) bool {
 	router := h.vnode.engine.router
 	reply, err := router.DoAfresh(ctx, openRequest(h.access.caller, &wire.Open{File: h.access.ref(), Held: h.access.held()}, 0))
 	return err == nil && (reply.Stale || router.Sites() != wire.BothSites) &&
-		reply.Attr.GetGeneration() >= generation && (wire.Sites(reply.Layout.GetSites()) == wire.BothSites || reply.Attr.GetStored() == 0)
+		reply.Attr.GetGeneration() >= generation && (wire.Sites(reply.Layout.GetSites()) == wire.BothSites && !onlyIfEmpty || reply.Attr.GetStored() == 0)
 }

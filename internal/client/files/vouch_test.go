@@ -2,9 +2,11 @@ package files
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -61,6 +63,31 @@ func TestQ32ACloseAsksTheStoresOfWhatWasSavedUnasked(t *testing.T) {
 	g.stop[dead]()
 	check(t, h.Flush(ctx))
 	wantCopyBeside(t, h, dead)
+}
+
+// maroonPrimary stops the voters outside the primary's site.
+func (g *grid) maroonPrimary(t *testing.T, e *Engine) {
+	reply, err := e.router.Ask(t.Context(), g.Metas()[0].Name, &wire.Request{Op: &wire.Request_GetStatus{GetStatus: new(wire.GetStatus)}})
+	check(t, err)
+	primary := g.Nodes[slices.IndexFunc(g.Nodes, func(n config.Node) bool { return n.Name == reply.Status.Primary })]
+	var stopping sync.WaitGroup
+	for _, n := range g.Nodes {
+		if n.Role != config.RoleStore && n.Site != primary.Site {
+			stopping.Go(g.stop[n.Name])
+		}
+	}
+	stopping.Wait()
+}
+
+func TestX3062AnEmptyFileClosesThoughThePrimaryNeverAnswers(t *testing.T) {
+	g := startGrid(t)
+	e := g.engine(t)
+	awaitSites(t, e, wire.BothSites)
+	h := g.create(t, e, nil)
+	time.Sleep(reconfirmAfter)
+	g.create(t, e, nil) // a client that has just heard from the primary sends to it at once
+	g.maroonPrimary(t, e)
+	check(t, h.Flush(t.Context()))
 }
 
 func wantCopyBeside(t *testing.T, h *Handle, dead string) {

@@ -164,3 +164,26 @@ func TestAnOperatorAddsAndRemovesARelay(t *testing.T) {
 		t.Error("the relay is still listed, or its credential is good")
 	}
 }
+
+func TestX3003AClientLeavesARelayThatReachesOnlyACutOffSite(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := startRelayGrid(t)
+	g.Kill("centre-relay1", "centre-relay2")
+	relay := g.Command("relay", "centre-relay1", "--lab-place", gridtest.South) // its route to Northgate is over the link
+	g.must(relay.Start())
+	defer relay.Wait()
+	defer relay.Process.Kill()
+	var node *client.Client
+	gridtest.Eventually(t, "the first relay to serve", func() (err error) {
+		node, err = client.Dial(transport.WithDialer(t.Context(), g.walledIn(gridtest.Centre)), "", client.Options{})
+		return err
+	})
+	defer node.Close()
+	save := func() error { return node.WriteFile(t.Context(), "results", noise(1<<20), 0o644) }
+	gridtest.Eventually(t, "a save through it", save)
+	g.Start("centre-relay2")
+	g.Cut(gridtest.North, gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	gridtest.Eventually(t, "a save through the second relay", save)
+}

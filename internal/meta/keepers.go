@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -28,6 +29,7 @@ const (
 // keepers implements membership.Stores: it carries the replica's calls to the stores, and their answers back.
 type keepers struct {
 	dialer   *transport.Dialer
+	detours  *relay.Detours
 	database *metadb.DB
 	driver   *driver
 	tasks    *tasks
@@ -49,8 +51,10 @@ type keeperCall struct {
 }
 
 func (s *server) newKeepers() *keepers {
+	direct := s.holder.Dialer
+	detours := relay.NewDetours(direct, func(to config.Node) []relay.Way { return relay.ThroughServers(direct, direct.Site, to.Site) }, s.holder.Log)
 	k := &keepers{
-		dialer: s.holder.Dialer, database: s.database, driver: s.driver, tasks: s.tasks,
+		dialer: detours.Dialer(), detours: detours, database: s.database, driver: s.driver, tasks: s.tasks,
 		configured: map[string]config.Node{}, calling: map[keeperCall]bool{}, conns: map[keeperAt]*grpc.ClientConn{},
 	}
 	for _, node := range s.grid.Stores() {
@@ -148,6 +152,7 @@ func (k *keepers) disconnect(at keeperAt, conn *grpc.ClientConn) {
 
 // closeIdle closes the connections whenever no call is under way, and all of them once ctx ends.
 func (k *keepers) closeIdle(ctx context.Context) {
+	defer k.detours.Close()
 	for more := true; more; {
 		more = wait.Sleep(ctx, keeperLinger)
 		k.mu.Lock()

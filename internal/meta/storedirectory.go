@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -27,4 +29,14 @@ func (s storeDirectory) List(ctx context.Context, _ *wire.RelayCheck) (*wire.Kno
 		}
 		return err
 	}))
+}
+
+// findNode takes a store's address from the table of stores, if that has it.
+func (s *server) findNode(name string) (config.Node, bool) {
+	view := s.database.View(metadb.Latest)
+	row, err := catalog.StoreByName(view, name)
+	if view.Close() != nil || err != nil || row.Address == "" {
+		return s.grid.Node(name)
+	}
+	return config.Node{Name: name, Role: config.RoleStore, Site: s.grid.Sites[row.Site%2], Address: row.Address}, row.State != catalog.Removed
 }

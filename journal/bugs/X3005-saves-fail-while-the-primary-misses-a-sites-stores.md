@@ -7,5 +7,5 @@
   Southmere's clients fare the same if its stores merely lose the link. If nobody reaches those stores, saves wait and succeed.
 - **Cause:** the primary marks the stores down, but they still give receipts. A client with no better store tries them (`pick`, in `client/storeclient`), so its upload succeeds and never comes to `awaitsDrop`.
   `committable` (`meta/catalog/index.go`) refuses such a receipt, and the save gives up after a few answers of `NeedsCopy`.
-- **Fix:** open. A save whose receipts are refused because a site's stores are down should wait for the drop, as an upload does. A store could also send its heartbeats through a follower.
-- **Test:** [the find](../../test/finds/X3005-saves-fail-while-the-primary-misses-a-sites-stores.py), which needs `ip`, `unshare` and `nsenter`.
+- **Fix:** a store reaches the primary through a follower, and the primary reaches it through another server, so it stays up. A save whose receipts were refused takes no more from stores that are listed as down, and so waits. See [386](../386-ways-round-to-the-stores.md).
+- **Test:** `TestX3005...` in `client/storeclient`.

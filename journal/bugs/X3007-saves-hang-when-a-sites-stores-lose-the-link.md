@@ -6,5 +6,6 @@
 - **Showed:** Northgate's stores lost their path to Southmere, and its metadata servers kept theirs. At Southmere, every save that was too large to go inline hung for all 70 s of the cut. The status said only that every saved file is safe. Northgate's clients went on saving to both sites.
 - **Cause:** the primary hears every store, so the grid stays two-site. A Southmere client can get a copy to Northgate only straight or through a store of its own site, and both ways are cut.
   By reading, it takes a store that is listed as up for jammed (`jammedLocked`, `client/storeclient/slow.go`), waits, and in the end gives `EIO`. It tells the primary nothing.
-- **Fix:** open. Send such an upload through a metadata server that reaches the store, or report the cut, so that the primary drops the site and its clients get `EROFS`. The status should name the path.
-- **Test:** [the find](../../test/finds/X3007-saves-hang-when-a-sites-stores-lose-the-link.py), which needs `ip`, `unshare` and `nsenter`.
+- **Fix:** a client that reaches a site's metadata servers, and none of its stores, connects through those servers. Stores reach one another likewise. See [386](../386-ways-round-to-the-stores.md).
+- **Test:** `TestX3007AConnectionGoesRoundACutPathUntilThatHeals`.
+- **Cost:** the first save waits up to 10 s. Contents then pass through a metadata server.

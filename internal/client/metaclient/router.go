@@ -104,10 +104,7 @@ func New(o Options) *Router {
 		l := newConn(node.Name, node.Site == o.Dialer.Site, nil)
 		pulse := new(transport.Pulse)
 		direct := &grpcServer{dialer: o.Dialer.Resting(l.answered.Load).Feeling(pulse), node: node, mount: o.Mount}
-		l.pulse, l.server = pulse, direct
-		if !o.Dialer.Cred.Identity().Role.Server() {
-			l.paths = direct
-		}
+		l.pulse, l.server, l.paths = pulse, direct, direct
 		conns = append(conns, l)
 	}
 	o.idleRenewal = min(o.Dialer.Grid.Tuning.SessionTimeout/5, time.Minute)

@@ -88,6 +88,7 @@ type Client struct {
 	opts       Options
 	site       int
 	relays     *relay.Pool
+	detours    *relay.Detours
 	storeList  *storeList
 	reports    *reports
 	siteLeft   atomic.Pointer[time.Time] // nil while saves need both sites
@@ -105,9 +106,10 @@ type Client struct {
 
 	mu         sync.Mutex
 	peers      map[peerKey]*peer
-	asleep     bool        // the clock has stopped, as no peer needs it
-	required   [2]lifetime // each ends when saves stop needing that site
-	cutOffSite wire.Sites  // see cutOff
+	asleep     bool         // the clock has stopped, as no peer needs it
+	required   [2]lifetime  // each ends when saves stop needing that site
+	cutOffSite wire.Sites   // see cutOff
+	cutOffAt   [2]time.Time // when each site last was that
 }
 
 type lifetime struct {
@@ -150,6 +152,7 @@ func New(o Options) *Client {
 		wake:      wait.NewNotifier(),
 		peers:     map[peerKey]*peer{},
 	}
+	c.detours = relay.NewDetours(o.Dialer, c.waysRound, o.Log)
 	c.window.Store(rand.Int64N(anyWindow))
 	c.site, _ = o.Dialer.Grid.SiteIndex(o.Dialer.Site)
 	c.site = max(c.site, 0)
@@ -180,6 +183,7 @@ func (c *Client) Close() error {
 		p.close()
 	}
 	c.tasks.Wait()
+	c.detours.Close()
 	c.relays.Close()
 	return nil
 }

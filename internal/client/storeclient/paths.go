@@ -2,7 +2,10 @@ package storeclient
 
 import (
 	"slices"
+	"time"
 
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -73,6 +76,9 @@ func (c *Client) surveyPathsLocked() {
 	}
 	c.cutOffSite = survey.cutOff(l)
 	for site, seen := range survey {
+		if c.cutOffSite.Has(site) {
+			c.cutOffAt[site] = time.Now()
+		}
 		if seen.doubt == nil || seen.answering > 0 || seen.failing+seen.silent >= pathWitnesses {
 			continue
 		}
@@ -88,4 +94,33 @@ func (c *Client) cutOff() wire.Sites {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.cutOffSite
+}
+
+// waysRound returns the metadata servers through which to try a silent store that the primary hears. Clients are many,
+// so one goes that way only to a site of which it reaches those servers and no store.
+func (c *Client) waysRound(to config.Node) []relay.Way {
+	d, l := c.opts.Dialer, c.storeList.current.Load()
+	site, known := d.Grid.SiteIndex(to.Site)
+	if l == nil || !known || !slices.ContainsFunc(l.bySite[site], func(s *wire.StoreInfo) bool { return s.Name == to.Name && listedUp(s) }) {
+		return nil
+	}
+	switch {
+	case d.Cred.Identity().Role.Server():
+		return relay.ThroughServers(d, d.Site, to.Site)
+	case c.opts.CurrentAt != nil && c.opts.CurrentAt(site == c.site) && c.wasCutOff(site):
+		return relay.ThroughServers(d, to.Site)
+	}
+	return nil
+}
+
+// wasCutOff stays true while the ways to a site's other stores are found, though the first of them has ended the cut.
+func (c *Client) wasCutOff(site int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.peers {
+		if p.crowded() {
+			return false
+		}
+	}
+	return time.Since(c.cutOffAt[site]) < revivalLasts
 }

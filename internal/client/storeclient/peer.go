@@ -127,7 +127,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		if client == &p.bulk {
 			class = transport.BulkContents
 		}
-		conn, err := c.opts.Dialer.For(class).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
+		conn, err := c.detours.Dialer().For(class).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
 		if err != nil {
 			p.close()
 			return nil, err
@@ -135,7 +135,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		p.conns, *client = append(p.conns, conn), wire.NewStoreClient(conn)
 	}
 	for i := range p.wide {
-		conn, err := c.opts.Dialer.For(transport.BulkContents).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
+		conn, err := c.detours.Dialer().For(transport.BulkContents).Resting(p.atRest).Feeling(&p.pulse).Dial(node)
 		if err != nil {
 			p.close()
 			return nil, err

@@ -34,6 +34,7 @@ type placement struct {
 	not     []uint32 // these have the blob already
 	refused []uint32 // and these have said that they are full
 	relayed bool     // another store will pass the copy on, as this client has no path to the site
+	onlyUp  bool     // see uploader.refused
 }
 
 func (p placement) avoids(s *wire.StoreInfo) bool { return slices.Contains(p.not, s.Id) }
@@ -88,7 +89,7 @@ func (c *Client) pick(l *listing, want placement) (*wire.StoreInfo, error) {
 		switch {
 		case slices.Contains(want.refused, s.Id), seemsFull && len(want.refused) >= maxFullTries:
 			full++
-		case h.failing:
+		case h.failing, want.onlyUp && s.State == wire.StoreInfo_DOWN:
 			failing++
 		case seemsFull || h.stalled || h.backedOff || s.State != wire.StoreInfo_UP:
 			doubtful = append(doubtful, s)

@@ -90,6 +90,8 @@ type uploader struct {
 	Upload
 	client *Client
 	moving bool // its caller keeps what it has made, and tries again with a newer list of stores
+	// refused says that earlier receipts did not do. Those of a store that is listed as down would not either, though it answers.
+	refused bool
 
 	size  int64 // of the source, so far
 	final bool
@@ -307,7 +309,7 @@ func (u *uploader) confirm(ctx context.Context, store *wire.StoreInfo, its func(
 
 func (u *uploader) pick(l *listing, site, window int, not []uint32) (*wire.StoreInfo, error) {
 	store, err := u.client.pick(l, placement{
-		site: site, size: u.size, window: window, not: l.withNeighbours(not, site), refused: u.full[site], relayed: u.cutOff.Has(site),
+		site: site, size: u.size, window: window, not: l.withNeighbours(not, site), refused: u.full[site], relayed: u.cutOff.Has(site), onlyUp: u.refused,
 	})
 	if errors.Is(err, wire.NoSpace) {
 		return nil, finalError{err}

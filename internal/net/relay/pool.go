@@ -21,7 +21,7 @@ import (
 // A Pool is a client's use of its centre's relays. A nil Pool has none. It is safe for concurrent use.
 //
 // New connections go through one relay until that fails, so that a relay's fault hides all servers or none.
-// With no relay left they take the direct route, if the machine has one.
+// With no relay left they take the direct route, if the machine has one. A node that only another way reaches is dialled that way.
 type Pool struct {
 	direct  *transport.Dialer
 	log     *slog.Logger
@@ -32,6 +32,7 @@ type Pool struct {
 	wake    wait.Notifier
 	asleep  atomic.Bool // the watcher waits for wake
 	partner atomic.Pointer[Pool]
+	detours *Detours
 }
 
 // A way is a relay, or the direct route, which has only the first three fields.
@@ -72,7 +73,7 @@ func NewPool(d *transport.Dialer, log *slog.Logger) *Pool {
 		return nil
 	}
 	p.current.Store(rand.Int32N(int32(len(p.relays))))
-	p.workers = wait.NewWorkers()
+	p.workers, p.detours = wait.NewWorkers(), NewDetours(d.Over(p.connect), p.otherWays, p.log)
 	p.workers.Spawn(p.watch)
 	return p
 }
@@ -82,18 +83,29 @@ func (p *Pool) Close() {
 	if p == nil {
 		return
 	}
+	p.detours.Close()
 	p.workers.Stop()
 	for _, w := range p.relays {
 		_ = w.channel.Close() // it fails only if closed twice
 	}
 }
 
-// Carry returns a dialer like d whose connections go through the pool.
+// Carry takes the dialer that the pool was made with, and returns one whose connections go through the pool.
 func (p *Pool) Carry(d *transport.Dialer) *transport.Dialer {
 	if p == nil {
 		return d
 	}
-	return d.Over(p.connect)
+	return p.detours.Dialer()
+}
+
+// otherWays is for a node that the present relay does not reach, though it reaches some, and so passes its checks.
+func (p *Pool) otherWays(config.Node) (ways []Way) {
+	for i, w := range p.relays {
+		if i != int(p.current.Load()) {
+			ways = append(ways, Way{w.name, func(ctx context.Context, to config.Node) (net.Conn, error) { return p.connectThrough(ctx, w, to) }})
+		}
+	}
+	return append(ways, Way{"the direct route", p.direct.Connect})
 }
 
 // Pair makes two pools of one client check a relay as soon as either doubts it. A save
@@ -272,10 +284,5 @@ func (p *Pool) check(ctx context.Context, w *way) {
 
 func (p *Pool) pingDirectly(ctx context.Context) error {
 	metas := p.direct.Grid.Metas()
-	channel, err := p.direct.Dial(metas[rand.N(len(metas))])
-	if err != nil {
-		return err
-	}
-	defer channel.Close()
-	return transport.Ping(ctx, channel)
+	return pingOnce(ctx, p.direct, metas[rand.N(len(metas))])
 }

@@ -1,5 +1,5 @@
 // Package relay carries a client's connection through a node that it can reach, to a server that it cannot. That node is
-// a follower, or a relay at the client's centre. A Pool is a client's use of the latter, and of their cache of blocks.
+// a metadata server, or a relay at the client's centre. A Pool is a client's use of the latter, and of their cache of blocks.
 //
 // Invariants:
 //   - The client's TLS runs end to end inside the forwarded connection. A relay can delay or

@@ -36,9 +36,9 @@ func (r *Service) Forward(s wire.Forwarder_ForwardServer) error { return transpo
 func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
 	ctx := s.Context()
 	peer := transport.Peer(ctx)
-	// The grid judges its own nodes by what they can reach, so a detour would hide a fault from it.
-	if peer.Role.Server() || peer.Role.OnlyRedeems() {
-		return wire.Errorf(wire.Unauthorized, "connections are forwarded only for clients, and not for %s", peer.Holder())
+	refusal := wire.Errorf(wire.Unauthorized, "such connections are forwarded only for clients, and not for %s", peer.Holder())
+	if peer.Role.OnlyRedeems() || peer.Role.Server() && (r.Dialer.Cred.Identity().Role != auth.RoleMeta || !r.Dialer.Retired()) {
+		return refusal
 	}
 	first, err := s.Recv()
 	if err != nil {
@@ -52,6 +52,8 @@ func (r *Service) forward(s wire.Forwarder_ForwardServer) error {
 	switch relay := r.Dialer.Cred.Identity().Name; {
 	case !known:
 		return wire.Errorf(wire.Unauthorized, "%s does not forward to %.64q, which is no node of the grid", relay, first.To)
+	case peer.Role.Server() && peer.Role != auth.RoleStore && to.Role != config.RoleStore:
+		return refusal // voters judge one another by what they can reach, so a detour would hide a fault from them
 	case !r.Serves(to):
 		return wire.Errorf(wire.Unreachable, "%s does not forward to %s just now", relay, to.Name)
 	}

@@ -40,6 +40,7 @@ type handshaker struct {
 	meter *meter                // nil within a site
 	busy  *busyWait             // nil unless a client dials
 	pulse *Pulse                // may be nil
+	tell  []func(to config.Node, heard bool)
 }
 
 type peerInfo struct {
@@ -205,6 +206,9 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	secure := tls.Client(socket, settings)
 	err := h.greet(ctx, secure, socket)
 	h.pulse.noteHandshake(err)
+	for _, tell := range h.tell {
+		tell(h.to, socket.reads.Load() > 0)
+	}
 	if err := h.busy.note(err); hungUp(err) {
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)
 	} else if err != nil {

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -159,6 +160,7 @@ type Dialer struct {
 	pulse  *Pulse
 	speaks versions // if not this build's
 	over   func(context.Context, config.Node) (net.Conn, error)
+	tell   []func(to config.Node, heard bool)
 }
 
 // Resting returns a dialer whose connections are seldom probed while idle reports
@@ -250,7 +252,7 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 		grpc.WithContextDialer(d.connector(to, busy)),
 		grpc.WithTransportCredentials(&handshaker{
 			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), order: d.Grid.Order(),
-			to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy, pulse: d.pulse,
+			to: to, probe: probe, idle: d.idle, meter: d.meterTo(to), busy: busy, pulse: d.pulse, tell: d.tell,
 		}),
 		grpc.WithStreamInterceptor(watchRefusals(d.Cred)),
 		grpc.WithUnaryInterceptor(watchUnaryRefusals(d.Cred)),
@@ -275,6 +277,13 @@ func (d *Dialer) Over(connect func(context.Context, config.Node) (net.Conn, erro
 	over := *d
 	over.over = connect
 	return &over
+}
+
+// Telling returns a dialer that also says, as each handshake ends, whether the peer has sent a byte.
+func (d *Dialer) Telling(tell func(to config.Node, heard bool)) *Dialer {
+	telling := *d
+	telling.tell = append(slices.Clip(d.tell), tell)
+	return &telling
 }
 
 // Connect returns a bare connection to a node, on which TLS has yet to begin.

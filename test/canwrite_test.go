@@ -74,3 +74,32 @@ func TestQ6AStoreIsNotRemovedWhileTooFewRunToRecordThat(t *testing.T) {
 		return err
 	})
 }
+
+func TestX3002ASiteThatIsOutForWantOfRoomMakesNoSaveSingleSite(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	servers := []string{"southmere-meta1", "southmere-meta2"}
+	g.Kill(servers...)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	for _, server := range servers {
+		g.must(os.Remove(filepath.Join(g.Disk(server), "ballast")))
+	}
+	g.FillDisk(0, servers...)
+	for _, server := range servers { // more than a start could free
+		g.must(os.WriteFile(filepath.Join(g.Disk(server), "other.log"), nil, 0o600))
+		g.must(os.Truncate(filepath.Join(g.Disk(server), "other.log"), 1<<30))
+	}
+	g.Start(servers...)
+	saves := func(want error) func() error {
+		return func() error {
+			if err := g.north.WriteFile(g.ctx, "result", noise(100), 0o644); !errors.Is(err, want) {
+				return fmt.Errorf("a save gave %v", err)
+			}
+			return nil
+		}
+	}
+	gridtest.Eventually(t, "ENOSPC", saves(syscall.ENOSPC))
+	t.Log(g.Status().Summary)
+	g.Run("mode", "single-site", gridtest.North)
+	gridtest.Eventually(t, "the operator's order to let saves go on", saves(nil))
+}

@@ -198,7 +198,7 @@ func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) 
 	s.tasks.start(keepers.closeIdle)
 	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
 	s.tasks.start(s.load.run)
-	c.Overloaded = s.load.overloaded
+	c.Overloaded, c.OutOfRoom = s.load.overloaded, holder.OutOfRoom
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
 	if err == nil {
 		s.driver.setReplica(r)
@@ -221,7 +221,7 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	wire.RegisterReportsServer(holder.Server, f.reports)
 	f.readers.start()
 	s.tasks.Go(func() { f.subscribers.run(s.tasks.ctx, holder.Now) })
-	s.relay = &relay.Service{Server: holder.Server, Dialer: holder.Dialer, Serves: s.follows}
+	s.relay = &relay.Service{Server: holder.Server, Dialer: holder.Dialer, Serves: s.forwardsTo, Find: s.findNode}
 	wire.RegisterForwarderServer(holder.Server, s.relay)
 	wire.RegisterStoreDirectoryServer(holder.Server, storeDirectory{s})
 	wire.RegisterMetaServer(holder.Server, f)
@@ -231,8 +231,11 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	s.registerTools()
 }
 
-// follows reports whether this server has a read lease from a node. Clients need a detour to no other.
-func (s *server) follows(node config.Node) bool {
+// forwardsTo reports whether a node is a store, or the one from which this server has a read lease. Nobody needs a detour to another.
+func (s *server) forwardsTo(node config.Node) bool {
+	if node.Role == config.RoleStore {
+		return true
+	}
 	now := s.driver.Availability()
 	return now.Current(s.holder.Now()) && now.Primary != s.holder.ID && s.holder.Names()[now.Primary] == node.Name
 }

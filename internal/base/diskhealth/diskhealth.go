@@ -104,6 +104,8 @@ type Monitor struct {
 	Space Space
 	Check func() error // begins each probe, and says whether the disk is the right one
 
+	Ballast *Ballast
+
 	fs  vfs.FS
 	dir string
 	log *slog.Logger
@@ -119,7 +121,8 @@ type Monitor struct {
 
 // New returns the monitor of the disk that holds a node's data folder.
 func New(fs vfs.FS, dir string, log *slog.Logger) *Monitor {
-	return &Monitor{Check: func() error { return nil }, fs: fs, dir: dir, log: log}
+	ballast := NewBallast(fs, dir)
+	return &Monitor{Check: func() error { return nil }, Ballast: ballast, fs: ballast.Backing(), dir: dir, log: log}
 }
 
 // Run probes the disk until ctx ends. If the disk hangs, so does Run.
@@ -170,16 +173,8 @@ func (m *Monitor) Waited() time.Duration {
 	return time.Since(m.probing)
 }
 
-// Note records an error that the disk gave. It ignores nil. For want of space, it gives
-// up the ballast, and so waits for the disk.
+// Note records an error that the disk gave. It ignores nil.
 func (m *Monitor) Note(err error) {
-	m.record(err)
-	if errors.Is(err, syscall.ENOSPC) {
-		m.dropBallast()
-	}
-}
-
-func (m *Monitor) record(err error) {
 	fault := Classify(err)
 	if fault == nil {
 		return
@@ -219,12 +214,10 @@ func (m *Monitor) Probe() error {
 		if err == nil {
 			err = m.writeAndRead()
 		}
-		if err != nil {
-			m.Note(err)
-			return err
+		if err == nil {
+			err = m.checkSpace()
 		}
-		err = m.checkSpace()
-		m.record(err)
+		m.Note(err)
 		return err
 	})
 

@@ -66,7 +66,7 @@ func TestOnlyALaterProbeClearsAFault(t *testing.T) {
 	})
 }
 
-func TestTheBallastGoesOnlyWhenNothingElseIsLeft(t *testing.T) {
+func TestAProbeKeepsTheBallastHoweverFullTheDiskIs(t *testing.T) {
 	var faults faultfs.Switch
 	mem := vfs.NewMem()
 	mem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30})
@@ -77,8 +77,8 @@ func TestTheBallastGoesOnlyWhenNothingElseIsLeft(t *testing.T) {
 		free       int64
 		full, held bool
 	}{
-		{20000, false, true}, {8000, false, true}, {7999, true, true}, {9000, true, true}, {10000, false, true},
-		{0, true, false}, {13999, true, false}, {14000, false, true},
+		{11999, true, false}, {13999, true, false}, {14000, false, true}, {8000, false, true}, {7999, true, true}, {9000, true, true}, {10000, false, true},
+		{0, true, true}, {9999, true, true}, {10000, false, true},
 	} {
 		faults.Fill(mem, "node", step.free)
 		m.Probe()

@@ -117,6 +117,8 @@ type Config struct {
 	EndCacheLeases func(now time.Duration) time.Duration
 	// Overloaded, if set, reports whether the server has lately had more work than its processors could do.
 	Overloaded func() bool
+	// OutOfRoom, if set, reports whether a server says that its disk is full. It does so even if it cannot run.
+	OutOfRoom func(membership.ID) bool
 }
 
 // ErrDiverged stops a replica whose commits the grid has given up, by a forced

@@ -23,6 +23,7 @@ const (
 	CaughtTable    Prefix = 'k' // inode, and a version or zero: a safety net is to keep that; see namespace/safetynet.go
 	GapsTable      Prefix = 'G' // the gaps in time that do not count toward expiry; see package namespace/ages
 	NetLossTable   Prefix = 'N' // safety net: what it has lately given up early, which may be out of date; see namespace/netloss.go
+	MovedTable     Prefix = 'M' // the directories that have moved in a site's latest absence; see namespace/moved.go
 	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go
 
 	// Package namespace/snapshots describes these.

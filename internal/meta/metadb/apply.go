@@ -1,6 +1,7 @@
 package metadb
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,7 @@ type applier struct {
 	// recentBytes of applied records stay in memory, for followers that lag a little.
 	recentBytes int
 	net         netEffect
+	deleted     atomic.Uint64 // keys, since the start
 }
 
 // step applies one batch.
@@ -81,6 +83,7 @@ func (a *applier) apply(records []*wire.Record) error {
 		h.rows.apply(key, value, p)
 		if value == nil {
 			_ = batch.Delete(key, nil)
+			a.deleted.Add(1)
 		} else {
 			_ = batch.Set(key, value, nil)
 		}

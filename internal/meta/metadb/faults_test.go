@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
@@ -212,7 +213,7 @@ type noRoomToCompact struct {
 }
 
 func (d *noRoomToCompact) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == engine.CompactionWrites {
+	if category == diskhealth.CompactionWrites {
 		d.refused.Store(true)
 		return nil, syscall.ENOSPC
 	}

@@ -80,6 +80,7 @@ func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	d.workers.Go(func() { d.work(d.wakeWriter, nil, d.writer.step) })
 	d.workers.Go(func() { d.work(d.wakeApplier, time.Tick(gatherTime), d.applier.step) })
 	d.workers.Go(func() { d.work(d.trimmer.wake, time.Tick(time.Second), d.trimmer.step) })
+	d.workers.Go(func() { d.work(nil, time.Tick(time.Second), (&reclaimer{DB: d}).step) })
 	d.workers.Go(d.report)
 	d.trimmer.wake.Notify()
 	return d, nil
@@ -164,7 +165,7 @@ func (d *DB) openFiles(flushed wait.Notifier) (err error) {
 			return err
 		}
 	}
-	d.journal, err = journal.Open(d.fs, d.path(journalDir), journal.Options{SegmentBytes: o.segmentBytes(), ReadOnly: o.readOnly})
+	d.journal, err = journal.Open(d.fs, d.path(journalDir), journal.Options{SegmentBytes: o.segmentBytes(), ReadOnly: o.readOnly, Frugal: o.NearlyFull()})
 	return err
 }
 

@@ -79,10 +79,11 @@ func (t *trimmer) followerAwaited() bool {
 
 // journalLimit is raised while a server catches up from an export. If the journal
 // wrapped meanwhile, it would need another export, which reads the whole index again,
-// and under load it might never arrive. On a full disk the journal reuses the files that it has.
+// and under load it might never arrive. On a full disk the journal reuses the files that it has, and keeps two spares.
 func (t *trimmer) journalLimit() (int64, error) {
 	if t.options.NearlyFull() {
-		return min(t.options.JournalBytes, t.journal.Extent().Bytes), nil
+		e := t.journal.Extent()
+		return min(t.options.JournalBytes, e.Bytes, e.Bytes-e.SpareBytes+2*t.options.segmentBytes()), nil
 	}
 	if !t.followerAwaited() {
 		return t.options.JournalBytes, nil

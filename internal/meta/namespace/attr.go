@@ -28,7 +28,7 @@ func (c *call) getAttr(op *wire.GetAttr) error {
 		if err != nil {
 			return err
 		}
-		c.reply.Layout = &wire.Layout{Sites: uint32(sites)}
+		c.reply.Layout = &wire.Layout{Sites: uint32(c.markOf(n, sites))}
 	}
 	c.reply.Attr, err = c.attr(n, c.r.Get)
 	return err

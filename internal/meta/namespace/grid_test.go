@@ -28,6 +28,7 @@ type grid struct {
 
 	callbacks Callbacks // nil unless clients may cache
 	grantSkew int64
+	imageRoom *int
 }
 
 func newGrid(t testing.TB) *grid {
@@ -185,7 +186,7 @@ var wrappers = []any{
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {
 	c.Helper()
 	c.env.Now += 1000
-	env := Env{Env: c.env, Peer: c.peer, Callbacks: c.callbacks, GrantSkew: c.grantSkew}
+	env := Env{Env: c.env, Peer: c.peer, Callbacks: c.callbacks, GrantSkew: c.grantSkew, ImageRoom: c.imageRoom}
 	if c.callbacks != nil {
 		env.Committed.Epoch = 1
 	}

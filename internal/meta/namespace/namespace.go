@@ -54,6 +54,8 @@ type Env struct {
 	Vouched *Vouched
 	// StoresSaved has the mapping leases whose holders have saved all their stores at this change's request.
 	StoresSaved map[uint64]bool
+	// ImageRoom, if set, is how many more bytes changes may keep for snapshots. They take from it.
+	ImageRoom *int
 
 	leases   leaseFacts
 	accounts kv.Reader // if set, a later state, which says who the caller is

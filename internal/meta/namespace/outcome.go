@@ -226,7 +226,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		if err := c.vouchForWrites(tx, req, &o); err != nil {
 			return err
 		}
-		if err := cmp.Or(c.present(res, req), c.noteDate()); err != nil {
+		if err := cmp.Or(c.present(res, req), c.noteDate(), c.payForImages()); err != nil {
 			return err
 		}
 		if err := c.showWatched(req); err != nil {
@@ -317,6 +317,7 @@ func (c *call) show(res result, from uint64) (err error) {
 		if c.reply.Layout, err = c.layout(res.file, res.rights, from); err != nil {
 			return err
 		}
+		c.reply.Layout.Sites = uint32(c.markOf(res.file, wire.Sites(c.reply.Layout.Sites)))
 	}
 	if res.show&showGrant != 0 {
 		c.reply.Grant = c.grant(res.file.ino, res.rights)

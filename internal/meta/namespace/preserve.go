@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Snapshots show four tables: inodes, entries, aliases and directories' activity. Every write to those
@@ -161,7 +162,26 @@ func (n *inode) keepImage(tx *quota.Txn, until uint64) {
 		image.Extra, _ = tx.Get(key(xattrTable, n.ino, nil))
 	}
 	image.Value = shown.encode()
+	addImage(tx, &image)
+}
+
+func addImage(tx *quota.Txn, image *snapshots.Image) {
+	before := tx.Draft.Size()
 	tx.Fail(image.Add(tx))
+	tx.Imaged += tx.Draft.Size() - before
+}
+
+// payForImages refuses a change whose images there is no room for. Under a snapshot even a removal frees none, and takes more.
+func (c *call) payForImages() error {
+	room := c.env.ImageRoom
+	if room == nil {
+		return nil
+	}
+	if c.tx.Imaged > *room {
+		return wire.Errorf(wire.NoSpace, "a metadata server's disk is too full to keep the old state for a snapshot; delete the snapshot first")
+	}
+	*room -= c.tx.Imaged
+	return nil
 }
 
 // restamp is for an inode that is being stored, and may be new to its project.
@@ -186,7 +206,7 @@ func deleteStamped(tx *quota.Txn, key []byte, keepers snapshots.Keepers) {
 		tx.Fail(err)
 		if showing := keepers.Showing(tx, stamp); len(showing) > 0 {
 			image := snapshots.Image{Key: key, Stamp: stamp, Until: keepers.Stamp(), Keepers: showing, Value: value}
-			tx.Fail(image.Add(tx))
+			addImage(tx, &image)
 		}
 	}
 	tx.Delete(key)

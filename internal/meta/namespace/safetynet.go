@@ -223,6 +223,17 @@ func Surplus(r kv.Reader, uid uint32, maxBytes, maxItems int64, most int) (surpl
 	return surplus, err
 }
 
+// CaughtXattrBytes adds up the extended attributes of the files in a user's safety net, which no account counts.
+func CaughtXattrBytes(r kv.Reader, uid uint32) (total int64) {
+	net := quota.SafetyNet(uid)
+	r.Scan(key(trashTable, net, nil), key(trashTable, net+1, nil), func(item, _ []byte) bool {
+		xattrs, _ := r.Get(key(xattrTable, trashedIno(item), nil))
+		total += int64(len(xattrs))
+		return true
+	})
+	return total
+}
+
 func oldestCaught(r kv.Reader, net uint64, most int) (oldest []caught, err error) {
 	for _, table := range []byte{trashTable, expiryTable} {
 		var read int

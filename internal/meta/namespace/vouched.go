@@ -21,6 +21,7 @@ type Vouched struct {
 	snapshot uint64 // that one's number
 	// Altered are files with only another name or attributes. They confirm nothing, but their marks follow the change.
 	Altered []uint64
+	moved   []uint64 // directories, below which the marks do likewise
 
 	sites wire.Sites // that were in sync when the rules ran
 	short bool       // some of it was not known to be safe even then
@@ -32,7 +33,9 @@ func (v *Vouched) Safe(now wire.Sites) bool {
 }
 
 // MarksAreBehind reports whether a site has been dropped which the marks of the Altered files take to have the change.
-func (v *Vouched) MarksAreBehind(now wire.Sites) bool { return len(v.Altered) > 0 && v.sites&^now != 0 }
+func (v *Vouched) MarksAreBehind(now wire.Sites) bool {
+	return len(v.Altered)+len(v.moved) > 0 && v.sites&^now != 0
+}
 
 func (env *Env) report(v Vouched) {
 	if env.Vouched != nil {
@@ -50,7 +53,13 @@ func (c *call) vouchForWrites(before kv.Reader, req *wire.Request, o *outcome) e
 	v := &c.claims.vouched
 	for key := range c.tx.Writes {
 		var was, is inode
-		if key[0] != inodeTable || !is.glance(c.r, idOf(key)) || is.kind() != typeFile || is.contents.Generation == 0 {
+		if key[0] != inodeTable || !is.glance(c.r, idOf(key)) {
+			continue
+		}
+		if is.isDir() && is.links > 0 && was.glance(before, is.ino) && (was.parent != is.parent || !bytes.Equal(was.name, is.name)) {
+			v.moved = append(v.moved, is.ino)
+		}
+		if is.kind() != typeFile || is.contents.Generation == 0 {
 			continue
 		}
 		made := is.ino == o.ino && o.show&showCreated != 0
@@ -68,7 +77,7 @@ func (c *call) vouchForWrites(before kv.Reader, req *wire.Request, o *outcome) e
 	slices.Sort(v.Files)
 	v.Files = slices.Compact(v.Files)
 	c.rememberVouched(o)
-	return catalog.NoteAltered(c.tx, c.env.Env, v.Altered)
+	return v.NoteAltered(c.tx, c.env.Env)
 }
 
 // vouchForConfirmed is for an fsync or a close with nothing to save. One that follows

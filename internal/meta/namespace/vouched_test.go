@@ -180,10 +180,13 @@ func TestX3110ARestoreThatIsRunAgainWaitsForWhatTheFirstLeftShort(t *testing.T) 
 }
 
 func TestX3111TheMarkFollowsTheNamesOfDirectoriesAbove(t *testing.T) {
-	knownbug.Open(t, "X3111")
 	g := newReturning(t)
 	g.leave()
 	g.env.Parted = 1000
 	g.ok(g.renameOf("d", "e"))
 	equal(t, "the mark of e/f", wire.Sites(g.ok(&wire.GetAttr{File: g.ref("e/f"), Sites: true}).Layout.Sites), wire.SiteSet(0))
+	open := &wire.Open{File: g.ref("e/f"), Read: true}
+	equal(t, "the mark in its layout", wire.Sites(g.ok(open).Layout.Sites), wire.SiteSet(0))
+	g.env.Parted = 2000
+	equal(t, "its mark in the next outage", wire.Sites(g.ok(open).Layout.Sites), wire.BothSites)
 }

@@ -152,7 +152,7 @@ func (c *change) isWorthRunningAhead() bool {
 		return false
 	}
 	simple := c.GetCreate() != nil || c.GetSave() != nil || c.GetRemove() != nil || c.GetSetAttr() != nil || c.GetSetXattr() != nil
-	return simple && !c.Retry && c.repairs == maxRepairs && c.Cost.Stream <= batchBytes && len(c.save.GetEdits())+len(c.save.GetUploads()) <= few
+	return simple && !c.Retry && !c.diskFull && c.repairs == maxRepairs && c.Cost.Stream <= batchBytes && len(c.save.GetEdits())+len(c.save.GetUploads()) <= few
 }
 
 func (c *change) runOn(view *metadb.View) {

@@ -72,6 +72,9 @@ func (c *change) submitWithReceipts(u *wire.Upload) {
 // maxRepairs is how often one save may wait for its base to be repaired.
 const maxRepairs = 4
 
+// imagesWhenFull is how much of a full disk's reserve may go to what snapshots keep of removed and changed files.
+const imagesWhenFull = 8 << 20
+
 // A change is a client's call, from when it arrives until it is answered.
 type change struct {
 	job
@@ -134,6 +137,11 @@ func (c *change) runRules(tx kv.Txn, env namespace.Env) {
 		return
 	}
 	env.NoInline = !p.admission.Take(c.Request)
+	if !c.diskFull {
+		p.imageRoom = imagesWhenFull
+	} else if !c.Delegated.GetBehind() && !c.Effects().Is(wire.Housekeeping) {
+		env.ImageRoom = &p.imageRoom
+	}
 	reply := c.make(tx, env)
 	c.reply, c.sites = reply, env.Sites
 	reply.Vacate = reply.Vacate || c.diskFull && c.Delegated != nil

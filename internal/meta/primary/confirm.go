@@ -7,8 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
-	"github.com/twinfs/twinfs/internal/meta/catalog"
-	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/repair"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -78,8 +76,7 @@ func mayPass(err error) bool {
 func (c *change) makeSafe(ctx context.Context, sites wire.Sites) error {
 	p, v := c.primary, &c.vouched
 	if v.MarksAreBehind(sites) {
-		err := p.own.Update(ctx, func(tx kv.Txn, env catalog.Env) error { return catalog.NoteAltered(tx, env, v.Altered) })
-		if err != nil {
+		if err := p.own.Update(ctx, v.NoteAltered); err != nil {
 			return err
 		}
 	}

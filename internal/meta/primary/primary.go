@@ -107,6 +107,7 @@ type Primary struct {
 	repairer  *repair.Repairer
 	link      linkSurvey
 	changes   changeTotals
+	imageRoom int // what is left of imagesWhenFull; the sequencer's own
 
 	snapshotTotals snapshotTotals
 	// storeStreams has, by name, the context of the stream on which each store last
@@ -127,7 +128,7 @@ func New(ctx context.Context, epoch uint64, c Config) *Primary {
 func newSequencing(ctx context.Context, epoch uint64, c Config) *Primary {
 	p := &Primary{
 		began: time.Now(), spawn: c.Spawn, lease: writeLease{epoch, c.Replica, c.Rules.Clocks.Now},
-		database: c.DB, rules: c.Rules, clocks: c.Rules.Clocks, limits: c.Limits, admission: admission.New(c.Tuning),
+		database: c.DB, rules: c.Rules, clocks: c.Rules.Clocks, limits: c.Limits, admission: admission.New(c.Tuning), imageRoom: imagesWhenFull,
 	}
 	p.ctx, p.end = context.WithCancel(ctx)
 	_, last := c.DB.Last()

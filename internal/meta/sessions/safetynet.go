@@ -22,8 +22,9 @@ const (
 	nearlyFullBelow = 16
 	// While the metadata's disks are full, all safety nets together may have one item for every liveItemsEach that users are charged for.
 	liveItemsEach = 20
-	// fewItems take so little room that something else must have filled the disks. They are always kept.
+	// fewItems take so little room that something else must have filled the disks. They are kept, unless their extended attributes pass fewBytes.
 	fewItems = 10_000
+	fewBytes = 16 << 20
 )
 
 // trimSafetyNets gives up the oldest things in each safety net that is over its owner's limits, or its share of the room for bytes or metadata.
@@ -41,7 +42,7 @@ func (m *Manager) trimSafetyNets(ctx context.Context) error {
 			stores, err = catalog.Stores(r)
 		}
 		if err == nil && len(owners) > 0 && m.primary.MetadataFull() {
-			roomForItems, err = itemsOnFullDisks(r)
+			roomForItems, err = itemsOnFullDisks(r, owners, items)
 		}
 		return err
 	})
@@ -104,13 +105,22 @@ func freeIfBelow(stores []*wire.StoreInfo, parts uint64) int64 {
 }
 
 // itemsOnFullDisks returns how many items all safety nets together may have while new files are refused for want of room for metadata.
-func itemsOnFullDisks(r kv.Reader) (int64, error) {
-	var live int64
+func itemsOnFullDisks(r kv.Reader, owners []uint32, items []int64) (int64, error) {
+	var live, caught, bytes int64
 	err := quota.Each(r, wire.Quota_USER, 0, func(_ quota.Subject, a quota.Account) bool {
 		live += a.Items()
 		return true
 	})
-	return max(live/liveItemsEach, fewItems), err
+	for i, uid := range owners {
+		if caught += items[i]; caught <= fewItems {
+			bytes += namespace.CaughtXattrBytes(r, uid)
+		}
+	}
+	few := int64(fewItems)
+	if bytes > fewBytes {
+		few = min(caught, fewItems) * fewBytes / bytes
+	}
+	return max(live/liveItemsEach, few), err
 }
 
 // fairShare returns the most that any one of some sizes may be, if their sum is to fit in room.

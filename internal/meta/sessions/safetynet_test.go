@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -94,5 +95,22 @@ func TestX1665SafetyNetsGiveWayWhenTheMetadatasDisksAreFull(t *testing.T) {
 			t.Fatalf("with full disks %v, the nets have %v: %v", disks.full, items, err)
 		}
 		disks.full = true
+	}
+}
+
+func TestX3041AFewFilesWithLongAttributesGiveWayOnFullDisksToo(t *testing.T) {
+	const files, size = 1000, 30_000
+	r := newQuotaRig(t)
+	root := &wire.Ref{Ino: wire.RootIno}
+	r.primary = &fullDisks{quotaRig: r, full: true}
+	for i := range uint64(files) {
+		name := fmt.Append(nil, "scratch", i)
+		r.do(&wire.Request{Op: &wire.Request_Create{Create: &wire.Create{Dir: root, Name: name, Ino: r.hers + 1000 + i}}})
+		r.do(&wire.Request{Op: &wire.Request_SetXattr{SetXattr: &wire.SetXattr{File: &wire.Ref{Ino: r.hers + 1000 + i}, Name: []byte("user.header"), Value: make([]byte, size)}}})
+		r.do(&wire.Request{Op: &wire.Request_Remove{Remove: &wire.Remove{Dir: root, Name: name, Recoverable: true}}})
+	}
+	err := r.trimSafetyNets(t.Context())
+	if left := namespace.CaughtXattrBytes(&r.keys, 0); err != nil || left > fewBytes || left < fewBytes/2 {
+		t.Errorf("the net has %d bytes of attributes: %v", left, err)
 	}
 }

@@ -17,7 +17,6 @@ import (
 // The names in a store's data folder.
 const (
 	identityFile  = "identity"
-	ballastFile   = "ballast"
 	indexDir      = "index"
 	packsDir      = "packs"
 	filesDir      = "blobs"

@@ -49,10 +49,11 @@ type packUse struct {
 
 // An index says where each copy is. All of it can be rebuilt from the packs and files.
 type index struct {
-	db     *pebble.DB
-	fs     *indexFS
-	folder *folder
-	broken atomic.Pointer[error] // see brokenBy
+	db          *pebble.DB
+	fs          *indexFS
+	folder      *folder
+	compactions *compactor.Scheduler
+	broken      atomic.Pointer[error] // see brokenBy
 
 	writing sync.Mutex // held for the whole of an update
 
@@ -71,7 +72,7 @@ type backlog struct {
 // openIndex opens the index that is on fs, or makes an empty one.
 func openIndex(f *folder, fs vfs.FS) (_ *index, err error) {
 	compactions := compactor.New()
-	x := &index{folder: f, packs: map[uint64]packUse{}}
+	x := &index{folder: f, compactions: compactions, packs: map[uint64]packUse{}}
 	// A compaction would copy the whole index into memory.
 	x.fs = newIndexFS(fs, f.Path(indexDir), func() { compactions.Pause(math.MaxInt64 / 2) })
 	o := &pebble.Options{

@@ -1,14 +1,13 @@
 package disk
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
@@ -26,6 +25,8 @@ type job struct {
 	done    chan error
 	// background says that no save waits for it, so that others may pass it.
 	background bool
+	// frees says that it is a step towards more room, and so may use the ballast.
+	frees bool
 
 	pack  uint64 // where its frame went
 	start int64
@@ -56,7 +57,7 @@ type packLog struct {
 	folder    *folder
 	index     *index
 	packBytes int64
-	makeRoom  func() bool // reports whether it freed any space
+	ballast   *diskhealth.Ballast
 	serials   serials
 
 	jobs, background chan *job
@@ -76,8 +77,8 @@ type activePack struct {
 	size int64
 }
 
-func startLog(f *folder, x *index, packBytes int64, makeRoom func() bool) *packLog {
-	l := &packLog{folder: f, index: x, packBytes: packBytes, makeRoom: makeRoom, jobs: make(chan *job, 1024), stopped: make(chan struct{})}
+func startLog(f *folder, x *index, packBytes int64, ballast *diskhealth.Ballast) *packLog {
+	l := &packLog{folder: f, index: x, packBytes: packBytes, ballast: ballast, jobs: make(chan *job, 1024), stopped: make(chan struct{})}
 	l.background = make(chan *job, 1024)
 	l.serials.pending, l.serials.foundHole = map[uint64]bool{}, x.summarize().hole
 	x.eachPack(func(number uint64, _ packUse) { l.newest = max(l.newest, number) })
@@ -157,10 +158,13 @@ func (l *packLog) commit(group []*job) {
 		return
 	}
 	frame.hole = l.serials.hole() // after the numbering, so that no lower serial is still to be reserved
-	err := l.append(&frame, taken)
-	if errors.Is(err, syscall.ENOSPC) && l.makeRoom() {
-		err = l.append(&frame, taken)
+	keep, bytes := int64(ballastBytes), int64(headerSize)
+	for _, j := range taken {
+		if j.frees {
+			keep, bytes = ballastBytes/2, bytes+int64(j.size())
+		}
 	}
+	err := l.ballast.Lend(bytes, keep, func() error { return l.append(&frame, taken) })
 	for _, j := range taken {
 		j.done <- err
 	}
@@ -305,7 +309,7 @@ func (l *packLog) leave(pack uint64) error {
 	if l.index.summarize().lastPack != pack {
 		return nil
 	}
-	return l.submit(&job{})
+	return l.submit(&job{frees: true})
 }
 
 // probe sends an empty frame the way that every copy goes, and reads it back from the

@@ -52,7 +52,10 @@ func (r *reclaimer) tend(ctx context.Context) (more bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.space.measure()
-	if r.index.flushIsDue() {
+	if r.space.room() < ballastBytes { // a compaction that failed would detach the index, and then no pack could go
+		r.index.compactions.Pause(retryAfter)
+	}
+	if r.index.flushIsDue() && r.space.room() >= flushRoom {
 		if err := flushIndex(ctx, r.index, r.space); err != nil {
 			return false, err
 		}
@@ -176,14 +179,18 @@ func (r *reclaimer) removeEmptyPacks(ctx context.Context) error {
 	if len(empty) == 0 {
 		return nil
 	}
+	if err := r.space.roomFor(flushRoom - r.space.ballast.Held()); err != nil {
+		return err
+	}
 	// Until this flush, a restart would look for copies in them.
-	if err := flushIndex(ctx, r.index, r.space); err != nil {
+	if err := r.index.flush(ctx); err != nil {
 		return err
 	}
 	for _, number := range empty {
 		if err := r.remove(r.packPath(number)); err != nil {
 			return err
 		}
+		r.space.ballast.TakeBack()
 	}
 	if err := r.SyncDir(r.Path(packsDir)); err != nil {
 		return err

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 const (
@@ -20,8 +20,7 @@ const (
 	minReserve = 16 << 20
 	maxReserve = 1 << 30
 
-	// The ballast is a file that holds some space against other users of the disk,
-	// and is given up when there is no other way to log a deletion.
+	// Half of the ballast is for logging deletions, and the rest for the flush that lets their packs go.
 	ballastBytes = 2 << 20
 
 	// flushRoom is the least room in which the index is flushed.
@@ -42,6 +41,7 @@ type Space struct {
 // space shares out a volume's room.
 type space struct {
 	folder   *folder
+	ballast  *diskhealth.Ballast
 	capacity *atomic.Int64 // a limit on the sum of the copies' sizes, or zero
 	used     func() int64  // that sum
 
@@ -115,17 +115,15 @@ func (s *space) release(bytes int64) {
 	s.pending -= bytes
 }
 
-// measure looks at the disk's free space, and takes or gives up the ballast.
+// measure looks at the disk's free space, and fills the ballast.
 func (s *space) measure() {
 	total, free, reserve := int64(unbounded), int64(unbounded), int64(maxReserve)
 	if usage, err := s.folder.FS.GetDiskUsage(s.folder.Dir); err == nil {
 		total = int64(usage.TotalBytes)
 		reserve = min(max(total/50, minReserve), maxReserve)
 		free = int64(usage.AvailBytes) - reserve - s.unwritten.Load()
-		if usage.AvailBytes < ballastBytes && s.dropBallast() {
-			free += ballastBytes
-		} else if usage.AvailBytes > minReserve/2 {
-			s.takeBallast()
+		if s.ballast.Held() >= ballastBytes || s.folder.present() == nil {
+			_ = s.ballast.Take(ballastBytes, usage.AvailBytes > minReserve/2) // the probe tells of a disk that fails
 		}
 	} else if s.reserved() != 0 && !errors.Is(err, vfs.ErrUnsupported) {
 		return // the last figures are better than none
@@ -143,17 +141,3 @@ func (s *space) roomFor(bytes int64) error {
 	}
 	return nil
 }
-
-// takeBallast is best effort: not every file system can preallocate.
-func (s *space) takeBallast() {
-	f := s.folder
-	if _, err := f.FS.Stat(f.Path(ballastFile)); err == nil || f.present() != nil {
-		return
-	}
-	if file, err := f.FS.Create(f.Path(ballastFile), device.WriteCategory); err == nil {
-		_ = file.Preallocate(0, ballastBytes)
-		_ = file.Close()
-	}
-}
-
-func (s *space) dropBallast() bool { return s.folder.FS.Remove(s.folder.Path(ballastFile)) == nil }

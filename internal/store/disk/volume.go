@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -41,7 +42,7 @@ type volume struct {
 func newVolume(f *folder, claim io.Closer, capacity *atomic.Int64, onDamage func(Name)) *volume {
 	copies := &copySet{folder: f, onDamage: onDamage}
 	v := &volume{copySet: copies, claim: claim, files: &largeFiles{folder: f}, replayer: &replayer{copySet: copies}, scrubber: &scrubber{copies: copies}}
-	v.space = &space{folder: f, capacity: capacity, used: func() int64 { return int64(copies.index.summarize().used) }}
+	v.space = &space{folder: f, ballast: diskhealth.NewBallast(f.FS, f.Dir), capacity: capacity, used: func() int64 { return int64(copies.index.summarize().used) }}
 	v.closing, v.cancel = context.WithCancel(context.Background())
 	return v
 }
@@ -50,7 +51,7 @@ var errNoIndex = errors.New("the index is missing, incomplete, or another disk's
 
 // loadIndex opens the index that is on the disk, and fails if that is of no use.
 func (v *volume) loadIndex() (err error) {
-	if v.index, err = openIndex(v.folder, v.FS); err != nil {
+	if v.index, err = openIndex(v.folder, v.space.ballast.Backing()); err != nil {
 		return err
 	}
 	if v.index.summarize().disk != v.id {
@@ -62,7 +63,7 @@ func (v *volume) loadIndex() (err error) {
 
 // rebuildIndex replaces the index with one that is made from the packs and files.
 func (v *volume) rebuildIndex(ctx context.Context, fresh bool) (err error) {
-	fs, stuck := v.FS, v.FS.RemoveAll(v.Path(indexDir))
+	fs, stuck := v.space.ballast.Backing(), v.FS.RemoveAll(v.Path(indexDir))
 	if stuck != nil {
 		fs = vfs.NewMem()
 	}
@@ -96,7 +97,7 @@ func (v *volume) start(packBytes int64) {
 	if packBytes == 0 {
 		packBytes = min(defaultPackBytes, v.space.reserved()/4)
 	}
-	v.log = startLog(v.folder, v.index, packBytes, v.space.dropBallast)
+	v.log = startLog(v.folder, v.index, packBytes, v.space.ballast)
 	v.replayer.serials = &v.log.serials
 	v.reclaimer = &reclaimer{copySet: v.copySet, log: v.log, space: v.space, replayer: v.replayer, failedAt: map[uint64]time.Time{}}
 	v.auditor = &auditor{copySet: v.copySet, writing: &v.log.writing, replayer: v.replayer, reclaimer: v.reclaimer, shortPacks: map[uint64]int64{}}
@@ -164,7 +165,7 @@ func (v *volume) delete(epoch uint64, names []Name) error {
 	if err := v.checkEpoch(epoch); err != nil {
 		return err
 	}
-	j := job{epoch: v.unloggedEpoch.Load()}
+	j := job{epoch: v.unloggedEpoch.Load(), frees: true}
 	var files []place
 	for _, name := range names {
 		p, found, err := v.index.lookup(v.index.db, name.Serial)

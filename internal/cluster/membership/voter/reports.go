@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -18,8 +19,8 @@ const (
 	reportLasts = 1500 * time.Millisecond
 )
 
-// report tells one metadata server of a faulty disk, or of a recent bug. It is
-// for people: no vote or lease depends on it, so it goes on when the voter does not.
+// report tells one metadata server of a faulty disk, or of a recent bug. No
+// vote or lease depends on it, so it goes on when the voter does not.
 func (s *supervisor) report(ctx context.Context, dialer *transport.Dialer, to config.Node) {
 	for wait.Sleep(ctx, reportEvery) {
 		if s.news() == nil {
@@ -84,4 +85,10 @@ func (h *Process) DiskFaults() map[string]*wire.DiskFault {
 		}
 	}
 	return faults
+}
+
+// OutOfRoom reports whether a voter has lately said that its disk is full.
+func (h *Process) OutOfRoom(member membership.ID) bool {
+	report := h.reports[member].Load()
+	return report != nil && h.Now() < report.until && report.fault.Kind == wire.DiskFault_FULL
 }

@@ -58,7 +58,7 @@ func Supervise(ctx context.Context, o Options, serve func(context.Context, *Proc
 		return err
 	}
 	s := &supervisor{Options: o, node: node, disk: diskhealth.New(o.FS, node.Data, o.Log)}
-	s.disk.Space = o.Space
+	s.disk.Space, s.FS = o.Space, s.disk.Ballast.Backing()
 	s.disk.Check = func() error { return config.CheckDataDir(o.FS, node.Data, o.Grid.ID, o.Name) }
 	defer s.stopWatching()
 

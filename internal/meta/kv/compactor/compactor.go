@@ -56,7 +56,9 @@ func (c *Scheduler) Start() {
 func (c *Scheduler) Pause(d time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.resume = time.Now().Add(d)
+	if resume := time.Now().Add(d); resume.After(c.resume) {
+		c.resume = resume
+	}
 }
 
 // retryGap is short, since Pebble may hold its lock meanwhile.

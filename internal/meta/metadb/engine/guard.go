@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 )
 
 // guardedFS is the disk as Pebble sees it. Pebble answers a failed write by ending the
@@ -22,9 +24,6 @@ type guardedFS struct {
 	vfs.FS
 	lifetime *Lifetime
 }
-
-// CompactionWrites marks the files of a compaction, which can fail and leave no harm.
-const CompactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 
 // change makes a change whose failure Pebble could not bear.
 func (g guardedFS) change(do func() error) error {
@@ -52,7 +51,7 @@ func (g guardedFS) watch(err error) error {
 }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f := &guardedFile{guard: g, expendable: category == CompactionWrites}
+	f := &guardedFile{guard: g, expendable: category == diskhealth.CompactionWrites}
 	err := f.change(func() error {
 		created, err := g.FS.Create(name, category)
 		if err == nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -57,9 +58,13 @@ func (e *Engine) sleep(ctx context.Context, d time.Duration) bool {
 func (e *Engine) Tables() (paths []string) {
 	levels, _ := e.SSTables() // it fails only for options
 	for _, table := range slices.Concat(levels...) {
-		paths = append(paths, e.config.FS.PathJoin(e.config.Dir, fmt.Sprintf("%s.sst", table.BackingSSTNum)))
+		paths = append(paths, e.pathOf(table))
 	}
 	return paths
+}
+
+func (e *Engine) pathOf(table pebble.SSTableInfo) string {
+	return e.config.FS.PathJoin(e.config.Dir, fmt.Sprintf("%s.sst", table.BackingSSTNum))
 }
 
 // verifyTable uses a reader of its own, so as to bypass Pebble's cache and not to fill it.

@@ -44,6 +44,8 @@ var (
 type Options struct {
 	SegmentBytes int64
 	ReadOnly     bool
+	// Frugal is for a full disk: if no spare file is ready, the first segment grows as it is written.
+	Frugal bool
 }
 
 // A Journal is a contiguous run of records, and a mark of how many are committed.

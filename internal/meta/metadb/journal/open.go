@@ -33,7 +33,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Journal, error) {
 		err = wire.Errorf(wire.NotFound, "no journal in %s", dir)
 	}
 	if err == nil && !o.ReadOnly {
-		err = j.resume()
+		err = j.resume(o.Frugal)
 	}
 	if err != nil {
 		return nil, errors.Join(err, j.Close())
@@ -41,7 +41,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Journal, error) {
 	return j, nil
 }
 
-func (j *Journal) resume() error {
+func (j *Journal) resume(frugal bool) error {
 	for _, number := range slices.Sorted(maps.Keys(j.unnamed)) {
 		if err := j.fs.Rename(j.unnamed[number], j.path(segmentName, number)); err != nil {
 			return err
@@ -59,8 +59,10 @@ func (j *Journal) resume() error {
 	if err := j.dirFile.Sync(); err != nil {
 		return err
 	}
-	if err := j.Provision(); err != nil {
-		return err
+	if !frugal {
+		if err := j.Provision(); err != nil {
+			return err
+		}
 	}
 	return j.startSegment(j.head.era, j.last+1, j.commit)
 }

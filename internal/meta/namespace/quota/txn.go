@@ -19,6 +19,8 @@ type Txn struct {
 	Resize Resize
 	// NewestSnapshot remembers that of the last project to be asked about, so that a change reads it once.
 	NewestSnapshot struct{ Project, Number uint64 }
+	// Imaged is how many of the bytes that it writes are kept for snapshots.
+	Imaged int
 
 	failure error
 	entries []entry

@@ -270,6 +270,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [337. One place says whether the grid can write, and fail over](337-can-the-grid-write.md).
 - [385. A ballast that is lent, and never dropped](385-full-disks.md).
 - [386. Ways round a cut path to a store](386-ways-round-to-the-stores.md).
+- [387. A pause that a machine's clocks do not show](387-hidden-pauses.md).
 - [340. Undoing the removal of a tree](340-undoing-a-removal.md).
 - [341. A restore only adds and replaces](341-a-restore-only-adds-and-replaces.md).
 - [342. Stopgaps that last](342-stopgaps-that-last.md).

@@ -52,6 +52,7 @@ type frontend struct {
 	names      *auditNames
 	successors func() *auth.Successors
 	retirement *retirement
+	pauses     *pauseGuard
 
 	keepAlives  keepAlivePacer
 	subscribers *subscribers
@@ -229,6 +230,7 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 	defer f.driver.commits.leave(c)
 	defer f.unpark(c)
 	defer transport.OnFlow(c.Ctx, func() { f.noteFlow(c) })()
+	var lead clockLead
 	for {
 		var weighed weighedRequests
 		c.listening.Store(int64(f.now()))
@@ -242,6 +244,12 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 		}
 		if !c.Peer.Role.Server() {
 			f.readers.turnstile.pass(f.isSaving(c))
+		}
+		// A server of the last release would not say what its clock reads.
+		if asks := len(batch.Requests) > 0 || batch.Lease != nil; asks && !c.Peer.Role.Server() && f.retirement.latch.Retired() {
+			if err := f.pauses.admit(c.Ctx, &lead, time.Duration(batch.Clock)); err != nil {
+				return err
+			}
 		}
 		c.heard.Store(int64(f.now()))
 		f.retirement.hear(c.Peer, batch.OldestProtocol)

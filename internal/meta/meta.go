@@ -67,6 +67,7 @@ type server struct {
 	retirement   *retirement
 	load         overloadGauge
 	relay        *relay.Service
+	pauses       *pauseGuard
 
 	damagedDatabases atomic.Pointer[[]string]
 	restoreAwaits    atomic.Pointer[[]string] // the voters that must answer before a restored backup is used
@@ -218,6 +219,11 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	f.keepAlives.overloaded = func() bool { return f.readers.turnstile.crowded() && s.load.overloaded() }
 	f.reports = &reports{holder: holder, driver: s.driver, channels: map[membership.ID]*grpc.ClientConn{}}
 	s.tasks.start(f.reports.closeAfter)
+	s.pauses = &pauseGuard{
+		id: holder.ID, now: holder.Now, ask: f.reports.clockOf, turn: make(chan struct{}, 1),
+		leaseEnd: func() time.Duration { return s.driver.Availability().Until },
+	}
+	f.pauses = s.pauses
 	wire.RegisterReportsServer(holder.Server, f.reports)
 	f.readers.start()
 	s.tasks.Go(func() { f.subscribers.run(s.tasks.ctx, holder.Now) })
@@ -255,6 +261,7 @@ func (s *server) startUpkeep() {
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
+	s.pauses.hear(m)
 	if len(m.Revocations) > 0 && s.driver.revocations.keep(s.holder, m.Revocations) != nil {
 		return // without the list, this server must not take the order over
 	}

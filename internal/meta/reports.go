@@ -112,3 +112,19 @@ func (r *reports) Pass(ctx context.Context, report *wire.PassedReport) (*wire.Re
 	}
 	return &wire.ReportTaken{}, nil
 }
+
+// ReadClock implements wire.ReportsServer.
+func (r *reports) ReadClock(ctx context.Context, _ *wire.VoterClockQuery) (*wire.VoterClock, error) {
+	if _, err := r.holder.IDOf(ctx); err != nil {
+		return nil, transport.Error(err)
+	}
+	return &wire.VoterClock{Boot: r.holder.Boot, Now: int64(r.holder.Now())}, nil
+}
+
+func (r *reports) clockOf(ctx context.Context, member membership.ID) (*wire.VoterClock, error) {
+	channel, err := r.channel(member)
+	if err != nil {
+		return nil, err
+	}
+	return wire.NewReportsClient(channel).ReadClock(ctx, &wire.VoterClockQuery{})
+}

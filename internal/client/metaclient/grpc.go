@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/net/relay"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -97,7 +98,7 @@ func (g *grpcServer) open(ctx context.Context) (stream, error) {
 	if err != nil {
 		return nil, transport.FromError(err)
 	}
-	return grpcStream{s, g.dialer.Cred}, nil
+	return grpcStream{s, g.dialer.Cred, leaseclock.Now()}, nil
 }
 
 func (g *grpcServer) close() {
@@ -114,11 +115,12 @@ func (g *grpcServer) close() {
 
 type grpcStream struct {
 	wire.Meta_CallsClient
-	cred *auth.Credential
+	cred   *auth.Credential
+	opened time.Time
 }
 
 func (s grpcStream) Send(batch *wire.Requests) error {
-	batch.OldestProtocol = s.cred.Gate().Oldest()
+	batch.OldestProtocol, batch.Clock = s.cred.Gate().Oldest(), int64(leaseclock.Now().Sub(s.opened))
 	return s.Meta_CallsClient.Send(batch)
 }
 

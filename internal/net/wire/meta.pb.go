@@ -174,7 +174,7 @@ func (x Create_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Create_Replace.Descriptor instead.
 func (Create_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 0}
+	return file_meta_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Edit_Kind int32
@@ -229,7 +229,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43, 0}
+	return file_meta_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Lock_Kind int32
@@ -278,7 +278,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44, 0}
+	return file_meta_proto_rawDescGZIP(), []int{46, 0}
 }
 
 // Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with an Availability.
@@ -300,8 +300,10 @@ type Requests struct {
 	// have not begun never will. Every batch has the whole list, so no echo arrives without it.
 	Withdrawn      []uint64 `protobuf:"varint,80,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	OldestProtocol uint32   `protobuf:"varint,130,opt,name=oldest_protocol,json=oldestProtocol,proto3" json:"oldest_protocol,omitempty"` // that the sender still speaks. Only a store is believed; see package gate
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender's steady clock, in nanoseconds. If it leaps, the server may have been paused without knowing.
+	Clock         int64 `protobuf:"varint,387,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Requests) Reset() {
@@ -386,6 +388,13 @@ func (x *Requests) GetWithdrawn() []uint64 {
 func (x *Requests) GetOldestProtocol() uint32 {
 	if x != nil {
 		return x.OldestProtocol
+	}
+	return 0
+}
+
+func (x *Requests) GetClock() int64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -3326,6 +3335,95 @@ func (x *KeepAlive) GetGoingRound() bool {
 	return false
 }
 
+type VoterClockQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterClockQuery) Reset() {
+	*x = VoterClockQuery{}
+	mi := &file_meta_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterClockQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterClockQuery) ProtoMessage() {}
+
+func (x *VoterClockQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterClockQuery.ProtoReflect.Descriptor instead.
+func (*VoterClockQuery) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{24}
+}
+
+// VoterClock is a reading of the clock that a server's leases and gossip go by.
+type VoterClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterClock) Reset() {
+	*x = VoterClock{}
+	mi := &file_meta_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterClock) ProtoMessage() {}
+
+func (x *VoterClock) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterClock.ProtoReflect.Descriptor instead.
+func (*VoterClock) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *VoterClock) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *VoterClock) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 // PassedReport has holds that the follower has checked.
 type PassedReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3339,7 +3437,7 @@ type PassedReport struct {
 
 func (x *PassedReport) Reset() {
 	*x = PassedReport{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3449,7 @@ func (x *PassedReport) String() string {
 func (*PassedReport) ProtoMessage() {}
 
 func (x *PassedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3462,7 @@ func (x *PassedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedReport.ProtoReflect.Descriptor instead.
 func (*PassedReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PassedReport) GetSession() uint64 {
@@ -3403,7 +3501,7 @@ type ReportTaken struct {
 
 func (x *ReportTaken) Reset() {
 	*x = ReportTaken{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3513,7 @@ func (x *ReportTaken) String() string {
 func (*ReportTaken) ProtoMessage() {}
 
 func (x *ReportTaken) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3526,7 @@ func (x *ReportTaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportTaken.ProtoReflect.Descriptor instead.
 func (*ReportTaken) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 // Hold keeps an inode, and the blobs of its layouts from version up to until, in being.
@@ -3450,7 +3548,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3560,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3573,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -3591,7 +3689,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3701,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3714,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -3787,7 +3885,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3897,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3910,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EndHold) GetDir() *Ref {
@@ -3842,7 +3940,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3952,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3965,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reserve) GetDir() *Ref {
@@ -3904,7 +4002,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4014,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4027,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -3973,7 +4071,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4083,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4096,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Join) GetGeneration() uint64 {
@@ -4036,7 +4134,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4146,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4159,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -4109,7 +4207,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4219,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4232,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -4209,7 +4307,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4319,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4332,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -4297,7 +4395,7 @@ type LastName struct {
 
 func (x *LastName) Reset() {
 	*x = LastName{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4407,7 @@ func (x *LastName) String() string {
 func (*LastName) ProtoMessage() {}
 
 func (x *LastName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4420,7 @@ func (x *LastName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastName.ProtoReflect.Descriptor instead.
 func (*LastName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LastName) GetDir() uint64 {
@@ -4357,7 +4455,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4467,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4480,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -4440,7 +4538,7 @@ type KeepDigests struct {
 
 func (x *KeepDigests) Reset() {
 	*x = KeepDigests{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4550,7 @@ func (x *KeepDigests) String() string {
 func (*KeepDigests) ProtoMessage() {}
 
 func (x *KeepDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4563,7 @@ func (x *KeepDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepDigests.ProtoReflect.Descriptor instead.
 func (*KeepDigests) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeepDigests) GetGeneration() uint64 {
@@ -4505,7 +4603,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4615,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4628,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -4626,7 +4724,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4638,7 +4736,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4651,7 +4749,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -4769,7 +4867,7 @@ type TakeRanges struct {
 
 func (x *TakeRanges) Reset() {
 	*x = TakeRanges{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4879,7 @@ func (x *TakeRanges) String() string {
 func (*TakeRanges) ProtoMessage() {}
 
 func (x *TakeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4892,7 @@ func (x *TakeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRanges.ProtoReflect.Descriptor instead.
 func (*TakeRanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TakeRanges) GetFile() *Ref {
@@ -4850,7 +4948,7 @@ type EndRangeLeases struct {
 
 func (x *EndRangeLeases) Reset() {
 	*x = EndRangeLeases{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +4960,7 @@ func (x *EndRangeLeases) String() string {
 func (*EndRangeLeases) ProtoMessage() {}
 
 func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +4973,7 @@ func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRangeLeases.ProtoReflect.Descriptor instead.
 func (*EndRangeLeases) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
@@ -4903,7 +5001,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5013,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5026,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -4989,7 +5087,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5001,7 +5099,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5014,7 +5112,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -5076,7 +5174,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5088,7 +5186,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5101,7 +5199,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -5164,7 +5262,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5176,7 +5274,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5189,7 +5287,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -5219,7 +5317,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5231,7 +5329,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5244,7 +5342,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -5281,7 +5379,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5293,7 +5391,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5306,7 +5404,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{47}
+	return file_meta_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -5342,7 +5440,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5354,7 +5452,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5367,7 +5465,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{48}
+	return file_meta_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LockWait) GetNumber() uint64 {
@@ -5403,7 +5501,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5415,7 +5513,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5428,7 +5526,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{49}
+	return file_meta_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -5455,7 +5553,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5565,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5578,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{50}
+	return file_meta_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -5500,7 +5598,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5610,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5623,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{51}
+	return file_meta_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FinishUpgrade) GetForce() bool {
@@ -5546,7 +5644,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5558,7 +5656,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5571,7 +5669,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{52}
+	return file_meta_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -5591,7 +5689,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5603,7 +5701,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5616,7 +5714,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{53}
+	return file_meta_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetStatus) GetActivity() bool {
@@ -5638,7 +5736,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5650,7 +5748,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[54]
+	mi := &file_meta_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5663,7 +5761,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{54}
+	return file_meta_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -5690,7 +5788,7 @@ type Join_Range struct {
 
 func (x *Join_Range) Reset() {
 	*x = Join_Range{}
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5702,7 +5800,7 @@ func (x *Join_Range) String() string {
 func (*Join_Range) ProtoMessage() {}
 
 func (x *Join_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[55]
+	mi := &file_meta_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5715,7 +5813,7 @@ func (x *Join_Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join_Range.ProtoReflect.Descriptor instead.
 func (*Join_Range) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *Join_Range) GetOffset() uint64 {
@@ -5742,7 +5840,7 @@ type Rename_Aside struct {
 
 func (x *Rename_Aside) Reset() {
 	*x = Rename_Aside{}
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +5852,7 @@ func (x *Rename_Aside) String() string {
 func (*Rename_Aside) ProtoMessage() {}
 
 func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[56]
+	mi := &file_meta_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +5865,7 @@ func (x *Rename_Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename_Aside.ProtoReflect.Descriptor instead.
 func (*Rename_Aside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 0}
+	return file_meta_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *Rename_Aside) GetIno() uint64 {
@@ -5789,7 +5887,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\x1a\x0fsnapshots.proto\"\xc3\x02\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\x1a\x0fsnapshots.proto\"\xda\x02\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -5799,7 +5897,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
 	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x1c\n" +
 	"\twithdrawn\x18P \x03(\x04R\twithdrawn\x12(\n" +
-	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocolJ\x04\b\x02\x10\x03\"\xbb\x04\n" +
+	"\x0foldest_protocol\x18\x82\x01 \x01(\rR\x0eoldestProtocol\x12\x15\n" +
+	"\x05clock\x18\x83\x03 \x01(\x03R\x05clockJ\x04\b\x02\x10\x03\"\xbb\x04\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12;\n" +
 	"\favailability\x18\x02 \x01(\v2\x17.twinfs.v1.AvailabilityR\favailability\x122\n" +
@@ -6069,7 +6168,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\x12\x18\n" +
 	"\apass_on\x18\xdc\x06 \x01(\bR\x06passOn\x12 \n" +
 	"\vgoing_round\x18\xdd\x06 \x01(\bR\n" +
-	"goingRound\"\x88\x01\n" +
+	"goingRound\"\x11\n" +
+	"\x0fVoterClockQuery\"2\n" +
+	"\n" +
+	"VoterClock\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\x88\x01\n" +
 	"\fPassedReport\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
@@ -6305,9 +6409,10 @@ const file_meta_proto_rawDesc = "" +
 	"\tlose_site\x18\x01 \x01(\tR\bloseSite\x12 \n" +
 	"\vrevocations\x18\x02 \x01(\fR\vrevocations2<\n" +
 	"\x04Meta\x124\n" +
-	"\x05Calls\x12\x13.twinfs.v1.Requests\x1a\x12.twinfs.v1.Replies(\x010\x012B\n" +
+	"\x05Calls\x12\x13.twinfs.v1.Requests\x1a\x12.twinfs.v1.Replies(\x010\x012\x82\x01\n" +
 	"\aReports\x127\n" +
-	"\x04Pass\x12\x17.twinfs.v1.PassedReport\x1a\x16.twinfs.v1.ReportTakenB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\x04Pass\x12\x17.twinfs.v1.PassedReport\x1a\x16.twinfs.v1.ReportTaken\x12>\n" +
+	"\tReadClock\x12\x1a.twinfs.v1.VoterClockQuery\x1a\x15.twinfs.v1.VoterClockB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -6322,7 +6427,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_meta_proto_goTypes = []any{
 	(Availability_Role)(0),   // 0: twinfs.v1.Availability.Role
 	(Availability_Saves)(0),  // 1: twinfs.v1.Availability.Saves
@@ -6353,109 +6458,111 @@ var file_meta_proto_goTypes = []any{
 	(*TakeInodes)(nil),       // 26: twinfs.v1.TakeInodes
 	(*CloseSession)(nil),     // 27: twinfs.v1.CloseSession
 	(*KeepAlive)(nil),        // 28: twinfs.v1.KeepAlive
-	(*PassedReport)(nil),     // 29: twinfs.v1.PassedReport
-	(*ReportTaken)(nil),      // 30: twinfs.v1.ReportTaken
-	(*Hold)(nil),             // 31: twinfs.v1.Hold
-	(*Create)(nil),           // 32: twinfs.v1.Create
-	(*EndHold)(nil),          // 33: twinfs.v1.EndHold
-	(*Reserve)(nil),          // 34: twinfs.v1.Reserve
-	(*Link)(nil),             // 35: twinfs.v1.Link
-	(*Join)(nil),             // 36: twinfs.v1.Join
-	(*Remove)(nil),           // 37: twinfs.v1.Remove
-	(*Rename)(nil),           // 38: twinfs.v1.Rename
-	(*AttrChange)(nil),       // 39: twinfs.v1.AttrChange
-	(*LastName)(nil),         // 40: twinfs.v1.LastName
-	(*SetAttr)(nil),          // 41: twinfs.v1.SetAttr
-	(*KeepDigests)(nil),      // 42: twinfs.v1.KeepDigests
-	(*SetXattr)(nil),         // 43: twinfs.v1.SetXattr
-	(*Save)(nil),             // 44: twinfs.v1.Save
-	(*TakeRanges)(nil),       // 45: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),   // 46: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),           // 47: twinfs.v1.Upload
-	(*Edit)(nil),             // 48: twinfs.v1.Edit
-	(*Lock)(nil),             // 49: twinfs.v1.Lock
-	(*TestLock)(nil),         // 50: twinfs.v1.TestLock
-	(*SetLock)(nil),          // 51: twinfs.v1.SetLock
-	(*AskHolder)(nil),        // 52: twinfs.v1.AskHolder
-	(*LockWait)(nil),         // 53: twinfs.v1.LockWait
-	(*AnswerHolder)(nil),     // 54: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),       // 55: twinfs.v1.Switchover
-	(*FinishUpgrade)(nil),    // 56: twinfs.v1.FinishUpgrade
-	(*ForceSingleSite)(nil),  // 57: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),        // 58: twinfs.v1.GetStatus
-	(*Promote)(nil),          // 59: twinfs.v1.Promote
-	(*Join_Range)(nil),       // 60: twinfs.v1.Join.Range
-	(*Rename_Aside)(nil),     // 61: twinfs.v1.Rename.Aside
-	(*LeaseRequest)(nil),     // 62: twinfs.v1.LeaseRequest
-	(*Position)(nil),         // 63: twinfs.v1.Position
-	(*Receipt)(nil),          // 64: twinfs.v1.Receipt
-	(*LeaseReply)(nil),       // 65: twinfs.v1.LeaseReply
-	(*Caller)(nil),           // 66: twinfs.v1.Caller
-	(*Delegated)(nil),        // 67: twinfs.v1.Delegated
-	(*AccountQuery)(nil),     // 68: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),       // 69: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),       // 70: twinfs.v1.TrashQuery
-	(*KeyQuery)(nil),         // 71: twinfs.v1.KeyQuery
-	(*MultipartQuery)(nil),   // 72: twinfs.v1.MultipartQuery
-	(*HistoryQuery)(nil),     // 73: twinfs.v1.HistoryQuery
-	(*OpenVersion)(nil),      // 74: twinfs.v1.OpenVersion
-	(*SnapshotQuery)(nil),    // 75: twinfs.v1.SnapshotQuery
-	(*SnapshotDiff)(nil),     // 76: twinfs.v1.SnapshotDiff
-	(*AccountChange)(nil),    // 77: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),      // 78: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),      // 79: twinfs.v1.TrashChange
-	(*VersionChange)(nil),    // 80: twinfs.v1.VersionChange
-	(*Delegate)(nil),         // 81: twinfs.v1.Delegate
-	(*EndDelegation)(nil),    // 82: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),        // 83: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),   // 84: twinfs.v1.AbortMultipart
-	(*SnapshotChange)(nil),   // 85: twinfs.v1.SnapshotChange
-	(*SnapshotRestore)(nil),  // 86: twinfs.v1.SnapshotRestore
-	(*Upkeep)(nil),           // 87: twinfs.v1.Upkeep
-	(*Ref)(nil),              // 88: twinfs.v1.Ref
-	(*Failure)(nil),          // 89: twinfs.v1.Failure
-	(*Attr)(nil),             // 90: twinfs.v1.Attr
-	(*Layout)(nil),           // 91: twinfs.v1.Layout
-	(*Grant)(nil),            // 92: twinfs.v1.Grant
-	(*StoreInfo)(nil),        // 93: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),     // 94: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),      // 95: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),        // 96: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),        // 97: twinfs.v1.TrashPage
-	(*AccessKey)(nil),        // 98: twinfs.v1.AccessKey
-	(*Multipart)(nil),        // 99: twinfs.v1.Multipart
-	(*HistoryPage)(nil),      // 100: twinfs.v1.HistoryPage
-	(*ProjectSnapshots)(nil), // 101: twinfs.v1.ProjectSnapshots
-	(*DifferencePage)(nil),   // 102: twinfs.v1.DifferencePage
-	(*Restored)(nil),         // 103: twinfs.v1.Restored
-	(*Status)(nil),           // 104: twinfs.v1.Status
-	(*Dependencies)(nil),     // 105: twinfs.v1.Dependencies
-	(*Delegation)(nil),       // 106: twinfs.v1.Delegation
-	(*StoredEntry)(nil),      // 107: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),     // 108: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),       // 109: twinfs.v1.LostChange
-	(*SnapshotCopy)(nil),     // 110: twinfs.v1.SnapshotCopy
-	(*Digest)(nil),           // 111: twinfs.v1.Digest
-	(*RangeLease)(nil),       // 112: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),   // 113: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),           // 114: twinfs.v1.BlobID
+	(*VoterClockQuery)(nil),  // 29: twinfs.v1.VoterClockQuery
+	(*VoterClock)(nil),       // 30: twinfs.v1.VoterClock
+	(*PassedReport)(nil),     // 31: twinfs.v1.PassedReport
+	(*ReportTaken)(nil),      // 32: twinfs.v1.ReportTaken
+	(*Hold)(nil),             // 33: twinfs.v1.Hold
+	(*Create)(nil),           // 34: twinfs.v1.Create
+	(*EndHold)(nil),          // 35: twinfs.v1.EndHold
+	(*Reserve)(nil),          // 36: twinfs.v1.Reserve
+	(*Link)(nil),             // 37: twinfs.v1.Link
+	(*Join)(nil),             // 38: twinfs.v1.Join
+	(*Remove)(nil),           // 39: twinfs.v1.Remove
+	(*Rename)(nil),           // 40: twinfs.v1.Rename
+	(*AttrChange)(nil),       // 41: twinfs.v1.AttrChange
+	(*LastName)(nil),         // 42: twinfs.v1.LastName
+	(*SetAttr)(nil),          // 43: twinfs.v1.SetAttr
+	(*KeepDigests)(nil),      // 44: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),         // 45: twinfs.v1.SetXattr
+	(*Save)(nil),             // 46: twinfs.v1.Save
+	(*TakeRanges)(nil),       // 47: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),   // 48: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),           // 49: twinfs.v1.Upload
+	(*Edit)(nil),             // 50: twinfs.v1.Edit
+	(*Lock)(nil),             // 51: twinfs.v1.Lock
+	(*TestLock)(nil),         // 52: twinfs.v1.TestLock
+	(*SetLock)(nil),          // 53: twinfs.v1.SetLock
+	(*AskHolder)(nil),        // 54: twinfs.v1.AskHolder
+	(*LockWait)(nil),         // 55: twinfs.v1.LockWait
+	(*AnswerHolder)(nil),     // 56: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),       // 57: twinfs.v1.Switchover
+	(*FinishUpgrade)(nil),    // 58: twinfs.v1.FinishUpgrade
+	(*ForceSingleSite)(nil),  // 59: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),        // 60: twinfs.v1.GetStatus
+	(*Promote)(nil),          // 61: twinfs.v1.Promote
+	(*Join_Range)(nil),       // 62: twinfs.v1.Join.Range
+	(*Rename_Aside)(nil),     // 63: twinfs.v1.Rename.Aside
+	(*LeaseRequest)(nil),     // 64: twinfs.v1.LeaseRequest
+	(*Position)(nil),         // 65: twinfs.v1.Position
+	(*Receipt)(nil),          // 66: twinfs.v1.Receipt
+	(*LeaseReply)(nil),       // 67: twinfs.v1.LeaseReply
+	(*Caller)(nil),           // 68: twinfs.v1.Caller
+	(*Delegated)(nil),        // 69: twinfs.v1.Delegated
+	(*AccountQuery)(nil),     // 70: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),       // 71: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),       // 72: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),         // 73: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),   // 74: twinfs.v1.MultipartQuery
+	(*HistoryQuery)(nil),     // 75: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),      // 76: twinfs.v1.OpenVersion
+	(*SnapshotQuery)(nil),    // 77: twinfs.v1.SnapshotQuery
+	(*SnapshotDiff)(nil),     // 78: twinfs.v1.SnapshotDiff
+	(*AccountChange)(nil),    // 79: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),      // 80: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),      // 81: twinfs.v1.TrashChange
+	(*VersionChange)(nil),    // 82: twinfs.v1.VersionChange
+	(*Delegate)(nil),         // 83: twinfs.v1.Delegate
+	(*EndDelegation)(nil),    // 84: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),        // 85: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),   // 86: twinfs.v1.AbortMultipart
+	(*SnapshotChange)(nil),   // 87: twinfs.v1.SnapshotChange
+	(*SnapshotRestore)(nil),  // 88: twinfs.v1.SnapshotRestore
+	(*Upkeep)(nil),           // 89: twinfs.v1.Upkeep
+	(*Ref)(nil),              // 90: twinfs.v1.Ref
+	(*Failure)(nil),          // 91: twinfs.v1.Failure
+	(*Attr)(nil),             // 92: twinfs.v1.Attr
+	(*Layout)(nil),           // 93: twinfs.v1.Layout
+	(*Grant)(nil),            // 94: twinfs.v1.Grant
+	(*StoreInfo)(nil),        // 95: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),     // 96: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),      // 97: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),        // 98: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),        // 99: twinfs.v1.TrashPage
+	(*AccessKey)(nil),        // 100: twinfs.v1.AccessKey
+	(*Multipart)(nil),        // 101: twinfs.v1.Multipart
+	(*HistoryPage)(nil),      // 102: twinfs.v1.HistoryPage
+	(*ProjectSnapshots)(nil), // 103: twinfs.v1.ProjectSnapshots
+	(*DifferencePage)(nil),   // 104: twinfs.v1.DifferencePage
+	(*Restored)(nil),         // 105: twinfs.v1.Restored
+	(*Status)(nil),           // 106: twinfs.v1.Status
+	(*Dependencies)(nil),     // 107: twinfs.v1.Dependencies
+	(*Delegation)(nil),       // 108: twinfs.v1.Delegation
+	(*StoredEntry)(nil),      // 109: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),     // 110: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),       // 111: twinfs.v1.LostChange
+	(*SnapshotCopy)(nil),     // 112: twinfs.v1.SnapshotCopy
+	(*Digest)(nil),           // 113: twinfs.v1.Digest
+	(*RangeLease)(nil),       // 114: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),   // 115: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),           // 116: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	8,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	62,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	63,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	64,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	64,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	65,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	66,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	11,  // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	7,   // 5: twinfs.v1.Replies.availability:type_name -> twinfs.v1.Availability
 	11,  // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	63,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	65,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	65,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	67,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Availability.role:type_name -> twinfs.v1.Availability.Role
-	63,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
+	65,  // 10: twinfs.v1.Availability.position:type_name -> twinfs.v1.Position
 	1,   // 11: twinfs.v1.Availability.saves:type_name -> twinfs.v1.Availability.Saves
-	66,  // 12: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	68,  // 12: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	10,  // 13: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	67,  // 14: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	69,  // 14: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
 	12,  // 15: twinfs.v1.Request.watching:type_name -> twinfs.v1.Watching
 	15,  // 16: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	16,  // 17: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
@@ -6465,152 +6572,154 @@ var file_meta_proto_depIdxs = []int32{
 	21,  // 21: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
 	22,  // 22: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
 	23,  // 23: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	50,  // 24: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	52,  // 24: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	24,  // 25: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	68,  // 26: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	69,  // 27: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	70,  // 28: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	71,  // 29: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
-	72,  // 30: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	73,  // 31: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
-	74,  // 32: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
-	75,  // 33: twinfs.v1.Request.snapshot_query:type_name -> twinfs.v1.SnapshotQuery
-	76,  // 34: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
+	70,  // 26: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	71,  // 27: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	72,  // 28: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	73,  // 29: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	74,  // 30: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	75,  // 31: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	76,  // 32: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	77,  // 33: twinfs.v1.Request.snapshot_query:type_name -> twinfs.v1.SnapshotQuery
+	78,  // 34: twinfs.v1.Request.snapshot_diff:type_name -> twinfs.v1.SnapshotDiff
 	25,  // 35: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	27,  // 36: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	26,  // 37: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	32,  // 38: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	35,  // 39: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	37,  // 40: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	38,  // 41: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	41,  // 42: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	43,  // 43: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	44,  // 44: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	51,  // 45: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	77,  // 46: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	78,  // 47: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	79,  // 48: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	80,  // 49: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
-	34,  // 50: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	33,  // 51: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	81,  // 52: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	82,  // 53: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	45,  // 54: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	46,  // 55: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	83,  // 56: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	84,  // 57: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	85,  // 58: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
-	86,  // 59: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
+	34,  // 38: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	37,  // 39: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	39,  // 40: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	40,  // 41: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	43,  // 42: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	45,  // 43: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	46,  // 44: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	53,  // 45: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	79,  // 46: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	80,  // 47: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	81,  // 48: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	82,  // 49: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	36,  // 50: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	35,  // 51: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	83,  // 52: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	84,  // 53: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	47,  // 54: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	48,  // 55: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	85,  // 56: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	86,  // 57: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	87,  // 58: twinfs.v1.Request.snapshot_change:type_name -> twinfs.v1.SnapshotChange
+	88,  // 59: twinfs.v1.Request.snapshot_restore:type_name -> twinfs.v1.SnapshotRestore
 	28,  // 60: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	87,  // 61: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	55,  // 62: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	57,  // 63: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	56,  // 64: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
-	52,  // 65: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	58,  // 66: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	59,  // 67: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	54,  // 68: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	89,  // 61: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	57,  // 62: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	59,  // 63: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	58,  // 64: twinfs.v1.Request.finish_upgrade:type_name -> twinfs.v1.FinishUpgrade
+	54,  // 65: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	60,  // 66: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	61,  // 67: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	56,  // 68: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
 	9,   // 69: twinfs.v1.Request.watch_commits:type_name -> twinfs.v1.WatchCommits
-	88,  // 70: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	89,  // 71: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	90,  // 72: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	91,  // 73: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	92,  // 74: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	90,  // 70: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	91,  // 71: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	92,  // 72: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	93,  // 73: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	94,  // 74: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
 	19,  // 75: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	49,  // 76: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	93,  // 77: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	94,  // 78: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	95,  // 79: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	96,  // 80: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	97,  // 81: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	98,  // 82: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	99,  // 83: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	100, // 84: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
-	101, // 85: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
-	102, // 86: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
-	103, // 87: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
-	104, // 88: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	105, // 89: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	63,  // 90: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	51,  // 76: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	95,  // 77: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	96,  // 78: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	97,  // 79: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	98,  // 80: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	99,  // 81: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	100, // 82: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	101, // 83: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	102, // 84: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	103, // 85: twinfs.v1.Reply.snapshots:type_name -> twinfs.v1.ProjectSnapshots
+	104, // 86: twinfs.v1.Reply.differences:type_name -> twinfs.v1.DifferencePage
+	105, // 87: twinfs.v1.Reply.restored:type_name -> twinfs.v1.Restored
+	106, // 88: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	107, // 89: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	65,  // 90: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
 	14,  // 91: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	106, // 92: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	82,  // 93: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	107, // 94: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	108, // 92: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	84,  // 93: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	109, // 94: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
 	13,  // 95: twinfs.v1.Reply.watched:type_name -> twinfs.v1.Watched
-	108, // 96: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	110, // 96: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
 	19,  // 97: twinfs.v1.Watched.named:type_name -> twinfs.v1.Entry
 	19,  // 98: twinfs.v1.Watched.inodes:type_name -> twinfs.v1.Entry
-	105, // 99: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
-	88,  // 100: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	88,  // 101: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	88,  // 102: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	39,  // 103: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	88,  // 104: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	92,  // 105: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	90,  // 106: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	91,  // 107: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	92,  // 108: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	88,  // 109: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	88,  // 110: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	92,  // 111: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	88,  // 112: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	88,  // 113: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	31,  // 114: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	109, // 115: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	31,  // 116: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	92,  // 117: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
-	88,  // 118: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	44,  // 119: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	107, // 99: twinfs.v1.Watched.accounts:type_name -> twinfs.v1.Dependencies
+	90,  // 100: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	90,  // 101: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	90,  // 102: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	41,  // 103: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	90,  // 104: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	94,  // 105: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	92,  // 106: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	93,  // 107: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	94,  // 108: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	90,  // 109: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	90,  // 110: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	94,  // 111: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	90,  // 112: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	90,  // 113: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	33,  // 114: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	111, // 115: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	33,  // 116: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
+	94,  // 117: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
+	90,  // 118: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	46,  // 119: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
 	2,   // 120: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	110, // 121: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
-	39,  // 122: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	43,  // 123: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	111, // 124: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	88,  // 125: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	88,  // 126: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	88,  // 127: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	88,  // 128: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	36,  // 129: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	60,  // 130: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	32,  // 131: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	88,  // 132: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	88,  // 133: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	88,  // 134: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	61,  // 135: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	88,  // 136: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	39,  // 137: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	42,  // 138: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	40,  // 139: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	111, // 140: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	88,  // 141: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	40,  // 142: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	88,  // 143: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	92,  // 144: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	47,  // 145: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	48,  // 146: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	39,  // 147: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	112, // 148: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	88,  // 149: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	92,  // 150: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	112, // 151: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	113, // 152: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	114, // 153: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	64,  // 154: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	112, // 121: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	41,  // 122: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	45,  // 123: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	113, // 124: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	90,  // 125: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	90,  // 126: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	90,  // 127: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	90,  // 128: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	38,  // 129: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	62,  // 130: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	34,  // 131: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	90,  // 132: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	90,  // 133: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	90,  // 134: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	63,  // 135: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	90,  // 136: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	41,  // 137: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	44,  // 138: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	42,  // 139: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	113, // 140: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	90,  // 141: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	42,  // 142: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	90,  // 143: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	94,  // 144: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	49,  // 145: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	50,  // 146: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	41,  // 147: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	114, // 148: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	90,  // 149: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	94,  // 150: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	114, // 151: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	115, // 152: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	116, // 153: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	66,  // 154: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
 	3,   // 155: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
 	4,   // 156: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	88,  // 157: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	49,  // 158: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	88,  // 159: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	49,  // 160: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	92,  // 161: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	92,  // 162: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
-	53,  // 163: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
+	90,  // 157: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	51,  // 158: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	90,  // 159: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	51,  // 160: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	94,  // 161: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	94,  // 162: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
+	55,  // 163: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
 	5,   // 164: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	29,  // 165: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	6,   // 166: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	30,  // 167: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	166, // [166:168] is the sub-list for method output_type
-	164, // [164:166] is the sub-list for method input_type
+	31,  // 165: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	29,  // 166: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
+	6,   // 167: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	32,  // 168: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	30,  // 169: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
+	167, // [167:170] is the sub-list for method output_type
+	164, // [164:167] is the sub-list for method input_type
 	164, // [164:164] is the sub-list for extension type_name
 	164, // [164:164] is the sub-list for extension extendee
 	0,   // [0:164] is the sub-list for field type_name
@@ -6687,16 +6796,16 @@ func file_meta_proto_init() {
 		(*Request_AnswerHolder)(nil),
 		(*Request_WatchCommits)(nil),
 	}
-	file_meta_proto_msgTypes[34].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[39].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[43].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[36].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[41].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -123,7 +123,8 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Reports_Pass_FullMethodName = "/twinfs.v1.Reports/Pass"
+	Reports_Pass_FullMethodName      = "/twinfs.v1.Reports/Pass"
+	Reports_ReadClock_FullMethodName = "/twinfs.v1.Reports/ReadClock"
 )
 
 // ReportsClient is the client API for Reports service.
@@ -133,6 +134,7 @@ const (
 // Reports is how a follower passes a client's holds to the primary. Only metadata servers may call it.
 type ReportsClient interface {
 	Pass(ctx context.Context, in *PassedReport, opts ...grpc.CallOption) (*ReportTaken, error)
+	ReadClock(ctx context.Context, in *VoterClockQuery, opts ...grpc.CallOption) (*VoterClock, error)
 }
 
 type reportsClient struct {
@@ -153,6 +155,16 @@ func (c *reportsClient) Pass(ctx context.Context, in *PassedReport, opts ...grpc
 	return out, nil
 }
 
+func (c *reportsClient) ReadClock(ctx context.Context, in *VoterClockQuery, opts ...grpc.CallOption) (*VoterClock, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VoterClock)
+	err := c.cc.Invoke(ctx, Reports_ReadClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReportsServer is the server API for Reports service.
 // All implementations should embed UnimplementedReportsServer
 // for forward compatibility.
@@ -160,6 +172,7 @@ func (c *reportsClient) Pass(ctx context.Context, in *PassedReport, opts ...grpc
 // Reports is how a follower passes a client's holds to the primary. Only metadata servers may call it.
 type ReportsServer interface {
 	Pass(context.Context, *PassedReport) (*ReportTaken, error)
+	ReadClock(context.Context, *VoterClockQuery) (*VoterClock, error)
 }
 
 // UnimplementedReportsServer should be embedded to have
@@ -171,6 +184,9 @@ type UnimplementedReportsServer struct{}
 
 func (UnimplementedReportsServer) Pass(context.Context, *PassedReport) (*ReportTaken, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pass not implemented")
+}
+func (UnimplementedReportsServer) ReadClock(context.Context, *VoterClockQuery) (*VoterClock, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadClock not implemented")
 }
 func (UnimplementedReportsServer) testEmbeddedByValue() {}
 
@@ -210,6 +226,24 @@ func _Reports_Pass_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Reports_ReadClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VoterClockQuery)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReportsServer).ReadClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reports_ReadClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReportsServer).ReadClock(ctx, req.(*VoterClockQuery))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Reports_ServiceDesc is the grpc.ServiceDesc for Reports service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -220,6 +254,10 @@ var Reports_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Pass",
 			Handler:    _Reports_Pass_Handler,
+		},
+		{
+			MethodName: "ReadClock",
+			Handler:    _Reports_ReadClock_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,55 @@
+package meta
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func TestKL38AServerThatWakesFromAHiddenPauseAnswersNothingUnderItsOldLease(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause            time.Duration
+		connected, alone bool
+		asks             int // or any number, if it is negative
+	}{
+		"no pause":                     {connected: true},
+		"no pause, a new client":       {asks: 1},
+		"a pause":                      {pause: time.Minute, connected: true, asks: -1},
+		"a short pause":                {pause: 3 * clockSlack, connected: true, asks: -1},
+		"a pause, a new client":        {pause: time.Minute, asks: -1},
+		"a pause, and no peer answers": {pause: time.Minute, alone: true, asks: -1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			started, asks := time.Now(), 0
+			var hidden, leaseEnd time.Duration
+			var alone bool
+			own := func() time.Duration { return time.Since(started) + time.Second }
+			others := func() time.Duration { return own() + time.Hour + hidden }
+			g := &pauseGuard{now: own, leaseEnd: func() time.Duration { return leaseEnd }, turn: make(chan struct{}, 1)}
+			g.ask = func(context.Context, membership.ID) (*wire.VoterClock, error) {
+				if asks++; alone {
+					return nil, wire.Unreachable
+				}
+				return &wire.VoterClock{Boot: 7, Now: int64(others())}, nil
+			}
+			for range 20 {
+				time.Sleep(membership.Beat)
+				g.hear(&wire.PeerMessage{From: 1, Boot: 7, Gossip: &wire.Gossip{Sent: int64(others())}})
+				leaseEnd = own() + membership.Shorten(membership.Lease)
+			}
+			var stream clockLead
+			if c.connected {
+				_ = g.admit(t.Context(), &stream, others())
+			}
+			hidden, alone, asks = c.pause, c.alone, 0
+			err := g.admit(t.Context(), &stream, others())
+			if leased := own() < leaseEnd; err != nil || leased != (c.pause == 0) || c.asks >= 0 && asks != c.asks {
+				t.Errorf("%s: the batch is read with a lease: %v, after %d questions: %v", name, leased, asks, err)
+			}
+		})
+	}
+}

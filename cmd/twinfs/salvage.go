@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/salvage"
+	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/net/transport"
 )
@@ -88,6 +89,9 @@ func salvageAll(cmd *cobra.Command, dialer *transport.Dialer, histories []salvag
 		}
 		cmd.PrintErrf("Reading %s, which left the grid's history after record %d and ends at %d.\n", h.Name(), h.Fork, h.Last.GetSeq())
 		err = errors.Join(err, runSalvage(cmd, dialer, h, to, under, asJSON))
+	}
+	if local, ok := to.(*localSalvage); ok { // the next step destroys the only other copies
+		err = errors.Join(err, local.syncNames(".", (*os.File).Sync), durable.SyncDir(local.Name()+"/.."))
 	}
 	switch {
 	case err != nil:
@@ -182,6 +186,22 @@ func (d *localSalvage) Rename(oldName, newName string) error {
 		return cmp.Or(err, fs.ErrExist)
 	}
 	return d.Root.Rename(oldName, newName)
+}
+
+// syncNames makes the names of all that was recovered durable, as the contents are already.
+func (d *localSalvage) syncNames(name string, sync func(*os.File) error) error {
+	dir, err := d.Open(name)
+	if err != nil {
+		return err
+	}
+	entries, err := dir.ReadDir(0)
+	err = errors.Join(err, sync(dir), dir.Close())
+	for _, entry := range entries {
+		if entry.IsDir() && err == nil {
+			err = d.syncNames(name+"/"+entry.Name(), sync)
+		}
+	}
+	return err
 }
 
 func (d *localSalvage) Create(name string) (salvage.File, error) {

@@ -50,7 +50,7 @@ Without the fifth, deleting 60% of a roomy grid would have been enough to lose s
 
 ## What it does not keep
 
-- A file whose removal comes over a day after the absence, or that was missed only because a server was put back on an old disk.
+- A file whose removal comes over a day after the absence, or before the primary has met the old disk that hid it ([KJ2](bugs/KJ2-the-net-missed-what-an-old-disk-hid.md)).
 - Contents that lasted under ten minutes, in a file that had been overwritten in place 100 times in a burst, if the stale copy is written during the absence itself.
 - A file with no sound copy. At first it did, and `TestScenario9ARottenSource...` failed: replacing a rotten file no longer made the grid healthy.
 - Anything, until protocol 5 is retired: release 0.2.0 would charge a net's files to their owners.

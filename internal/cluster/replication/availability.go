@@ -40,6 +40,8 @@ type Availability struct {
 	Stuck bool
 	// Uncompared means that it is primary, and that a voter which is away may hold another history.
 	Uncompared bool
+	// SetBackAt is when a primary last met a server that had been put back on an old disk, or zero.
+	SetBackAt time.Duration
 	// Until is when a primary's or follower's lease ends. An answer is current if
 	// the lease still holds, in the same epoch, after the answer has been read.
 	Until time.Duration
@@ -70,7 +72,7 @@ func (r *Replica) Availability(now time.Duration) Availability {
 		s.Role, s.Until = wire.Availability_PRIMARY, r.voter.LeaseEnd()
 		s.Stuck, s.Uncompared = p.isStuck(now), !r.voter.Compared()
 		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now) && !s.Stuck, p.full(now)
-		s.Saves = p.saves(now)
+		s.Saves, s.SetBackAt = p.saves(now), p.setBackAt
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Availability_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false

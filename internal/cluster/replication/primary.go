@@ -56,6 +56,7 @@ type primary struct {
 	// then it drops none, and does not step down, for their answers may be waiting to be read.
 	listenUntil time.Duration
 	faultSince  time.Duration // since when it has wanted to drop a follower, or zero
+	setBackAt   time.Duration // see Availability
 
 	first    uint64     // the sequence of the epoch's first record
 	relayed  uint64     // the far site may have found every record up to this one to be committed

@@ -71,6 +71,7 @@ type follower struct {
 	// leaseEnd is when its read lease is sure to be over, by the primary's clock. Until then it
 	// may answer reads as current, so no record may be committed without it.
 	leaseEnd time.Duration
+	setBack  bool // this process began without records that every server once had
 
 	gait gait
 	syncState
@@ -116,7 +117,7 @@ func (p *primary) acked(now time.Duration, from membership.ID, ack *wire.Ack) {
 	switch {
 	case ack.Round != f.round:
 	case ack.Refused:
-		p.rewind(f, ack)
+		p.rewind(now, f, ack)
 		if f.progress != replicating {
 			p.sendTo(now, f, nil, true)
 		}
@@ -143,11 +144,14 @@ func (p *primary) recheck(seq uint64) {
 }
 
 // rewind finds where a follower's journal leaves the primary's.
-func (p *primary) rewind(f *follower, ack *wire.Ack) {
+func (p *primary) rewind(now time.Duration, f *follower, ack *wire.Ack) {
 	common := CommonPrefix(p.journal.Epochs(), p.lastSeq(), ack.Epochs, ack.Last.GetSeq())
 	f.round++
 	f.next, f.flights, f.inFlight = common+1, nil, 0
 	f.lacks = common < p.journal.Committed()
+	if ack.Whole && common < p.journal.Retained() && !f.setBack {
+		f.setBack, p.setBackAt = true, now
+	}
 	switch {
 	case common < ack.Committed:
 		f.progress = diverged

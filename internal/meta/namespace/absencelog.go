@@ -29,6 +29,8 @@ type Sighting struct {
 	// SinceWhole is how long ago this server last had a lease with all in sync. NeverWhole says that it has had none.
 	SinceWhole time.Duration
 	NeverWhole bool
+	// SetBack says that an absent server has an old disk, and so may have hidden a file of any age.
+	SetBack bool
 }
 
 // An AbsenceLog decides what one primary stores about absences. The zero value is a new primary's.
@@ -45,7 +47,7 @@ func (l *AbsenceLog) See(s Sighting) (due bool) {
 	if s.Wall > l.latest || !s.Absent && !l.noted.Absent && s.Steady-l.latestAt > absenceLead {
 		l.latest, l.latestAt = s.Wall, s.Steady
 	}
-	return !l.begun || s.Absent != l.noted.Absent || s.Steady-l.noted.Steady > absenceReview ||
+	return !l.begun || s.Absent != l.noted.Absent || s.SetBack != l.noted.SetBack || s.Steady-l.noted.Steady > absenceReview ||
 		s.Absent && s.Wall-l.noted.Wall > absenceHorizon/2
 }
 
@@ -93,7 +95,7 @@ func (l *AbsenceLog) Note(tx kv.Txn, env catalog.Env) (AbsenceLog, error) {
 		if dates := wrong.recent.with(wrong.older); dates != (dateSpan{}) {
 			a.from, next.latest = min(a.from, dates.earliest-absenceLead), max(next.latest, dates.latest)
 		}
-		a.rerouted = a.rerouted || lastReroute >= a.from || begins && s.NeverWhole
+		a.rerouted = a.rerouted || lastReroute >= a.from || begins && s.NeverWhole || s.SetBack
 		a.dated = max(a.dated, next.latest, env.Now+absenceHorizon)
 	case wasAbsent:
 		after[last].dated = max(after[last].until, next.latest)

@@ -35,5 +35,8 @@ func (p *Primary) sighting() namespace.Sighting {
 	if at := p.lease.replica.LastWhole(); at != 0 {
 		s.SinceWhole, s.NeverWhole = p.clocks.Now()-at, false
 	}
+	if at := p.lease.replica.Availability().SetBackAt; at != 0 && p.clocks.Now()-at < membership.Lease {
+		s.Absent, s.SetBack = true, true
+	}
 	return s
 }

@@ -1,0 +1,29 @@
+package test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func TestKJ2TheSafetyNetKeepsWhatAnOldDiskMayHaveHidden(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	const server = "southmere-meta1"
+	g.SaveDisk(server, "old")
+	g.Start(server)
+	g.WaitHealthy()
+	time.Sleep(2 * time.Second) // for that absence to end
+	g.save("result", noise(100))
+	time.Sleep(35 * time.Second) // an absence covers the 30 s before it in any case
+	g.Rollback(server, "old")
+	g.Start(server)
+	g.WaitHealthy()
+	time.Sleep(time.Second)
+	g.must(g.north.Remove(g.ctx, "result"))
+	if kept, err := g.Try("trash", "list", "/"); !strings.Contains(kept, "/result") {
+		t.Errorf("the trash has %q: %v", kept, err)
+	}
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // vouchedBy makes a change, which must succeed.

@@ -20,4 +20,4 @@ A site must be safe by itself while the other is away, or lacks any part of the 
 
 No speed was measured for any of this.
 
-[A draft](patches/330-canaries-on-two-machines.patch) has the simulation check that each close leaves its file on two machines that are up. It is unfinished, and was never shown to catch Z1.
+[The simulation](360-confirmations-judged-from-the-disks.md) now catches all three.

@@ -31,6 +31,8 @@ type Simulator interface {
 	RemoveFolder(node, name string) error
 	// Replace gives a node's place to a new machine, as `twinfs node replace` does. It starts nothing.
 	Replace(node string) error
+	// Emptied tells the judge that the grid claims to have no more need of a store's disk.
+	Emptied(store string)
 	// HasMilestone reports whether a store's raw disk names any membership.
 	HasMilestone(store string) bool
 }
@@ -48,6 +50,8 @@ var Simulated = []Fault{
 	{"store-stays-away", singleSite, storeStaysAway},
 	{"store-loses-index", singleSite, storeLosesIndex},
 	{"store-drained", aPause, storeDrained},
+	{"sole-site-drains", Outage, soleSiteDrains},
+	{"site-returns-briefly", Allowance{SingleSite: true, Refusals: true, NoReads: true, NoSpace: true}, siteReturnsBriefly},
 	{"spare-disks-in-turn", Allowance{SingleSite: true, Refusals: true, NoReads: true}, spareDisksInTurn},
 	{"node-replaced", Allowance{SingleSite: true, OldDisks: true}, nodeReplaced},
 	{"long-outage", refusals, longOutage},
@@ -139,7 +143,7 @@ func soleSiteDisksHang(n *Injector) {
 func mountSleeps(n *Injector) {
 	n.episode.LocksLast = n.grid.Tuning.SessionTimeout * 13 / 15 // as docs/limits.md has it: 26 s of 30
 	n.pauseClients(n.mount(n.anySite()))
-	n.sleep(n.grid.Tuning.Grace + 10*time.Second)
+	n.outlastGrace()
 }
 
 func rollingRestart(n *Injector) {
@@ -177,18 +181,11 @@ func (n *Injector) changeStore(ctx context.Context, store string, action wire.Ch
 	return n.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: &wire.ChangeStore{Name: store, Action: action}}})
 }
 
-func (n *Injector) undrain(store string) {
-	n.Await("undrain "+store, func() error { _, err := n.changeStore(n.ctx, store, wire.ChangeStore_RESTORE); return err })
+func (n *Injector) drain(store string) {
+	n.Step("drain "+store, func() error { _, err := n.changeStore(n.ctx, store, wire.ChangeStore_DRAIN); return err })
 }
 
-// storeDrained takes the operator at their word: once the store is empty, its disk is thrown away.
-func storeDrained(n *Injector) {
-	store := n.anyStore()
-	n.Step("drain "+store, func() error { _, err := n.changeStore(n.ctx, store, wire.ChangeStore_DRAIN); return err })
-	if n.chance(0.3) {
-		n.linger()
-		n.restart(n.primary)
-	}
+func (n *Injector) awaitDrained(store string) {
 	n.Await(store+" to be drained", func() error {
 		reply, err := n.changeStore(n.ctx, store, 0)
 		if err == nil && reply.Stores[0].Copies > 0 {
@@ -196,6 +193,21 @@ func storeDrained(n *Injector) {
 		}
 		return err
 	})
+}
+
+func (n *Injector) undrain(store string) {
+	n.Await("undrain "+store, func() error { _, err := n.changeStore(n.ctx, store, wire.ChangeStore_RESTORE); return err })
+}
+
+// storeDrained takes the operator at their word: once the store is empty, its disk is thrown away.
+func storeDrained(n *Injector) {
+	store := n.anyStore()
+	n.drain(store)
+	if n.chance(0.3) {
+		n.linger()
+		n.restart(n.primary)
+	}
+	n.awaitDrained(store)
 	if n.chance(0.5) {
 		n.Step("remove "+store, func() error { return n.removeDrained(store) })
 		n.Do(lab.Wipe, store)
@@ -214,6 +226,34 @@ func (n *Injector) removeDrained(store string) error {
 	}
 	return err
 }
+
+// soleSiteDrains drains a store in an outage. What was confirmed before must still outlive one more.
+func soleSiteDrains(n *Injector) {
+	lost := n.anySite()
+	n.siteDown(lost, lab.Kill)
+	n.wait(10*time.Second, 25*time.Second)
+	store := n.pick(n.nodes(config.RoleStore, n.other(lost))...)
+	n.drain(store)
+	n.awaitDrained(store)
+	n.simulate("check that nothing needs "+store, func(s Simulator) error { s.Emptied(store); return nil })
+	n.undrain(store)
+	n.loseStoreWithout(lost)
+}
+
+// siteReturnsBriefly brings a site back with no room, so that it is lost again with only a part of some files.
+func siteReturnsBriefly(n *Injector) {
+	lost := n.anySite()
+	n.siteDown(lost, lab.Kill)
+	n.wait(15*time.Second, 35*time.Second)
+	n.restartWith(noRoom, n.nodes(config.RoleStore, lost)...)
+	n.Do(lab.Start, lost)
+	n.outlastGrace()
+	n.siteDown(lost, lab.Kill)
+	n.loseStoreWithout(lost)
+}
+
+// outlastGrace gives the grid time to delete the copies that it no longer wants.
+func (n *Injector) outlastGrace() { n.sleep(n.grid.Tuning.Grace + 10*time.Second) }
 
 // spareDisksInTurn stops every store that saves could use, and runs each alone on a spare disk, which is
 // then taken out. Each is dead before the next starts, though not yet missed, so no save may rest on two of them.

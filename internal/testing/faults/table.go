@@ -397,6 +397,11 @@ func soleSiteLosesMeta(n *Injector) {
 func soleSiteLosesStore(n *Injector) {
 	site := n.anySite()
 	n.siteDown(site, lab.Kill)
+	n.loseStoreWithout(site)
+}
+
+// loseStoreWithout wipes a store of the site that is left.
+func (n *Injector) loseStoreWithout(site string) {
 	n.Do(lab.Wipe, n.pick(n.nodes(config.RoleStore, n.other(site))...))
 	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
 }

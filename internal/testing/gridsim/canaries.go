@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -20,7 +21,9 @@ import (
 
 // canaries are files that are never changed or removed, and whose bytes can be found by searching
 // a disk. They hold what the grid says and does against what has really been synced:
-//   - When a close returns, the file is on two machines, and at both sites unless a fault excuses that.
+//   - When a close or fsync returns, the whole file is on two machines that are up, and at both
+//     sites unless a fault excuses that.
+//   - What is confirmed in an outage stays on two machines until the other site is back, and has all of it.
 //   - A file is at each site that its mark names.
 //   - The grid never deletes a site's last copy.
 //   - While status says that all is safe, both sites have each file on a disk that works.
@@ -30,9 +33,15 @@ type canaries struct {
 }
 
 type canary struct {
+	*brood
 	name   string
 	pieces [][]byte // each is written by one call, and so is stored in one piece
 	stored []string // the sites whose stores had all of them, at the last look
+
+	// Of one that was confirmed in an outage, and may still rest on one site:
+	sole      string
+	confirmed time.Time
+	doubled   bool // each piece was on two stores there, at the last look
 }
 
 // A piece has two markers, so that at least one lies within a page.
@@ -41,7 +50,6 @@ var markers = [2][]byte{[]byte("\xc4nary\x9d\x01\xf7"), []byte("\xb2twit\x8e\x02
 const (
 	secondMarker = 16
 	pieceBytes   = 900
-	maxCanaries  = 40
 	lookEvery    = 4 * time.Second
 
 	// noticeTime is how long the grid may take to notice that a store or its disk is gone.
@@ -100,17 +108,34 @@ func (c *canaries) inService(m *machine) bool {
 	return m.state() == "running" && m.faults.Fault() != faultfs.Fail && !hung
 }
 
-func (c *canaries) lay(ctx context.Context) {
-	for i := 0; len(c.all) < maxCanaries && wait.Sleep(ctx, rand.N(6*time.Second)); i++ {
-		k := &canary{name: fmt.Sprint("canary-", i), pieces: [][]byte{newPiece()}}
+// holders returns how many machines that count have the piece which is on the fewest.
+func (s survey) holders(k *canary, counts func(*machine) bool) int {
+	fewest := math.MaxInt
+	for _, piece := range k.pieces {
+		idle := func(m *machine) bool { return !counts(m) }
+		fewest = min(fewest, len(slices.DeleteFunc(slices.Clone(s[string(piece)]), idle)))
+	}
+	return fewest
+}
+
+// A brood is some canaries that are laid one after another.
+type brood struct {
+	prefix string
+	count  int
+	// keptOpen is the longest wait before a close. The file is saved in the background meanwhile, and a fault may come.
+	keptOpen time.Duration
+	// padding follows each piece. It can keep that out of the journal, where it would pass for a copy ever after.
+	padding []byte
+}
+
+func (c *canaries) lay(ctx context.Context, b brood) {
+	for i, laid := 0, 0; laid < b.count && wait.Sleep(ctx, rand.N(6*time.Second)); i++ {
+		k := &canary{brood: &b, name: fmt.Sprint(b.prefix, i), pieces: [][]byte{newPiece()}}
 		client, began := oneOf(c.clients...), time.Now()
-		closing, err := c.save(ctx, client, k)
-		if err != nil {
+		if c.save(ctx, client, k) != nil {
 			continue
 		}
-		if c.all = append(c.all, k); c.lastHarm.Before(began) {
-			c.checkClose(ctx, k, began, closing)
-		}
+		c.all, laid = append(c.all, k), laid+1
 		marked, stale, err := client.Files.Sites(k.name)
 		if has := c.sites(c.survey(), k, anyMachine); err == nil && !stale && c.lastHarm.Before(began) && !containsAll(has, marked) {
 			c.trace.failf("%s is marked %v, but is synced only at %v", k.name, marked, has)
@@ -123,26 +148,47 @@ func containsAll(set, wanted []string) bool {
 }
 
 // save at times writes a second piece long after the first is safe. The close vouches for both.
-func (c *canaries) save(ctx context.Context, client *adapter.Client, k *canary) (closing time.Time, err error) {
+func (c *canaries) save(ctx context.Context, client *adapter.Client, k *canary) error {
+	began := time.Now()
 	f, err := client.Files.Open(k.name, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if err != nil {
-		return closing, err
+		return err
 	}
-	if _, err = f.Write(k.pieces[0]); err == nil && rand.IntN(3) == 0 {
-		err = f.Sync()
+	confirm := func(call func() error) error {
+		asked := time.Now()
+		err := call()
+		if err == nil && c.lastHarm.Before(began) {
+			c.checkConfirmed(ctx, k, began, asked)
+		}
+		return err
+	}
+	if _, err = f.Write(slices.Concat(k.pieces[0], k.padding)); err == nil && rand.IntN(3) == 0 {
+		err = confirm(f.Sync)
 		wait.Sleep(ctx, rand.N(25*time.Second))
-		k.pieces = append(k.pieces, newPiece())
-		_, second := f.Write(k.pieces[1])
+		k.pieces, k.sole = append(k.pieces, newPiece()), ""
+		_, second := f.Write(slices.Concat(k.pieces[1], k.padding))
 		err = errors.Join(err, second)
 	}
-	closing = time.Now()
-	return closing, errors.Join(err, f.Close())
+	wait.Sleep(ctx, rand.N(k.keptOpen+1))
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	return confirm(f.Close)
 }
 
-func (c *canaries) checkClose(ctx context.Context, k *canary, began, closing time.Time) {
-	s := c.survey()
-	if last := s[string(k.pieces[len(k.pieces)-1])]; len(last) < 2 {
-		c.trace.failf("%s was saved, but is synced on %d machines", k.name, len(last))
+func (c *canaries) checkConfirmed(ctx context.Context, k *canary, began, closing time.Time) {
+	s, counts := c.survey(), anyMachine
+	if closing.Sub(c.lastFault) > noticeTime && c.nothingIsSlow() {
+		counts = c.inService
+	}
+	if n := s.holders(k, counts); n < 2 {
+		c.trace.failf("%s was confirmed, but a part of it is synced on %d machines that are up", k.name, n)
+	}
+	for i, site := range c.grid.Sites {
+		if !c.ranSince(c.grid.Sites[1-i], closing.Add(-noticeTime)) && c.nothingIsSlow() {
+			k.sole, k.confirmed, k.doubled = site, closing, false
+			c.checkDoubled(s, k)
+		}
 	}
 	if sites := c.sites(s, k, anyMachine); len(sites) < 2 {
 		c.suspect(began, func(e faults.Episode) bool { return e.SingleSite }, "%s was saved, but is synced only at %v", k.name, sites)
@@ -161,8 +207,34 @@ func (c *canaries) checkKept() survey {
 		if k.stored = c.sites(s, k, isStore); !containsAll(k.stored, had) {
 			c.trace.failf("a site's last copy of %s was destroyed: %v had it, and %v now has", k.name, had, k.stored)
 		}
+		c.checkDoubled(s, k)
 	}
 	return s
+}
+
+// checkDoubled follows a file that was confirmed in an outage.
+func (c *canaries) checkDoubled(s survey, k *canary) {
+	crossed := func(site string) bool { return site != k.sole && c.ranSince(site, k.confirmed) }
+	if k.sole == "" || !c.lastHarm.Before(k.confirmed) || slices.ContainsFunc(c.sites(s, k, anyMachine), crossed) {
+		k.sole = ""
+		return
+	}
+	was := k.doubled
+	k.doubled = s.holders(k, func(m *machine) bool { return m.Site == k.sole && isStore(m) }) >= 2
+	if was && !k.doubled && s.holders(k, func(m *machine) bool { return m.Site == k.sole }) < 2 {
+		c.trace.failf("%s was confirmed in an outage and has not crossed since, but %s has given up a second copy", k.name, k.sole)
+	}
+}
+
+// checkDoubledWithout is for a store that has been drained, though its bytes may not have been deleted yet.
+func (c *canaries) checkDoubledWithout(drained *machine) {
+	s := c.survey()
+	for piece, holders := range s {
+		s[piece] = slices.DeleteFunc(holders, func(m *machine) bool { return m == drained })
+	}
+	for _, k := range c.all {
+		c.checkDoubled(s, k)
+	}
 }
 
 // excuseLosses is called just after a fault has destroyed something.
@@ -193,7 +265,7 @@ func (c *canaries) watch(ctx context.Context) {
 // readBack is for when the grid has been mended.
 func (c *canaries) readBack(client *adapter.Client) {
 	for _, k := range c.all {
-		if got, err := client.Get(k.name); err != nil || !bytes.Equal(got.Data, bytes.Join(k.pieces, nil)) {
+		if got, err := client.Get(k.name); err != nil || !bytes.Equal(got.Data, append(bytes.Join(k.pieces, k.padding), k.padding...)) {
 			c.trace.failf("%s reads %s as %d bytes that are not its own: %v", client.Name, k.name, len(got.Data), err)
 		}
 	}

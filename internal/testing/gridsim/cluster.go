@@ -39,6 +39,7 @@ type cluster struct {
 	outages               []int64
 	rotted                bool
 	beforeHarm, afterHarm func()
+	afterDrain            func(*machine)
 }
 
 // newCluster writes a grid's configuration and credentials to a real folder. It starts nothing.

@@ -34,6 +34,7 @@ type machine struct {
 	incarnation *incarnation // the present or last run of it; nil before the first
 	clock       time.Duration
 	mounts      bool
+	lastRan     time.Time // as of the last noteRunning
 
 	// Of a server:
 	node        config.Node

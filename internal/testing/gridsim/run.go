@@ -152,6 +152,7 @@ func (r *run) largestFile() int {
 func (r *run) boot(ctx context.Context) (check.Target, error) {
 	r.canaries = &canaries{run: r}
 	r.beforeHarm, r.afterHarm = func() { r.canaries.checkKept() }, r.canaries.excuseLosses
+	r.afterDrain = r.canaries.checkDoubledWithout
 	r.router = metaclient.New(metaclient.Options{Dialer: r.admin, Log: r.trace.logger("operator")})
 	target := check.Target{
 		Grid:    faults.Grid{Config: r.grid, Cluster: r.cluster, Router: r.router, Settle: time.Second},
@@ -211,7 +212,11 @@ func (r *run) startSideWork(ctx context.Context) error {
 		return err
 	}
 	ctx, r.stopSide = context.WithCancel(ctx)
-	r.side.Go(func() { r.canaries.lay(ctx) })
+	r.side.Go(func() { r.canaries.lay(ctx, brood{prefix: "canary-", count: 40}) })
+	for i := range 4 {
+		open := brood{fmt.Sprintf("open-canary-%d-", i), 10, 30 * time.Second, make([]byte, r.world.Tuning.InlineBytes)}
+		r.side.Go(func() { r.canaries.lay(ctx, open) })
+	}
 	r.side.Go(func() { r.canaries.watch(ctx) })
 	for range oneOf(1, 1, 4) {
 		r.side.Go(func() { r.share(ctx) })

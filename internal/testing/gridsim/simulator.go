@@ -81,6 +81,8 @@ func (c *cluster) Replace(name string) error {
 	return errors.Join(c.harm([]string{name}, func(m *machine) { m.changeDisk(simdisk.New()) }), provision.Replace(grid, m.node))
 }
 
+func (c *cluster) Emptied(store string) { c.afterDrain(c.machine(store)) }
+
 func (c *cluster) HasMilestone(store string) bool {
 	disk := c.machine(store).disk.Copy()
 	return slices.ContainsFunc(disk.Files(dataDir), func(name string) bool {
@@ -107,6 +109,7 @@ func (c *cluster) harm(targets []string, destroy func(*machine)) error {
 
 // noteFault is called whenever a fault begins or ends. An outage is a fault of any machine or disk.
 func (c *cluster) noteFault(outage bool) {
+	c.noteRunning()
 	if c.lastFault = time.Now(); outage {
 		c.outages = append(c.outages, c.lastFault.UnixNano())
 	}
@@ -121,5 +124,26 @@ func (c *cluster) lastOutage(by int64) int64 {
 func (c *cluster) onlyStoresAreOut() bool {
 	return c.network.Whole() && c.network.Link == c.world.Link && !slices.ContainsFunc(c.machines, func(m *machine) bool {
 		return m.isServer() && !isStore(m) && (m.state() != "running" || m.faults.Fault() != faultfs.None || m.syncDelay > 0)
+	})
+}
+
+// nothingIsSlow reports whether a grid that works at all notices a death within noticeTime.
+func (c *cluster) nothingIsSlow() bool {
+	return c.network.Link == c.world.Link && !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.syncDelay > 0 })
+}
+
+func (c *cluster) noteRunning() {
+	for _, m := range c.machines {
+		if m.state() == "running" {
+			m.lastRan = time.Now()
+		}
+	}
+}
+
+// ranSince reports whether either of a site's metadata servers has.
+func (c *cluster) ranSince(site string, since time.Time) bool {
+	c.noteRunning()
+	return slices.ContainsFunc(c.machines, func(m *machine) bool {
+		return m.Site == site && m.node.Role == config.RoleMeta && !m.lastRan.Before(since)
 	})
 }

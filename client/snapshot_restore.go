@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -155,12 +156,16 @@ func (r *snapshotRestore) restore(ctx context.Context, below string) (err error)
 		}
 	}
 	var sum *wire.Restored
+	var short error // of a step that was made, though some of its files lack a copy
 	for more, continues := true, false; more && err == nil; continues = true {
 		var reply *wire.Reply
 		step := &wire.SnapshotRestore{Dir: r.top.ref, Snapshot: []byte(r.snapshot), Names: names, Continues: continues, Copies: true}
 		reply, err = r.top.client.do(ctx, &wire.Request{Op: &wire.Request_SnapshotRestore{SnapshotRestore: step}})
 		if more = reply.GetMore(); reply.GetRestored() != nil {
 			sum, copies = reply.Restored, append(copies, reply.Restored.Copies...)
+			if errors.Is(err, ErrUnknownOutcome) {
+				short, err = err, nil
+			}
 		}
 		for _, moved := range reply.GetRestored().GetMoved() {
 			r.note(string(moved), errors.New("the servers have yet to be upgraded"))
@@ -174,7 +179,7 @@ func (r *snapshotRestore) restore(ctx context.Context, below string) (err error)
 	if err != nil {
 		return err
 	}
-	return r.copyAll(ctx, copies)
+	return cmp.Or(r.copyAll(ctx, copies), short)
 }
 
 // maxExplained bounds SnapshotRestored.FirstLeft.

@@ -36,10 +36,11 @@ type Trashed struct {
 	parent     uint64
 	written    int64
 	gid        int
-	hasXattrs  bool
-	superseded bool // a hard link had its name later, and was removed
-	partial    bool // some of a directory's files may not have been kept
-	withheld   bool // it is another's to restore, and only its parent and Deleted are known
+	hasACL     bool
+	lostLink   *wire.Trashed // a name that a directory lost as one of several hard links
+	superseded bool          // a hard link had its name later, and was removed
+	partial    bool          // some of a directory's files may not have been kept
+	withheld   bool          // it is another's to restore, and only its parent and Deleted are known
 }
 
 // Trash lists what was deleted at or below a path, and is the caller's to restore.
@@ -183,8 +184,8 @@ func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 			t := Trashed{
 				Path: string(f.Path), Inode: f.Attr.GetIno(), Mode: fileMode(f.Attr.GetMode()), Size: int64(f.Attr.GetSize()),
 				UID: int(f.Attr.GetUid()), DeletedBy: int(f.DeletedBy), Deleted: time.Unix(0, f.Deleted), Expires: time.Unix(0, f.Expires),
-				written: f.Attr.GetMtime(),
-				parent:  f.Parent, gid: int(f.Attr.GetGid()), hasXattrs: f.Attr.GetHasXattrs(), superseded: f.Superseded, partial: f.Partial,
+				written: f.Attr.GetMtime(), lostLink: f.LostLink,
+				parent: f.Parent, gid: int(f.Attr.GetGid()), hasACL: f.Attr.GetHasXattrs(), superseded: f.Superseded, partial: f.Partial,
 			}
 			if !visit(t) {
 				return nil
@@ -284,6 +285,9 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool {
 		if t.Mode.IsDir() {
 			r.dirs[t.Inode] = t.Deleted.UnixNano()
+		}
+		if time.Unix(0, t.lostLink.GetDeleted()).Before(o.Since) {
+			t.lostLink = nil
 		}
 		switch {
 		case t.Deleted.Before(o.Since):
@@ -501,6 +505,10 @@ func (r *restoration) noteMissing(dir Trashed) {
 	if dir.partial {
 		r.partial.Store(true)
 	}
+	if link := dir.lostLink; link != nil && r.inside[dir.Inode][string(link.Path)].Inode == 0 { // or else it is told of as superseded
+		r.incomplete.CompareAndSwap(nil, new(wire.Errorf(wire.NotFound, "%s was one of several hard links, and such names are not kept; "+
+			"look for the file under its other name, and link it again", path.Join(dir.Path, string(link.Path)))))
+	}
 	if n := r.withheld[dir.Inode]; n > 0 {
 		r.left.Add(n)
 		r.incomplete.Store(new(wire.Errorf(wire.NotPermitted, "%s lacks %s that only their owners, those who deleted them or root may restore",
@@ -535,7 +543,12 @@ func (r *restoration) merge(ctx context.Context, dir *Dir, name string, t Trashe
 	if err != nil {
 		return err
 	}
-	if t.mayGiveWayTo(at.attr) {
+	hasACL := at.attr.GetHasXattrs()
+	if hasACL {
+		_, err := dir.Entry(&Info{name: name, attr: at.attr}).Xattr(ctx, "system.posix_acl_access")
+		hasACL = !errors.Is(err, syscall.ENODATA)
+	}
+	if t.mayGiveWayTo(at.attr, hasACL) {
 		r.noteMissing(t)
 		r.contents(ctx, &at.Dir, t.Inode)
 	} else {
@@ -546,12 +559,11 @@ func (r *restoration) merge(ctx context.Context, dir *Dir, name string, t Trashe
 	return nil
 }
 
-// mayGiveWayTo reports whether a deleted directory's files would be as private in another. An ACL
-// is an extended attribute, and the trash does not show the old one's.
-func (t Trashed) mayGiveWayTo(now *wire.Attr) bool {
+// mayGiveWayTo reports whether a deleted directory's files would be as private in another. The trash does not show what its ACL said.
+func (t Trashed) mayGiveWayTo(now *wire.Attr, hasACL bool) bool {
 	const notOwner = 0o077
 	mode := fileMode(now.GetMode())
-	private := mode&notOwner == 0 || int(now.GetGid()) == t.gid && !now.GetHasXattrs() && !t.hasXattrs
+	private := mode&notOwner == 0 || int(now.GetGid()) == t.gid && !hasACL && !t.hasACL
 	return mode.IsDir() && int(now.GetUid()) == t.UID && mode.Perm()&^t.Mode.Perm()&notOwner == 0 && private
 }
 

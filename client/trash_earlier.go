@@ -60,5 +60,8 @@ func (r *restoration) judge(ctx context.Context, from *Dir, t Trashed, inPlace b
 	} else if !absent(err) && !errors.Is(err, wire.NotDirectory) && !errors.Is(err, wire.AccessDenied) {
 		return history.Wanted, err
 	}
+	if earlier.Deleted == 0 && r.withheld[t.parent] > 0 { // it may be among those that are others' to restore
+		earlier = dir
+	}
 	return guard.Judge(t.deletion(), earlier, dir), nil
 }

@@ -15,4 +15,4 @@ and a damaged file could never leave the trash. So such a restore happens, and i
 - Reading each inode's old state took a new file's save past its budget of 27 keys read, which a test holds. A creation now skips that read.
 - Q32's `close` at first waited 32 s for the site to be dropped, and its mark still named that site. The confirmation of a background save now moves the mark, as a save does.
 
-**Not covered.** A scheduled snapshot answers nobody, and waits for nothing. A restore that is run again, and finds nothing to change, vouches for nothing (X3110).
+**Not covered.** A scheduled snapshot answers nobody, and waits for nothing.

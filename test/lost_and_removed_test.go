@@ -2,8 +2,10 @@ package test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,4 +47,28 @@ func TestX3043AnOlderConfigurationAsksForNoRemovedStore(t *testing.T) {
 	if said, _ := g.Try("status", "--json", "--config", older); strings.Contains(said, `"`+store+`"`) || !strings.Contains(said, "two-site") {
 		t.Errorf("the status is %s", said)
 	}
+}
+
+func TestX3455ARestoreGoesOnPastAFileThatIsOutOfReach(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	holders := g.storesOf("/p/a", 300_001)
+	var later []string // more than one step's worth
+	for i := range 200 {
+		later = append(later, fmt.Sprint("/p/dir", i))
+	}
+	g.atOnce(later, func(name string) error { return g.north.Mkdir(g.ctx, name, 0o755) })
+	g.Run("snapshot", "create", "/p", "s")
+	g.atOnce(append(later, "/p/a"), func(name string) error { return g.north.Remove(g.ctx, name) })
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.Kill(slices.Min(holders)) // northgate's
+	g.WaitFor("news of the store", func(r *status.Report) bool { return r.UnreachableFiles > 0 })
+
+	if _, err := g.north.RestoreSnapshot(t.Context(), "/p", "s"); err == nil {
+		t.Error("the restore succeeded without a copy")
+	}
+	g.atOnce(later, func(name string) error { _, err := g.north.Stat(t.Context(), name); return err })
 }

@@ -238,3 +238,49 @@ func TestX3490ARestoreLeavesTheJournalOfARebuiltDatabase(t *testing.T) {
 		t.Errorf("the directory has %q", got)
 	}
 }
+
+func TestX3497ARestoreNamesAHardLinkThatItLeavesOut(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "-p", "/p/run")
+	g.Run("trash", "on", "/p")
+	putText(t, c, "/p/run/result", "data")
+	succeed(t, c.Link(t.Context(), "/p/run/result", "/p/best"))
+	succeed(t, c.RemoveAll(t.Context(), "/p/run"))
+	wantRefusal(t, g, "/p/run/result was one of several hard links", "trash", "restore", "/p/run")
+}
+
+func TestX3498ARestoreGivesNoOlderFileForOneThatWasNotKept(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	ctx := t.Context()
+	for _, text := range []string{"first", "second"} {
+		succeed(t, c.Recoverable().WriteFile(ctx, "/paper", []byte(text), 0o644))
+	}
+	succeed(t, c.Rename(ctx, "/paper", "/paper~"))
+	putText(t, c, "/paper", "third")
+	succeed(t, c.Remove(ctx, "/paper"))
+	if _, err := g.Try("trash", "restore", "/paper"); err == nil && g.Run("cat", "/paper") != "third" || !strings.Contains(g.Run("trash", "list", "/"), "/paper") {
+		t.Errorf("the restore gave %v, and the first draft has left the safety net", err)
+	}
+}
+
+func TestX3499AnAttributeThatIsNoACLStopsNoRestoreInPlace(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	for _, day := range []string{"monday", "tuesday"} {
+		succeed(t, c.RemoveAll(t.Context(), "/p/logs"))
+		g.Run("mkdir", "/p/logs")
+		succeed(t, c.SetXattr(t.Context(), "/p/logs", "user.s3.folder", []byte("1")))
+		putText(t, c, "/p/logs/"+day, day)
+	}
+	g.Run("trash", "restore", "/p/logs")
+	if got := g.Run("cat", "/p/logs/monday"); got != "monday" {
+		t.Errorf("the file has %q", got)
+	}
+}

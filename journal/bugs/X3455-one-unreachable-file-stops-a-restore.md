@@ -6,5 +6,6 @@
 - **Showed:** with a site and one store down, the restore of 30 files waited 54 s and failed. It left 17 of the 20 whose stores were up. In a larger tree, a second run took 69 s and gained seven files.
   `versions rollback` stopped in the same way, but its second run did all that could be done.
 - **Cause:** a step that gives such a file its name is committed, and then answered with `Unknown` once `copyPatience` is spent. `snapshotRestore.restore` stops at any error, and so does a rollback at `Unknown`.
-- **Fix:** open. Answer with the step's result and the files that are short, count those as left, and go on. Do not wait again for a store that was just waited for.
-- **Test:** `test/finds/X3455-one-unreachable-file-stops-a-restore.py`.
+- **Fix:** such a step's answer also has its result, so the restore goes on, and fails at the end. A rollback names such a file as left, and goes on too.
+- **Test:** `TestX3455...`.
+- **Cost:** each step that has such a file waits for it afresh.

@@ -4,6 +4,7 @@
 - **Class:** wrong answer.
 - **Promise:** PR126: a restore brings back the last deleted file of each name.
 - **Showed:** with no trash, a file was put twice, saved on a mount by an editor that renames the old one aside, and deleted. `trash restore` succeeded with the first draft. 0.3.0 says that it has nothing. A rename there and back does the same, and so does another user's private S3 put.
-- **Cause:** X3082's fix, `replacedWhatIsKept`, catches only the very file that took the name from the kept one, and only if its own owner's net has something (read).
-- **Fix:** open. Mark a kept file as superseded whenever a later one of its name is deleted and not kept.
-- **Test:** `test/finds/X3498-a-restore-gives-what-a-put-replaced.py`.
+- **Cause:** X3082's fix, `replacedWhatIsKept`, catches only the very file that took the name from the kept one, and only if its own owner's net has something.
+- **Fix:** a deletion that is not kept marks a kept file of its name as superseded.
+- **Test:** `TestX3498...`.
+- **Cost:** such a deletion reads one more key.

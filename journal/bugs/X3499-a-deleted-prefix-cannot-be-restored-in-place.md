@@ -4,6 +4,6 @@
 - **Class:** other promise.
 - **Promise:** PR126, and s3.md: what is deleted can be restored.
 - **Showed:** a prefix's only key was deleted, and another was put. `trash restore` of the prefix failed, blaming "another owner or other permissions", though both were the same. If that key is deleted too, the restore succeeds without the first, and says nothing.
-- **Cause:** S3 removes the emptied directory and makes a new one, each with `user.s3.folder`. `mayGiveWayTo` in `client/trash.go` takes any extended attribute for an ACL (read).
-- **Fix:** open. Have the trash say whether a directory had an ACL.
-- **Test:** `test/finds/X3499-a-deleted-prefix-cannot-be-restored-in-place.py`.
+- **Cause:** S3 removes the emptied directory and makes a new one, each with `user.s3.folder`. `mayGiveWayTo` in `client/trash.go` takes any extended attribute for an ACL.
+- **Fix:** the trash says whether the old directory had an ACL, and the command asks the new one.
+- **Test:** `TestX3499...`.

@@ -87,3 +87,12 @@ func TestU12TheTableOfMountsIsReadAsTheKernelDoes(t *testing.T) {
 		t.Errorf("below /grid are %+v", below)
 	}
 }
+
+func TestX3496AHistorysSignaturesCountAsGiven(t *testing.T) {
+	var s signatures
+	ada, file, dir := &wire.Caller{Uid: 1}, &wire.Attr{Ino: 7, Signature: 99}, &wire.Ref{Ino: 8, Signature: 98}
+	s.noteGiven(ada, nil, &wire.Reply{History: &wire.HistoryPage{Entries: []*wire.HistoryEntry{{Attr: file, NowDir: dir}, {}}}})
+	if !s.has(ada, file.Ref()) || !s.has(ada, dir) {
+		t.Error("what a history led to does not count as reached")
+	}
+}

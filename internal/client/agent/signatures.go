@@ -82,6 +82,10 @@ func (s *signatures) noteGiven(caller *wire.Caller, dir *wire.Ref, reply *wire.R
 	for _, e := range reply.Entries {
 		note(e.Attr)
 	}
+	for _, e := range reply.History.GetEntries() {
+		note(e.Attr)
+		note(&wire.Attr{Ino: e.NowDir.GetIno(), Signature: e.NowDir.GetSignature()})
+	}
 }
 
 func (s *signatures) remember(given, dir signature) {

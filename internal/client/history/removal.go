@@ -24,6 +24,9 @@ const NotDeleted = math.MaxInt64
 // tidiedWithin is how soon after its last write a program deletes a journal or a lock.
 const tidiedWithin = int64(2 * time.Second)
 
+// delayedWithin is how long a fault may hold that deletion up.
+const delayedWithin = int64(10 * time.Minute)
+
 // A Guard is a file whose name is by convention that of a journal or a lock.
 type Guard struct {
 	Of     string // the name of the file that it guards
@@ -47,7 +50,7 @@ type Verdict int
 const (
 	Wanted   Verdict = iota
 	Spent            // its program deleted it, and to bring it back could undo a commit or keep the program out
-	Doubtful         // it looks spent, but went so shortly before the rest that the removal may have taken it
+	Doubtful         // its times fit both that and a removal
 )
 
 // Judge gives the verdict on a Guard's own deletion. That of the file which it guards is zero if there is none.
@@ -56,8 +59,13 @@ func (g Guard) Judge(own, guarded, dir Deletion) Verdict {
 	if isLock && guarded.Deleted == 0 { // Git also locks files that it has yet to make
 		guarded = dir
 	}
+	undoes, written := g.suffix == "-journal" && !own.Empty, max(own.Written, guarded.Written)
 	switch {
-	case own.Deleted > guarded.Deleted, own.Deleted-tidiedWithin >= max(own.Written, guarded.Written):
+	case undoes && guarded.Deleted == NotDeleted && own.Deleted-delayedWithin < written:
+		return Spent
+	case undoes && guarded.Deleted-own.Deleted > tidiedWithin && own.Deleted-tidiedWithin >= written:
+		return Doubtful
+	case own.Deleted > guarded.Deleted, own.Deleted-tidiedWithin >= written:
 		return Wanted
 	case isLock && !own.Empty: // such as Gemfile.lock
 		return Wanted
@@ -65,7 +73,7 @@ func (g Guard) Judge(own, guarded, dir Deletion) Verdict {
 		return Wanted
 	case guarded.Deleted-own.Deleted > tidiedWithin:
 		return Spent
-	case isLock, g.suffix == "-journal" && !own.Empty:
+	case isLock, undoes:
 		return Doubtful
 	}
 	return Wanted // a log that is replayed twice does no harm

@@ -75,3 +75,14 @@ func TestX3490NoJournalComesBackBesideALaterDatabase(t *testing.T) {
 		}
 	}
 }
+
+func TestX3500AJournalWhoseDeletionWasDelayedStaysDeleted(t *testing.T) {
+	checkVerdicts(t, map[string]guardCase{"before a removal": {"db-journal", Deletion{10, 3000, false}, Deletion{20, 9000, false}, Doubtful}})
+	g, _ := GuardNamed("db-journal")
+	live := Deletion{Written: 2, Deleted: NotDeleted}
+	for delay, want := range map[time.Duration]Verdict{3 * time.Second: Spent, time.Hour: Doubtful} {
+		if got := g.Judge(Deletion{Written: 1, Deleted: int64(delay)}, live, live); got != want {
+			t.Errorf("beside a live database, after %v, the verdict is %d, want %d", delay, got, want)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -135,7 +136,10 @@ func (r *rollback) failed(path string, err error) {
 // change makes a change, unless this is a dry run, and reports it unless the action is empty.
 func (r *rollback) change(ctx context.Context, action Action, path string, request *wire.Request) (done bool) {
 	if !r.dryRun {
-		if _, err := r.ask(ctx, request); err != nil {
+		if _, err := r.ask(ctx, request); errors.Is(err, wire.Unknown) && action == Undelete && ctx.Err() == nil {
+			r.step(Step{Leave, path, err}) // it may be short of a copy, which is to hold up no other file
+			return false
+		} else if err != nil {
 			r.failed(path, err)
 			return false
 		}

@@ -24,6 +24,13 @@ func (c *call) replacedWhatIsKept(n *inode) (did bool) {
 	return did
 }
 
+// supersedeWhatIsKept is for a file that is deleted and not kept. An older one of its name must not then pass for the last.
+func (c *call) supersedeWhatIsKept(n *inode) {
+	if _, keepsAny := c.r.Peek(trailMark(n.parent)); keepsAny && !n.isDir() && c.lastEnding(place{dir: &inode{ino: n.parent}, name: n.name}) == removed {
+		c.addFormer(n, n.parent, n.name, quota.SafetyNet(n.uid), n.stamps.named, superseding)
+	}
+}
+
 // maxSearched bounds how many of a net's oldest files are read in a search for outdated ones.
 const maxSearched = 1 << 14
 

@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A restore takes, of each path, the file that was deleted last. But a hard link that is removed puts nothing
@@ -99,6 +101,42 @@ func (s *namesakes) supersededInPlace(n *inode) (is bool) {
 		return false
 	})
 	return is
+}
+
+const (
+	// maxLinksSearched bounds the former entries that are read for one directory.
+	maxLinksSearched = 1 << 14
+	// A name that lasted less than briefName, and went over tidiedBefore its directory, was a program's own. Git renames by a link and a removal.
+	briefName, tidiedBefore = int64(time.Minute), int64(2 * time.Second)
+)
+
+// lostLinkIn returns the last name that a deleted directory lost as one of several hard links, or nil.
+func (s *namesakes) lostLinkIn(dir *inode) (last *wire.Trashed) {
+	r := s.places.c.r
+	if !dir.isDir() {
+		return nil
+	} else if _, marked := r.Get(lostLinksKey(dir.ino)); !marked {
+		return nil
+	}
+	var ends []former // the last of each name
+	read := 0
+	r.Scan(key(formerTable, dir.ino, nil), key(formerTable, dir.ino+1, nil), func(key, value []byte) bool {
+		if e, err := decodeFormer(key, value); err == nil && len(ends) > 0 && bytes.Equal(ends[len(ends)-1].name, e.name) {
+			ends[len(ends)-1] = e
+		} else if err == nil {
+			ends = append(ends, e)
+		}
+		read++
+		return read < maxLinksSearched
+	})
+	s.places.work += read * MaxPage / maxLinksSearched
+	for _, e := range ends {
+		tidied := e.until-e.from < briefName && dir.ctime-e.until > tidiedBefore
+		if e.why == superseding && e.until > dir.stamps.born && !tidied && e.until > last.GetDeleted() {
+			last = &wire.Trashed{Path: e.name, Deleted: e.until}
+		}
+	}
+	return last
 }
 
 // eachFormer visits the former entries of a name that ended at a time or later.

@@ -63,6 +63,7 @@ func (c *call) dispose(n, before *inode, recoverable bool) error {
 		n.setOrphan(c.tx, false)
 		return nil
 	case project == 0:
+		c.supersedeWhatIsKept(n)
 		n.abandon(c.tx)
 		return nil
 	default: // a removal passes any limit, but a replacement must not, or its own bytes would too
@@ -377,10 +378,10 @@ func (c *call) listTrash(places *pathCache, namesakes *namesakes, project uint64
 			page.Files = append(page.Files, &wire.Trashed{
 				Attr: &wire.Attr{
 					Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Size: n.contents.Size, Stored: n.contents.Stored, Mtime: n.mtime,
-					HasXattrs: n.hasXattrs || n.access != nil,
+					HasXattrs: n.access != nil,
 				},
 				Parent: n.parent, Path: []byte(at.join(n.name)), Superseded: namesakes.superseded(n), Partial: isPartial(c.r, n),
-				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + stay,
+				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + stay, LostLink: namesakes.lostLinkIn(n),
 			})
 		}
 		return true

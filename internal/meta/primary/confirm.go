@@ -61,7 +61,8 @@ func (c *change) copyFirst() {
 		}
 		c.answer(reply)
 	case p.lease.holds():
-		c.refuse(wire.Errorf(wire.Unknown, "the change was made, but its contents are short of a copy so far: %v", err))
+		short := wire.Errorf(wire.Unknown, "the change was made, but its contents are short of a copy so far: %v", err)
+		c.answer(&wire.Reply{Failure: wire.FailureOf(short), Restored: reply.Restored, More: reply.More}) // so that a restore can go on
 	default:
 		c.TurnAway(wire.Deposed)
 	}

@@ -766,14 +766,15 @@ func (x *TrashPage) GetWithheld() []*Trashed {
 // Trashed is an inode of any type in the trash.
 type Trashed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attr          *Attr                  `protobuf:"bytes,1,opt,name=attr,proto3" json:"attr,omitempty"` // with no handle signature
+	Attr          *Attr                  `protobuf:"bytes,1,opt,name=attr,proto3" json:"attr,omitempty"` // with no handle signature; its has_xattrs says only whether it has an access ACL
 	Parent        uint64                 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"` // starts with "?" if a directory on the way is gone for good
 	Deleted       int64                  `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	DeletedBy     uint32                 `protobuf:"varint,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`
 	Expires       int64                  `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
-	Superseded    bool                   `protobuf:"varint,7,opt,name=superseded,proto3" json:"superseded,omitempty"` // its name has since been removed from a file that had another, and so is not in the trash under this one
-	Partial       bool                   `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`       // it is a directory, and some of its files may not have been kept
+	Superseded    bool                   `protobuf:"varint,7,opt,name=superseded,proto3" json:"superseded,omitempty"`            // its name has since been removed from a file that had another, and so is not in the trash under this one
+	Partial       bool                   `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`                  // it is a directory, and some of its files may not have been kept
+	LostLink      *Trashed               `protobuf:"bytes,9,opt,name=lost_link,json=lostLink,proto3" json:"lost_link,omitempty"` // of a directory: the last of its names that was removed as one of several hard links. It has only the name, as path, and deleted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +863,13 @@ func (x *Trashed) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *Trashed) GetLostLink() *Trashed {
+	if x != nil {
+		return x.LostLink
+	}
+	return nil
 }
 
 // TrashChange gives an inode in the trash a free name, or with discard deletes it
@@ -1097,7 +1105,7 @@ const file_quota_proto_rawDesc = "" +
 	"\tTrashPage\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.twinfs.v1.TrashedR\x05files\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12.\n" +
-	"\bwithheld\x18\x03 \x03(\v2\x12.twinfs.v1.TrashedR\bwithheld\"\xe7\x01\n" +
+	"\bwithheld\x18\x03 \x03(\v2\x12.twinfs.v1.TrashedR\bwithheld\"\x98\x02\n" +
 	"\aTrashed\x12#\n" +
 	"\x04attr\x18\x01 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
@@ -1109,7 +1117,8 @@ const file_quota_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\a \x01(\bR\n" +
 	"superseded\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\xfc\x01\n" +
+	"\apartial\x18\b \x01(\bR\apartial\x12/\n" +
+	"\tlost_link\x18\t \x01(\v2\x12.twinfs.v1.TrashedR\blostLink\"\xfc\x01\n" +
 	"\vTrashChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
@@ -1161,13 +1170,14 @@ var file_quota_proto_depIdxs = []int32{
 	8,  // 7: twinfs.v1.TrashPage.files:type_name -> twinfs.v1.Trashed
 	8,  // 8: twinfs.v1.TrashPage.withheld:type_name -> twinfs.v1.Trashed
 	12, // 9: twinfs.v1.Trashed.attr:type_name -> twinfs.v1.Attr
-	11, // 10: twinfs.v1.TrashChange.dir:type_name -> twinfs.v1.Ref
-	10, // 11: twinfs.v1.TrashChange.restore:type_name -> twinfs.v1.TrashChange.Restore
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 10: twinfs.v1.Trashed.lost_link:type_name -> twinfs.v1.Trashed
+	11, // 11: twinfs.v1.TrashChange.dir:type_name -> twinfs.v1.Ref
+	10, // 12: twinfs.v1.TrashChange.restore:type_name -> twinfs.v1.TrashChange.Restore
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_quota_proto_init() }

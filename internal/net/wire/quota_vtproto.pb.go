@@ -229,6 +229,7 @@ func (m *Trashed) CloneVT() *Trashed {
 	r.Expires = m.Expires
 	r.Superseded = m.Superseded
 	r.Partial = m.Partial
+	r.LostLink = m.LostLink.CloneVT()
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -608,6 +609,9 @@ func (this *Trashed) EqualVT(that *Trashed) bool {
 		return false
 	}
 	if this.Partial != that.Partial {
+		return false
+	}
+	if !this.LostLink.EqualVT(that.LostLink) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1305,6 +1309,16 @@ func (m *Trashed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostLink != nil {
+		size, err := m.LostLink.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.Partial {
 		i--
 		if m.Partial {
@@ -1747,6 +1761,10 @@ func (m *Trashed) SizeVT() (n int) {
 	}
 	if m.Partial {
 		n += 2
+	}
+	if m.LostLink != nil {
+		l = m.LostLink.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3449,6 +3467,42 @@ func (m *Trashed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostLink", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LostLink == nil {
+				m.LostLink = &Trashed{}
+			}
+			if err := m.LostLink.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

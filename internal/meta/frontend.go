@@ -85,7 +85,13 @@ func (c call) answer(reply *wire.Reply) {
 	if reply.Failure == nil && (c.GetSetLock() != nil || c.GetKeepAlive() != nil || reply.Leased != nil) {
 		c.from.holders.heard(c.Session, c.from)
 	}
-	c.from.queue(reply, c.cost)
+	var surplus int64
+	if c.Class() == wire.Read {
+		if surplus = surplusOf(reply); !c.from.unread.add(surplus) {
+			reply, surplus = &wire.Reply{Id: c.Id, Failure: wire.FailureOf(wire.WrongServer)}, 0
+		}
+	}
+	c.from.queue(reply, c.cost, surplus)
 }
 
 func (c call) refuse(err error) { c.answer(&wire.Reply{Failure: wire.FailureOf(err)}) }
@@ -97,6 +103,7 @@ type caller struct {
 	names      *auditNames
 	budget     *semaphore.Weighted
 	memory     *limits.Pool // the server's, which the budget's costs also come from
+	unread     unread
 	waiting    atomic.Int64 // requests without a reply
 	quiet      *time.Timer  // runs only while some are waiting
 	worksUntil atomic.Int64 // by holder.Now
@@ -123,6 +130,7 @@ type caller struct {
 	replies     []*wire.Reply
 	provisional []*wire.Reply // bounded by the requests that are unanswered
 	cost        primary.Cost  // of their requests
+	surplus     int64         // theirs; see unread
 	pinged      bool
 	gone        bool // replies are no longer sent
 }
@@ -132,7 +140,7 @@ func (c *caller) Answer(to primary.Call, reply *wire.Reply) {
 	call{Request: to.Request, from: c, cost: to.Cost, arrived: to.Arrived}.answer(reply)
 }
 
-func (c *caller) queue(reply *wire.Reply, cost primary.Cost) {
+func (c *caller) queue(reply *wire.Reply, cost primary.Cost, surplus int64) {
 	c.mu.Lock()
 	switch {
 	case reply == nil:
@@ -143,13 +151,14 @@ func (c *caller) queue(reply *wire.Reply, cost primary.Cost) {
 		c.replies = append(c.replies, reply)
 		c.cost.Stream += cost.Stream
 		c.cost.Account += cost.Account
+		c.surplus += surplus
 	}
 	c.mu.Unlock()
 	c.Wake.Notify()
 }
 
 // ping has the availability sent.
-func (c *caller) ping() { c.queue(nil, primary.Cost{}) }
+func (c *caller) ping() { c.queue(nil, primary.Cost{}, 0) }
 
 // AnswerProvisionally implements primary.Replier.
 func (c *caller) AnswerProvisionally(reply *wire.Reply) {
@@ -203,6 +212,8 @@ func (f *frontend) Calls(stream wire.Meta_CallsServer) error {
 	}
 	defer f.limits.streams.Release(c.Who, 1)
 	defer c.depart()
+	c.unread = unread{pool: f.limits.unread, who: c.Who}
+	defer c.unread.end()
 	f.subscribers.join(c)
 	defer f.subscribers.leave(c)
 	context.AfterFunc(ctx, func() { f.lockHolders.leave(c) })
@@ -430,8 +441,8 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 			f.readers.turnstile.pass(f.isSaving(c))
 		}
 		c.mu.Lock()
-		replies, provisional, cost, tell := c.replies, c.provisional, c.cost, c.pinged
-		c.replies, c.provisional, c.cost, c.pinged = nil, nil, primary.Cost{}, false
+		replies, provisional, cost, surplus, tell := c.replies, c.provisional, c.cost, c.surplus, c.pinged
+		c.replies, c.provisional, c.cost, c.surplus, c.pinged = nil, nil, primary.Cost{}, 0, false
 		questions := c.questions
 		c.questions = unsentQuestions{}
 		c.mu.Unlock()
@@ -454,6 +465,9 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 			toldSuccessors, batch.Successors = now, now.Certificates
 		}
 		err := sendSplit(stream, batch, provisional, replies)
+		if err == nil {
+			err = c.unread.sent(stream, batch, surplus)
+		}
 		c.memory.Release(c.Who, cost.Account)
 		if err != nil {
 			return err
@@ -484,9 +498,14 @@ func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, r
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
-		batch = &wire.Replies{Stamp: batch.Stamp, LastSync: batch.LastSync, KeepAliveStretch: batch.KeepAliveStretch, Unheard: batch.Unheard}
+		batch = sequel(batch)
 	}
 	return nil
+}
+
+// sequel returns an empty batch that can follow another.
+func sequel(batch *wire.Replies) *wire.Replies {
+	return &wire.Replies{Stamp: batch.Stamp, LastSync: batch.LastSync, KeepAliveStretch: batch.KeepAliveStretch, Unheard: batch.Unheard}
 }
 
 func split(replies []*wire.Reply) (first, rest []*wire.Reply) {

@@ -16,6 +16,7 @@ type clientLimits struct {
 	// and its clients keep each user to a part of a stream (wire.ChangeWindow).
 	streams *limits.Pool
 	memory  *limits.Pool // the cost of unanswered requests
+	unread  *limits.Pool // what their replies take beyond that
 	// subjects are those that lease requests name. Each takes a lock that every change needs.
 	subjects *limits.Rate
 	// listings are turns of their own, so that a centre's look-ups do not wait behind its listings.
@@ -37,6 +38,7 @@ func newClientLimits() clientLimits {
 		listings: limits.NewPool(0, inTurns),
 		streams:  limits.NewPool(0, byStream(1024, 16384)),
 		memory:   limits.NewPool(0, byStream(256<<20, 2<<30)),
+		unread:   limits.NewPool(0, byStream(256<<20, 2<<30)),
 		subjects: limits.NewRate(4*time.Second, byStream(1<<17, 1<<20)),
 		Limits: primary.Limits{
 			Turns:  limits.NewPool(0, inTurns),

@@ -23,7 +23,9 @@ func TestX3042ASyncPutsBackALostFile(t *testing.T) {
 	stores := append(g.storesAt(gridtest.North), g.storesAt(gridtest.South)...)
 	g.Wipe(stores...)
 	g.Start(stores...)
-	g.WaitFor("files with no copy", func(r *status.Report) bool { return r.UnreachableFiles == 2 })
+	g.WaitFor("files with no copy", func(r *status.Report) bool {
+		return r.UnreachableFiles == 2 && !strings.Contains(g.Run("stat", "--json", "/plain/results", "/thorough/results"), `"sites"`)
+	})
 	gridtest.Eventually(t, "the stores to take saves", func() error {
 		_, err := g.Try("sync", source, "twinfs:/other")
 		return err

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -243,11 +244,18 @@ func TestX3497ARestoreNamesAHardLinkThatItLeavesOut(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
-	g.Run("mkdir", "-p", "/p/run")
+	g.Run("mkdir", "/p")
 	g.Run("trash", "on", "/p")
-	putText(t, c, "/p/run/result", "data")
-	succeed(t, c.Link(t.Context(), "/p/run/result", "/p/best"))
-	succeed(t, c.RemoveAll(t.Context(), "/p/run"))
+	putText(t, c, "/p/best", "data")
+	gridtest.Eventually(t, "a removal that did not stall", func() error { // or the link would pass for a program's own
+		succeed(t, c.Mkdir(t.Context(), "/p/run", 0o755))
+		succeed(t, c.Link(t.Context(), "/p/best", "/p/run/result"))
+		began := time.Now()
+		if succeed(t, c.RemoveAll(t.Context(), "/p/run")); time.Since(began) > time.Second {
+			return os.ErrDeadlineExceeded
+		}
+		return nil
+	})
 	wantRefusal(t, g, "/p/run/result was one of several hard links", "trash", "restore", "/p/run")
 }
 

@@ -7,5 +7,5 @@
   The small part was then on one store, and that store's loss lost the file. If the small part is saved in the outage, it keeps both copies.
 - **Cause:** the case of Y22 for inline bytes. Those of a two-site save stay inline for the whole outage, and `whole` counts them as safe. At the return they are destaged to one store at each site:
   `destaged` does not ask `soleSite`, and `QueueEntry.Lacks` ignores `doubled` for an inline blob.
-- **Fix:** open. Give up inline bytes only once each site that is the file's `soleSite` has two copies.
-- **Test:** `test/finds/X3450-a-brief-return-leaves-a-header-on-one-store.py`.
+- **Fix:** inline bytes count as two copies at each site. Where the rest of the file is only at one, repair makes two there, and the bytes go only for both.
+- **Test:** `TestX3450InlineBytesOfASingleSiteFileGoOnlyForTwoCopiesThere`.

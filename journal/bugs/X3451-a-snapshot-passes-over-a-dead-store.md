@@ -6,5 +6,6 @@
 - **Showed:** one store was lost, and the status counted its file in `single_site_files`. `snapshot create` succeeded at once, on a two-site grid. After the other site's loss the snapshot's file gave `EIO`.
   An `fsync` at the same moment has the copy made, and the file survives.
 - **Cause:** `vouchForProject` asks `AnySingleSite`, and `makeSafe` walks repair's queues. Both still count a copy on a store that is down, until `store_gone_after`.
-- **Fix:** open. While any store is troubled, also walk those stores' indexes for the snapshot's files, as the census does.
-- **Test:** `test/finds/X3451-a-snapshot-passes-over-a-dead-store.py`.
+- **Fix:** while a store is down or in doubt, a snapshot also looks through that store's index, and waits for the copies of its files there.
+- **Test:** `TestX3451ASnapshotFindsTheFilesOfAStoreThatIsDown`.
+- **Cost:** such a snapshot reads the whole index, and copies what its project had on that store.

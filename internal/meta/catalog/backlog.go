@@ -237,7 +237,7 @@ func InlineBytes(r kv.Reader) (uint64, error) {
 // AnySingleSite reports whether any file's contents may be at only one site.
 func AnySingleSite(r kv.Reader) bool {
 	k := reading(r)
-	return k.totals().files.single > 0 || k.err != nil
+	return k.totals().files.single > 0 || len(k.trouble().stores) > 0 || k.err != nil
 }
 
 // LastPlace returns the last place that any queue has given out.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -23,11 +25,27 @@ func (c *Census) Files() int { return len(c.counted) }
 
 // Count looks at one page of the index of a store that is not up. It returns the serial to go on after, or zero at the end.
 func (c *Census) Count(r kv.Reader, store uint32, after uint64) (next uint64, err error) {
+	return eachOnPage(r, store, after, func(f *file, b *Blob) { c.add(f, b, store) })
+}
+
+// ShortFilesOn returns the files of which one page of a store's index has a part that is not available at both sites. It pages as Count does.
+func ShortFilesOn(r kv.Reader, store uint32, after uint64) (inos []uint64, next uint64, err error) {
+	next, err = eachOnPage(r, store, after, func(f *file, b *Blob) {
+		if !f.whole(b, wire.BothSites) {
+			inos = append(inos, f.ino)
+		}
+	})
+	slices.Sort(inos)
+	return slices.Compact(inos), next, err
+}
+
+// eachOnPage leaves out the blobs that are still inline.
+func eachOnPage(r kv.Reader, store uint32, after uint64, visit func(*file, *Blob)) (next uint64, err error) {
 	k, seen := reading(r), 0
 	k.eachEntry(store, Span{after, everything.Through}, func(e Entry) bool {
 		if !e.Dead() {
 			if f, b := k.openBlob(e.BlobName); b != nil && b.Inline == 0 {
-				c.add(f, b, store)
+				visit(f, b)
 			}
 		}
 		if seen++; seen == batch {

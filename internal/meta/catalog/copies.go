@@ -172,7 +172,17 @@ func (f *file) tidy(env Env, b *Blob, answered Answered) {
 // bytes. One that has been at both sites stays inline while either is away:
 // the site that returns would otherwise lose it by catching up.
 func (f *file) destaged(env Env, b *Blob, answered Answered) bool {
-	return b.Inline != 0 && f.covers(b, f.inlineAt(env, b), func(c Copy) bool { return f.available(c) && answered(c) })
+	counts := func(c Copy) bool { return f.available(c) && answered(c) }
+	if b.Inline == 0 || !f.covers(b, f.inlineAt(env, b), counts) {
+		return false
+	}
+	doubled := f.doubledAt(b)
+	for site := range 2 {
+		if doubled.Has(site) && !f.covers(b, wire.SiteSet(site), counts) {
+			return false
+		}
+	}
+	return true
 }
 
 // trusted reports whether a copy is available, sound, and will stay.

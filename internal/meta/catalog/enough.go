@@ -88,21 +88,22 @@ func (b *Blob) copiesAt(site int) (n int) {
 }
 
 // doubledAt returns the sites at which repair is to keep up a blob's second copy, even while both are in sync.
+// Inline bytes are on two machines too, so it takes two copies to replace them.
 func (f *file) doubledAt(b *Blob) (sites wire.Sites) {
 	for site := range 2 {
-		if (b.thinned || b.copiesAt(site) > 1) && b.sites().Has(1-site) && f.soleSite(wire.BothSites, site) {
+		if (b.thinned || b.Inline != 0 || b.copiesAt(site) > 1) && b.sites().Has(1-site) && f.soleSite(wire.BothSites, site) {
 			sites |= wire.SiteSet(site)
 		}
 	}
 	return sites
 }
 
-// loseCopy takes a copy that has vanished out of a blob's record. If that leaves one at each site
-// where there were more, the blob would seem to lack nothing, and repair would never look at it.
+// loseCopy takes a copy that has vanished out of a blob's record. If it was one of two at its site, the blob
+// would seem to lack nothing as soon as the other site has one, and repair would never look at it again.
 func (f *file) loseCopy(b *Blob, i int) {
 	f.change(b, func() {
+		b.thinned = b.thinned || b.copiesAt(b.Copies[i].Site) > 1 && gate.Retired(f.r)
 		b.Copies = slices.Delete(b.Copies, i, i+1)
-		b.thinned = b.thinned || b.Need() == Nothing && gate.Retired(f.r)
 	})
 }
 
@@ -115,7 +116,7 @@ func (d QueueEntry) Lacks(inSync wire.Sites, site int, pressing bool, store func
 			machines.Add(c.Site, machine)
 		}
 	}
-	if d.doubled.Has(site) && !pressing {
+	if d.doubled.Has(site) && (!pressing || d.Inline != 0) {
 		inSync &= wire.SiteSet(site)
 	}
 	return inSync.Lacks(machines, site)

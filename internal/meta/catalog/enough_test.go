@@ -36,3 +36,41 @@ func TestY22AMergeTakesNoSecondCopyThatIsNeeded(t *testing.T) {
 	w.env.Sites = wire.BothSites
 	w.wantError(w.commitMerge(m, receipts), wire.NeedsCopy)
 }
+
+// lacksAtNorth returns how many copies repair would make there for the blobs that have a need.
+func (w *world) lacksAtNorth(need Need) (lacks int) {
+	for _, d := range w.queued(need) {
+		lacks += d.Lacks(w.env.Sites, 0, d.Inline != 0, func(id uint32) (string, bool) { return w.store(id).Machine(), true })
+	}
+	return lacks
+}
+
+func TestX3450InlineBytesOfASingleSiteFileGoOnlyForTwoCopiesThere(t *testing.T) {
+	w := newWorld(t)
+	header := nameOf(w.write("header"))
+	w.env.Sites = northOnly
+	w.write("body", north1, north2)
+	w.env.Sites = wire.BothSites
+	w.addCopy(north1, header, []byte("header"))
+	w.addCopy(south1, header, []byte("header"))
+	if lacks := w.lacksAtNorth(Undestaged); lacks != 1 {
+		t.Fatalf("the header is on one store at the file's only site, and is to get %d more", lacks)
+	}
+	if w.addCopy(north2, header, []byte("header")); len(w.queued(Undestaged)) != 0 || w.backlog().DeadCopies != 0 {
+		t.Errorf("with three copies, the backlog is %v", w.backlog())
+	}
+}
+
+func TestX3453ASecondCopyThatIsLostBeforeItsBlobCrossesIsMadeAgain(t *testing.T) {
+	w := newWorld(t)
+	w.env.Sites = northOnly
+	first := nameOf(w.write("first", north1, north2))
+	w.write("second", north2, north3)
+	w.env.Sites = wire.BothSites
+	w.restart(north1, 0)
+	w.survey(north1)
+	w.addCopy(south1, first, []byte("first"))
+	if lacks := w.lacksAtNorth(Untidy); lacks != 1 {
+		t.Errorf("the first part is on one store at the file's only site, and is to get %d more", lacks)
+	}
+}

@@ -43,6 +43,15 @@ func (s storeSet) with(id uint32, member bool) storeSet {
 	return changed
 }
 
+func (s storeSet) members() (stores []uint32) {
+	for id := range uint32(8 * len(s)) {
+		if s.has(id) {
+			stores = append(stores, id)
+		}
+	}
+	return stores
+}
+
 func (s storeSet) meets(other storeSet) bool {
 	for i := range min(len(s), len(other)) {
 		if s[i]&other[i] != 0 {
@@ -211,10 +220,11 @@ func Holders(r kv.Reader, ino uint64) (stores []uint32, err error) {
 			all = all.with(c.Store, true)
 		}
 	}
-	for id := range uint32(8 * len(all)) {
-		if all.has(id) {
-			stores = append(stores, id)
-		}
-	}
-	return stores, f.close()
+	return all.members(), f.close()
+}
+
+// TroubledStores returns the stores whose copies the queues count, though a save could not.
+func TroubledStores(r kv.Reader) ([]uint32, error) {
+	k := reading(r)
+	return k.trouble().stores.members(), k.close()
 }

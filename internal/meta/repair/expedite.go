@@ -292,8 +292,12 @@ func cannotRepair(ino uint64, cause error) error {
 	return wire.Errorf(wire.KindOf(cause), "inode %d is short of a copy that cannot be made: %v", ino, cause)
 }
 
-// EachSingleSite visits the chosen files that are queued for a copy at the other site, some perhaps twice. visit may wait.
+// EachSingleSite visits the chosen files that lack a copy at one site, some perhaps twice. visit may wait.
 func (r *Repairer) EachSingleSite(ctx context.Context, chosen func(r kv.Reader, ino uint64) bool, visit func(ino uint64)) error {
+	// The indexes come first, since a blob passes from there to a queue when its copy is given up.
+	if err := r.eachOnTroubledStores(ctx, chosen, visit); err != nil {
+		return err
+	}
 	// A blob that passes from one queue to the other gets a new place, which a second round finds.
 	var after uint64
 	for range 2 {
@@ -313,6 +317,25 @@ func (r *Repairer) EachSingleSite(ctx context.Context, chosen func(r kv.Reader, 
 		}
 	}
 	return nil
+}
+
+// eachOnTroubledStores finds the files that are in no queue, because their missing copy is expected back.
+func (r *Repairer) eachOnTroubledStores(ctx context.Context, chosen func(kv.Reader, uint64) bool, visit func(ino uint64)) error {
+	stores, err := view(ctx, r, catalog.TroubledStores)
+	for _, store := range stores {
+		for after, more := uint64(0), true; more && err == nil; more = after != 0 {
+			var page []uint64
+			page, err = view(ctx, r, func(rd kv.Reader) (inos []uint64, err error) {
+				inos, after, err = catalog.ShortFilesOn(rd, store, after)
+				return slices.DeleteFunc(inos, func(ino uint64) bool { return !chosen(rd, ino) }), err
+			})
+			for _, ino := range page {
+				visit(ino)
+			}
+			err = cmp.Or(err, ctx.Err())
+		}
+	}
+	return err
 }
 
 // queuedFiles returns the chosen files in the first page of a span, and takes that page off it.

@@ -2,9 +2,12 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -85,6 +88,22 @@ func TestY5ASurveyLetsAWholeFileGrowAndCopiesNothing(t *testing.T) {
 		g.must(g.save(file, more))
 		if g.must(g.repairer.Survey(g.Context(), file+1)); len(g.copiesMade()) > 0 {
 			g.Error("a survey made a copy")
+		}
+	})
+}
+
+func TestX3451ASnapshotFindsTheFilesOfAStoreThatIsDown(t *testing.T) {
+	withoutBackground(t, func(g *rig) {
+		g.write(file+1, "whole", north1, south2)
+		g.locked(func() {
+			if !catalog.AnySingleSite(&g.keys) {
+				g.Error("a snapshot would look at no file")
+			}
+		})
+		var short []uint64
+		g.must(g.repairer.EachSingleSite(g.Context(), func(kv.Reader, uint64) bool { return true }, func(ino uint64) { short = append(short, ino) }))
+		if !slices.Equal(short, []uint64{file}) {
+			g.Errorf("a snapshot would wait for the files %v", short)
 		}
 	})
 }

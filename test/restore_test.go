@@ -193,9 +193,9 @@ func TestQ26ARestoreWaitsForASilentSiteUnlessItsLossIsNamed(t *testing.T) {
 	g.save("results", []byte("old"))
 	g.Run("backup", file)
 	g.Kill(gridtest.South)
+	g.Wipe(voters[:2]...)
 	restore := func(flags ...string) {
 		g.Kill(voters...)
-		g.Wipe(voters[:2]...)
 		g.Run(append([]string{"restore", file, voters[0]}, flags...)...)
 		g.Start(voters...)
 	}
@@ -206,4 +206,31 @@ func TestQ26ARestoreWaitsForASilentSiteUnlessItsLossIsNamed(t *testing.T) {
 	restore("--lose", gridtest.South)
 	g.WaitFor("single-site mode", inMode(status.SingleSite))
 	wantPhrases(t, g.Run("cat", "/results"), "old")
+}
+
+func TestX3473NothingIsReleasedWhileARestoredBackupIsUnused(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	older, newer := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
+	g.Run("backup", older)
+	g.save("results", noise(1<<20))
+	g.Run("backup", newer)
+	voters := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2", "witness"}
+	restore := func(file string, emptied int) (note string) {
+		g.Kill(voters...)
+		g.Wipe(voters[:emptied]...)
+		g.Run("restore", file, voters[0])
+		g.Start(voters...)
+		return g.WaitFor("two-site mode", (*status.Report).Healthy).UnusedRestores[voters[0]]
+	}
+	restore(older, 4)
+	note := restore(newer, 1)
+	wantRefusal(t, g.Grid, "a restored backup is not in use", "node", "release", gridtest.North)
+	succeed(t, os.Remove(note))
+	g.WaitFor("the backup to be given up", func(r *status.Report) bool { return r.Healthy() && len(r.UnusedRestores) == 0 })
+	restore(newer, 4)
+	g.Run("node", "release", gridtest.North)
+	if got, err := g.Client(gridtest.North).ReadFile(g.ctx, "results"); !bytes.Equal(got, g.files["results"]) {
+		t.Errorf("the newer backup's file has %d bytes: %v", len(got), err)
+	}
 }

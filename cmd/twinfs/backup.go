@@ -134,6 +134,7 @@ has the details.`,
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the metadata of %s, and will use it unless another server has newer.\n"+
+				"Whatever has been restored since then counts as newer, so to replace that, move all four servers' databases aside.\n"+
 				"Start all four metadata servers and the witness. Then `twinfs fsck` lists the files whose contents are gone.\n"+
 				"No store deletes anything until `twinfs node release SITE`.\n"+
 				"%s\n",

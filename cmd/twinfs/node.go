@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/admin/provision"
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
@@ -55,6 +56,9 @@ otherwise kept for 30 days.`,
 		site, ok := r.grid.SiteIndex(args[0])
 		if !ok {
 			return fmt.Errorf("the grid has no site %q; choose %s or %s", args[0], r.grid.Sites[0], r.grid.Sites[1])
+		}
+		if len(status.Collect(r.ctx, r.grid, r.router).UnusedRestores) > 0 {
+			return errors.New("a restored backup is not in use, and this would delete the files that only it lists; `twinfs status` says how to use it or give it up")
 		}
 		_, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{Site: uint32(site)}}})
 		return err

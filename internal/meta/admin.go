@@ -88,8 +88,8 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	if status == nil {
 		return nil, wire.WrongServer
 	}
-	if names := s.restoreAwaits.Load(); names != nil {
-		status.RestoreAwaits = *names
+	if restore := s.restore.Load(); restore != nil {
+		status.RestoreAwaits, status.UnusedRestore = restore.awaits, restore.unusedNote
 	}
 	status.Traffic, status.SilentStores = s.traffic(), uint32(s.stores.silent(s.holder.Now()))
 	status.Build, status.Peers = transport.Build(), s.holder.Server.Peers()

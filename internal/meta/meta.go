@@ -70,7 +70,7 @@ type server struct {
 	pauses       *pauseGuard
 
 	damagedDatabases atomic.Pointer[[]string]
-	restoreAwaits    atomic.Pointer[[]string] // the voters that must answer before a restored backup is used
+	restore          atomic.Pointer[restoreState]
 }
 
 // tasks are the goroutines of one run of a server, which waits for them before it closes the database.
@@ -154,9 +154,7 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 	} else {
 		s.startFrontend(perClient, names)
 		s.startUpkeep()
-		if restored != nil {
-			s.tasks.Go(func() { s.settleRestore(ctx, restored) })
-		}
+		s.tasks.Go(func() { s.attendToRestore(ctx, restored) })
 		s.tasks.Go(func() { s.retireOn(stop) })
 		unwatch := holder.Watch(s)
 		testHookServing(s)

@@ -5,5 +5,7 @@
 - **Promise:** recovery.md: after a restore "the tree is then as it was at the backup", unless another server "has metadata that is as new".
 - **Showed:** Monday's backup was restored by mistake, and no file was saved. The operator moved that server's database aside, as `twinfs restore` told him to, and restored Friday's. The grid came up two-site with Monday's tree, and only a log said so. `fsck` was clean, and `node release`, the procedure's last step, deleted the week's contents. Release 0.3.0 uses Friday's.
 - **Cause:** `Pending.Judge` compares positions, and a restore begins an epoch from the time of day. So every restored history is newer than every backup taken before that restore.
-- **Fix:** open. Have the status say that a backup was dropped, and `node release` refuse until that is acknowledged. The command should say that a second restore needs all four databases moved aside.
-- **Test:** `test/finds/X3473-a-newer-backup-is-dropped-for-an-older-one.py`
+- **Fix:** the backup is still dropped, since the grid may have confirmed saves after the first restore. But the server leaves a note, the status tells of it, and `node release` refuses until it is deleted.
+  Using the newer backup if nothing had been saved was rejected: the voters tell only positions, which upkeep moves too.
+- **Test:** `TestX3473NothingIsReleasedWhileARestoredBackupIsUnused`.
+- **Cost:** the note is on one server, and is not seen while that is down.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +25,11 @@ const (
 	acceptedDir = "restored.accepted" // pendingDir, once the server has decided to use it
 	orderFile   = "order"
 	unpackedDir = "database"
+	// unusedFile says that a restore was dropped. It is in the folder of the database that prevailed, and so goes with that.
+	unusedFile = "restore-not-used"
+
+	// losePatience is how long a site that is to be given up has to answer. It covers a redial and a slow handshake many times over.
+	losePatience = 10 * time.Second
 )
 
 // A Pending is a restore that has yet to take effect.
@@ -34,15 +40,14 @@ type Pending struct {
 	LastSeq   uint64 `json:"last_seq"`
 	// LoseOtherSite means that the operator has given up whatever the other site has, if it does not answer.
 	LoseOtherSite bool `json:"lose_other_site"`
+
+	giveUpAt time.Duration // zero while this server may itself be the one that is cut off
 }
 
 // Judge weighs what the voters, self included, are saying; heard returns nil for one that is silent. The rivals
 // have, or serve, what the restore would undo. It may take effect once there are none, and nobody is awaited.
-func (p *Pending) Judge(self membership.ID, heard func(membership.ID) *wire.Gossip) (rivals, awaited membership.Set) {
-	needed := membership.Servers
-	if p.LoseOtherSite {
-		needed = membership.AtSite(self.Site()).With(membership.Witness)
-	}
+func (p *Pending) Judge(now time.Duration, self membership.ID, heard func(membership.ID) *wire.Gossip) (rivals, awaited membership.Set) {
+	needed := p.needed(now, self, heard)
 	last := &wire.Position{Epoch: p.LastEpoch, Seq: p.LastSeq}
 	for member := range membership.Servers.With(membership.Witness).All() {
 		switch g := heard(member); {
@@ -55,6 +60,32 @@ func (p *Pending) Judge(self membership.ID, heard func(membership.ID) *wire.Goss
 		}
 	}
 	return rivals, awaited
+}
+
+// needed returns the voters that must answer. A server is given up only if nobody hears it,
+// and its site has had time to answer since the neighbour and the witness did.
+func (p *Pending) needed(now time.Duration, self membership.ID, heard func(membership.ID) *wire.Gossip) membership.Set {
+	if !p.LoseOtherSite {
+		return membership.Servers
+	}
+	trio := membership.AtSite(self.Site()).With(membership.Witness)
+	needed := trio
+	p.giveUpAt = cmp.Or(p.giveUpAt, now+losePatience)
+	for member := range trio.All() {
+		g := heard(member)
+		if g == nil {
+			p.giveUpAt = 0
+		}
+		for other := range membership.Servers.All() {
+			if boots := g.GetBoots(); int(other) < len(boots) && boots[other] != 0 {
+				needed = needed.With(other)
+			}
+		}
+	}
+	if p.giveUpAt == 0 || now < p.giveUpAt {
+		return trio | membership.Servers
+	}
+	return needed
 }
 
 func (p *Pending) save(holder *voter.Process, dir string) error {
@@ -101,6 +132,25 @@ func Accept(holder *voter.Process) error {
 		return err
 	}
 	return durable.SyncDirVia(holder.FS.OpenDir, data)
+}
+
+// Overrule abandons the pending restore for the metadata that other servers have, and leaves a note of that for the operator.
+// The backup may be the only record of some files, as when that metadata comes from the restore of an older one.
+func Overrule(holder *voter.Process, databaseDir string) error {
+	const text = "A backup was restored here, but is not used: other servers still had metadata. See `twinfs status`.\n"
+	if err := durable.Replace(holder.FS, filepath.Join(holder.Node.Data, databaseDir, unusedFile), []byte(text)); err != nil {
+		return err
+	}
+	return Abandon(holder)
+}
+
+// OverruledNote returns the path of Overrule's note, or "" if there is none.
+func OverruledNote(holder *voter.Process, databaseDir string) string {
+	path := filepath.Join(holder.Node.Data, databaseDir, unusedFile)
+	if _, err := holder.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return ""
+	}
+	return path
 }
 
 // Abandon deletes the pending restore. The backup's own file is left.

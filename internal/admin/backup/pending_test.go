@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -27,9 +28,29 @@ func TestQ26ARestoreTakesEffectOnlyIfNothingNewerIsLeft(t *testing.T) {
 		"but is backed by the witness": {heard: [5]*wire.Gossip{empty, empty, nil, nil, {Promised: true}}, lose: true, awaited: 0b10000},
 	} {
 		p := Pending{LastEpoch: 2, LastSeq: 10, LoseOtherSite: c.lose}
-		rivals, awaited := p.Judge(0, func(member membership.ID) *wire.Gossip { return c.heard[member] })
+		heard := func(member membership.ID) *wire.Gossip { return c.heard[member] }
+		p.Judge(0, 0, heard)
+		rivals, awaited := p.Judge(losePatience, 0, heard)
 		if rivals != c.rivals || awaited != c.awaited {
 			t.Errorf("%s: the rivals are %05b, and %05b are awaited; want %05b and %05b", name, rivals, awaited, c.rivals, c.awaited)
 		}
 	}
+}
+
+func TestX3470ASiteIsGivenUpOnlyAfterALongSilenceToAll(t *testing.T) {
+	p, heard := Pending{LoseOtherSite: true}, [membership.Voters]*wire.Gossip{{}, {}}
+	want := func(now time.Duration, want membership.Set) {
+		t.Helper()
+		if _, awaited := p.Judge(now, 0, func(member membership.ID) *wire.Gossip { return heard[member] }); awaited != want {
+			t.Errorf("after %v, %05b are awaited; want %05b", now, awaited, want)
+		}
+	}
+	want(0, 0b11100)
+	heard[membership.Witness] = &wire.Gossip{}
+	want(time.Hour, 0b01100)
+	want(time.Hour+losePatience/2, 0b01100)
+	heard[membership.Witness].Boots = []uint64{1, 1, 1, 0, 1}
+	want(2*time.Hour, 0b00100)
+	heard[membership.Witness].Boots = nil
+	want(3*time.Hour, 0)
 }

@@ -74,7 +74,9 @@ func Restore(ctx context.Context, grid *config.Grid, to Target, in io.Reader, lo
 	}
 	revoked = append(revoked, vouched.Entries...)
 	database := filepath.Join(holder.Node.Data, to.DatabaseDir)
-	if _, err := os.Lstat(database); err == nil {
+	// A server that has waited with an earlier restore has an empty database. If it is not empty, Judge sees that.
+	earlier, _ := loadOrder(holder, pendingDir)
+	if _, err := os.Lstat(database); err == nil && earlier == nil {
 		return nil, fmt.Errorf("%s has a database already, which is never overwritten; if it is of no use, move %s aside", to.Server, database)
 	}
 	dir := filepath.Join(holder.Node.Data, pendingDir)

@@ -54,6 +54,7 @@ func (s *survey) explain(r *Report) {
 	}
 	s.explainDisks(r)
 	s.explainShortages(r)
+	s.explainUnusedRestores(r)
 	for i, site := range s.grid.Sites {
 		if !r.down(site) && !r.cutOff(site) {
 			explainServers(r, site)
@@ -96,7 +97,16 @@ func (s *survey) explainPendingRestore(r *Report) {
 	awaited := human.List(s.namedBy((*wire.Status).GetRestoreAwaits))
 	r.Summary = "Writes are refused. A backup has been restored, and is not yet in use."
 	r.why("It takes effect once %s can show that no newer metadata is left.", awaited)
-	r.todo("Start %s, or mend the paths there. If a site is gone for good, restore again with `--lose SITE`.", awaited)
+	r.todo("Start %s, or mend the paths there. If a site is gone for good, stop the voters, and restore again with `--lose SITE`. That site then has 10 s to answer.", awaited)
+}
+
+func (s *survey) explainUnusedRestores(r *Report) {
+	for _, server := range s.grid.Metas() {
+		if note := r.UnusedRestores[server.Name]; note != "" {
+			r.why("The backup that was restored on %s is not in use, since other servers still had metadata. The tree is theirs.", server.Name)
+			r.todo("To go back to that backup, stop the voters, move all four servers' databases aside, and restore it again. To keep the tree as it is, delete %s on %s.", note, server.Name)
+		}
+	}
 }
 
 // explainNewGrid is for servers that know of no primary, past or present.

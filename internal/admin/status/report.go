@@ -63,6 +63,9 @@ type Report struct {
 	// one list, on the disks that they had, is enough.
 	ResumesWith [][]string `json:"resumes_with,omitempty"`
 
+	// UnusedRestores has the servers that dropped a restored backup, each with the path of its note of that.
+	UnusedRestores map[string]string `json:"unused_restores,omitempty"`
+
 	Summary string   `json:"summary"`
 	Why     []string `json:"why"`
 	AtRisk  []string `json:"at_risk"`
@@ -150,7 +153,7 @@ func (s *survey) report() *Report {
 	}
 	r.Link, r.Conflict = s.link(), s.conflict()
 	r.LostChanges, r.CutPaths = lostChangesOf(best), s.cutPaths()
-	r.Snapshots = snapshotsOf(best.Snapshots)
+	r.Snapshots, r.UnusedRestores = snapshotsOf(best.Snapshots), s.unusedRestores()
 	r.Gateways, r.S3 = map[string]string{}, map[string]string{}
 	for _, w := range s.grid.S3 {
 		r.S3[w.Name] = w.URL()
@@ -338,4 +341,14 @@ func (r *Report) unproven(site string) bool {
 // cutOff reports whether a site is running, all out of the primary's reach.
 func (r *Report) cutOff(site string) bool {
 	return len(r.names("meta", site, Down, CutOff)) == 2 && !r.down(site)
+}
+
+func (s *survey) unusedRestores() map[string]string {
+	notes := map[string]string{}
+	for _, answer := range s.answers {
+		if answer.UnusedRestore != "" {
+			notes[answer.Server] = answer.UnusedRestore
+		}
+	}
+	return notes
 }

@@ -159,7 +159,8 @@ func (m *model) upkeep(id uint32) {
 
 func (m *model) repair() {
 	m.prove()
-	for need := Endangered; need <= Untidy; need++ {
+	// Inline bytes stay until the rest of their file has crossed, so they get a second turn.
+	for _, need := range []Need{Endangered, Undestaged, OneSite, Undestaged, Untidy} {
 		for _, d := range m.queued(need) {
 			blob := d.Wire()
 			blob.Inline = d.Bytes

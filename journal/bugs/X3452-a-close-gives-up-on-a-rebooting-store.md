@@ -6,5 +6,6 @@
 - **Showed:** a job's file was begun before a site died, and the one store that had its start was then stopped for a minute. The `close` gave `EIO` after 42 s, and dropped all that was written in the outage.
   With the store back after 20 s, it succeeds. In a run of ten long-open files across a site's death and a store's, eight closes failed so.
 - **Cause:** `stall.hopeless` gives up after 5 s when no copy can be read, and the client asks eight times. A save in the background starts no copy, so every running job's file rests on one store until its close.
-- **Fix:** open. Keep waiting while the source's store is only down. A background save that is refused in an outage could also queue the file's second copy.
-- **Test:** `test/finds/X3452-a-close-gives-up-on-a-rebooting-store.py`.
+- **Fix:** a save waits for up to ten minutes while a part that it needs is only on stores that are down, and have not been given up.
+- **Test:** `TestX3452ASaveWaitsForTheStoreThatHasItsFilesStart`.
+- **Cost:** if the store never returns, the `EIO` comes that much later.

@@ -107,16 +107,37 @@ func (s *stall) add(err error) {
 }
 
 // hopeless reports whether to give up. A site counts as up a moment before its stores have registered, and our own
-// connections to them may come back later still. A site that has died counts as up for a moment too. All are waited out.
-func (s *stall) hopeless(sc *clusterState) bool {
+// connections to them may come back later still. A site that has died counts as up for a moment too. All are waited out,
+// and so is the restart of a store that has the only copy.
+func (s *stall) hopeless(sc *clusterState, short []catalog.QueueEntry) bool {
 	const tries, settling = 5, 5 * time.Second
 	patience := settling
-	if sc.awaitsDrop() {
+	switch {
+	case slices.ContainsFunc(short, sc.awaitsSource):
+		patience = sourcePatience
+	case sc.awaitsDrop():
 		patience = wire.StorelessWait
-	} else if s.err != nil && !errors.Is(s.err, wire.Unreachable) {
+	case s.err != nil && !errors.Is(s.err, wire.Unreachable):
 		patience = 0
 	}
 	return s.tries >= tries && time.Since(s.since) > patience
+}
+
+// sourcePatience is as long as a client waits for a change without news.
+const sourcePatience = 10 * time.Minute
+
+// awaitsSource reports whether a blob cannot be read until a store returns that has not yet been given up.
+func (sc *clusterState) awaitsSource(d catalog.QueueEntry) (expected bool) {
+	for _, c := range d.Copies {
+		switch s := sc.stores[c.Store]; {
+		case s == nil || c.Damaged || !sc.sites.Has(c.Site):
+		case sc.readable(c.Store):
+			return false
+		case s.State == catalog.Down:
+			expected = true
+		}
+	}
+	return expected
 }
 
 func (r *Repairer) makeWhole(ctx context.Context, t target) error {
@@ -141,7 +162,7 @@ func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 			stalled = stall{}
 		}
 		tried, triedFor = short, sc.sites
-		if stalled.hopeless(sc) {
+		if stalled.hopeless(sc, short) {
 			return cannotRepair(t.ino, stalled.err)
 		}
 		if stalled.tries > 0 && !rested {

@@ -107,3 +107,14 @@ func TestX3451ASnapshotFindsTheFilesOfAStoreThatIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestX3452ASaveWaitsForTheStoreThatHasItsFilesStart(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "base", north1, south1)
+		g.power(false, north1, south1, south2, south3)
+		g.setSites(northOnly)
+		defer time.AfterFunc(time.Minute, func() { g.power(true, north1) }).Stop()
+		g.must(g.repairer.Expedite(g.Context(), file))
+		g.wantCopies(2, 0)
+	})
+}

@@ -42,7 +42,7 @@ func TestTheDisksOfEveryReleaseOpenWhole(t *testing.T) {
 			g.Up()
 			filled.check()
 			g.WaitHealthy()
-			g.Run("finish-upgrade")
+			g.Run("finish-upgrade", "--force") // the mounts that lost power may only be cut off, for all that the grid knows
 			for _, n := range g.Config().Nodes {
 				gridtest.Eventually(t, n.Name+"'s disk to be marked", func() error { return isMarked(g, n.Name) })
 			}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,37 @@ func (u *upgrade) finishUnderLoad() {
 func waitUntilRetired(g *gridtest.Grid) {
 	g.WaitFor("protocol 6 to be retired", func(r *status.Report) bool {
 		return r.Mode != status.ReadOnly && r.OldestProtocol == wire.NewestProtocol
+	})
+}
+
+func TestX3476AnUpgradeIsNotFinishedWhileAnOldMountIsSilent(t *testing.T) {
+	gridtest.Long(t)
+	u := startUpgrade(t, "--stores=2")
+	u.Stop()
+	u.Up()
+	const mount = "southmere-mount"
+	u.restartWith(u.release, mount)
+	succeed(t, os.WriteFile(filepath.Join(u.Mount(gridtest.South), "file"), []byte("it has a session"), 0o644))
+	u.Pause(mount)
+	servers := []string{"northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2"}
+	u.Kill(servers...)
+	u.Start(servers...)
+	u.WaitHealthy()
+	gridtest.Eventually(t, "a refusal for the mount's sake", func() error {
+		output, err := u.Try("finish-upgrade")
+		if err == nil {
+			t.Fatal("the upgrade was finished")
+		} else if strings.Contains(output, "cannot be reached") {
+			return nil
+		}
+		return err
+	})
+	u.Resume(mount)
+	gridtest.Eventually(t, "the mount to work again", func() error { return os.MkdirAll(filepath.Join(u.Mount(gridtest.South), "later"), 0o755) })
+	u.restartWith(gridtest.Binary(t), mount)
+	gridtest.Eventually(t, "the upgrade to be finished", func() error {
+		_, err := u.Try("finish-upgrade")
+		return err
 	})
 }
 

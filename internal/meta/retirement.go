@@ -107,12 +107,34 @@ func (s *server) finishUpgrade(c call, force bool) error {
 		if err := checkUpgraded(nodes, s.holder.Server.Connected(), force); err != nil {
 			return err
 		}
+		if !force {
+			if err := s.checkSessions(c.from.Ctx); err != nil {
+				return err
+			}
+		}
 		if err := s.retirement.latch.Retire(); err != nil {
 			return err
 		}
 		s.holder.Log.Info("retired a protocol", "protocol", wire.OldestProtocol, "by", c.from.Peer.Holder(), "forced", force)
 	}
 	return s.retirement.record(c.from.Ctx)
+}
+
+// checkSessions refuses a retirement for the sake of clients that are cut off, and so have no connection to be judged by.
+func (s *server) checkSessions(ctx context.Context) error {
+	p := s.driver.primary.Load()
+	if p == nil {
+		return wire.WrongServer
+	}
+	switch count, err := p.OldSessions(ctx); {
+	case err != nil:
+		return wire.WrongServer
+	case count > 0:
+		return wire.Errorf(wire.NotPermitted, "%s cannot be reached, and may still speak protocol %d; "+
+			"try again once they are back or their sessions have ended, which takes up to %v, or give --force, which cuts them off with whatever they have not saved",
+			human.Count(count, "client"), wire.OldestProtocol, max(s.grid.Tuning.SessionAutoclose, s.grid.Tuning.SessionTimeout))
+	}
+	return nil
 }
 
 // otherNodes returns the names of the other voters, and of the stores that have not been given up.

@@ -177,6 +177,7 @@ func (c *change) conclude(err error) {
 		p.spawn(c.copyFirst)
 	case c.GetOpenSession() != nil && reply.Failure == nil:
 		_ = p.sessions.Keep(reply.Session, nil) // only holds can be refused
+		p.sessions.Speaks(reply.Session, c.From.Peer.OldProtocol)
 		c.From.session.Store(reply.Session)
 		c.answer(reply)
 	default:

@@ -2,11 +2,13 @@ package primary
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -80,6 +82,7 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 		return reply, nil
 	}
 	c.From.session.Store(c.Session)
+	defer p.sessions.Speaks(c.Session, c.From.Peer.OldProtocol)
 	p.lost.note(c.From.Peer, c.Session, c.GetKeepAlive().GetLost())
 	origin := sessions.Origin{Stream: c.From.Number, Request: c.Id}
 	if tooMany {
@@ -97,6 +100,17 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 // KeepPassed notes the files that a client has reported to a follower.
 func (p *Primary) KeepPassed(who limits.Person, session uint64, holds []*wire.Hold) error {
 	return p.sessions.Durably(p.ctx, session, func() error { return p.sessions.KeepPassed(who, session, holds) })
+}
+
+// OldSessions counts the sessions that may be of the last release. After a failover it gives them a while to report.
+func (p *Primary) OldSessions(ctx context.Context) (int, error) {
+	const patience, pause = 5 * time.Second, 200 * time.Millisecond
+	for began := time.Now(); ; {
+		count, err := p.sessions.MayBeOld(ctx)
+		if err != nil || count == 0 || time.Since(began) > patience || !wait.Sleep(ctx, pause) {
+			return count, err
+		}
+	}
 }
 
 // AwaitDetour gives a session, which has spoken to a follower, the time to reach the primary through one.

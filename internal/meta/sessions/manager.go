@@ -155,6 +155,7 @@ type session struct {
 	uploadStores []uint32 // see ReliesOn
 
 	pinsKnown bool // it has itself reported in this epoch, and has not merely been given up on
+	upgraded  bool // it has been heard in the new protocol
 
 	order     reportOrder
 	reporting sync.Mutex // taken before Manager.mu

@@ -12,7 +12,7 @@ The primary counted metadata servers, the status counted stores, and nothing cou
 | The primary refuses truncations | A mount that holds a directory asks nobody, and a client takes `EROFS` from a server as a reason to try another. |
 | **The primary announces it** | Chosen. For 5 s, which covers a store's restart, opens for writing wait. Then they, writes and saves get `EROFS`. Changes of names are on two machines, and go on. |
 
-A file that is truncated in the 3 s before a store is missed is still left empty, as at any fault. So is one that a mount of 0.3.0 truncates.
+Five seconds proved too few for a reboot ([X3471](bugs/X3471-a-stores-restart-fails-saves-and-empties-files.md)). A file that is truncated in the 3 s before a store is missed is still left empty if the store stays away. So is one that a mount of 0.3.0 truncates.
 
 **Could it fail over?** `ShortageOf` runs the recorder's own tally on the stores that are up. The status shows a shortage, and `switchover` and `node remove` refuse.
 

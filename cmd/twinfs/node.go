@@ -235,6 +235,9 @@ func (r *registry) warnOfTooFewStores(to io.Writer, drained *wire.StoreInfo) {
 		fmt.Fprintf(to, "warning: stores in service at %s: %d. Saves need one there, and two while it is the only site; `twinfs node undrain %s` undoes this\n",
 			r.grid.Sites[drained.Site], left, drained.Name)
 	}
+	if err == nil && left == 0 {
+		fmt.Fprintf(to, "warning: with none, %s is dropped within 45 s if the other site can go on alone, and saves then reach only that one\n", r.grid.Sites[drained.Site])
+	}
 }
 
 func copiesLeft(report *wire.StoreReport) string {

@@ -139,6 +139,8 @@ func (s *survey) explainSingleSite(r *Report) {
 	case r.cutOff(away):
 		r.why("%s is running, but cut off from %s. Its clients cannot write, and their reads are flagged as possibly stale.", away, here)
 		r.todo("Mend the link between the sites. %s then catches up by itself.", away)
+	case r.onlyDrains(away):
+		r.why("%s has no store that takes saves, since %s draining. It cannot rejoin without one.", away, are(r.names("store", away, Draining)))
 	case len(r.names("store", away, Up)) == 0:
 		r.why("%s has no running store, and cannot rejoin without one.", away)
 	default:

@@ -33,7 +33,8 @@ func (s *survey) storesWithRoom(r *Report, states ...string) (machines wire.Spre
 
 // sitesOfASave returns those that it must reach. One that has fallen silent is about to be dropped.
 func (s *survey) sitesOfASave(r *Report) wire.Sites {
-	if other := s.otherSite(r.LeaseSite); r.Mode == TwoSite && !r.down(other) && !r.cutOff(other) {
+	both := r.Mode == TwoSite || wire.Sites(s.best.SaveSites) == wire.BothSites
+	if other := s.otherSite(r.LeaseSite); both && !r.down(other) && !r.cutOff(other) {
 		return wire.BothSites
 	}
 	site, _ := s.grid.SiteIndex(r.LeaseSite)
@@ -74,6 +75,8 @@ func (s *survey) explainSaves(r *Report) {
 	case r.Saves == SavesUnknown:
 		r.Summary = "Saves may fail: stores that they need have only just fallen silent."
 	case s.best.Full: // explainDisks says so
+	case r.Saves == SavesGoOn && r.Mode == SingleSite && sites == wire.BothSites:
+		r.Summary = fmt.Sprintf("Saves go on, and reach both sites. But %s could not yet take over.", s.otherSite(r.LeaseSite))
 	case r.Saves == SavesGoOn && r.Mode == SingleSite:
 		r.Summary = fmt.Sprintf("Saves go on, but reach only %s. They survive the loss of a server, not of that site.", r.LeaseSite)
 	case r.Saves == SavesGoOn && r.UnreachableFiles > 0:
@@ -107,7 +110,7 @@ func (s *survey) explainSaves(r *Report) {
 		}
 		r.Summary = fmt.Sprintf("Saves fail: they must reach %s, and no store there can take them.", site)
 		if r.Saves == SavesWait {
-			r.Summary = fmt.Sprintf("Saves fail or wait: they must reach %s, and no store there can take them. If its stores are dead, it is dropped within 45 s.", site)
+			r.Summary = fmt.Sprintf("Saves fail or wait: they must reach %s, and no store there can take them. If its stores are dead or draining, it is dropped within 45 s.", site)
 		}
 		if wire.SiteSet(1-i).CoveredBy(usable) && !s.best.HoldsNoSaves {
 			r.todo("To go on without %s meanwhile, with saves at one site only, run `twinfs mode single-site %s`.", site, s.otherSite(site))
@@ -115,12 +118,18 @@ func (s *survey) explainSaves(r *Report) {
 	}
 }
 
+// onlyDrains reports whether a site would have a store in service, but for a drain.
+func (r *Report) onlyDrains(site string) bool {
+	return len(r.names("store", site, Up)) == 0 && len(r.names("store", site, Draining)) > 0
+}
+
 // explainShortages tells of the stores that saves, or a failover, cannot do without.
 func (s *survey) explainShortages(r *Report) {
 	if s.best.HoldsNoSaves && r.Saves == SavesFail {
 		r.why("Files cannot be opened for writing (EROFS), since no save could be made safe.")
 	}
-	if draining := r.names("store", "", Draining); len(draining) > 0 && r.Mode != ReadOnly && r.Saves != SavesGoOn {
+	wanted := r.Saves != SavesGoOn || r.onlyDrains(s.otherSite(r.LeaseSite))
+	if draining := r.names("store", "", Draining); len(draining) > 0 && r.Mode != ReadOnly && wanted {
 		r.todo("%s draining. `twinfs node undrain` lets a store take saves again.", are(draining))
 	}
 	if needed := s.best.FailoverNeeds; len(needed) > 0 {

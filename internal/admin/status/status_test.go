@@ -25,6 +25,8 @@ type scenario struct {
 	cut        [][2]string
 	recovering []string
 	full       []string
+	draining   []string
+	saveSites  wire.Sites
 	cramped    []string // with 3% free
 	stores     int      // at each site; zero stands for two
 	backlog    *wire.Backlog
@@ -73,7 +75,7 @@ func (s *scenario) Ask(ctx context.Context, server string, _ *wire.Request) (*wi
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
 		Sites: uint32(sites), Backlog: s.backlog, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
 	}
-	status.Conflict = s.conflict
+	status.Conflict, status.SaveSites = s.conflict, uint32(s.saveSites)
 	if s.empty {
 		status.Epoch = 0
 	}
@@ -88,6 +90,9 @@ func (s *scenario) Ask(ctx context.Context, server string, _ *wire.Request) (*wi
 			continue
 		}
 		store := &wire.StoreInfo{Name: n.Name, Site: uint32(site), Capacity: 4 << 30, Free: 1 << 30, Full: among(s.full, n.Name)}
+		if among(s.draining, n.Name) {
+			store.State = wire.StoreInfo_DRAINING
+		}
 		if among(s.cramped, n.Name) {
 			store.Free = store.Capacity / 32
 		}
@@ -330,5 +335,20 @@ func TestX533AConflictWithinASiteIsToldOfBeforeAPromotion(t *testing.T) {
 		if !strings.Contains(text, "southmere-meta2's journal ends at record 150") || !strings.Contains(text, "stop southmere-meta1 first") {
 			t.Errorf("it says: %s", text)
 		}
+	}
+}
+
+func TestX3472SavesGoOnThroughASiteWhoseReturnIsNotOnRecord(t *testing.T) {
+	s := scenario{primary: north1, sites: northOnly, saveSites: wire.BothSites, down: list{"northgate-store1"}}
+	if r, text, _ := s.collect(t); r.Saves != SavesGoOn {
+		t.Errorf("saves are said to %s:\n%s", r.Saves, text)
+	}
+}
+
+func TestX3474ASiteThatIsOutForADrainIsSaidToBe(t *testing.T) {
+	s := scenario{primary: north1, sites: northOnly, draining: list{"southmere-store"}}
+	r, text, _ := s.collect(t)
+	if !strings.Contains(fmt.Sprint(r.Why), "southmere-store2 are draining") || !strings.Contains(fmt.Sprint(r.ToDo), "node undrain") {
+		t.Errorf("the cause or the cure is missing:\n%s", text)
 	}
 }

@@ -27,6 +27,7 @@ type pulse interface {
 	Flowed() time.Time
 	Crowded(least transport.Standing) time.Time
 	Accepted() bool
+	Greeted() bool
 }
 
 type stream interface {

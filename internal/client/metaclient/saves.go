@@ -12,7 +12,7 @@ import (
 var errTooFewStores = wire.Errorf(wire.ReadOnly, "too few stores are running to make a save safe; see `twinfs status`")
 
 // AwaitWritable is Writable for an open, which may go on to truncate a file that no save could then fill.
-// So it first waits for as long as the primary is waiting for stores, which is a few seconds at most.
+// So it first waits for as long as the primary is waiting for stores, which is 15 s at most.
 func (r *Router) AwaitWritable(ctx context.Context) error {
 	for {
 		var held bool
@@ -24,6 +24,15 @@ func (r *Router) AwaitWritable(ctx context.Context) error {
 			return wire.Errorf(wire.KindOf(ctx.Err()), "stopped waiting for stores: %v", ctx.Err())
 		}
 	}
+}
+
+// WorthUploading is Writable for a save that is already waiting for stores. Its file may have
+// been truncated, so a shortage of them is left to the upload's own patience.
+func (r *Router) WorthUploading() error {
+	if err := r.Writable(); err != errTooFewStores { //nolint:errorlint // errors.Is would match any of its kind
+		return err
+	}
+	return nil
 }
 
 // HasRoom fails with wire.NoSpace while the primary refuses every save, for want of room on a metadata server's disk.
@@ -49,12 +58,21 @@ func (s *serverSet) meetingPrimary() bool {
 		slices.ContainsFunc(s.conns, func(l *conn) bool { return l.state == connecting })
 }
 
+// greetingTime allows for the two round trips to a far server's first word.
+const greetingTime = 2 * time.Second
+
 // noteMarooned spares a new client the wait for a failover, if the only servers in reach have long been cut off.
+// One that has shaken hands is in reach, however long it takes to say more.
 func (s *serverSet) noteMarooned(now time.Time) {
 	if s.writable.last != nil || now.Sub(s.started) < suspectAfter {
 		return
 	}
-	hopeful := func(l *conn) bool { return !l.silent() && (!l.live() || !l.availability.GetMarooned()) }
+	hopeful := func(l *conn) bool {
+		if l.live() {
+			return !l.availability.GetMarooned()
+		}
+		return !l.silent() || l.pulse.Greeted() || l.pulse.Accepted() && now.Sub(s.started) < greetingTime
+	}
 	if slices.ContainsFunc(s.conns, (*conn).live) && !slices.ContainsFunc(s.conns, hopeful) {
 		s.writable.since = s.started.Add(-readOnlyAfter)
 	}

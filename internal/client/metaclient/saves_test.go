@@ -27,17 +27,48 @@ func TestY32AnOpenWaitsForStoresAndIsThenRefused(t *testing.T) {
 	})
 }
 
+// startMarooned makes r a new client that hears only servers which have long been cut off.
+func startMarooned(g *grid, r *Router) {
+	marooned := stale(1)
+	marooned.Marooned = true
+	g.pause(south1, south2)
+	g.stand(marooned, north1, north2)
+	time.Sleep(idlePing)
+	r.dispatcher.withServers(func(s *serverSet) { *s = newServerSet(s.conns, time.Now()) })
+}
+
 func TestC4ANewClientAtASiteThatHasLongBeenCutOffWaitsForNoFailover(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
-		marooned := stale(1)
-		marooned.Marooned = true
-		g.pause(south1, south2)
-		g.stand(marooned, north1, north2)
-		time.Sleep(idlePing)
-		r.dispatcher.withServers(func(s *serverSet) { *s = newServerSet(s.conns, time.Now()) })
+		startMarooned(g, r)
 		within(t, 0, 2*time.Second, func() {
 			_, err := r.Do(t.Context(), change("a"))
 			wantKind(t, err, wire.ReadOnly)
 		})
+	})
+}
+
+func TestX3475ANewClientWaitsForAFarServerThatHasShakenHands(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		startMarooned(g, r)
+		setPulse(r, scriptedPulse{accepted: true}, south1)
+		time.AfterFunc(1600*time.Millisecond, func() { setPulse(r, scriptedPulse{accepted: true, greeted: true}, south1) })
+		for range 4 {
+			if time.Sleep(800 * time.Millisecond); r.Writable() != nil {
+				t.Fatalf("the client has given up: %v", r.Writable())
+			}
+		}
+	})
+}
+
+func TestX3471AShortageOfStoresEndsNoUpload(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		short := primary(1)
+		short.Saves = wire.Availability_REFUSED
+		g.stand(short, north1)
+		time.Sleep(time.Second)
+		if wantKind(t, r.Writable(), wire.ReadOnly); r.WorthUploading() != nil {
+			t.Errorf("a save that waits would get %v", r.WorthUploading())
+		}
 	})
 }

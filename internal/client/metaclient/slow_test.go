@@ -12,7 +12,7 @@ import (
 type scriptedPulse struct {
 	flowsUntil, turnsAwayUntil time.Time
 	standing                   transport.Standing // as it says when it does
-	accepted                   bool
+	accepted, greeted          bool
 }
 
 func lastBeat(end time.Time) time.Time {
@@ -24,6 +24,7 @@ func lastBeat(end time.Time) time.Time {
 
 func (p scriptedPulse) Flowed() time.Time { return lastBeat(p.flowsUntil) }
 func (p scriptedPulse) Accepted() bool    { return p.accepted }
+func (p scriptedPulse) Greeted() bool     { return p.greeted }
 
 func (p scriptedPulse) Crowded(least transport.Standing) time.Time {
 	if p.standing < least {

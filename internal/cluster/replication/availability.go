@@ -135,6 +135,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 	if status.Serving {
 		short := ShortageOf(committed, r.host.Stores())
 		status.ShortOfStores, status.HoldsNoSaves = uint32(short.Sites), availability.Saves != wire.Availability_TAKEN
+		status.SaveSites = uint32(availability.Sites)
 		if short.NoFailover {
 			status.FailoverNeeds = short.Down
 		}

@@ -14,8 +14,10 @@ import (
 const (
 	// recordPatience is how long changes are still taken while the drop that they wait for waits for the stores.
 	recordPatience = membership.Lease / 2
-	// savesPatience covers a store's restart. With the time that it takes to miss one, saves are refused within 10 s.
+	// savesPatience, with the time that it takes to miss a store, has saves refused within 10 s in an outage.
 	savesPatience = 5 * time.Second
+	// restartPatience is for a grid that lacks only stores, as when servers are restarted in turn. An upload waits as long.
+	restartPatience = 15 * time.Second
 )
 
 // writable reports whether a change could be committed, at worst after a drop.
@@ -54,10 +56,14 @@ func (p *primary) reviewSaves(now time.Duration) {
 }
 
 func (p *primary) saves(now time.Duration) wire.Availability_Saves {
+	patience := savesPatience
+	if p.waitFor == membership.Servers {
+		patience = restartPatience
+	}
 	switch {
 	case p.unsavableSince == 0:
 		return wire.Availability_TAKEN
-	case now-p.unsavableSince < savesPatience:
+	case now-p.unsavableSince < patience:
 		return wire.Availability_HELD
 	}
 	return wire.Availability_REFUSED

@@ -66,7 +66,7 @@ func (p *primary) reviewStores(now time.Duration) bool {
 		return false
 	}
 	p.storeless = storeless{site, current.Version + 1}
-	p.voter.Propose(now, p.amend(current, "all of a site's stores are dead", func(*wire.Membership) {}))
+	p.voter.Propose(now, p.amend(current, "all of a site's stores are dead or draining", func(*wire.Membership) {}))
 	return true
 }
 

@@ -23,6 +23,7 @@ type Pulse struct {
 	flowed, keptWaiting atomic.Pointer[time.Time]
 	crowded             [Writable + 1]atomic.Pointer[time.Time]
 	accepted, jammed    atomic.Bool
+	greeted             atomic.Bool
 }
 
 // Feeling returns a dialer whose connections, which must all be to one peer, report to p.
@@ -45,6 +46,9 @@ func (p *Pulse) KeptWaiting() time.Time { return timeOf(&p.keptWaiting) }
 // Accepted reports whether the peer's kernel took the latest connection, if any was tried, and its handshake met nothing
 // worse than a long wait. That is no proof of life: a process that hangs looks the same.
 func (p *Pulse) Accepted() bool { return p.accepted.Load() }
+
+// Greeted reports whether the latest attempt to connect got through its handshake.
+func (p *Pulse) Greeted() bool { return p.greeted.Load() }
 
 // Jammed reports whether the latest connection was dropped or closed before its handshake had ended. So it is when
 // a queue or a table on the way is full, but also when the peer's machine is off.
@@ -85,6 +89,7 @@ func (p *Pulse) noteDial(err error) {
 	p.noteAccepted(err == nil)
 	if p != nil && err != nil {
 		p.jammed.Store(timedOut(err))
+		p.greeted.Store(false)
 	}
 }
 
@@ -101,6 +106,7 @@ func (p *Pulse) noteHandshake(err error) {
 		return
 	}
 	p.jammed.Store(hungUp(err))
+	p.greeted.Store(err == nil)
 	switch {
 	case err == nil:
 	case errors.Is(err, io.ErrClosedPipe): // a relay has failed or been left, which says nothing of the peer

@@ -72,6 +72,16 @@ func TestY32ASoleSiteWithOneStoreRefusesSaves(t *testing.T) {
 	})
 }
 
+func TestX3471SavesAreHeldWhileTheStoresOfAWholeGridRestart(t *testing.T) {
+	tell(t, func(s story) {
+		s.KillStores(append([]int{0, 1}, southStores...)...)
+		s.Run(12 * time.Second)
+		s.expect(s.nodes[N1].availability().Saves == wire.Availability_HELD, "saves to be held")
+		s.Run(10 * time.Second)
+		s.expect(s.nodes[N1].availability().Saves == wire.Availability_REFUSED, "saves to be refused")
+	})
+}
+
 func TestE3ASiteWithNoStoresThatCannotBeDroppedMakesSavesRefused(t *testing.T) {
 	tell(t, func(s story) {
 		s.KillStores(southStores...)

@@ -97,6 +97,8 @@ type stall struct {
 	tries int
 	since time.Time // the end of the first
 	err   error     // of the last. It may have met none, if the cluster state had yet to show that a store is down
+
+	sourceless time.Duration // spent in awaitSource
 }
 
 func (s *stall) add(err error) {
@@ -107,17 +109,13 @@ func (s *stall) add(err error) {
 }
 
 // hopeless reports whether to give up. A site counts as up a moment before its stores have registered, and our own
-// connections to them may come back later still. A site that has died counts as up for a moment too. All are waited out,
-// and so is the restart of a store that has the only copy.
-func (s *stall) hopeless(sc *clusterState, short []catalog.QueueEntry) bool {
+// connections to them may come back later still. A site that has died counts as up for a moment too. All are waited out.
+func (s *stall) hopeless(sc *clusterState) bool {
 	const tries, settling = 5, 5 * time.Second
 	patience := settling
-	switch {
-	case slices.ContainsFunc(short, sc.awaitsSource):
-		patience = sourcePatience
-	case sc.awaitsDrop():
+	if sc.awaitsDrop() {
 		patience = wire.StorelessWait
-	case s.err != nil && !errors.Is(s.err, wire.Unreachable):
+	} else if s.err != nil && !errors.Is(s.err, wire.Unreachable) {
 		patience = 0
 	}
 	return s.tries >= tries && time.Since(s.since) > patience
@@ -125,6 +123,22 @@ func (s *stall) hopeless(sc *clusterState, short []catalog.QueueEntry) bool {
 
 // sourcePatience is as long as a client waits for a change without news.
 const sourcePatience = 10 * time.Minute
+
+// awaitSource waits a little for news of the stores, unless patience has run out. Earlier tries no longer count.
+func (s *stall) awaitSource(ctx context.Context, sc *clusterState) (waited bool) {
+	if s.sourceless > sourcePatience {
+		return false
+	}
+	began := time.Now()
+	select {
+	case <-sc.outdated:
+	case <-time.After(time.Second): // the file may have been replaced
+	case <-ctx.Done():
+		return false
+	}
+	*s = stall{sourceless: s.sourceless + time.Since(began)}
+	return true
+}
 
 // awaitsSource reports whether a blob cannot be read until a store returns that has not yet been given up.
 func (sc *clusterState) awaitsSource(d catalog.QueueEntry) (expected bool) {
@@ -162,7 +176,11 @@ func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 			stalled = stall{}
 		}
 		tried, triedFor = short, sc.sites
-		if stalled.hopeless(sc, short) {
+		if slices.ContainsFunc(short, sc.awaitsSource) && stalled.awaitSource(ctx, sc) {
+			booked = nil
+			continue
+		}
+		if stalled.hopeless(sc) {
 			return cannotRepair(t.ino, stalled.err)
 		}
 		if stalled.tries > 0 && !rested {

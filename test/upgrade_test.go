@@ -85,10 +85,10 @@ func TestX3476AnUpgradeIsNotFinishedWhileAnOldMountIsSilent(t *testing.T) {
 	u.Start(servers...)
 	u.WaitHealthy()
 	gridtest.Eventually(t, "a refusal for the mount's sake", func() error {
-		output, err := u.Try("finish-upgrade")
+		_, err := u.Try("finish-upgrade")
 		if err == nil {
 			t.Fatal("the upgrade was finished")
-		} else if strings.Contains(output, "cannot be reached") {
+		} else if strings.Contains(err.Error(), "cannot be reached") {
 			return nil
 		}
 		return err

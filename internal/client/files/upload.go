@@ -256,7 +256,7 @@ func (up *uploader) finished(ctx context.Context, u *upload) error {
 		clock.Add(stages.Store, waited-permit)
 	}
 	if u.err != nil {
-		if err := up.router.Writable(); err != nil {
+		if err := up.router.AwaitWritable(ctx); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 var errTooFewStores = wire.Errorf(wire.ReadOnly, "too few stores are running to make a save safe; see `twinfs status`")
 
-// AwaitWritable is Writable for an open, which may go on to truncate a file that no save could then fill.
+// AwaitWritable is Writable for an open, which may go on to truncate a file that no save could then fill, or for an upload that has failed.
 // So it first waits for as long as the primary is waiting for stores, which is 15 s at most.
 func (r *Router) AwaitWritable(ctx context.Context) error {
 	for {

@@ -102,6 +102,7 @@ type uploader struct {
 	full     [2][]uint32     // at each site, the stores that had no room
 	earlier  []uint32        // the stores with a copy that took no part in the last attempt
 	cutOff   wire.Sites      // the client's, as of this attempt
+	ignored  bool            // the last store that was sent the bytes fell silent
 }
 
 // A finalError ends an upload, where others lead to another attempt.
@@ -298,7 +299,11 @@ func (u *uploader) confirm(ctx context.Context, store *wire.StoreInfo, its func(
 			return err
 		}
 	}
-	op, err := u.client.begin(ctx, store)
+	return u.client.ping(ctx, store)
+}
+
+func (c *Client) ping(ctx context.Context, store *wire.StoreInfo) error {
+	op, err := c.begin(ctx, store)
 	if err != nil {
 		return err
 	}
@@ -330,6 +335,11 @@ func (c *Client) whileRequired(ctx context.Context, site int) (context.Context, 
 
 // send uploads from the source to first, which forwards to second if there is one.
 func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) error {
+	if u.ignored { // perhaps because those bytes fill the path, and more would keep it full
+		if err := u.client.ping(ctx, first); err != nil {
+			return u.note(first, nil, err)
+		}
+	}
 	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User, TellPrimary: u.TellPrimary}
 	// The primary must not pair the receipts of different attempts, as it asks no store again.
 	u.earlier, u.TellPrimary = u.holders(), false
@@ -344,6 +354,7 @@ func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) erro
 	if source, ok := err.(sourceError); ok {
 		return finalError(source)
 	}
+	u.ignored = err != nil && u.client.health(first).mute
 	err = u.note(first, reply.GetReceipt(), err)
 	if forwarded := reply.GetForwarded(); forwarded != nil && second != nil {
 		stages.Of(ctx).Add(stages.Permit, time.Duration(forwarded.PermitWait))

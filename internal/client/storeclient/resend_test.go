@@ -1,0 +1,64 @@
+package storeclient
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A silentStore is one whose answers are held up for ever.
+type silentStore struct {
+	wire.UnimplementedStoreServer
+	uploads atomic.Int32
+}
+
+func (s *silentStore) Ping(ctx context.Context, _ *wire.StorePing) (*wire.StorePing, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (s *silentStore) Upload(stream wire.Store_UploadServer) error {
+	s.uploads.Add(1)
+	<-stream.Context().Done()
+	return nil
+}
+
+type finalSource struct{ *bytes.Reader }
+
+func (s finalSource) Wait(context.Context, int64) (int64, bool, error) { return s.Size(), true, nil }
+
+func TestX3303ABlobIsNotSentAgainIntoSilence(t *testing.T) {
+	t.Parallel()
+	g, store := testgrid.New(t), &silentStore{}
+	node, _ := g.Node("northgate-store1")
+	l, err := transport.Listen(node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rpc := transport.NewServer(g.Dialer(node.Name).Cred)
+	wire.RegisterStoreServer(rpc, store)
+	go func() { _ = rpc.Serve(l) }()
+	defer rpc.Stop()
+
+	listed := []*wire.StoreInfo{{Id: 1, Name: node.Name, Address: node.Address, State: wire.StoreInfo_UP, Capacity: 1 << 40, Free: 1 << 40}}
+	c := New(Options{
+		Dialer: g.Dialer(config.Admin), Sites: func() wire.Sites { return wire.SiteSet(0) },
+		Stores: func(context.Context) ([]*wire.StoreInfo, error) { return listed, nil },
+	})
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err = c.Upload(ctx, Upload{
+		Ino: 1, ID: &wire.BlobID{}, Grant: func() *wire.Grant { return nil }, Source: finalSource{bytes.NewReader(make([]byte, 2*SmallBlob))},
+	})
+	if n := store.uploads.Load(); err == nil || n > 1 {
+		t.Errorf("the blob was sent %d times: %v", n, err)
+	}
+}

@@ -172,8 +172,7 @@ func TestX3003AClientLeavesARelayThatReachesOnlyACutOffSite(t *testing.T) {
 	g.Kill("centre-relay1", "centre-relay2")
 	relay := g.Command("relay", "centre-relay1", "--lab-place", gridtest.South) // its route to Northgate is over the link
 	g.must(relay.Start())
-	defer relay.Wait()
-	defer relay.Process.Kill()
+	defer func() { _, _ = relay.Process.Kill(), relay.Wait() }()
 	var node *client.Client
 	gridtest.Eventually(t, "the first relay to serve", func() (err error) {
 		node, err = client.Dial(transport.WithDialer(t.Context(), g.walledIn(gridtest.Centre)), "", client.Options{})

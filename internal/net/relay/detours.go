@@ -149,16 +149,18 @@ func (d *Detours) take(ctx context.Context, way Way, to config.Node, n *lostNode
 	defer leave()
 	n.detour.Store(&detour{way, inUse})
 	defer n.detour.Store(nil)
-	for run := 0; run < healedAfter; {
+	for run, doubted := 0, false; run < healedAfter; {
 		switch {
 		case !nextLook():
 			return true
 		case d.answers(ctx, d.usual.Connect, to):
 			run++
-		case !d.answers(ctx, way.Connect, to) && !d.answers(ctx, way.Connect, to):
+		case d.answers(ctx, way.Connect, to):
+			run, doubted = 0, false
+		case doubted:
 			return false
 		default:
-			run = 0
+			run, doubted = 0, true
 		}
 	}
 	d.log.Info("the path to a node has healed", "node", to.Name)

@@ -311,3 +311,18 @@ func TestX3494ACopyOfALinkIntoAClosedDirectoryIsPrivate(t *testing.T) {
 		}
 	}
 }
+
+func TestX3530ACopyLeavesTheRightsOfAFileThatIsNoMoreOpen(t *testing.T) {
+	ctx, b := newBench(t)
+	for key, mode := range map[string]fs.FileMode{"draft": 0o660, "his": 0o660, "own": 0o600} {
+		succeed(t, errors.Join(putObject(ctx, b.s3, key, key), b.files.Chmod(ctx, "/ada/partly/"+key, mode)))
+	}
+	succeed(t, b.Client(gridtest.North).Chown(ctx, "/ada/partly/his", 4242, -1))
+	for key, mode := range map[string]fs.FileMode{"his": 0o660, "own": 0o600} {
+		succeed(t, errors.Join(b.copyWhole(ctx, "draft", key), b.copyInParts(ctx, "draft", key)))
+		b.holds(t, key, "draft")
+		if now, err := b.files.Stat(ctx, "/ada/partly/"+key); err != nil || now.Mode() != mode {
+			t.Errorf("%s is %v: %v", key, now, err)
+		}
+	}
+}

@@ -67,7 +67,8 @@ func (x *exchange) target(bucketName, key string) (t target, err error) {
 // place has save put a new file at the target.
 func (x *exchange) place(t target, n client.NewFile, save func(dir *client.Dir, name string, n client.NewFile) (*client.Info, error)) (info *client.Info, err error) {
 	err = x.inParent(t, func(at resolve.Place) error {
-		n, err := x.protect(t, at.Dir, n)
+		plain := n
+		n, err := x.protect(t, at.Dir, plain)
 		if err != nil {
 			return err
 		}
@@ -79,6 +80,9 @@ func (x *exchange) place(t target, n client.NewFile, save func(dir *client.Dir, 
 		case t.guards[0] != nil:
 			if n.Replace, err = t.guards[0].Replacing(x.ctx, x.grid, at.Dir, at.Name); err != nil {
 				return err
+			} else if n.Replace == client.Overwrite { // the old file's rights stay
+				n = plain
+				n.Mode &^= 0o077 // in case that has just gone
 			}
 		}
 		if info, err = save(at.Dir, at.Name, n); !t.ifAbsent && errors.Is(err, fs.ErrExist) {

@@ -17,3 +17,11 @@ The table is of a first form, which sped up again below 250 ms. The queue then c
 
 Some drops are left. A client whose site is out of sync sends across the link unpaced, and the simulated link queues all of it at once, as TCP would not.
 Giving that link the lab's short queue would hide them, and was not done.
+
+The lower rate holds only in steps at which senders want permits. Holding it at every step was tried, after [X3303](X3303-resent-blobs-fill-the-link.md), with two minutes of 2 Mbit/s and up to 4% loss:
+
+| rate in a flood | seeds | drops | longest call |
+|---|--:|--:|--:|
+| as built | 16 | 45 | 29 s |
+| an eighth of the floor, at every step | 8 | 15 | 85 s |
+| half of it, at every step | 16 | 24 | 40 s |

@@ -13,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -34,30 +35,51 @@ func TestO14OneFailoverUnderACrowdCausesNoOther(t *testing.T) {
 	gridtest.Long(t)
 	for name, clients := range map[string]int{"control, 100 clients": 100, "990 clients": 990} {
 		t.Run(name, func(t *testing.T) {
-			g := oOneProcessorGrid(t, "--mounts=0", "--stores=2")
-			crowd := g.Command("bench", "crowd", fmt.Sprint("--clients=", clients), "--users=1000", "--caching=1024", "--for=2m")
-			succeed(t, crowd.Start())
-			defer func() {
-				_ = crowd.Process.Signal(syscall.SIGKILL)
-				_ = crowd.Wait()
-			}()
-			time.Sleep(20 * time.Second)
-			before := g.Status()
-			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
-			defer cancel()
-			var stutterers sync.WaitGroup
-			for _, node := range g.Config().Metas() {
-				if pid := processOf(g, node.Name).PID; node.Name != before.Primary {
-					stutterers.Go(func() { oStutter(ctx, pid, 30*time.Millisecond, 10*time.Millisecond) })
-				}
-			}
-			g.Kill(before.Primary)
-			stutterers.Wait()
-			after := g.WaitFor("a primary", func(r *status.Report) bool { return r.Primary != "" })
-			if after.Epoch != before.Epoch+1 {
-				t.Errorf("one server was killed, and the epoch went from %d to %d", before.Epoch, after.Epoch)
-			}
+			failOverUnderACrowd(t, clients, 30*time.Millisecond, func(context.Context, *gridtest.Grid) {})
 		})
+	}
+}
+
+// The same with a tenth of a processor, which stands for 10,000 clients.
+func TestX3556AFailoverUnderAGreaterCrowdIsABriefPause(t *testing.T) {
+	knownbug.Open(t, "X3556")
+	gridtest.Long(t)
+	failOverUnderACrowd(t, 990, 90*time.Millisecond, func(ctx context.Context, g *gridtest.Grid) {
+		var saves oTally
+		for c := g.Client(gridtest.North); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			saves.do(func() error { return c.WriteFile(t.Context(), "saved", []byte("x"), 0o644) })
+		}
+		if saves.check(t, "saves"); saves.longest > 3*time.Second {
+			t.Errorf("a save took %v", saves.longest)
+		}
+	})
+}
+
+// failOverUnderACrowd kills the primary. For 40 s the other servers are stopped for so long after each 10 ms.
+func failOverUnderACrowd(t *testing.T, clients int, stopped time.Duration, meanwhile func(context.Context, *gridtest.Grid)) {
+	g := oOneProcessorGrid(t, "--mounts=0", "--stores=2")
+	crowd := g.Command("bench", "crowd", fmt.Sprint("--clients=", clients), "--users=1000", "--caching=1024", "--for=2m")
+	succeed(t, crowd.Start())
+	defer func() {
+		_ = crowd.Process.Signal(syscall.SIGKILL)
+		_ = crowd.Wait()
+	}()
+	time.Sleep(20 * time.Second)
+	before := g.Status()
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	var stutterers sync.WaitGroup
+	for _, node := range g.Config().Metas() {
+		if pid := processOf(g, node.Name).PID; node.Name != before.Primary {
+			stutterers.Go(func() { oStutter(ctx, pid, stopped, 10*time.Millisecond) })
+		}
+	}
+	g.Kill(before.Primary)
+	meanwhile(ctx, g)
+	stutterers.Wait()
+	after := g.WaitFor("a primary", func(r *status.Report) bool { return r.Primary != "" })
+	if after.Epoch != before.Epoch+1 {
+		t.Errorf("one server was killed, and the epoch went from %d to %d", before.Epoch, after.Epoch)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -82,10 +83,24 @@ func unsavedLog(t *testing.T) (g *gridtest.Grid, job, tail *os.File) {
 
 func TestX1098AReadAsACutBeginsDropsNoAppends(t *testing.T) {
 	gridtest.Long(t)
+	if err := readAsACutBegins(t); !errors.Is(err, unix.EIO) {
+		succeed(t, err)
+	}
+}
+
+func TestX3552AReadAsACutBeginsSucceeds(t *testing.T) {
+	knownbug.Open(t, "X3552")
+	gridtest.Long(t)
+	succeed(t, readAsACutBegins(t))
+}
+
+// readAsACutBegins checks that the append is neither hidden nor dropped, and returns the read's error.
+func readAsACutBegins(t *testing.T) error {
 	g, job, tail := unsavedLog(t)
 	g.Cut(gridtest.North, gridtest.South)
-	if got, err := io.ReadAll(tail); !errors.Is(err, unix.EIO) || !strings.HasPrefix("start\n", string(got)) {
-		t.Errorf("it read %q, %v", got, err) // the append has no place yet, and must not be hidden either
+	got, reading := io.ReadAll(tail)
+	if reading == nil && string(got) != "start\nmine\n" || reading != nil && !strings.HasPrefix("start\n", string(got)) {
+		t.Errorf("it read %q, %v", got, reading)
 	}
 	g.Heal()
 	gridtest.Eventually(t, "the mount to take changes", func() error { return os.MkdirAll(g.Mount(gridtest.South)+"/back", 0o755) })
@@ -95,6 +110,7 @@ func TestX1098AReadAsACutBeginsDropsNoAppends(t *testing.T) {
 	if got, err := io.ReadAll(tail); string(got) != "start\nmine\n" {
 		t.Errorf("after the cut it read %q, %v", got, err)
 	}
+	return reading
 }
 
 func TestX1099AnAppendThatWasReadKeepsItsPlaceThroughACut(t *testing.T) {

@@ -70,20 +70,31 @@ func TestX1108AJobCanListItsMovedDirectoryWhileAnotherHasItLocked(t *testing.T) 
 	shell(t, here, "mkdir -p done run/job && cd run/job && mv "+there+"/run/job "+there+"/done && flock -s "+here+"/done/job ls")
 }
 
-// The kernel keeps a directory's locks to itself, and knows this one by two nodes. They are as if on two machines.
-func TestX1086AnOpenFromBeforeADirectorysMoveHasLocksOfItsOwn(t *testing.T) {
+func TestX1086OpensByAMovedDirectorysNewNameExcludeEachOther(t *testing.T) {
 	gridtest.Long(t)
+	lockAMovedDirectory(t)
+}
+
+// The kernel keeps a directory's locks to itself, and knows this one by two nodes.
+func TestX1086AnOpenFromBeforeADirectorysMoveIsExcludedToo(t *testing.T) {
+	knownbug.Open(t, "X1086")
+	gridtest.Long(t)
+	if err := unix.Flock(int(lockAMovedDirectory(t).Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+		t.Errorf("a second exclusive lock gave %v", err)
+	}
+}
+
+// lockAMovedDirectory takes the lock by the new name, and returns an open from before the move.
+func lockAMovedDirectory(t *testing.T) *os.File {
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
 	here, there := g.Mount(gridtest.North), g.Mount(gridtest.South)
 	shell(t, here, "mkdir -p done run/job")
-	first, err := os.Open(here + "/run/job")
-	succeed(t, err)
-	defer first.Close()
+	first := openUntilTheEnd(t, here+"/run/job", os.O_RDONLY)
 	succeed(t, os.Rename(there+"/run/job", there+"/done/job"))
 	succeed(t, lockDir(t, unix.AT_FDCWD, here+"/done/job"))
 	if lockDir(t, unix.AT_FDCWD, here+"/done/job") == nil {
 		t.Error("two opens by the new name both have the lock")
 	}
-	succeed(t, unix.Flock(int(first.Fd()), unix.LOCK_EX|unix.LOCK_NB))
+	return first
 }

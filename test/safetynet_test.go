@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -110,6 +111,24 @@ func TestTheSafetyNetGivesWayToLiveFiles(t *testing.T) {
 		t.Errorf("the safety net still has %d files", n)
 	}
 	g.Run("fsck")
+}
+
+// The removal may be refused, or the later saves. But nobody has seen what would be lost.
+func TestX3550WhatIsRemovedAfterAStaleCopyOutlastsAShortageOfRoom(t *testing.T) {
+	knownbug.Open(t, "X3550")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms", "--set=grace=2s", "--set=store_capacity=32MiB")
+	north, south := g.Mount(gridtest.North), g.Mount(gridtest.South)
+	shell(t, north, "echo old > result")
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	const newer = "seq 2000000" // 14 MiB
+	shell(t, north, newer+" > result")
+	shell(t, south, "grep -x old result")
+	healUntilCurrent(t, g, south)
+	shell(t, south, "rm result || true; for i in $(seq 40); do head -c 2M /dev/urandom > live$i || sleep 1; done")
+	shell(t, north, "test -e result || TWINFS_CONFIG= "+gridtest.Binary(t)+" trash restore result; "+newer+" | cmp - result")
 }
 
 // The shell follows the link, and rm never sees it.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -103,8 +104,21 @@ func TestX820OnlyOneRenameOfAFIFOOrASocketWins(t *testing.T) {
 
 // The look-up may be a rename's, and so gets a stand-in. What asks the mount about that is refused, but a statx
 // that forbids asking shows the stand-in's kind. After any other look-up all is as usual.
-func TestX1040AnUnseenHandleOfAFIFOThatWasRenamedIsRefusedUntilItIsOpenedAgain(t *testing.T) {
+func TestX1040AnUnseenHandleOfARenamedFIFOIsRightOrRefused(t *testing.T) {
 	gridtest.Long(t)
+	lookAtARenamedFIFO(t)
+}
+
+func TestX1040AStatxThatAsksNothingShowsARenamedFIFOsKind(t *testing.T) {
+	knownbug.Open(t, "X1040")
+	gridtest.Long(t)
+	if kind := lookAtARenamedFIFO(t); kind != unix.S_IFIFO {
+		t.Errorf("it is of kind %o", kind)
+	}
+}
+
+// lookAtARenamedFIFO returns the kind that the kernel first has for it.
+func lookAtARenamedFIFO(t *testing.T) uint32 {
 	t.Parallel()
 	_, north, mount := startWithMountInContainer(t)
 	succeed(t, unix.Mkfifo(mount+"/old", 0o644))
@@ -120,10 +134,12 @@ func TestX1040AnUnseenHandleOfAFIFOThatWasRenamedIsRefusedUntilItIsOpenedAgain(t
 		err = unix.Fstat(fd, &fresh)
 		return uint32(cached.Mode) & unix.S_IFMT, fresh.Mode & unix.S_IFMT, err
 	}
-	if unasked, _, err := look(); unasked != unix.S_IFREG || err != unix.ESTALE {
-		t.Errorf("the stand-in is of kind %o, and fstat gave %v", unasked, err)
+	first, asked, err := look()
+	if asked != unix.S_IFIFO && !errors.Is(err, unix.ESTALE) {
+		t.Errorf("fstat gave the kind %o, %v", asked, err)
 	}
 	if unasked, asked, err := look(); unasked != unix.S_IFIFO || asked != unix.S_IFIFO || err != nil {
 		t.Errorf("the second handle is of kinds %o and %o, %v", unasked, asked, err)
 	}
+	return first
 }

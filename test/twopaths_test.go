@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -298,19 +299,35 @@ func TestR2ARenameThatTheMountCannotSeeFollowsBothItsPathsAgain(t *testing.T) {
 // ends the rename by itself, as it would have just before the cut.
 func TestX190ARenameThatTheMountCannotSeeChangesNothingOnFlaggedLookUps(t *testing.T) {
 	gridtest.Long(t)
+	if err := renameUnseenDuringACut(t); !errors.Is(err, unix.EROFS) {
+		succeed(t, err)
+	}
+}
+
+func TestX190ARenameThatTheMountCannotSeeIsRefusedInACut(t *testing.T) {
+	knownbug.Open(t, "X190")
+	gridtest.Long(t)
+	if err := renameUnseenDuringACut(t); !errors.Is(err, unix.EROFS) {
+		t.Errorf("a rename that moved nothing gave %v", err)
+	}
+}
+
+// renameUnseenDuringACut checks that nothing moves, and returns what the rename gave.
+func renameUnseenDuringACut(t *testing.T) error {
 	t.Parallel()
 	g, north, mount := startWithMountInContainer(t)
 	moveLatestDuringACut(t, g, north, mount)
 	if data, err := os.ReadFile(mount + "/run1/f"); string(data) != "run1" {
 		t.Errorf("reading at the cut-off site gave %q, %v", data, err)
 	}
-	succeed(t, unix.Rename(mount+"/latest/f", mount+"/run1/f"))
+	renaming := unix.Rename(mount+"/latest/f", mount+"/run1/f")
 	g.Heal()
 	for _, dir := range []string{"run1", "run2"} {
 		if data, err := north.ReadFile(t.Context(), dir+"/f"); string(data) != dir {
 			t.Errorf("%s/f has %q, %v", dir, data, err)
 		}
 	}
+	return renaming
 }
 
 func TestX190CallersOutsideTheMountsPIDNamespaceAreRefused(t *testing.T) {

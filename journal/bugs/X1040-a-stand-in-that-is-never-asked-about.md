@@ -14,3 +14,5 @@
 **Tests.** `TestX1040...` pins the refusal, the stand-in's kind, and that a second try works.
 
 **Attacked,** by reading only: no flaw was found in the proof.
+
+**Since [399](../399-tests-that-asked-for-too-little.md):** it is a known issue again. A marked test asserts the right answer, and no test demands the wrong one.

@@ -15,3 +15,5 @@
 **Tests.** `TestX1086...` pins both locks, and that opens by the new name exclude each other.
 
 **Attacked,** by reading only: no flaw was found in the proof.
+
+**Since [399](../399-tests-that-asked-for-too-little.md):** it is a known issue again. A marked test asserts the right answer, and no test demands the wrong one.

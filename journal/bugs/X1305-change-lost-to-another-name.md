@@ -12,3 +12,5 @@
 - **Test:** `TestX1305...` in `internal/meta/namespace` pins what happens.
 - **Measured:** with a second link, constant PUTs and a round trip of 60 ms, a tester lost 37% of `chmod`s.
 - **Attacked:** 60 times, with a second link and an open descriptor, a `chmod` at the other site began as soon as a `PUT` had returned. Each found the new file. The proof stood.
+
+**Since [399](../399-tests-that-asked-for-too-little.md):** the test asserts a refusal again, which [X3394](X3394-a-chmod-went-to-another-link.md) brought to mounts.

@@ -32,3 +32,5 @@ In a cut: (1) the mount gets two look-ups, which are byte for byte those of two 
 **Tests.** `TestX190...`: one for the refusal, and one that pins the rename in a cut.
 
 **Attacked,** by reading only: no flaw was found in the proof.
+
+**Since [399](../399-tests-that-asked-for-too-little.md):** it is a known issue again. A marked test asserts the right answer, and no test demands the wrong one.

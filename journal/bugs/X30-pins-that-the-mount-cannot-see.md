@@ -65,3 +65,5 @@ Keeping the dropped pages takes unbounded room, for the same reason. No promise 
 
 **Attacked** by another, by reading only. Cases 1, 4 and 6 stood, and so did the refusal. Case 2's `mmap` holds only while cached descriptors have what is left of X1682 ([X1801](X1801-a-reader-that-asks-nothing.md)) or of X1683, so look again if both are ever cured.
 The attack also asked why a save of many ranges is not recalled in parts. It is, but all the gaps must be in the lease at once when the save is made.
+
+**Since [399](../399-tests-that-asked-for-too-little.md):** it is a known issue again. A marked test asserts the right answer, and no test demands the wrong one.

@@ -115,11 +115,15 @@ func TestX1085WhatRcloneCleansUpThroughAnotherGatewayCanBeRestored(t *testing.T)
 	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
 	north.want(201, "PUT /f", "precious")
 	north.want(412, "PUT /f", "new", "User-Agent: rclone/v1", "If-None-Match: *")
-	south.want(204, "DELETE /f", "", "User-Agent: rclone/v1")
-	if list := w.Run("--credential=ada", "trash", "list"); !strings.Contains(list, " /f\n") {
-		t.Errorf("the trash has:\n%s", list)
+	removal, err := south.try("DELETE /f", strings.NewReader(""), "User-Agent: rclone/v1")
+	succeed(t, err)
+	if removal.StatusCode/100 != 4 { // a refusal is right too
+		equal(t, "the status", removal.StatusCode, 204)
+		if list := w.Run("--credential=ada", "trash", "list"); !strings.Contains(list, " /f\n") {
+			t.Errorf("the trash has:\n%s", list)
+		}
+		w.Run("--credential=ada", "trash", "restore", "/f")
 	}
-	w.Run("--credential=ada", "trash", "restore", "/f")
 	north.holds("/f", "precious")
 }
 

@@ -3,18 +3,30 @@ package posix
 import (
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // The kernel takes the size without asking. So sendfile ends where the file did, and nothing that it sends is wrong.
 func TestX526SendfileFollowsAnotherMountsAppendsAfterAnFstat(t *testing.T) {
 	gridtest.Long(t)
+	followBySendfile(t, "first", "first, more")
+}
+
+func TestX526SendfileFollowsAnotherMountsAppendsAtOnce(t *testing.T) {
+	knownbug.Open(t, "X526")
+	gridtest.Long(t)
+	followBySendfile(t, "first, more")
+}
+
+func followBySendfile(t *testing.T, allowedBeforeFstat ...string) {
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t).join("log")
@@ -24,7 +36,7 @@ func TestX526SendfileFollowsAnotherMountsAppendsAfterAnFstat(t *testing.T) {
 	must(t, err)
 	write(t, writer, ", more")
 	must(t, writer.Sync())
-	if got, err := bySendfile(int(reader.Fd()), 0); string(got) != "first" {
+	if got, err := bySendfile(int(reader.Fd()), 0); !slices.Contains(allowedBeforeFstat, string(got)) {
 		t.Errorf("before the fstat it sent %q, %v", got, err)
 	}
 	_, err = reader.Stat()

@@ -28,6 +28,14 @@ func runGuardTests(t *testing.T, g *gridtest.Grid) {
 		{"a planted link is not followed", plantedLinkIsNotFollowed},
 		{"a planted file is not taken for a new one", plantedFileIsNotTaken},
 	})
+	t.Run("with the kernel's checks", func(t *testing.T) {
+		runEach(t, twins{mountAgain(t, g, "--protect-sticky").dir, there}, []twinTest{
+			{"a closed directory cannot be watched", closedDirectoryCannotBeWatched},
+			{"no way opens a FIFO against its mode", fifoIsNotOpenedAgainstItsMode},
+			{"a planted link is not followed", plantedLinkIsNotFollowed},
+			{"a planted file is not taken for a new one", plantedFileIsNotTaken},
+		})
+	})
 	t.Run("without the kernel's checks", func(t *testing.T) {
 		runPermissionTests(t, twins{mountAgain(t, g, "--default-permissions=false").dir, there})
 	})

@@ -7,9 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -160,5 +162,29 @@ func TestX2230ANewModeFailsNoCallThatHasTheRootLocked(t *testing.T) {
 		renamed := root.join(fmt.Sprint("renamed", i))
 		must(t, os.Rename(mappedHereAndChangedThere(dir).there, renamed.there))
 		must(t, os.WriteFile(renamed.here, nil, 0o644))
+	}
+}
+
+// A daemon has the file open, and the program that opened it has exited. The kernel has dropped its old name.
+func TestX3559NorDoesANewModeOfADaemonsRenamedFile(t *testing.T) {
+	knownbug.Open(t, "X3559")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	root := twins{mountAgain(t, g).dir, g.Mount(gridtest.North)}
+	file, renamed := root.join("file"), root.join("renamed")
+	must(t, os.WriteFile(file.there, make([]byte, 5000), 0o644))
+	finish := startJob(t, `exec python3 -c "$1" "$2"`, `import mmap, os, sys
+pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 5000, mmap.MAP_PRIVATE | mmap.MAP_POPULATE, mmap.PROT_READ)
+if os.fork(): os._exit(0)
+print(flush=True); input()`, file.here)
+	defer finish()
+	must(t, errors.Join(os.Rename(file.there, renamed.there), os.Truncate(renamed.there, 100), os.Chmod(renamed.there, 0o755)))
+	wantError(t, unix.Stat(file.here, new(unix.Stat_t)), unix.ENOENT)
+	began := time.Now()
+	must(t, os.WriteFile(renamed.here, nil, 0o644))
+	if took := time.Since(began); took > 8*time.Second {
+		t.Errorf("it took %v", took)
 	}
 }

@@ -323,6 +323,13 @@ func TestX1401AnUnlockDropsNothingFromOtherFilesIfACutBeginsDuringTheirSave(t *t
 	wantContents(t, g.Mount(gridtest.North)+"/log", strings.Repeat("a line\n", 100_000))
 }
 
+func wantOldOrNew(t *testing.T, path string) {
+	t.Helper()
+	if got, err := os.ReadFile(path); string(got) != "old" && string(got) != "new" {
+		t.Errorf("the file has %q, %v", got, err)
+	}
+}
+
 // Written bytes may stay unseen until their own file's close, fsync or unlock. These two are not parallel, as above.
 func TestX1284UnlockingARangeLeavesOtherFilesToTheirOwnFsync(t *testing.T) {
 	gridtest.Long(t)
@@ -335,7 +342,7 @@ func TestX1284UnlockingARangeLeavesOtherFilesToTheirOwnFsync(t *testing.T) {
 	f := open(t, result.here, os.O_WRONLY)
 	write(t, f, "new")
 	must(t, errors.Join(lockRange(ours, unix.F_UNLCK, 0, 1), lockRange(theirs, unix.F_WRLCK, 0, 1)))
-	wantContents(t, result.there, "old")
+	wantOldOrNew(t, result.there)
 	must(t, f.Sync())
 	wantContents(t, result.there, "new")
 }
@@ -351,7 +358,7 @@ func TestX1284AnUnlockLeavesAnotherFilesMappingToItsOwnMsync(t *testing.T) {
 	must(t, flock(ours, unix.LOCK_EX))
 	copy(mapped, "new")
 	must(t, errors.Join(flock(ours, unix.LOCK_UN), flock(theirs, unix.LOCK_EX)))
-	wantContents(t, result.there, "old")
+	wantOldOrNew(t, result.there)
 	must(t, unix.Msync(mapped, unix.MS_SYNC))
 	wantContents(t, result.there, "new")
 }

@@ -6,12 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -52,7 +54,7 @@ func punchPage(f *os.File, page int) error {
 	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(page)*size, size)
 }
 
-// What a case loses, if that is not one page.
+// What a case may lose, if that is not one page.
 const (
 	noPage   = -1
 	allPages = -2
@@ -114,8 +116,28 @@ var whilePinned = map[string]struct {
 // A pin is out of the mount's sight. Here it is another mount's read. Its bytes are saved, but for the
 // pages that have to be dropped while it is under way. See journal/bugs/X30-pins-that-the-mount-cannot-see.md.
 func TestX30PinnedPagesThatNobodyChangesAreKept(t *testing.T) {
-	t.Parallel()
 	gridtest.Long(t)
+	fillPinnedPages(t, true)
+}
+
+func TestX30NoPinnedPageIsLost(t *testing.T) {
+	knownbug.Open(t, "X30")
+	gridtest.Long(t)
+	fillPinnedPages(t, false)
+}
+
+// excuseLoss clears the pages of want that may have been lost, and were.
+func excuseLoss(want, got []byte, lost int) {
+	size := os.Getpagesize()
+	for page := range pinnedPages {
+		if last := (page+1)*size - 1; (lost == page || lost == allPages) && got[last] == 0 {
+			clear(want[page*size:][:size])
+		}
+	}
+}
+
+func fillPinnedPages(t *testing.T, mayLose bool) {
+	t.Parallel()
 	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
 	page := os.Getpagesize()
 	data := bytes.Repeat([]byte("a source"), pinnedPages*page/8)
@@ -143,10 +165,10 @@ func TestX30PinnedPagesThatNobodyChangesAreKept(t *testing.T) {
 				if kind == "an old one" {
 					lost = test.lostOnOldKernel
 				}
-				if lost == allPages {
-					clear(want)
-				} else if lost != noPage {
-					clear(want[lost*page:][:page])
+				if mayLose || strings.HasPrefix(meanwhile, "a hole") { // which may count as the later of the two
+					excuseLoss(want, memory, lost)
+				}
+				if lost >= 0 {
 					want[lost*page] = memory[lost*page] // which the case may have written
 				}
 				wantFilled := func(want []byte) {

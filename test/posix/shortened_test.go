@@ -15,17 +15,25 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // besideATruncator has readers and a writer use a file on one mount, while another mount empties it and appends.
 // Nobody writes a zero or leaves a hole, so no read may give a zero. A read of the page cache may give way with EINTR, but few do.
 func besideATruncator(t *testing.T, flags int, sizes []int, mountFlags ...string) {
-	besideATruncatorOf(t, "", flags, sizes, mountFlags...)
+	var mayGiveWay int64
+	if slices.Contains(mountFlags, "--old-kernel") {
+		mayGiveWay = 500 // because of X3551
+	}
+	besideATruncatorOf(t, "", preadStart, mayGiveWay, flags, sizes, mountFlags...)
 }
 
-// besideATruncatorOf is given what the file has when the readers open it, which is before the writers do.
-func besideATruncatorOf(t *testing.T, contents string, flags int, sizes []int, mountFlags ...string) {
+func preadStart(fd int, buf []byte) (int, error) { return unix.Pread(fd, buf, 0) }
+
+// besideATruncatorOf is given what the file has when the readers open it, which is before the writers do,
+// and how many reads may give EINTR.
+func besideATruncatorOf(t *testing.T, contents string, read func(int, []byte) (int, error), mayGiveWay int64, flags int, sizes []int, mountFlags ...string) {
 	g := gridtest.Start(t, "--stores=2")
 	file := twins{g.AddMount(gridtest.North, mountFlags...), g.Mount(gridtest.South)}.fresh(t).join("f")
 	save(t, file.there, contents)
@@ -47,8 +55,8 @@ func besideATruncatorOf(t *testing.T, contents string, flags int, sizes []int, m
 	for range 3 {
 		buf := make([]byte, 128<<10)
 		repeat(file.here, os.O_RDONLY, 0, func(fd int) error {
-			n, err := unix.Pread(fd, buf, 0)
-			if reads.Add(1); errors.Is(err, unix.EINTR) && slices.Contains(mountFlags, "--old-kernel") {
+			n, err := read(fd, buf)
+			if reads.Add(1); errors.Is(err, unix.EINTR) {
 				gaveWay.Add(1)
 			} else if err != nil {
 				return err
@@ -80,7 +88,7 @@ func besideATruncatorOf(t *testing.T, contents string, flags int, sizes []int, m
 	if bytesRead.Load() == 0 {
 		t.Error("nothing was read")
 	}
-	if t.Logf("%d of %d reads gave way", gaveWay.Load(), reads.Load()); gaveWay.Load() > reads.Load()/4 {
+	if t.Logf("%d of %d reads gave way", gaveWay.Load(), reads.Load()); gaveWay.Load() > min(mayGiveWay, reads.Load()/4) {
 		t.Error("that is too many")
 	}
 }
@@ -112,7 +120,24 @@ func TestX1800NoSizeCutsAWriteThroughThePageCache(t *testing.T) {
 func TestX2250AReadOfALargeFileIsNotInterrupted(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
-	besideATruncatorOf(t, filled('x', 2<<20), os.O_WRONLY|os.O_APPEND, []int{10, 5000})
+	besideATruncatorOf(t, filled('x', 2<<20), preadStart, 0, os.O_WRONLY|os.O_APPEND, []int{10, 5000})
+}
+
+func TestX3551NoReadOfThePageCacheIsInterrupted(t *testing.T) {
+	knownbug.Open(t, "X3551")
+	gridtest.Long(t)
+	t.Parallel()
+	besideATruncatorOf(t, "", preadStart, 0, os.O_WRONLY|os.O_APPEND, []int{10, 5000}, "--old-kernel")
+}
+
+func TestX3551NoSendfileIsInterrupted(t *testing.T) {
+	knownbug.Open(t, "X3551")
+	gridtest.Long(t)
+	t.Parallel()
+	besideATruncatorOf(t, "", func(fd int, buf []byte) (int, error) {
+		sent, err := bySendfile(fd, 0)
+		return copy(buf, sent), err
+	}, 0, os.O_WRONLY|os.O_APPEND, []int{10, 5000})
 }
 
 func oneWriteIsOneSave(t *testing.T, mountFlags ...string) {

@@ -8,10 +8,17 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A wide job pauses in more large files than there is room to stream, and then goes on with some.
-func TestAWideJobWaitsAndNeverFails(t *testing.T) {
+// withAndWithoutTimer runs a test as clients run, and again with no background save to relieve the writer.
+func withAndWithoutTimer(t *testing.T, test func(t *testing.T, g *grid, here, there *Engine)) {
 	g := startGrid(t)
-	here, there := g.patientEngine(t), g.engine(t)
+	t.Run("with the timer", func(t *testing.T) { test(t, g, g.engine(t), g.engine(t)) })
+	t.Run("without", func(t *testing.T) { test(t, g, g.patientEngine(t), g.engine(t)) })
+}
+
+// A wide job pauses in more large files than there is room to stream, and then goes on with some.
+func TestAWideJobWaitsAndNeverFails(t *testing.T) { withAndWithoutTimer(t, runWideJob) }
+
+func runWideJob(t *testing.T, g *grid, here, there *Engine) {
 	here.limits.lead, here.space.memoryLimit = 1<<20, 1<<20
 	start := noise(1, storeclient.SmallBlob+1)
 	var open []*Handle
@@ -36,10 +43,10 @@ func TestAWideJobWaitsAndNeverFails(t *testing.T) {
 }
 
 // Alice leaves ever more files open, while Bob has one.
-func TestAUserWhoFillsTheSpoolWaitsAndOthersDoNot(t *testing.T) {
+func TestAUserWhoFillsTheSpoolWaitsAndOthersDoNot(t *testing.T) { withAndWithoutTimer(t, fillSpool) }
+
+func fillSpool(t *testing.T, g *grid, here, there *Engine) {
 	const limit, size = 1 << 20, 100_000
-	g := startGrid(t)
-	here, there := g.patientEngine(t), g.engine(t)
 	here.space.memoryLimit, here.space.shares.limit = 1, limit
 	write := func(who *wire.Caller) *Handle {
 		h, err := here.Create(t.Context(), who, g.newName(), readWrite)
@@ -55,7 +62,13 @@ func TestAUserWhoFillsTheSpoolWaitsAndOthersDoNot(t *testing.T) {
 			t.Fatalf("the spool holds %d bytes", spooled)
 		}
 	}
-	if _, sealed := bobs.last.buffers[0].length(); sealed {
+	if here.savesInBackground() { // and so seals Bob's bytes too
+		waitUntil(t, "a save in the background", func() bool {
+			saved := reopen(t, there, bobs, Flags{Read: true, Private: true})
+			defer saved.Discard()
+			return saved.Attr().Size == size
+		})
+	} else if _, sealed := bobs.last.buffers[0].length(); sealed {
 		t.Error("Bob's file was made to give way")
 	}
 	check(t, bobs.Flush(t.Context()))

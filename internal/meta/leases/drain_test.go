@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // wants has a change take holdA from an account's session.
@@ -100,6 +101,17 @@ func TestX164APretendedBacklogEndsWithAnEviction(t *testing.T) {
 	s.want("its refusal", rival.Refusal(), nil)
 	s.wait(time.Hour)
 	s.want("another hold", s.table.MayHold(s.now, mallory, 11, 2), false)
+}
+
+func TestX3553APretendedBacklogEndsWithNoAdministrator(t *testing.T) {
+	knownbug.Open(t, "X3553")
+	s := newStory(t)
+	mallory := s.mount("mallory")
+	s.want("granted", s.caches(mallory, holdA), true)
+	rival := s.wants("rival", "mallory")
+	s.sendsFor(mallory, 2*time.Minute)
+	s.resumes("rival")
+	s.want("its refusal", rival.Refusal(), nil)
 }
 
 func TestX164AnEvictedHolderCannotReclaimOnAnotherStream(t *testing.T) {

@@ -42,18 +42,15 @@ func TestAPutLeavesTheOldFileToItsOtherNames(t *testing.T) {
 	c.reclaimAll()
 }
 
-// The chmod had not returned when the overwrite was made, so it may count as the earlier of the two. It is
-// the race that a chmod has with rsync on a local disk.
-func TestX1305AChangeThatRacesWithAnOverwriteStaysWithTheFileThatItFound(t *testing.T) {
+func TestX1305AChangeThatRacesWithAnOverwriteIsRefused(t *testing.T) {
 	c := newGrid(t).root
 	c.ok(c.putOf("f", "first", wire.Create_OVERWRITE))
 	c.ok(c.linkOf("f", "snapshot"))
-	chmod := c.chmodOf("f", 0o400)
-	chmod.ByName = true
+	chmod, before := c.chmodOf("f", 0o400), c.stat("f").Mode
+	chmod.ByName, chmod.LastName = true, &wire.LastName{Dir: wire.RootIno, Name: []byte("f")}
 	c.ok(c.putOf("f", "second", wire.Create_OVERWRITE))
-	before := c.stat("f").Mode
-	c.ok(chmod)
-	equal(t, "the old file's permissions", c.stat("snapshot").Mode&0o777, 0o400)
+	c.refused(wire.Gone, chmod)
+	equal(t, "the old file's mode", c.stat("snapshot").Mode, before)
 	equal(t, "the new file's mode", c.stat("f").Mode, before)
 }
 

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // A pipe is a link with one queue, fed by senders who take all that the governor allows.
@@ -179,6 +181,20 @@ func TestX1941ABusyServerAtTheFarEndIsNotAFullLink(t *testing.T) {
 		p.run(10 * time.Second)
 		if share, _ := p.run(time.Minute); share < 0.9 {
 			t.Errorf("beside a server whose run queue is %v, it used %.2f%% of the link", wait, 100*share)
+		}
+	}
+}
+
+// Something between the servers is starved of processors, as a virtual router may be. The link has room, and neither server's timers are late.
+func TestX1745ADelayThatIsNoQueueDoesNotStopTransfers(t *testing.T) {
+	knownbug.Open(t, "X1745")
+	for _, wait := range []time.Duration{15 * time.Millisecond, 400 * time.Millisecond} {
+		p := newPipe(1000, 9*time.Millisecond)
+		p.run(5 * time.Second)
+		p.farWait = wait
+		p.run(150 * time.Second)
+		if share, _ := p.run(10 * time.Second); share < 0.25 {
+			t.Errorf("with a delay of %v, it used %.2f%% of an empty link", wait, 100*share)
 		}
 	}
 }

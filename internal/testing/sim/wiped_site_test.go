@@ -2,8 +2,10 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // Southmere's disks are all lost. The voters that restart cannot be told from old disks that have missed Southmere's last epoch.
@@ -26,7 +28,20 @@ func TestX1770AWipedSiteCannotVouchForRestartedVoters(t *testing.T) {
 	}
 }
 
-// This is why: Southmere did go on alone, and no disk that is left knows of it.
+// A witness that has run throughout could vouch for the others, if it were told of every membership.
+func TestX3554AWitnessThatNeverStoppedStandsInForAWipedSite(t *testing.T) {
+	knownbug.Open(t, "X3554")
+	tell(t, func(s story) {
+		s.Kill(N1, N2)
+		s.Wipe(S1, S2)
+		s.WipeStores(southStores...)
+		s.StartStores(southStores...)
+		s.Start(all...)
+		s.expect(s.writesWithin(time.Minute), "a primary")
+	})
+}
+
+// This is why they wait: Southmere did go on alone, and no disk that is left knows of it.
 func TestX1770AStaleSiteDoesNotTakeOverFromAWipedOne(t *testing.T) {
 	tell(t, func(s story) {
 		s.deafStores = true

@@ -1,6 +1,8 @@
 package provision
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -92,5 +94,37 @@ func TestANewStoreIsSetUpLikeItsNeighbours(t *testing.T) {
 	}
 	if got = LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e3:5400"}); got.Metrics != "e3:7401" {
 		t.Errorf("where its metrics would have another store's port, it is %+v", got)
+	}
+}
+
+func TestX3510AReplacementThatFailsLeavesTheCredential(t *testing.T) {
+	plan, err := machines().Plan(t.TempDir())
+	if err == nil {
+		_, err = Create(plan, time.Hour)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Nodes that are inline tables can be read, but not edited.
+	text, _ := os.ReadFile(plan.Path())
+	tables := strings.Split(string(text), "[[node]]")
+	inline := "node = ["
+	for _, table := range tables[1:] {
+		inline += "{" + strings.ReplaceAll(strings.TrimSpace(table), "\n", ",") + "},"
+	}
+	if err := os.WriteFile(plan.Path(), []byte(inline+"]\n"+tables[0]), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	g, err := config.Load(plan.Path())
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := g.Nodes[0]
+	before, _ := os.ReadFile(g.Credential(node.Name))
+	if Replace(g, node) == nil {
+		t.Fatal("the configuration was edited")
+	}
+	if after, err := os.ReadFile(g.Credential(node.Name)); err != nil || !bytes.Equal(before, after) {
+		t.Errorf("the credential has changed: %v", err)
 	}
 }

@@ -1,13 +1,17 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/durable"
 )
 
 // Replace puts a new machine in the place of the node with its name. It writes a new
@@ -38,17 +42,27 @@ func Replace(grid *config.Grid, node config.Node) error {
 	if err != nil {
 		return err
 	}
-	return grid.Update(func(now *config.Grid) error {
+	// The old credential stays until the configuration has shut it out, and the new one is known to fit on the disk before that.
+	path := grid.Credential(node.Name)
+	staged := fmt.Sprintf("%s.new-%d", path, os.Getpid())
+	if err := credential.Save(staged); err != nil {
+		return err
+	}
+	err = grid.Update(func(now *config.Grid) error {
 		at := slices.Index(now.Nodes, grid.Nodes[i])
 		if at < 0 {
 			return fmt.Errorf("%s has been changed in %s meanwhile; look at that, and try again", node.Name, now.Path())
 		}
 		now.Nodes[at] = node
-		if err := now.Validate(); err != nil {
-			return err
-		}
-		return credential.Save(grid.Credential(node.Name))
+		return nil
 	})
+	if err != nil {
+		return errors.Join(err, os.Remove(staged))
+	}
+	if err := os.Rename(staged, path); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 // MovedWith returns an address on the host of to, if it was on the host of from.

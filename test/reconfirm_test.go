@@ -93,3 +93,43 @@ func TestS10ACloseThatWaitsForACopyDoesNotSucceedWithoutIt(t *testing.T) {
 		closeWhileOwedTo(t, createImpatiently, 16<<20, func(*gridtest.Grid) {})
 	})
 }
+
+func TestX3454ARenameThatWaitsForACopyLetsOthersPass(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--stores=2")
+	at := func(name string) string { return filepath.Join(g.Mount(gridtest.North), name) }
+	succeed(t, errors.Join(os.MkdirAll(at("ada/done"), 0o755), os.MkdirAll(at("bob/done"), 0o755), os.WriteFile(at("bob/note"), nil, 0o644)))
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	const size = 40 << 20 // five minutes of the link
+	succeed(t, os.WriteFile(at("ada/log"), noise(size), 0o644))
+	g.Run("lab", "link", "--mbit", "1")
+	g.Start(gridtest.South)
+	g.WaitFor("two-site mode", inMode(status.TwoSite))
+	fastLink := g.Prepare("lab", "link", "--mbit", "1000") // a process that was made later would close a copy of the descriptor
+
+	log, err := os.OpenFile(at("ada/log"), os.O_WRONLY|os.O_APPEND, 0)
+	succeed(t, err)
+	defer log.Close()
+	_, err = log.WriteString("x")
+	succeed(t, err)
+	slow, other := make(chan error, 1), make(chan error, 1)
+	go func() { slow <- os.Rename(at("ada/log"), at("ada/done/log")) }()
+	time.Sleep(2 * time.Second)
+	go func() { other <- os.Rename(at("bob/note"), at("bob/done/note")) }()
+	select {
+	case err := <-other:
+		if err != nil || len(slow) > 0 {
+			t.Errorf("the other move gave %v; the log's had ended: %v", err, len(slow) > 0)
+		}
+	case <-time.After(time.Minute):
+		t.Error("a move in another tree waits for the log's copy")
+	}
+	_, err = fastLink()
+	succeed(t, errors.Join(err, <-slow))
+	info, err := g.Client(gridtest.North).Stat(t.Context(), "ada/done/log")
+	if succeed(t, err); info.Size() != size+1 {
+		t.Errorf("the log was published with %d bytes", info.Size())
+	}
+}

@@ -1,4 +1,4 @@
-"""While a site catches up, one job's rename of its open file holds up every other move between directories on that mount.
+"""While a site catches up, one job's `renameat` of its open file, by two bare names, holds up every other move between directories on that mount.
 That lasts until the whole file has crossed. In the control the job closes the file first, which takes as long."""
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +17,8 @@ def story(twinfs: str, trigger: bool) -> None:
         bring_back(grid, "southmere", mbit=16)
 
         job.run(f"fd = os.open('{top}/ada/log', os.O_WRONLY | os.O_APPEND); os.write(fd, b'one more line')")
-        rename = f"os.rename('{top}/ada/log', '{top}/ada/done/log')"
+        job.run(f"here, there = os.open('{top}/ada', os.O_PATH), os.open('{top}/ada/done', os.O_PATH)")
+        rename = "os.rename('log', 'log', src_dir_fd=here, dst_dir_fd=there)"
         with ThreadPoolExecutor() as pool:
             rotated = pool.submit(job.run, rename if trigger else f"os.close(fd); {rename}")
             time.sleep(1)

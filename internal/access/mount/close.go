@@ -137,7 +137,7 @@ func (l liveChanges) saveBeforeRename(c *call, dir *node, name string, toDir *no
 			} else if !c.fs.awaitsWriteBack && n.Attr.Load().Nlink == 1 { // so this rename does not have its lock
 				c.inKernel(n).writeBack(caller.Locked)
 			}
-			if err := cmp.Or(l.saveBeforeChange(c, n), n.failedWriter()); err != nil {
+			if err := cmp.Or(l.saveOrStartAgain(c, n), n.failedWriter()); err != nil {
 				return err
 			}
 		case isDir && n.Attr.Load().Nlink > 1:

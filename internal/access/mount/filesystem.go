@@ -82,7 +82,7 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		kernelJudges: o.DefaultPermissions,
 		direct:       !o.OldKernel,
 		nodes:        nodes.NewTable(cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: unix.S_IFDIR}), newNode),
-		names:        namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}},
+		names:        namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}, nodes.Retries[slowRename]{Now: time.Now}},
 		doubts:       doubtTable{byReader: map[reader]*doubts{}},
 		rights:       rightsChecker{o.Protected},
 		drops:        make(chan struct{}, maxDrops),

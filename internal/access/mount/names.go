@@ -27,6 +27,7 @@ func (l *live) lookup(c *call, name string) (stat, error) {
 
 func (l *live) find(c *call, dir *node, name string) (stat, error) {
 	fs := l.fs
+	fs.names.awaitSlowSave(c)
 	defer fs.untold.beginLookup(c, name)()
 	toLink := fs.paths.linkBehind(c, dir, name)
 	sought := fs.names.retries.Seeks(c.from.Pid, name) // now, since a failover can outlast the record of the try

@@ -15,6 +15,8 @@ import (
 type namer struct {
 	sightings nodes.Sightings
 	retries   nodes.Retries[caller.Call]
+
+	slowRenames nodes.Retries[slowRename]
 }
 
 // found returns the node for what a look-up has found, with one more reference.

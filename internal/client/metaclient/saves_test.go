@@ -52,11 +52,10 @@ func TestX3475ANewClientWaitsForAFarServerThatHasShakenHands(t *testing.T) {
 		startMarooned(g, r)
 		setPulse(r, scriptedPulse{accepted: true}, south1)
 		time.AfterFunc(1600*time.Millisecond, func() { setPulse(r, scriptedPulse{accepted: true, greeted: true}, south1) })
-		for range 4 {
-			if time.Sleep(800 * time.Millisecond); r.Writable() != nil {
-				t.Fatalf("the client has given up: %v", r.Writable())
-			}
-		}
+		within(t, 4*time.Second, 10*time.Second, func() {
+			_, err := r.Do(t.Context(), change("a"))
+			wantKind(t, err, wire.ReadOnly)
+		})
 	})
 }
 

@@ -141,10 +141,15 @@ func (c *Call) String() string {
 
 func clock(t int64) string { return time.Unix(0, t).Format("15:04:05.000") }
 
+// A Span is a stretch of time.
+type Span struct{ Start, End int64 }
+
 // History is all that was recorded.
 type History struct {
 	// SearchSteps, unless zero, bounds the search for each file's order. In virtual time no time-out would.
 	SearchSteps int
+	// Sourceless has the times, none overlapping, in which all of a blob's copies at the sites in sync may be on stores that are down.
+	Sourceless []Span
 
 	Calls    []*Call
 	Rounds   []*Round

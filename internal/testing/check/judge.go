@@ -166,9 +166,22 @@ func (j *judge) call(c *Call) {
 	case c.Op == Mark && j.markedOrInDoubt(c) != 2 && !j.allowed(c, func(a faults.Allowance) bool { return a.SingleSite }):
 		j.broke(Marked, "with both sites up, %v", c)
 	}
-	if time.Duration(c.End-c.Start) > patience {
+	if took := time.Duration(c.End - c.Start); took > patience && took-j.waitForSource(c) > patience {
 		j.broke(Available, "a call hung: %v", c)
 	}
+}
+
+// waitForSource returns how long a save may have waited "for the copy to come back", as docs/promises.md
+// has it. A mark's time takes in that of its save.
+func (j *judge) waitForSource(c *Call) (waited time.Duration) {
+	const longest = 10 * time.Minute
+	if c.Op != Save && c.Op != Append && c.Op != Count && c.Op != Mark {
+		return 0
+	}
+	for _, s := range j.Sourceless {
+		waited += time.Duration(max(min(s.End, c.End)-max(s.Start, c.Start), 0))
+	}
+	return min(waited, longest)
 }
 
 // markedOrInDoubt counts the sites that a mark names, and those that it may leave out: a store

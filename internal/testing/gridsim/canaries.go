@@ -29,7 +29,8 @@ import (
 //   - While status says that all is safe, both sites have each file on a disk that works.
 type canaries struct {
 	*run
-	all []*canary
+	all     []*canary
+	oneSite bool // at most, was in sync at the last look
 }
 
 type canary struct {
@@ -250,6 +251,7 @@ func (c *canaries) watch(ctx context.Context) {
 		known, asked := slices.Clone(c.all), time.Now()
 		r := c.status(ctx)
 		s := c.checkKept()
+		c.oneSite = r.Mode != status.TwoSite
 		// Rot counts from when it happens, but cannot be known until the copy is read.
 		if !r.Healthy() || r.SingleSiteFiles > 0 || asked.Sub(c.lastFault) < noticeTime || c.rotted {
 			continue

@@ -95,6 +95,7 @@ type run struct {
 
 	suspicions []suspicion
 	pauses     []pause
+	sourceless []check.Span
 	firstSaved map[string]time.Time // of the probes' files
 	lockTurns  int
 	sharings   int
@@ -218,6 +219,7 @@ func (r *run) startSideWork(ctx context.Context) error {
 		r.side.Go(func() { r.canaries.lay(ctx, open) })
 	}
 	r.side.Go(func() { r.canaries.watch(ctx) })
+	r.side.Go(func() { r.watchSources(ctx) })
 	for range oneOf(1, 1, 4) {
 		r.side.Go(func() { r.share(ctx) })
 	}
@@ -299,7 +301,7 @@ func (r *run) suspect(since time.Time, excuses func(faults.Episode) bool, format
 }
 
 func (r *run) judge(history *check.History) {
-	history.SearchSteps = 5_000_000
+	history.SearchSteps, history.Sourceless = 5_000_000, r.sourceless
 	verdict := check.Judge(history, 0)
 	r.trace.printf("%d calls were made through the mount that writes behind, which lost %d changes", verdict.Behind, verdict.LostBehind)
 	for _, v := range verdict.Violations {

@@ -25,27 +25,20 @@ func duCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolP("human-readable", "h", false, "as always")
 	cmd.Flags().BoolP("summarize", "s", false, "as always")
 	asJSON := cmd.Flags().Bool("json", false, "print each total as a line of JSON")
-	return a.commandOnGridOrMount(cmd, followsLink, true, func(ctx context.Context, c *client.Client, args []string) error {
-		var unreadable int64
-		for _, arg := range args {
-			hide := showWalk(c)
-			u, err := c.Usage(ctx, gridPath(arg))
-			hide()
-			name := a.shown(gridPath(arg))
-			switch unreadable += u.Unreadable; {
-			case err != nil:
-			case *asJSON:
-				err = writeJSON(cmd.OutOrStdout(), map[string]any{"path": name, "bytes": u.Bytes, "files": u.Files, "unreadable": u.Unreadable})
-			default:
-				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%10s  %16s  %s\n", human.Bytes(u.Bytes), human.Count(u.Files, "file"), human.Printable(name))
-			}
-			if err != nil {
-				return err
-			}
+	return a.commandOnEachPath(cmd, followsLink, true, func(ctx context.Context, c *client.Client, name string) error {
+		hide := showWalk(c)
+		u, err := c.Usage(ctx, name)
+		hide()
+		switch name = a.shown(name); {
+		case err != nil:
+		case *asJSON:
+			err = writeJSON(cmd.OutOrStdout(), map[string]any{"path": name, "bytes": u.Bytes, "files": u.Files, "unreadable": u.Unreadable})
+		default:
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%10s  %16s  %s\n", human.Bytes(u.Bytes), human.Count(u.Files, "file"), human.Printable(name))
 		}
-		if unreadable > 0 {
-			return fmt.Errorf("the totals leave out what you may not read, in %s; check the modes, and --credential", human.Count(unreadable, "place"))
+		if err == nil && u.Unreadable > 0 {
+			return fmt.Errorf("the totals leave out what you may not read, in %s; check the modes, and --credential", human.Count(u.Unreadable, "place"))
 		}
-		return nil
+		return err
 	})
 }

@@ -57,7 +57,7 @@ For a mount's user, they are whole paths on that mount.
 		return nil
 	}
 	a.fileCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		starts, err := a.gridPaths(ctx, starts, takesLink, true)
+		starts, refusals, err := a.gridPaths(ctx, starts, takesLink, true)
 		if err != nil {
 			return err
 		}
@@ -69,7 +69,10 @@ For a mount's user, they are whole paths on that mount.
 		if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() { // or the list itself shows the progress
 			defer showWalk(c)()
 		}
-		for _, written := range starts {
+		for i, written := range starts {
+			if f.note(refusals[i]); refusals[i] != nil {
+				continue
+			}
 			name := gridPath(written)
 			entry, err := c.Lookup(ctx, name)
 			if err == nil {

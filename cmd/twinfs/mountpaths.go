@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -51,36 +52,45 @@ func (a *app) agentOfPaths(ctx context.Context, written []string) (*agent.Client
 	return a.agentAt(ctx, written)
 }
 
-// commandOnGridOrMount is commandOnGrid, for a command that also takes a mount's paths. Run is given the grid's.
-func (a *app) commandOnGridOrMount(cmd *cobra.Command, last linkRule, walks bool, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+// commandOnEachPath is commandOnGrid, for a command that also takes a mount's paths. Run is given the grid's, as by eachPath.
+func (a *app) commandOnEachPath(cmd *cobra.Command, last linkRule, walks bool, run func(ctx context.Context, c *client.Client, name string) error) *cobra.Command {
 	return a.orOnMount(a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		args, err := a.gridPaths(ctx, args, last, walks)
+		args, refusals, err := a.gridPaths(ctx, args, last, walks)
 		if err != nil {
 			return err
 		}
-		return run(ctx, c, args)
+		return eachPath(cmd, args, func(name string) error {
+			refusal := refusals[0]
+			if refusals = refusals[1:]; refusal != nil {
+				return refusal
+			}
+			return run(ctx, c, name)
+		})
 	}), a.agentOfPaths)
 }
 
 // gridPaths returns the grid's paths for those that a user wrote. To a mount's user, a path without twinfs: is a local one.
-// Walks says that the command goes on to all that is below them.
-func (a *app) gridPaths(ctx context.Context, written []string, last linkRule, walks bool) (meant []string, err error) {
-	through := agent.From(ctx)
+// Walks says that the command goes on to all that is below them. A path that the kernel keeps the user from has a refusal
+// instead. One that the command cannot take is an error, since the others may have been misunderstood too.
+func (a *app) gridPaths(ctx context.Context, written []string, last linkRule, walks bool) (meant []string, refusals []error, err error) {
+	through, refusals := agent.From(ctx), make([]error, len(written))
 	if through == nil {
-		return written, a.checkGridPaths(ctx, written)
+		return written, refusals, a.checkGridPaths(ctx, written)
 	}
-	for _, name := range written {
+	for i, name := range written {
 		if name == "" || onGrid(name) {
 			err = checkPath(name)
 		} else if name, err = gridPathThrough(through, name, last); err == nil && walks {
 			err = checkNothingMounted(through, name)
 		}
-		if err != nil {
-			return nil, err
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ELOOP) || errors.Is(err, agent.ErrOffMount) {
+			refusals[i] = err
+		} else if err != nil {
+			return nil, nil, err
 		}
 		meant = append(meant, name)
 	}
-	return meant, nil
+	return meant, refusals, nil
 }
 
 // gridPathThrough returns twinfs:PATH for a local path, which must lead to the agent's mount. A final "/" or "/." is kept.

@@ -28,25 +28,23 @@ func rmCommand(a *app) *cobra.Command {
 	recursiveFlag(cmd, recursive, "remove directories and all that is in them")
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return refuseLinksAsDirs(args) }
-	return a.commandOnGridOrMount(cmd, takesLink, true, func(ctx context.Context, c *client.Client, args []string) error {
-		defer showWalk(c)()
-		return eachPath(cmd, args, func(name string) error {
-			info, err := c.Lstat(ctx, name)
-			switch {
-			case *force && errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale):
-				err = nil
-			case err != nil:
-			case a.shownOn != nil && path.Clean(name) == a.shownOn.GridPath("."):
-				err = fmt.Errorf("%s is the top of the mount; name what is in it", a.shown(name))
-			case *recursive:
-				err = c.RemoveAll(ctx, name)
-			case info.IsDir():
-				err = fmt.Errorf("%s is a directory; give -r to remove it and all that is in it", a.shown(name))
-			default:
-				err = c.Remove(ctx, name)
-			}
-			return err
-		})
+	return a.commandOnEachPath(cmd, takesLink, true, func(ctx context.Context, c *client.Client, name string) error {
+		info, err := c.Lstat(ctx, name)
+		switch {
+		case *force && errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale):
+			err = nil
+		case err != nil:
+		case a.shownOn != nil && path.Clean(name) == a.shownOn.GridPath("."):
+			err = fmt.Errorf("%s is the top of the mount; name what is in it", a.shown(name))
+		case *recursive:
+			defer showWalk(c)()
+			err = c.RemoveAll(ctx, name)
+		case info.IsDir():
+			err = fmt.Errorf("%s is a directory; give -r to remove it and all that is in it", a.shown(name))
+		default:
+			err = c.Remove(ctx, name)
+		}
+		return err
 	})
 }
 

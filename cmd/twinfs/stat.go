@@ -24,29 +24,24 @@ func statCommand(a *app) *cobra.Command {
 	}
 	follow := cmd.Flags().BoolP("dereference", "L", false, "follow a symbolic link")
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
-	return a.commandOnGridOrMount(cmd, func(string) bool { return *follow }, false, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnEachPath(cmd, func(string) bool { return *follow }, false, func(ctx context.Context, c *client.Client, name string) error {
 		stat := c.Lstat
 		if *follow {
 			stat = c.Stat
 		}
-		for _, arg := range args {
-			info, err := stat(ctx, gridPath(arg))
-			if err != nil {
-				return err
-			}
-			d, err := describeFile(ctx, c, gridPath(arg), info)
-			switch d.Path = a.shown(d.Path); {
-			case err != nil:
-			case *asJSON:
-				err = writeJSON(cmd.OutOrStdout(), d)
-			default:
-				err = d.writeFields(cmd.OutOrStdout())
-			}
-			if err != nil {
-				return err
-			}
+		info, err := stat(ctx, name)
+		if err != nil {
+			return err
 		}
-		return nil
+		d, err := describeFile(ctx, c, name, info)
+		switch d.Path = a.shown(d.Path); {
+		case err != nil:
+		case *asJSON:
+			err = writeJSON(cmd.OutOrStdout(), d)
+		default:
+			err = d.writeFields(cmd.OutOrStdout())
+		}
+		return err
 	})
 }
 

@@ -40,7 +40,7 @@ Paths are the grid's, or those on a mount, whose users need no credential.`,
 	relative := cmd.Flags().Bool("relative", false, "print paths from the directory that is given")
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
 	a.fileCommand(cmd, func(ctx context.Context, c *client.Client, written []string) error {
-		starts, err := a.gridPaths(ctx, written, followsLink, true)
+		starts, refusals, err := a.gridPaths(ctx, written, followsLink, true)
 		if err != nil {
 			return err
 		}
@@ -55,6 +55,9 @@ Paths are the grid's, or those on a mount, whose users need no credential.`,
 		go func() {
 			defer close(m.lines)
 			for i, start := range starts {
+				if m.fail(refusals[i]); refusals[i] != nil {
+					continue
+				}
 				label := written[i]
 				if agent.From(ctx) == nil || onGrid(label) {
 					label = a.shown(gridPath(label))

@@ -5,4 +5,4 @@
 - **Cause:** the socket served only what was saved.
 - **Fix:** it shows unsaved sizes and times, and reads such a file as `cat` would. The totals that `du` gives for a project are still those of its quota.
 - **Test:** `TestU3...` in `test/posix`.
-- **Cost:** a file with unsaved writes is not read as one generation. If it shrinks meanwhile, the read fails.
+- **Cost:** the read of such a file fails if it is rewritten meanwhile (X3531).

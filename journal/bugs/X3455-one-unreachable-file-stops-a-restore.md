@@ -8,4 +8,4 @@
 - **Cause:** a step that gives such a file its name is committed, and then answered with `Unknown` once `copyPatience` is spent. `snapshotRestore.restore` stops at any error, and so does a rollback at `Unknown`.
 - **Fix:** such a step's answer also has its result, so the restore goes on, and fails at the end. A rollback names such a file as left, and goes on too.
 - **Test:** `TestX3455...`.
-- **Cost:** each step that has such a file waits for it afresh.
+- **Cost:** each step that has such a file waits for it afresh, though not for a save's ten minutes.

@@ -5,5 +5,5 @@
 - **Promise:** `sum` "goes on past a file that it cannot read", and X3027's fix says that of `rm`.
 - **Showed:** on a centre's mount, `twinfs sum a his/m z` printed no sum if `his` was closed, and `twinfs rm` removed nothing. Each named only the one path, and failed. `du` does likewise, also for a link that leads off the mount, and `du` and `stat` stop at a missing path. 0.3.0 does the same.
 - **Cause:** `gridPaths` in `cmd/twinfs/mountpaths.go` returns at its first error, before any path has been worked on.
-- **Fix:** open. Report such a path, go on with the rest, and fail at the end.
-- **Test:** `test/finds/X3532-one-closed-path-stops-the-others.py`.
+- **Fix:** a path that is closed, loops or leads off the mounts is reported, and the command goes on with the rest.
+- **Test:** `TestX3532...` in `test/posix`.

@@ -204,3 +204,32 @@ func TestX3024ACommandGoesByTheMountsNumbers(t *testing.T) {
 	d.says("$twinfs find . -user 7001 | xargs basename -a; $twinfs find . -user $(stat -c %u litter) | xargs basename -a", "thesis litter")
 	d.says(`for f in *; do $twinfs stat $f | grep -c "owner *$(stat -c %u:%g $f)$"; done`, "1 1")
 }
+
+func TestX3532ACommandGoesOnPastAPathThatCannotBeFollowed(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	_, d := newDesk(t)
+	d.says("echo 1 >last; ln -s loop loop", "")
+	for _, command := range []string{"sum", "du", "find", "stat"} {
+		d.refuses("$twinfs "+command+" loop/a missing last", "last")
+	}
+	d.refuses("$twinfs rm loop/a last", "loop/a")
+	d.says("ls", "loop")
+}
+
+func TestX3531ACopyOfUnsavedWritesIsWholeOrFails(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	t.Parallel()
+	_, d := newDesk(t)
+	// The copy is started first, since a child's close of an inherited descriptor would save.
+	d.says(`python3 -c 'import os, subprocess
+for offset in 0, 6 << 20:
+    open("state", "w").close()
+    copy = subprocess.Popen("read go; $twinfs cp state - 2>/dev/null", shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    fd = os.open("state", os.O_WRONLY); os.write(fd, b"B" * (6 << 20)); os.pwrite(fd, b"B", 0)
+    copy.stdin.close(); got = copy.stdout.read(1)
+    os.pwrite(fd, b"C" * (6 << 20), offset); os.close(fd)
+    whole = got + copy.stdout.read() == b"B" * (6 << 20)
+    print(whole if copy.wait() == 0 else offset == 0)'`, "True True")
+}

@@ -236,6 +236,12 @@ func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fi
 			return ref, err
 		}
 	}
+	if n.replace == client.Overwrite && to.work != nil && to.info.mode&ownerWrite == 0 { // an earlier run made it read-only
+		if n.attrs, err = withRightsOf(ctx, to, n.attrs); err != nil {
+			return ref, err
+		}
+		n.replace = client.Unlink
+	}
 	if err := checkKept(ctx, to, n.attrs); err != nil {
 		return ref, err
 	}
@@ -255,6 +261,18 @@ func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fi
 		j.bytes.Add(dataBytes)
 	}
 	return ref, nil
+}
+
+// withRightsOf returns a file's owner and rights, with other times.
+func withRightsOf(ctx context.Context, e entry, times attrs) (attrs, error) {
+	old, err := e.dir.listed(ctx, e.info)
+	if err != nil {
+		return attrs{}, err
+	}
+	defer old.close()
+	a, err := rightsOf(ctx, old)
+	a.mode, a.uid, a.exactACLs, a.atime, a.mtime = a.mode.Perm(), &old.info().uid, true, times.atime, times.mtime
+	return a, err
 }
 
 // checkStillNamed fails if a destination that the user named is now in a directory of another name, such as a backup.

@@ -239,3 +239,20 @@ func TestX3031ARepeatedCopyOpensNothingThatHasBeenClosed(t *testing.T) {
 		t.Errorf("the copy has %q: %v", got, err)
 	}
 }
+
+func TestX3533ARepeatedCopyReplacesItsOwnReadOnlyFile(t *testing.T) {
+	plant(t, "src/object")
+	must(t, syscall.Mkfifo("src/progress", 0o600), os.Chmod("src/object", 0o444))
+	if os.Geteuid() == 0 { // who may write to anything
+		const user = 1001
+		must(t, os.Chown(".", user, user), os.Chown("src", user, user), os.Chown("src/object", user, user), syscall.Setresuid(user, user, 0))
+		defer func() { must(t, syscall.Setresuid(0, 0, 0)) }()
+	}
+	_ = New(nil, Options{Recursive: true}).Copy(t.Context(), []string{"src"}, "dst") // it leaves the pipe out
+	must(t, os.Remove("src/progress"), os.Chmod("dst/object", 0o400), os.Chtimes("src/object", time.Time{}, time.Now()))
+	again := New(nil, Options{Recursive: true})
+	if must(t, again.Copy(t.Context(), []string{"src"}, "dst")); again.Totals().Copied != 1 {
+		t.Errorf("the second run did %+v", again.Totals())
+	}
+	wantMode(t, 0o400, "dst/object")
+}

@@ -143,6 +143,9 @@ func Locate(local string) (m Mount, below string, found bool) {
 	return Mount{}, "", false
 }
 
+// ErrOffMount is why FollowLinks fails if a link leads off the mounts.
+var ErrOffMount = errors.New("not on a mount")
+
 const maxSymlinks = 40 // as in Linux
 
 // FollowLinks goes on from Locate, through the symbolic links that are on the mount. The grid would take an absolute one
@@ -155,7 +158,7 @@ func FollowLinks(m Mount, below string, followLast bool) (Mount, string, error) 
 		}
 		var found bool
 		if m, below, found = Locate(next); !found {
-			return m, "", fmt.Errorf("a symbolic link leads to %s, which is not on a mount", next)
+			return m, "", fmt.Errorf("a symbolic link leads to %s, which is %w", next, ErrOffMount)
 		}
 	}
 	return m, "", syscall.ELOOP

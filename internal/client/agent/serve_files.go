@@ -80,7 +80,7 @@ func (s *Server) commit(r *http.Request, put *files.Put, payload []byte) (*wire.
 	return reply, err
 }
 
-// read serves a file until the caller hangs up. That is one generation, unless the mount has unsaved writes to it.
+// read serves a file until the caller hangs up. If the mount has unsaved writes to it, that fails once it is rewritten.
 func (s *Server) read(w http.ResponseWriter, r *http.Request) {
 	frames, out := &frameReader{from: r.Body}, &readReplies{w: w}
 	handle, err := s.openToRead(r, frames)
@@ -89,6 +89,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer handle.Discard()
+	out.rewrites = handle.Rewrites()
 	attr := handle.Attr()
 	out.size = int64(attr.Size)
 	err = out.send(&wire.Reply{Attr: attr, Layout: &wire.Layout{Sites: uint32(handle.Sites())}, Stale: handle.Stale()}, nil)
@@ -122,10 +123,11 @@ func (s *Server) openToRead(r *http.Request, frames *frameReader) (*files.Handle
 type readReplies struct {
 	w            http.ResponseWriter
 	size         int64  // when the file was opened
+	rewrites     uint64 // likewise
 	data, frames []byte // reused
 }
 
-var errShrank = wire.Errorf(wire.Changed, "it was cut short while it was read; try again once it is at rest")
+var errRewritten = wire.Errorf(wire.Changed, "it changed while it was read; try again once it is at rest")
 
 func (o *readReplies) answer(ctx context.Context, handle *files.Handle, kind frameKind, payload []byte) error {
 	var data []byte
@@ -138,7 +140,7 @@ func (o *readReplies) answer(ctx context.Context, handle *files.Handle, kind fra
 		o.data = slices.Grow(o.data[:0], int(length))[:min(length, max(0, o.size-offset))]
 		var n int
 		if n, err = handle.ReadAt(ctx, o.data, offset); err == nil && n < len(o.data) {
-			err = errShrank
+			err = errRewritten
 		} else if err == nil {
 			data = o.data
 		}
@@ -148,6 +150,9 @@ func (o *readReplies) answer(ctx context.Context, handle *files.Handle, kind fra
 		offset, err = handle.SeekHole(ctx, offset)
 	default:
 		err = errMalformed
+	}
+	if handle.Rewrites() != o.rewrites {
+		data, err = nil, errRewritten
 	}
 	return o.send(&wire.Reply{Failure: wire.FailureOf(err), Data: encodeNumbers(offset), Stale: handle.Stale()}, data)
 }

@@ -83,6 +83,17 @@ func (e *Engine) HasUnsaved(ino uint64) bool {
 	return v.latest() != nil
 }
 
+// Rewrites returns a number that rises whenever others may have changed bytes that the handle could already read.
+func (h *Handle) Rewrites() uint64 {
+	v := h.vnode
+	if v.private {
+		return 0
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.moves + v.rewrites
+}
+
 // OpenGeneration returns the generation of the inode's shared vnode, if it has one.
 func (e *Engine) OpenGeneration(ino uint64) (generation uint64, open bool) {
 	v := e.vnodes.find(ino)

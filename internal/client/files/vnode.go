@@ -26,6 +26,7 @@ type vnode struct {
 	newest     uint64 // a later generation than the base's that has been seen to exist
 	epoch      uint64 // the primary's, when the base was last known to be current
 	moves      uint64
+	rewrites   uint64 // edits that did more than add bytes at the end
 	doubts     uint64 // how many possibly stale answers it has been given
 	saving     *dirtySet
 	open       *dirtySet

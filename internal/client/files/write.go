@@ -224,6 +224,9 @@ func (h *writer) tryEdit(e edit) error {
 		pieces, data = append(pieces, p), data[n:]
 	}
 	d.noteEdit(v.engine.clock.Now())
+	if len(e.data) == 0 || !e.appends && e.From < uint64(v.size()) {
+		v.rewrites++
+	}
 	e.record(d, pieces)
 	v.kind.edited(d, e)
 	return nil

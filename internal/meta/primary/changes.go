@@ -212,7 +212,7 @@ func isLeased(save *wire.Save) bool { return save.GetLease() != nil && !save.Get
 // again: a change is not safe until what it leaves unchanged is safe too.
 func (c *change) repairFirst() {
 	p, ino := c.primary, c.reply.Attr.GetIno()
-	ctx, cancel := p.during(c.From.Ctx)
+	ctx, cancel := c.whileCopying()
 	defer cancel()
 	if c.GetSave().GetBackground() { // it leaves any copying to the close, but a large file may only need looking at
 		c.repairs, c.unrepaired = 0, p.repairer.Survey(ctx, ino)

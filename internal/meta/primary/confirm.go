@@ -31,10 +31,20 @@ func (c *change) mayConfirm(now wire.Sites) bool {
 	return c.vouched.Safe(now) && !c.vouched.MarksAreBehind(now) && !c.save.GetAskStores()
 }
 
+// whileCopying returns the context for the copies that a change waits for. A restore or a snapshot loses
+// nothing by giving one file up, and has others to go on to.
+func (c *change) whileCopying() (context.Context, context.CancelFunc) {
+	ctx, cancel := c.primary.during(c.From.Ctx)
+	if c.GetSnapshotRestore() != nil || c.GetSnapshotChange() != nil || c.GetTrashChange() != nil || c.GetVersionChange() != nil {
+		ctx = repair.WithoutAwaitingStores(ctx)
+	}
+	return ctx, cancel
+}
+
 // copyFirst answers a committed change once what it vouches for is where the mode requires.
 func (c *change) copyFirst() {
 	p, reply, ranWith := c.primary, c.reply, c.sites
-	ctx, cancel := p.during(c.From.Ctx)
+	ctx, cancel := c.whileCopying()
 	defer cancel()
 	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
 	var err error

@@ -78,7 +78,7 @@ func (r *Repairer) ExpediteVersion(ctx context.Context, ino, version uint64) err
 		u, first := r.expeditedFiles.join(t)
 		if first {
 			err := r.contain(func() error { return r.makeWhole(ctx, t) })
-			r.expeditedFiles.finish(t, err, ctx.Err() != nil)
+			r.expeditedFiles.finish(t, err, ctx.Err() != nil || err != nil && !awaitsStores(ctx))
 			return err
 		}
 		select {
@@ -123,6 +123,15 @@ func (s *stall) hopeless(sc *clusterState) bool {
 
 // sourcePatience is as long as a client waits for a change without news.
 const sourcePatience = 10 * time.Minute
+
+type hasteKey struct{}
+
+// WithoutAwaitingStores returns a context in which Expedite does not wait long for a store that is down.
+func WithoutAwaitingStores(ctx context.Context) context.Context {
+	return context.WithValue(ctx, hasteKey{}, true)
+}
+
+func awaitsStores(ctx context.Context) bool { return ctx.Value(hasteKey{}) == nil }
 
 // awaitSource waits a little for news of the stores, unless patience has run out. Earlier tries no longer count.
 func (s *stall) awaitSource(ctx context.Context, sc *clusterState) (waited bool) {
@@ -176,7 +185,7 @@ func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 			stalled = stall{}
 		}
 		tried, triedFor = short, sc.sites
-		if slices.ContainsFunc(short, sc.awaitsSource) && stalled.awaitSource(ctx, sc) {
+		if awaitsStores(ctx) && slices.ContainsFunc(short, sc.awaitsSource) && stalled.awaitSource(ctx, sc) {
 			booked = nil
 			continue
 		}

@@ -153,10 +153,10 @@ func (s *stall) awaitSource(ctx context.Context, sc *clusterState) (waited bool)
 func (sc *clusterState) awaitsSource(d catalog.QueueEntry) (expected bool) {
 	for _, c := range d.Copies {
 		switch s := sc.stores[c.Store]; {
-		case s == nil || c.Damaged || !sc.sites.Has(c.Site):
+		case s == nil || c.Damaged:
 		case sc.readable(c.Store):
 			return false
-		case s.State == catalog.Down:
+		case s.State == catalog.Down && sc.sites.Has(c.Site):
 			expected = true
 		}
 	}

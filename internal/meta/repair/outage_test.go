@@ -140,3 +140,17 @@ func TestX3302ADrainInAnOutageEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestX3305ASaveCopiesFromAStoreThatAnswersThoughItsSiteIsOutOfSync(t *testing.T) {
+	withRig(t, func(g *rig) {
+		u := g.write(file, "base", north1, south1)
+		g.power(false, north1)
+		g.setSites(northOnly)
+		time.Sleep(2 * downAfter)
+		began := time.Now()
+		g.must(g.repairer.Expedite(g.Context(), file))
+		if g.wantOn(u, 2, north2, north3); time.Since(began) > 5*time.Second {
+			g.Errorf("it waited %v", time.Since(began))
+		}
+	})
+}

@@ -21,3 +21,5 @@ So unless the caller is in a stat, or cannot be seen, the mount answers the kern
 
 Where the kernel checks, the mount's guards for special files, closed directories and `fs.protected_*` stand aside. They cannot be deleted while centres need them.
 There, the separate node has been built (D10), and a FIFO's writer can still read it (X3392).
+
+The median `stat` of a path of four names took 92, 109, 91 and 174 µs, against 77, 59, 58 and 53 before. The runs alternated, on a busy machine. The kernel also judges `fchmod` by the owner that it last saw (X3395).

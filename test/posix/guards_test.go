@@ -269,3 +269,18 @@ func sharedDirectory(t *testing.T, prepare string, flags ...string) *os.File {
 	shell(t, `cd "$1"; `+prepare, dir.there)
 	return openToAll(t, dir)
 }
+
+func TestX3395ACallOnADescriptorIsJudgedByThePresentOwner(t *testing.T) {
+	knownbug.Open(t, "X3395")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("file")
+	save(t, file.there, "")
+	fd, err := unix.Open(file.here, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	must(t, err)
+	defer unix.Close(fd)
+	must(t, os.Chown(file.there, int(member.Uid), -1))
+	as(t, member.Uid, nil, "O_NOATIME", func() error { _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_NOATIME); return err })
+	as(t, member.Uid, nil, "fchmod", func() error { return unix.Fchmod(fd, 0o600) })
+}

@@ -71,12 +71,11 @@ func TestX3008OpenFilesAreReadPromptlyAfterACutOffSitesRestart(t *testing.T) {
 		save(t, dir.join(name).there, strings.Repeat(name, 9<<20))
 		files = append(files, open(t, dir.join(name).here, os.O_RDONLY))
 	}
-	save(t, dir.there+"/probe", strings.Repeat("p", 9<<20))
 	cutSouthOff(t, g)
 	g.Kill(gridtest.South)
 	g.Start(gridtest.South)
-	gridtest.Eventually(t, "the site to serve", func() error { return g.Command("cat", "--site", gridtest.South, "/probe").Run() })
-	time.Sleep(5 * time.Second) // for the mount to dial again
+	gridtest.Eventually(t, "the site to serve", func() error { return g.Command("ls", "--site", gridtest.South, "/").Run() })
+	time.Sleep(10 * time.Second) // for the stores, which any read would show a new grant
 	for _, f := range files {
 		began := time.Now()
 		_, err := f.ReadAt(make([]byte, 9), 5<<20)

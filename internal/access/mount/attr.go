@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -105,7 +106,12 @@ func (c *call) getAttrFor(n *node, question files.Question) (*wire.Reply, error)
 			return reply, err
 		}
 	}
-	return c.getAttr(n, false)
+	reply, err := c.getAttr(n, false)
+	if question == files.SizeOnly && errors.Is(err, metaclient.ErrUnknownWhileStale) && c.systemCall().ShowsNoStat() && n.stalePaths.of(c.from.Pid) == nil {
+		// The site was cut off since the look-up, and may have an older file of that name. The open would say the same.
+		return nil, c.fs.names.lookError(c, errPathChanged)
+	}
+	return reply, err
 }
 
 // getAttr needs no permission beyond the node's handle signature, and so no groups.

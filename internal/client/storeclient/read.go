@@ -122,7 +122,7 @@ func (r *reading) tryEach(ctx context.Context) error {
 	for len(holders) > 0 {
 		h := holders[0]
 		holders = holders[1:]
-		err := r.hedged(ctx, h, holders)
+		err := r.try(ctx, h, holders, errors.Is(failure, wire.Unauthorized))
 		if final, ok := err.(finalError); ok {
 			return final.error
 		}
@@ -141,8 +141,7 @@ func (r *reading) tryEach(ctx context.Context) error {
 				failure = wire.Errorf(wire.Damaged, "no copy is good: %s: %v", h.store.Name, err)
 			}
 		case errors.Is(err, wire.Unauthorized):
-			// Another store may take the grant, but a new one is quicker than a wait for those that seem to be out of reach.
-			failure, holders = err, slices.DeleteFunc(holders, func(h holder) bool { return h.cost >= downCost })
+			failure = err
 		case !errors.Is(failure, wire.Unauthorized):
 			r.onlySlow = r.client.onlySlow(h.store, toRead) || r.onlySlow // each is asked, or their waits would follow one another
 			r.hopeful = r.hopeful || listedUp(h.store)
@@ -152,8 +151,23 @@ func (r *reading) tryEach(ctx context.Context) error {
 	return failure
 }
 
-// These add to a holder's cost.
-const stalledCost, farCost, downCost, failingCost, muteCost = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23
+// afterRefusal is how long a store has to begin, once another has refused the grant. It may be behind a cut, and a new grant is quicker.
+const afterRefusal = time.Second
+
+func (r *reading) try(ctx context.Context, h holder, others []holder, refused bool) error {
+	if refused {
+		limited, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		before := r.taken.Load()
+		defer time.AfterFunc(afterRefusal, func() {
+			if r.taken.Load() == before {
+				giveUp()
+			}
+		}).Stop()
+		ctx = limited
+	}
+	return r.hedged(ctx, h, others)
+}
 
 type holder struct {
 	copy  *wire.Copy
@@ -163,6 +177,7 @@ type holder struct {
 
 // holders returns the blob's copies in the order that they should be tried.
 func (r *reading) holders(ctx context.Context) ([]holder, error) {
+	const stalled, far, down, failing, mute = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23
 	c := r.client
 	ids := make([]uint32, len(r.Blob.Copies))
 	for i, held := range r.Blob.Copies {
@@ -184,19 +199,19 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 			h.cost = i
 		}
 		if health.stalled {
-			h.cost += stalledCost
+			h.cost += stalled
 		}
 		if int(store.Site) != c.site {
-			h.cost += farCost
+			h.cost += far
 		}
 		if store.State == wire.StoreInfo_DOWN || store.State == wire.StoreInfo_GONE || doubted.Has(int(store.Site)) {
-			h.cost += downCost
+			h.cost += down
 		}
 		if health.failing {
-			h.cost += failingCost
+			h.cost += failing
 		}
 		if health.mute {
-			h.cost += muteCost
+			h.cost += mute
 		}
 		holders = append(holders, h)
 	}

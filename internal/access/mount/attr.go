@@ -66,7 +66,8 @@ func (l *live) describe(c *call, n *node, kernelAsks bool) (*wire.Attr, error) {
 		return k.showAsOf(answer, expected), nil
 	}
 	reply, err := c.getAttrFor(n, question)
-	if err := fs.paths.revalidateToShow(c, n); err != nil {
+	// A question about the flag tells of a changed path by its answer, and any other getxattr checks for itself.
+	if err := fs.paths.revalidateToShow(c, n); err != nil && (err == errParentChanged || !c.systemCall().GetsXattrOfPath()) {
 		return nil, err
 	}
 	if reply.GetStale() {

@@ -120,7 +120,12 @@ func TestZ9DotDotNeverLeadsToAFormerParent(t *testing.T) {
 	t.Parallel()
 	gridtest.Need(t, "python3")
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
-	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	for _, here := range []string{g.Mount(gridtest.South), mountAgain(t, g, "--default-permissions=false").dir} {
+		climbAfterAMove(t, twins{here, g.Mount(gridtest.North)}.fresh(t))
+	}
+}
+
+func climbAfterAMove(t *testing.T, dir twins) {
 	shell(t, `cd "$1"; mkdir -p old/job/run new; ln -s ../../result old/job/run/link; printf precious >old/result`, dir.there)
 	finish := startJob(t, `cd "$2/old/job/run"; exec python3 -c "$1"`, `import errno, os
 here = os.open(".", os.O_RDONLY)

@@ -14,8 +14,10 @@ import (
 
 // lookup is one step of a path. The server checks the right to search.
 func (l *live) lookup(c *call, name string) (stat, error) {
-	if err := c.checkClimbs(); err != nil {
-		return stat{}, err
+	if !l.fs.kernelJudges { // or else the stat of the directory has just checked
+		if err := c.checkClimbs(); err != nil {
+			return stat{}, err
+		}
 	}
 	s, err := l.find(c, c.node(), name)
 	if name == history.DirName && (errors.Is(err, wire.NotFound) || err == errno(unix.ENOENT)) {

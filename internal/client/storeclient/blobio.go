@@ -110,6 +110,8 @@ type Client struct {
 	required   [2]lifetime  // each ends when saves stop needing that site
 	cutOffSite wire.Sites   // see cutOff
 	cutOffAt   [2]time.Time // when each site last was that
+
+	expired atomic.Pointer[wire.Grant] // that has just failed a read
 }
 
 type lifetime struct {

@@ -28,6 +28,9 @@ type Range struct {
 // ReadAt fills p with verified bytes of the blob, from the nearest copy that can
 // give them. It fails with Damaged if every copy is damaged or missing.
 func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *wire.Blob, p []byte, offset int64) error {
+	if grant != nil && c.expired.CompareAndSwap(grant, nil) { // a cache tries twice, and each refusal can take seconds
+		return wire.ErrGrantExpired
+	}
 	cached := c.relays.ReadAt(ctx, grant, ino, blob, p, offset)
 	p, offset = p[cached:], offset+int64(cached)
 	r := &reading{Range: Range{Grant: grant, Ino: ino, Blob: blob, Offset: offset, Length: int64(len(p))}, client: c}
@@ -39,6 +42,9 @@ func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob
 	for left := fresh; ; {
 		began, wanted := time.Now(), r.Length
 		err := r.round(ctx)
+		if err != nil && err.Error() == wire.ErrGrantExpired.Error() {
+			c.expired.Store(grant)
+		}
 		if r.Length < wanted {
 			left = fresh
 		}

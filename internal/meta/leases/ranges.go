@@ -82,6 +82,7 @@ type silence struct {
 	expected bool
 	since    time.Duration
 	excused  time.Duration // until when
+	futile   bool          // it can save nothing, so its words gain it no time
 }
 
 func (s *silence) expect(now time.Duration) {
@@ -92,7 +93,20 @@ func (s *silence) expect(now time.Duration) {
 
 // heard ends a holder's silence. One that has left can say no more, so its next begins at once.
 func (h *Holder) heard(now time.Duration) {
-	h.silence = silence{expected: h.state == departed, since: now, excused: h.silence.excused}
+	h.silence = silence{expected: h.state == departed, since: now, excused: h.silence.excused, futile: h.silence.futile}
+}
+
+// Vet comes before a holder's message is handled. While a recall awaits the holder, it asks whether that can still save.
+func (t *Table[C]) Vet(h *Holder, admitted func() bool) {
+	t.mu.Lock()
+	matters := h.silence.expected || h.silence.futile
+	t.mu.Unlock()
+	if matters {
+		futile := !admitted()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		h.silence.futile = futile
+	}
 }
 
 // AwaitDetour keeps a session's leases on ranges and directories from lapsing while its client goes round a cut path. Otherwise:
@@ -230,6 +244,8 @@ func (t *Table[C]) lapsesAt(r *rangeRecall) time.Duration {
 	switch h := t.sessions[r.session]; {
 	case h == nil: // it has left, or has not come since the last primary's time
 		return t.began + silentFor
+	case h.silence.futile:
+		return r.sent + silentFor
 	case h.silence.expected:
 		return min(max(h.silence.since+silentFor, h.silence.excused, h.backlogEnds()), r.sent+longestSave)
 	}

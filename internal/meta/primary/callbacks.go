@@ -44,6 +44,9 @@ func (c *Client) HandleLease(p *Primary, req *wire.LeaseRequest) {
 			want.On.AsOf = nil // which no table grants
 		}
 	}
+	if p != nil {
+		h.table.Vet(h.Holder, func() bool { return p.admitPeer(c.Peer) == nil })
+	}
 	h.table.Handle(h.lease.now(), h.lease.end(), h.Holder, req)
 }
 

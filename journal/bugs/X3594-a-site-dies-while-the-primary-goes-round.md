@@ -1,0 +1,9 @@
+# X3594. A site's death fails saves while the primary goes round to the stores
+
+- **Found by:** independent testing of the core's fixes.
+- **Class:** other promise.
+- **Promise:** PR45: when a site dies, writes go on within 5 s, with no error.
+- **Showed:** the primary had lost its paths to the stores, and saves went on through its neighbour. When Southmere then died, saves at Northgate failed. One server's death paused them for 8 to 11 s, where 3 s are promised. In release 0.3.0 the first cut already stops saves (X3006).
+- **Cause:** the keepers have `Detours` of their own, which learn of a cut only when a drop must be recorded. By the log that took 5 s, which is longer than `recordPatience`.
+- **Fix:** open. Share one `Detours` between a server's keepers and its client of the stores.
+- **Test:** `test/finds/X3594-a-site-dies-while-the-primary-goes-round.py`.

@@ -151,7 +151,11 @@ func (a *app) agentOfCopy(ctx context.Context, args []string) (*agent.Client, er
 	destFirst := slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return arg == "-" })
 	slices.Reverse(destFirst)
 	if slices.ContainsFunc(args, onGrid) {
-		return a.agentOfPaths(ctx, destFirst)
+		through, err := a.agentOfPaths(ctx, destFirst)
+		if through != nil && onGrid(args[len(args)-1]) { // it is written by way of no bind, so the mount itself decides
+			through.Mount.ReadOnly = false
+		}
+		return through, err
 	}
 	for _, local := range destFirst {
 		if m, _, found := agent.Locate(local); found {

@@ -80,7 +80,7 @@ func TestU10ACommandChangesNothingThroughAReadOnlyBind(t *testing.T) {
 	if _, err := g.Try("trash", "restore", d.local+"/gone"); err == nil {
 		t.Error("a command with a credential restored a file through the bind")
 	}
-	d.says("$twinfs cp $2/a copy >/dev/null; ls raw; cat raw/a copy", "a 1 1")
+	d.says("$twinfs cp $2/a copy >/dev/null; $twinfs cp $2/a twinfs:/second >/dev/null; ls raw; cat raw/a copy second", "a 1 1 1")
 }
 
 func TestU12ACommandSeesWhatIsMountedBelowAPath(t *testing.T) {

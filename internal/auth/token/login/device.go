@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -20,6 +21,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth/token"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
 const (
@@ -146,12 +148,37 @@ func inTurn(ctx context.Context, path string, change func() error) error {
 		lock, err = config.LockDir(filepath.Dir(path))
 	}
 	if errors.Is(err, config.ErrInUse) {
-		return errors.New("another of your programs is still renewing the login; try again")
+		return errRenewing
 	} else if err != nil {
 		return err
 	}
 	defer lock.Close()
-	return change()
+	for {
+		if unlock, busy := lockLogin(path); !busy {
+			defer unlock()
+			return change()
+		} else if !wait.Sleep(ctx, 100*time.Millisecond) {
+			return errRenewing
+		}
+	}
+}
+
+var errRenewing = errors.New("another of your programs is still renewing the login; try again")
+
+// lockLogin is for a home that machines share, where a directory's lock holds on only one. It does without
+// a lock if there is no login, or the home gives none, as when it is read-only.
+func lockLogin(path string) (unlock func(), busy bool) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return func() {}, false
+	}
+	busy = errors.Is(syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+	locked, _ := f.Stat()
+	if named, err := os.Stat(path); busy || err == nil && !os.SameFile(locked, named) { // its last holder has replaced it
+		f.Close()
+		return nil, true
+	}
+	return func() { f.Close() }, false
 }
 
 func load(path string) (*Login, error) {

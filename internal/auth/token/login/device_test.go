@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -136,4 +137,20 @@ func TestX3360AnOpaqueRenewalKeepsTheTokenThatIsGood(t *testing.T) {
 	d := newDueLogin(t, func() string { return "opaque" })
 	d.gives(t.Context(), d.token)
 	d.keeps(d.token, "second")
+}
+
+func TestX3535ATurnWaitsForTheLockThatAnotherMachineWouldSee(t *testing.T) {
+	path := t.TempDir() + "/login.json"
+	other, err := os.Create(path)
+	if err := errors.Join(err, syscall.Flock(int(other.Fd()), syscall.LOCK_EX)); err != nil {
+		t.Fatal(err)
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := inTurn(brief, path, func() error { return nil }); !errors.Is(err, errRenewing) {
+		t.Errorf("while another had the turn, it gave %v", err)
+	}
+	if err := errors.Join(other.Close(), inTurn(t.Context(), path, func() error { return nil })); err != nil {
+		t.Error(err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"syscall"
 
 	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -55,9 +56,9 @@ func (r *restoration) judge(ctx context.Context, from *Dir, t Trashed, inPlace b
 	if !inPlace && earlier.Deleted != 0 { // they come back together, to another path
 		return guard.Judge(t.deletion(), earlier, dir), nil
 	}
-	if at, err := from.walk(ctx, path.Join(path.Dir(t.Path), guard.Of), false); err == nil {
-		return guard.JudgeBeside(t.deletion(), earlier, history.Deletion{Written: at.attr.GetMtime(), Deleted: history.NotDeleted}, dir), nil
-	} else if !absent(err) && !errors.Is(err, wire.NotDirectory) && !errors.Is(err, wire.AccessDenied) {
+	if at, err := from.walk(ctx, path.Join(path.Dir(t.Path), guard.Of), false); err == nil && at.kind != syscall.S_IFDIR {
+		return guard.JudgeBeside(t.deletion(), earlier, history.Present(at.attr, t.deletion()), dir), nil
+	} else if err != nil && !absent(err) && !errors.Is(err, wire.NotDirectory) && !errors.Is(err, wire.AccessDenied) {
 		return history.Wanted, err
 	}
 	if earlier.Deleted == 0 && r.withheld[t.parent] > 0 { // it may be among those that are others' to restore

@@ -6,5 +6,5 @@
 - **Showed:** a site and one store were down. `snapshot restore` stood for minutes at a deleted file that was on that store, and left the files whose stores were up. Release 0.3.0 ends at once.
   `snapshot create` hangs likewise if the two stores of one file are down.
 - **Cause:** the fix of X3452 undoes that of X3455. `makeWhole` now waits in `awaitSource` for every caller, for up to ten minutes, and `copyFirst` charges such an attempt only 6 s of its 45.
-- **Fix:** open. Wait for a source only in a save that has bytes to lose. A change that is already committed should keep to `copyPatience`.
-- **Test:** `test/finds/X3590-a-restore-waits-for-one-dead-store.py`.
+- **Fix:** restores and snapshots do not wait for a store that is down, beyond `copyPatience`.
+- **Test:** `TestX3455...`.

@@ -79,6 +79,15 @@ func (g Guard) Judge(own, guarded, dir Deletion) Verdict {
 	return Wanted // a log that is replayed twice does no harm
 }
 
+// Present returns what stands for the deletion of a file that has the guarded name now. If that has been altered
+// since the Guard went, it may have been deleted with it, and restored.
+func Present(a *wire.Attr, own Deletion) Deletion {
+	if a.GetCtime() > own.Deleted {
+		return Deletion{Written: a.GetMtime(), Deleted: NotDeleted - 1}
+	}
+	return Deletion{Written: a.GetMtime(), Deleted: NotDeleted}
+}
+
 // JudgeBeside is Judge where the guarded name is in use. Earlier is the last file that was deleted under it, or zero.
 func (g Guard) JudgeBeside(own, earlier, present, dir Deletion) Verdict {
 	if g.suffix == ".lock" || own.Written > earlier.Deleted || own.Deleted-tidiedWithin > earlier.Deleted {

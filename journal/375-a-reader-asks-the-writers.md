@@ -13,7 +13,7 @@ The client then has the primary put a question to those sessions, and opens the 
 The writer's mount:
 
 - waits for the releases that its kernel has queued, however long their saves take;
-- saves up to 8 MiB that only extend the file, if they are appends, or follow an unasked save, or have been dated by a stat;
+- saves up to 8 MiB that only extend the file, if they are appends, or follow bytes that were saved while it was open, or have been dated by a stat;
 - lets no stat date anything else, until it is written again.
 
 A writer that is dead, or has left a question unanswered, is not waited for. Nor is a primary that cannot be reached in 2.5 s. The reader then gets what it got before.

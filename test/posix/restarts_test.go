@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -83,4 +84,31 @@ func TestX3008OpenFilesAreReadPromptlyAfterACutOffSitesRestart(t *testing.T) {
 			t.Errorf("a read took %v, and gave %v", took, err)
 		}
 	}
+}
+
+func TestX3571AFlagOutlastsTheKernelsWaitForPermissions(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("f")
+	save(t, file.there, "old")
+	cutSouthOff(t, g)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	servers := []string{"southmere-meta1", "southmere-meta2"}
+	defer g.Resume(servers...)
+	gridtest.Eventually(t, "a stat just before the servers stall", func() error {
+		_, err := os.Stat(file.here)
+		answered := time.Now()
+		if g.Pause(servers...); err != nil || time.Since(answered) > 400*time.Millisecond {
+			g.Resume(servers...)
+			return errors.Join(err, errors.New("too late"))
+		}
+		return nil
+	})
+	healed := make(chan struct{})
+	time.AfterFunc(1500*time.Millisecond, func() { defer close(healed); g.Heal() })
+	flag := flagOf(file.here)
+	<-healed
+	must(t, expect(flag, "1"))
 }

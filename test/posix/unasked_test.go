@@ -242,3 +242,16 @@ os.close(fd); ctypes.memset(memory, ord("x"), size); os._exit(0)`, file.here, si
 		must(t, expect(shell(t, `tr -cd x <"$1" | wc -c`, file.there), size))
 	}
 }
+
+func TestX3572AReaderGetsTheLinesSinceALogsLastFsync(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	log := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("log")
+	finish := startJob(t, `exec python3 -c "$1" "$2"`, `import os, sys
+fd = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT); os.write(fd, b"one "); os.fsync(fd); os.write(fd, b"two")
+print(flush=True); input()`, log.here)
+	wantContents(t, log.there, "one two")
+	finish()
+}

@@ -156,3 +156,15 @@ func TestX3066AnAIOWriteAtAChosenOffsetReplacesAnothersBytes(t *testing.T) {
 	must(t, mine.Close())
 	wantContents(t, file.there, "second")
 }
+
+func TestX3573NorDoesDotDotAfterALink(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	shell(t, `cd "$1"; mkdir -p old/job/step/sub new; ln -s .. old/job/step/top; printf precious >old/result`, dir.there)
+	shell(t, `cd "$1/old/job/step"; mv "$2/old/job" "$2/new"
+printf mine >top/../result || printf mine >/proc/self/cwd/../../result || printf mine >sub/../result`, dir.here, dir.there)
+	wantContents(t, dir.there+"/old/result", "precious")
+	wantContents(t, dir.there+"/new/job/step/result", "mine")
+}

@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"cmp"
 	"path"
 	"strings"
+	"syscall"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -24,12 +26,26 @@ func (c *call) checkClimbs() error {
 	}
 	for _, p := range c.systemCall().Paths() {
 		if text, _ := c.thread().PathAt(p.Address); strings.Contains(text, "..") {
-			if err := c.checkClimb(c.fs.node(c.fs.inodes.NodeAt(c.from.Pid, p.From)), text); err != nil {
+			start := c.fs.node(c.fs.inodes.NodeAt(c.from.Pid, p.From))
+			if err := cmp.Or(c.checkClimb(start, text), c.checkClimb(start, c.climbSoFar(start, text))); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// climbSoFar returns the way up to the node that is asked about, if that is above the start. Links can hide it from a path's text.
+func (c *call) climbSoFar(start *node, text string) string {
+	if path.IsAbs(text) && !strings.HasPrefix(text, "/proc/") {
+		return ""
+	}
+	for depth := 0; start != nil && depth < syscall.PathMax; depth, start = depth+1, start.parent() {
+		if start.ID == c.nodeID {
+			return strings.Repeat("../", depth)
+		}
+	}
+	return ""
 }
 
 // checkClimb is for a path from a directory, which may be nil. It refuses only on a current server's word.

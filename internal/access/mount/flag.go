@@ -78,6 +78,11 @@ func (u *untoldFlags) take(t thread) (taken untoldFlag) {
 // beginLookup keeps the thread's flag from expiring until end is called. As a cut heals, a look-up can wait for seconds.
 func (u *untoldFlags) beginLookup(c *call, name string) (end func()) {
 	c.lookedUp = name
+	return u.hold(c)
+}
+
+// hold is beginLookup for the kernel's other requests along a path, which are about permissions.
+func (u *untoldFlags) hold(c *call) (end func()) {
 	if !u.some.Load() {
 		return func() {}
 	}

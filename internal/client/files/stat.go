@@ -118,7 +118,7 @@ func (e *Engine) OpenedElsewhere(ctx context.Context, ino uint64) {
 	v.mu.Lock()
 	pending := v.watch(v.saving)
 	if d := v.open; d != nil {
-		isLog, isDated := d.layers.hasAppends() || v.unfinished, d.shown.ctime != 0
+		isLog, isDated := d.layers.hasAppends() || v.everSaved && v.base.size() > 0, d.shown.ctime != 0
 		if (isLog || isDated) && !v.isRewriting() && !d.lease.isInRecord() && d.buffered() <= maxShownBytes {
 			pending = v.ask(d)
 		} else {

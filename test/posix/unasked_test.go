@@ -246,11 +246,22 @@ os.close(fd); ctypes.memset(memory, ord("x"), size); os._exit(0)`, file.here, si
 func TestX3572AReaderGetsTheLinesSinceALogsLastFsync(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
+	readARunningLog(t, "os.fsync(fd)")
+}
+
+func TestX3396AReaderGetsALogsFirstLines(t *testing.T) {
+	knownbug.Open(t, "X3396")
+	gridtest.Long(t)
+	t.Parallel()
+	readARunningLog(t, "pass")
+}
+
+func readARunningLog(t *testing.T, betweenLines string) {
 	gridtest.Need(t, "python3")
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
 	log := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("log")
 	finish := startJob(t, `exec python3 -c "$1" "$2"`, `import os, sys
-fd = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT); os.write(fd, b"one "); os.fsync(fd); os.write(fd, b"two")
+fd = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT); os.write(fd, b"one "); `+betweenLines+`; os.write(fd, b"two")
 print(flush=True); input()`, log.here)
 	wantContents(t, log.there, "one two")
 	finish()

@@ -236,7 +236,7 @@ func (up *uploader) awaitStores(ctx context.Context, progress <-chan struct{}) e
 		case <-ctx.Done():
 			return work.Interrupted(ctx)
 		case <-ticker.C:
-			if err := up.router.WorthUploading(); err != nil {
+			if err := up.router.Writable(); err != nil {
 				return err
 			}
 		}

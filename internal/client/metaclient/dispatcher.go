@@ -220,9 +220,6 @@ func (d *dispatcher) withServers(f func(*serverSet)) {
 func (d *dispatcher) refusal() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.servers.saves() == wire.Availability_REFUSED {
-		return errTooFewStores
-	}
 	if d.servers.writable.since.IsZero() {
 		return nil
 	}

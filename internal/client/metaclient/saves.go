@@ -13,10 +13,16 @@ var errTooFewStores = wire.Errorf(wire.ReadOnly, "too few stores are running to 
 
 // AwaitWritable is Writable for an open, which may go on to truncate a file that no save could then fill, or for an upload that has failed.
 // So it first waits for as long as the primary is waiting for stores, which is 15 s at most.
+// Writable ignores the stores: a file that is open may have been truncated, so its saves are worth trying.
 func (r *Router) AwaitWritable(ctx context.Context) error {
 	for {
-		var held bool
-		r.dispatcher.withServers(func(s *serverSet) { held = s.saves() == wire.Availability_HELD || s.meetingPrimary() })
+		var held, refused bool
+		r.dispatcher.withServers(func(s *serverSet) {
+			held, refused = s.saves() == wire.Availability_HELD || s.meetingPrimary(), s.saves() == wire.Availability_REFUSED
+		})
+		if refused {
+			return errTooFewStores
+		}
 		if !held {
 			return r.Writable()
 		}
@@ -24,15 +30,6 @@ func (r *Router) AwaitWritable(ctx context.Context) error {
 			return wire.Errorf(wire.KindOf(ctx.Err()), "stopped waiting for stores: %v", ctx.Err())
 		}
 	}
-}
-
-// WorthUploading is Writable for a save that is already waiting for stores. Its file may have
-// been truncated, so a shortage of them is left to the upload's own patience.
-func (r *Router) WorthUploading() error {
-	if err := r.Writable(); err != errTooFewStores { //nolint:errorlint // errors.Is would match any of its kind
-		return err
-	}
-	return nil
 }
 
 // HasRoom fails with wire.NoSpace while the primary refuses every save, for want of room on a metadata server's disk.

@@ -59,15 +59,15 @@ func TestX3475ANewClientWaitsForAFarServerThatHasShakenHands(t *testing.T) {
 	})
 }
 
-func TestX3471AShortageOfStoresEndsNoUpload(t *testing.T) {
+func TestX3592AShortageOfStoresRefusesOnlyOpens(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		g.warmUp(t, r)
 		short := primary(1)
 		short.Saves = wire.Availability_REFUSED
 		g.stand(short, north1)
 		time.Sleep(time.Second)
-		if wantKind(t, r.Writable(), wire.ReadOnly); r.WorthUploading() != nil {
-			t.Errorf("a save that waits would get %v", r.WorthUploading())
+		if wantKind(t, r.AwaitWritable(t.Context()), wire.ReadOnly); r.Writable() != nil {
+			t.Errorf("an open file's writes and saves would get %v", r.Writable())
 		}
 	})
 }

@@ -149,7 +149,7 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 	perClient, names := newClientLimits(), &auditNames{database: s.database}
 	if err := s.retirement.load(); err != nil {
 		fail(err)
-	} else if err := s.startReplica(saved, perClient.Limits); err != nil {
+	} else if err := s.startReplica(saved, restored.Last(), perClient.Limits); err != nil {
 		fail(err)
 	} else {
 		s.startFrontend(perClient, names)
@@ -177,7 +177,7 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 }
 
 // startReplica joins the replication protocol, which may come to make this server primary.
-func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) error {
+func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position, limits primary.Limits) error {
 	holder := s.holder
 	s.driver.startPrimary = func(epoch uint64) *primary.Primary {
 		p := primary.New(s.tasks.ctx, epoch, primary.Config{
@@ -197,7 +197,7 @@ func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) 
 	s.tasks.start(keepers.closeIdle)
 	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
 	s.tasks.start(s.load.run)
-	c.Overloaded, c.OutOfRoom = s.load.overloaded, holder.OutOfRoom
+	c.Overloaded, c.OutOfRoom, c.Backup = s.load.overloaded, holder.OutOfRoom, restored
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
 	if err == nil {
 		s.driver.setReplica(r)

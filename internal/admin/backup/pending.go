@@ -44,14 +44,22 @@ type Pending struct {
 	giveUpAt time.Duration // zero while this server may itself be the one that is cut off
 }
 
+// Last returns the backup's last record, or nil if no restore is pending.
+func (p *Pending) Last() *wire.Position {
+	if p == nil {
+		return nil
+	}
+	return &wire.Position{Epoch: p.LastEpoch, Seq: p.LastSeq}
+}
+
 // Judge weighs what the voters, self included, are saying; heard returns nil for one that is silent. The rivals
 // have, or serve, what the restore would undo. It may take effect once there are none, and nobody is awaited.
 func (p *Pending) Judge(now time.Duration, self membership.ID, heard func(membership.ID) *wire.Gossip) (rivals, awaited membership.Set) {
 	needed := p.needed(now, self, heard)
-	last := &wire.Position{Epoch: p.LastEpoch, Seq: p.LastSeq}
+	last := p.Last()
 	for member := range membership.Servers.With(membership.Witness).All() {
 		switch g := heard(member); {
-		case g.GetAsks() != 0 || g.GetJournal().GetWhole() && g.Journal.Last.Compare(last) >= 0:
+		case g.GetAsks() != 0 || g.GetJournal().GetWhole() && g.Journal.Last.Compare(last) >= 0, g.GetJournal().GetBackup().Compare(last) > 0:
 			rivals = rivals.With(member)
 		case g == nil && needed.Has(member):
 			awaited = awaited.With(member)

@@ -54,3 +54,13 @@ func TestX3470ASiteIsGivenUpOnlyAfterALongSilenceToAll(t *testing.T) {
 	heard[membership.Witness].Boots = nil
 	want(3*time.Hour, 0)
 }
+
+func TestX3593OfTwoPendingRestoresTheOlderBackupGivesWay(t *testing.T) {
+	for seq, want := range map[uint64]membership.Set{9: 0, 10: 0, 11: 0b00100} {
+		own, other := Pending{LastEpoch: 2, LastSeq: 10}, Pending{LastEpoch: 2, LastSeq: seq}
+		heard := [membership.Voters]*wire.Gossip{{}, {}, {Journal: &wire.JournalState{Backup: other.Last()}}, {}}
+		if rivals, _ := own.Judge(0, 0, func(member membership.ID) *wire.Gossip { return heard[member] }); rivals != want {
+			t.Errorf("beside a backup of record %d, the rivals are %05b; want %05b", seq, rivals, want)
+		}
+	}
+}

@@ -53,6 +53,7 @@ type candidacy struct {
 func (r *Replica) journalState() *wire.JournalState {
 	state := &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
 	state.Overloaded, state.Pausing, state.Limping, state.Limps = r.overloaded(), r.ownGait.paused.unsteady(), r.ownGait.limping, r.ownGait.limps
+	state.Backup = r.Backup
 	if r.offering {
 		state.Committed, state.Epochs = r.journal.Committed(), r.journal.Epochs()
 	}

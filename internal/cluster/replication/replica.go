@@ -119,6 +119,8 @@ type Config struct {
 	Overloaded func() bool
 	// OutOfRoom, if set, reports whether a server says that its disk is full. It does so even if it cannot run.
 	OutOfRoom func(membership.ID) bool
+	// Backup is as in a wire.JournalState.
+	Backup *wire.Position
 }
 
 // ErrDiverged stops a replica whose commits the grid has given up, by a forced

@@ -1141,6 +1141,7 @@ type JournalState struct {
 	Pausing    bool                   `protobuf:"varint,191,opt,name=pausing,proto3" json:"pausing,omitempty"`       // it has lately been stopped for much of the time
 	Limping    bool                   `protobuf:"varint,192,opt,name=limping,proto3" json:"limping,omitempty"`       // as the last primary found
 	Limps      uint32                 `protobuf:"varint,193,opt,name=limps,proto3" json:"limps,omitempty"`           // how often this process has been found so
+	Backup     *Position              `protobuf:"bytes,393,opt,name=backup,proto3" json:"backup,omitempty"`          // the last record of a backup that it started with, and that was yet to be used
 	// Only while no primary is in reach, and the sender's neighbour lacks some of its commits:
 	Committed     uint64      `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	Epochs        []*Position `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
@@ -1239,6 +1240,13 @@ func (x *JournalState) GetLimps() uint32 {
 		return x.Limps
 	}
 	return 0
+}
+
+func (x *JournalState) GetBackup() *Position {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
 }
 
 func (x *JournalState) GetCommitted() uint64 {
@@ -1756,7 +1764,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vkeeps_blank\x18\x16 \x01(\bR\n" +
 	"keepsBlank\x12,\n" +
 	"\ahistory\x182 \x01(\v2\x12.twinfs.v1.HistoryR\ahistory\x12/\n" +
-	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xce\x02\n" +
+	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xfc\x02\n" +
 	"\fJournalState\x12'\n" +
 	"\x04last\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
@@ -1768,7 +1776,8 @@ const file_peer_proto_rawDesc = "" +
 	"overloaded\x12\x19\n" +
 	"\apausing\x18\xbf\x01 \x01(\bR\apausing\x12\x19\n" +
 	"\alimping\x18\xc0\x01 \x01(\bR\alimping\x12\x15\n" +
-	"\x05limps\x18\xc1\x01 \x01(\rR\x05limps\x12\x1c\n" +
+	"\x05limps\x18\xc1\x01 \x01(\rR\x05limps\x12,\n" +
+	"\x06backup\x18\x89\x03 \x01(\v2\x13.twinfs.v1.PositionR\x06backup\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12+\n" +
 	"\x06epochs\x18\a \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"\x88\x04\n" +
 	"\x06Append\x12\x14\n" +
@@ -1887,24 +1896,25 @@ var file_peer_proto_depIdxs = []int32{
 	8,  // 23: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
 	9,  // 24: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
 	17, // 25: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	17, // 26: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
-	17, // 27: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	18, // 28: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	17, // 29: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	17, // 30: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 31: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	20, // 32: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	16, // 33: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
-	16, // 34: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
-	0,  // 35: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	0,  // 36: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
-	21, // 37: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	21, // 38: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
-	35, // [35:39] is the sub-list for method output_type
-	31, // [31:35] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 26: twinfs.v1.JournalState.backup:type_name -> twinfs.v1.Position
+	17, // 27: twinfs.v1.JournalState.epochs:type_name -> twinfs.v1.Position
+	17, // 28: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	18, // 29: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	17, // 30: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	17, // 31: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 32: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	20, // 33: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	16, // 34: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
+	16, // 35: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
+	0,  // 36: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 37: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	21, // 38: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	21, // 39: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
+	36, // [36:40] is the sub-list for method output_type
+	32, // [32:36] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

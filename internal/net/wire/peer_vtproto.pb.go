@@ -386,6 +386,7 @@ func (m *JournalState) CloneVT() *JournalState {
 	r.Pausing = m.Pausing
 	r.Limping = m.Limping
 	r.Limps = m.Limps
+	r.Backup = m.Backup.CloneVT()
 	r.Committed = m.Committed
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
@@ -1108,6 +1109,9 @@ func (this *JournalState) EqualVT(that *JournalState) bool {
 		return false
 	}
 	if this.Limps != that.Limps {
+		return false
+	}
+	if !this.Backup.EqualVT(that.Backup) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2380,6 +2384,18 @@ func (m *JournalState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Backup != nil {
+		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.Limps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limps))
 		i--
@@ -3310,6 +3326,10 @@ func (m *JournalState) SizeVT() (n int) {
 	}
 	if m.Limps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Limps))
+	}
+	if m.Backup != nil {
+		l = m.Backup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6347,6 +6367,42 @@ func (m *JournalState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 393:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Backup == nil {
+				m.Backup = &Position{}
+			}
+			if err := m.Backup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

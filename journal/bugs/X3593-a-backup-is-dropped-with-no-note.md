@@ -6,5 +6,6 @@
 - **Showed:** all metadata was lost. Friday's backup was restored on one server, and then Monday's on one at the other site, though the manual asks for one restore. The grid came up with Monday's tree.
   The status and `fsck` said nothing, and `node release` deleted the week's contents. Release 0.3.0 does the same.
 - **Cause:** by reading, a server does not tell the others of its pending restore. Each sees only empty disks, so `Pending.Judge` accepts both. The later restore has the greater epoch, and replaces the other without `Overrule`.
-- **Fix:** open. Put a pending backup's position in the gossip, so that the older is overruled, with a note.
-- **Test:** `test/finds/X3593-a-backup-is-dropped-with-no-note.py`.
+- **Fix:** a server tells the others of its pending backup's last record. The one with the older backup gives way, and leaves its note.
+- **Test:** `TestX3593OfTwoPendingRestoresTheOlderBackupGivesWay`.
+- **Cost:** a new field in the gossip.

@@ -286,3 +286,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [375. A reader asks the writers](375-a-reader-asks-the-writers.md).
 - [376. Four attempts at what FUSE withholds](376-four-attempts-at-what-fuse-withholds.md).
 - [399. Tests that asked for too little](399-tests-that-asked-for-too-little.md).
+- [400. Checking the tests that changed since 0.3.0](400-checking-the-tests-changed-since-0.3.0.md).

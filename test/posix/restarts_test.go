@@ -80,7 +80,7 @@ func TestX3008OpenFilesAreReadPromptlyAfterACutOffSitesRestart(t *testing.T) {
 	for _, f := range files {
 		began := time.Now()
 		_, err := f.ReadAt(make([]byte, 9), 5<<20)
-		if took := time.Since(began); err != nil || took > 5*time.Second { // it takes 2.5 s, and took 6 s
+		if took := time.Since(began); err != nil || took > 4*time.Second { // as is promised; it takes 2.5 s
 			t.Errorf("a read took %v, and gave %v", took, err)
 		}
 	}

@@ -75,11 +75,10 @@ func TestQ6AStoreIsNotRemovedWhileTooFewRunToRecordThat(t *testing.T) {
 	})
 }
 
-func TestX3002ASiteThatIsOutForWantOfRoomMakesNoSaveSingleSite(t *testing.T) {
-	gridtest.Long(t)
+// startWithNoRoomAt stops Southmere's metadata servers, and starts some again on disks where they cannot run.
+func startWithNoRoomAt(t *testing.T, servers ...string) *copyGrid {
 	g := startCopyGrid(t, "--stores=2")
-	servers := []string{"southmere-meta1", "southmere-meta2"}
-	g.Kill(servers...)
+	g.Kill("southmere-meta1", "southmere-meta2")
 	g.WaitFor("single-site mode", inMode(status.SingleSite))
 	for _, server := range servers {
 		g.must(os.Remove(filepath.Join(g.Disk(server), "ballast")))
@@ -90,6 +89,21 @@ func TestX3002ASiteThatIsOutForWantOfRoomMakesNoSaveSingleSite(t *testing.T) {
 		g.must(os.Truncate(filepath.Join(g.Disk(server), "other.log"), 1<<30))
 	}
 	g.Start(servers...)
+	return g
+}
+
+func TestX3591OneFullServerAtAnAbsentSiteRefusesNoSave(t *testing.T) {
+	gridtest.Long(t)
+	g := startWithNoRoomAt(t, "southmere-meta1")
+	for range 10 {
+		time.Sleep(300 * time.Millisecond)
+		g.must(g.north.WriteFile(g.ctx, "result", noise(100), 0o644))
+	}
+}
+
+func TestX3002ASiteThatIsOutForWantOfRoomMakesNoSaveSingleSite(t *testing.T) {
+	gridtest.Long(t)
+	g := startWithNoRoomAt(t, "southmere-meta1", "southmere-meta2")
 	saves := func(want error) func() error {
 		return func() error {
 			if err := g.north.WriteFile(g.ctx, "result", noise(100), 0o644); !errors.Is(err, want) {

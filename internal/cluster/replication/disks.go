@@ -291,19 +291,19 @@ func (p *primary) full(now time.Duration) bool {
 	return p.farSiteLacksOnlyRoom()
 }
 
-// farSiteLacksOnlyRoom reports whether the other site is out though it is there, as its servers have used up even their
-// ballast. That is no outage, so saves do not go on without it unless an operator orders that.
+// farSiteLacksOnlyRoom reports whether the other site is out though it is there, and neither of its servers has
+// room. That is no outage, so saves do not go on without it unless an operator orders that.
 func (p *primary) farSiteLacksOnlyRoom() bool {
 	far := 1 - p.ID.Site()
 	if p.OutOfRoom == nil || p.waitFor.Sites().Has(far) {
 		return false
 	}
 	for member := range membership.AtSite(far).All() {
-		if p.OutOfRoom(member) && !p.excluded(member) && p.host.HasStore(far) {
-			return true
+		if !p.OutOfRoom(member) || p.excluded(member) {
+			return false
 		}
 	}
-	return false
+	return p.host.HasStore(far)
 }
 
 // yieldIfFull hands over to the standby, which will then drop this server.

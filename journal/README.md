@@ -285,5 +285,6 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [370. Scopes and the past](370-scopes-and-the-past.md).
 - [375. A reader asks the writers](375-a-reader-asks-the-writers.md).
 - [376. Four attempts at what FUSE withholds](376-four-attempts-at-what-fuse-withholds.md).
+- [398. What the later fixes cost](398-what-the-later-fixes-cost.md).
 - [399. Tests that asked for too little](399-tests-that-asked-for-too-little.md).
 - [400. Checking the tests that changed since 0.3.0](400-checking-the-tests-changed-since-0.3.0.md).

@@ -64,6 +64,13 @@ func (s *server) newKeepers() *keepers {
 	return k
 }
 
+// scout returns the dialer for a primary. Keepers are called only when commits already wait, which is too late to look for a way round.
+func (k *keepers) scout() *transport.Dialer {
+	return k.detours.Scout(func(to config.Node) bool {
+		return slices.ContainsFunc(k.driver.Membership().GetKeepers(), func(keeper *wire.Keeper) bool { return keeper.GetName() == to.Name })
+	})
+}
+
 // Configured implements membership.Stores.
 func (k *keepers) Configured() []*wire.Keeper { return k.listed }
 

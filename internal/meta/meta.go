@@ -178,10 +178,10 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 
 // startReplica joins the replication protocol, which may come to make this server primary.
 func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position, limits primary.Limits) error {
-	holder := s.holder
+	holder, keepers := s.holder, s.newKeepers()
 	s.driver.startPrimary = func(epoch uint64) *primary.Primary {
 		p := primary.New(s.tasks.ctx, epoch, primary.Config{
-			Replica: s.driver, DB: s.database, Rules: s.rules, Limits: limits, Dialer: holder.Dialer,
+			Replica: s.driver, DB: s.database, Rules: s.rules, Limits: limits, Dialer: keepers.scout(),
 			Tuning: s.grid.Tuning, Log: holder.Log, Spawn: s.tasks.Go, Fail: s.tasks.fail,
 		})
 		s.tasks.Go(p.Run)
@@ -193,7 +193,6 @@ func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position
 	}
 	wire.RegisterStateServer(holder.Server, h.snapshots)
 	c := replication.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: holder.Log, EndCacheLeases: s.driver.endCacheLeases}
-	keepers := s.newKeepers()
 	s.tasks.start(keepers.closeIdle)
 	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
 	s.tasks.start(s.load.run)

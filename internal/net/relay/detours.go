@@ -72,6 +72,16 @@ func (d *Detours) Close() { d.workers.Stop() }
 // Dialer returns the usual one, with the detours.
 func (d *Detours) Dialer() *transport.Dialer { return d.usual.Over(d.connect).Telling(d.noteHandshake) }
 
+// Scout returns the usual dialer for another user. Its failures to reach some nodes have a way to those kept ready.
+func (d *Detours) Scout(matters func(config.Node) bool) *transport.Dialer {
+	return d.usual.Over(func(ctx context.Context, to config.Node) (net.Conn, error) {
+		if matters(to) {
+			return d.connectAsUsual(ctx, to)
+		}
+		return d.usual.Connect(ctx, to)
+	})
+}
+
 func (d *Detours) connect(ctx context.Context, to config.Node) (net.Conn, error) {
 	if n := d.lostNode(to); n != nil {
 		n.wanted.Store(true)
@@ -83,6 +93,10 @@ func (d *Detours) connect(ctx context.Context, to config.Node) (net.Conn, error)
 			}
 		}
 	}
+	return d.connectAsUsual(ctx, to)
+}
+
+func (d *Detours) connectAsUsual(ctx context.Context, to config.Node) (net.Conn, error) {
 	c, err := d.usual.Connect(ctx, to)
 	if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
 		d.lose(to)
@@ -108,7 +122,8 @@ func (d *Detours) lose(to config.Node) {
 	key, n := target{to.Name, to.Address}, new(lostNode)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.lost[key] != nil {
+	if known := d.lost[key]; known != nil {
+		known.wanted.Store(true)
 		return
 	}
 	d.lost[key] = n
@@ -144,11 +159,11 @@ func (d *Detours) lookAfter(ctx context.Context, to config.Node, n *lostNode) {
 
 // take uses a way until that fails, or reports that it is no longer needed.
 func (d *Detours) take(ctx context.Context, way Way, to config.Node, n *lostNode, nextLook func() bool) (done bool) {
-	d.log.Warn("the path to a node is cut; going another way", "node", to.Name, "through", way.Name)
 	inUse, leave := context.WithCancel(ctx)
 	defer leave()
 	n.detour.Store(&detour{way, inUse})
 	defer n.detour.Store(nil)
+	d.log.Warn("the path to a node is cut; going another way", "node", to.Name, "through", way.Name)
 	for run, doubted := 0, false; run < healedAfter; {
 		switch {
 		case !nextLook():

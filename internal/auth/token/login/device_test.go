@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -109,6 +110,15 @@ func TestX3020ARenewalIsSavedThoughItsCallerGivesUp(t *testing.T) {
 }
 
 func TestX3022ARefreshTokenIsSpentOnlyIfTheNextCanBeSaved(t *testing.T) {
+	// The limit binds a whole process, and `go test` has this one keep a log.
+	if os.Getenv("TWINFS_TEST_ALONE") == "" {
+		alone := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		alone.Env = append(os.Environ(), "TWINFS_TEST_ALONE=1")
+		if out, err := alone.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+		return
+	}
 	next := tokenFor(time.Hour)
 	d := newDueLogin(t, func() string { return next })
 	var limit syscall.Rlimit

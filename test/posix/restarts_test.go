@@ -112,3 +112,17 @@ func TestX3571AFlagOutlastsTheKernelsWaitForPermissions(t *testing.T) {
 	<-healed
 	must(t, expect(flag, "1"))
 }
+
+// Python repeats a call after EINTR.
+func TestX3397AHandledSignalDoesNotInterruptACreate(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	finish := startJob(t, `exec python3 -c "$1" "$2/lock"`, `import os, signal, sys, threading
+signal.signal(signal.SIGTERM, lambda *_: None); print(flush=True); input()
+threading.Timer(0.3, signal.pthread_kill, [threading.get_ident(), signal.SIGTERM]).start()
+os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_EXCL); print("won")`, g.Mount(gridtest.North))
+	g.Kill(gridtest.South)
+	must(t, expect(finish(), "won"))
+}

@@ -27,6 +27,7 @@ func (l *live) subject(node uint64) uint64 { return l.fs.nodes.InoOf(node) }
 func (l *live) stat(c *call, kernelAsks bool) (stat, error) {
 	defer l.fs.untold.hold(c)()
 	n := c.node()
+	c.persistIfMaking(n)
 	if !n.open.empty() && (kernelAsks || n.cache.Paged()) {
 		defer c.inKernel(n).noteReader()
 	}

@@ -77,6 +77,13 @@ func (l liveChanges) makeRegular(c *call, name string, create *wire.Create) (sta
 	return s, nil
 }
 
+// persistIfMaking is for the kernel's questions about permissions. Between a MKNOD and its OPEN, they are part of a change.
+func (c *call) persistIfMaking(n *node) {
+	if made := n.made.Load(); made != nil && made.thread == c.from.Pid {
+		c.patience = untilKilled
+	}
+}
+
 // takeMade returns the node's MKNOD, once, to the thread that sent it. A look-up by that
 // thread takes it too: it has gone on to another call, so there was no OPEN to come.
 func (n *node) takeMade(thread uint32) *newFile {

@@ -56,6 +56,7 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 
 func getStoredXattr(c *call, n *node, name string) ([]byte, error) {
 	defer c.fs.untold.hold(c)()
+	c.persistIfMaking(n)
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: &wire.GetXattr{File: n.ref(), Name: []byte(name)}}})
 	if err != nil {
 		return nil, err

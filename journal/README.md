@@ -279,6 +279,7 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [351. SQLite's WAL mode is for one mount at a time](351-sqlite-wal.md).
 - [352. Work carries the locks that it was done under](352-work-carries-its-locks.md).
 - [353. The kernel's checks of permissions, as the default](353-the-kernel-checks-permissions.md).
+- [355. Stores hear of every revocation](355-stores-hear-of-every-revocation.md).
 - [360. Confirmations, judged from the disks](360-confirmations-judged-from-the-disks.md).
 - [365. Commands keep the mount's rules](365-commands-keep-the-mounts-rules.md).
 - [366. What a restore may reveal, and whose a copy is](366-what-a-restore-may-reveal.md).

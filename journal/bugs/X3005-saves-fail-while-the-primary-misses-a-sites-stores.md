@@ -2,7 +2,7 @@
 
 - **Found by** independent testing of the core, with cuts between single machines.
 - **Class:** other promise.
-- **Promise:** the brief, that the grid keeps serving when a network path dies; PR47, that saves wait until a site with no stores is dropped.
+- **Promise:** the grid keeps serving when a network path dies; saves wait until a site with no stores is dropped.
 - **Showed:** the primary's path to Southmere's stores was cut. Every save got `EIO` after 1.3 s, and a file that was being rewritten was left empty. A cut to its own site's stores did the same, until the lease moved 30 s later.
   Southmere's clients fare the same if its stores merely lose the link. If nobody reaches those stores, saves wait and succeed.
 - **Cause:** the primary marks the stores down, but they still give receipts. A client with no better store tries them (`pick`, in `client/storeclient`), so its upload succeeds and never comes to `awaitsDrop`.

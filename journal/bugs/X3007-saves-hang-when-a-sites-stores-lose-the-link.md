@@ -2,7 +2,7 @@
 
 - **Found by** independent testing of the core, with cuts between single machines.
 - **Class:** hang.
-- **Promise:** PR21, that a client which can reach the lease holder writes through it; PR159; and the brief, on a network path that dies.
+- **Promise:** a client which can reach the lease holder writes through it; the status says what is wrong.
 - **Showed:** Northgate's stores lost their path to Southmere, and its metadata servers kept theirs. At Southmere, every save that was too large to go inline hung for all 70 s of the cut. The status said only that every saved file is safe. Northgate's clients went on saving to both sites.
 - **Cause:** the primary hears every store, so the grid stays two-site. A Southmere client can get a copy to Northgate only straight or through a store of its own site, and both ways are cut.
   By reading, it takes a store that is listed as up for jammed (`jammedLocked`, `client/storeclient/slow.go`), waits, and in the end gives `EIO`. It tells the primary nothing.

@@ -2,7 +2,7 @@
 
 - **Found by:** independent testing of the Go package.
 - **Class:** wrong answer.
-- **Promise:** PR99: `ErrUnknownOutcome` marks every save that may have happened.
+- **Promise:** `ErrUnknownOutcome` marks every save that may have happened.
 - **Showed:** when its context ended during the truncation, the call gave `ErrUnreachable`, or only the cancellation. The file was emptied all the same. `Truncate` reports the doubt.
 - **Cause:** `openAt` and `create` in `client/file.go` do not pass the error through `saveOutcome`, though this open saves. So the call also does not wait until its change can no longer begin.
 - **Fix:** such an open reports the doubt as `Truncate` does.

@@ -2,7 +2,7 @@
 
 - **Found by:** independent testing of the commands.
 - **Class:** loss.
-- **Promise:** PR97: commands refuse a source that overlaps its destination.
+- **Promise:** commands refuse a source that overlaps its destination.
 - **Showed:** `twinfs mv /latest/ /run7` exited 0, and left only a link to itself. With no slash it is refused.
 - **Cause:** `checkDistinct` takes the `ENOTDIR` of `latest/` to mean that there is no such file. `Dir.entry` then trims the slash, as in W13.
 - **Fix:** W13's, which covers a rename's source too.

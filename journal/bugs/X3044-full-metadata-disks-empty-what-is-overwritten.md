@@ -2,7 +2,7 @@
 
 - **Found by** independent testing of the operator's tools.
 - **Class:** loss.
-- **Promise:** PR48 and PR10. The runbook says only that new files get `ENOSPC`. posix.md admits that `>` empties a file at once, but here the failure is certain beforehand, as in Y32.
+- **Promise:** the runbook says only that new files get `ENOSPC`. posix.md admits that `>` empties a file at once, but here the failure is certain beforehand, as in Y32.
 - **Showed:** both metadata disks of one site were full, and the status said that saves fail. `cp` of 8 bytes over a file of 22,000 emptied it, and gave `ENOSPC`. On a full local disk that overwrite succeeds, and at a quota it does here. Real file systems show it too.
 - **Cause:** a save has `TakesSpace` (`net/wire`) only if it has uploads. So the truncation is committed, and every save after it is refused. Read, not patched.
 - **Fix:** an open with `O_TRUNC` gives `ENOSPC` while the primary says that it is full, unless the file is empty, as a lock file is.

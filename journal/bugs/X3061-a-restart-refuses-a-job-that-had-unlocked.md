@@ -2,7 +2,7 @@
 
 - **Found by:** independent testing of the mounts.
 - **Class:** other promise.
-- **Promise:** PR77 refuses changes only after a lock is lost. PR85: the same command mounts it again.
+- **Promise:** changes are refused only after a lock is lost. The same command mounts it again.
 - **Showed:** a program locked and unlocked a file, and kept it open. After the mount was stopped and started, its child's `mkdir` gave `EIO`. It succeeds in 0.3.0.
 - **Cause:** the note of abe2a0ba is removed when the file is closed, and not when it is unlocked.
 - **Fix:** an unlock removes the note, at the moment at which a live mount stops guarding the job. The next lock makes another.

@@ -2,7 +2,7 @@
 
 - **Found by:** independent testing of the core.
 - **Class:** loss.
-- **Promise:** PR25, and repair.md: "Each part of it stays on two machines there until all of it has crossed."
+- **Promise:** repair.md: "Each part of it stays on two machines there until all of it has crossed."
 - **Showed:** a file got 4 KiB just before a site died, and 40 MiB in the outage, with a confirmed `close`. The site returned, and was lost again before the large part had crossed.
   The small part was then on one store, and that store's loss lost the file. If the small part is saved in the outage, it keeps both copies.
 - **Cause:** the case of Y22 for inline bytes. Those of a two-site save stay inline for the whole outage, and `whole` counts them as safe. At the return they are destaged to one store at each site:

@@ -2,7 +2,7 @@
 
 - **Found by:** independent testing of the core.
 - **Class:** loss.
-- **Promise:** PR137, and limits.md: a snapshot waits for its project's missing copies, as `fsync` does for a file's.
+- **Promise:** limits.md: a snapshot waits for its project's missing copies, as `fsync` does for a file's.
 - **Showed:** one store was lost, and the status counted its file in `single_site_files`. `snapshot create` succeeded at once, on a two-site grid. After the other site's loss the snapshot's file gave `EIO`.
   An `fsync` at the same moment has the copy made, and the file survives.
 - **Cause:** `vouchForProject` asks `AnySingleSite`, and `makeSafe` walks repair's queues. Both still count a copy on a store that is down, until `store_gone_after`.

@@ -2,7 +2,7 @@
 
 - **Found by:** independent testing of the core.
 - **Class:** other promise.
-- **Promise:** PR52; promises.md: such a save waits "for the copy to come back"; repair.md gives that ten minutes.
+- **Promise:** promises.md: such a save waits "for the copy to come back"; repair.md gives that ten minutes.
 - **Showed:** a job's file was begun before a site died, and the one store that had its start was then stopped for a minute. The `close` gave `EIO` after 42 s, and dropped all that was written in the outage.
   With the store back after 20 s, it succeeds. In a run of ten long-open files across a site's death and a store's, eight closes failed so.
 - **Cause:** `stall.hopeless` gives up after 5 s when no copy can be read, and the client asks eight times. A save in the background starts no copy, so every running job's file rests on one store until its close.

@@ -2,7 +2,7 @@
 
 - **Found by:** independent testing of the core.
 - **Class:** hang.
-- **Promise:** PR56, and the changelog: a save that waits for a copy does not stop others (Y34).
+- **Promise:** the changelog: a save that waits for a copy does not stop others (Y34).
 - **Showed:** in a catch-up, a job wrote a line to a single-site log and renamed it into another directory. Moving an empty file in another tree then took 23 s, until the log had crossed.
   Listing the log's directory, or making a file there, waited as long. Without the rename only `ls -l` there does.
 - **Cause:** `saveBeforeRename` waits for the save, and so for the whole copy, while the kernel holds both directories' locks and the mount's one lock for renames between directories.

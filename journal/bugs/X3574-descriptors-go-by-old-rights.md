@@ -2,8 +2,8 @@
 
 - **Found by:** independent testing of the mounts.
 - **Class:** wrong answer.
-- **Promise:** PR64: several mounts give the answers of one local disk.
+- **Promise:** several mounts give the answers of one local disk.
 - **Showed:** after another machine had changed an open file's ACL, `fgetxattr` gave the old one, until an `fstat`. After its `chown`, the new owner's `fchmod` gave `EPERM`. 0.3.0's defaults do neither.
 - **Cause:** with `default_permissions` and `FUSE_POSIX_ACL`, now the default, the kernel caches ACLs, and judges a change of attributes by its copy of the owner. A call by descriptor refreshes neither.
-- **Fix:** open. List both under "What FUSE withholds", with `fstat` as the cure.
+- **Fix:** open. An `fstat` ends both.
 - **Test:** `test/finds/X3574-descriptors-go-by-old-rights.py`.

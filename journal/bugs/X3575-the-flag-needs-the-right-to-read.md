@@ -2,7 +2,7 @@
 
 - **Found by:** independent testing of the mounts.
 - **Class:** other promise.
-- **Promise:** PR31 and PR26: a program can ask whether an answer was stale, and at how many sites its save is.
+- **Promise:** a program can ask whether an answer was stale, and at how many sites its save is.
 - **Showed:** a user saved a file of mode 622 in a directory of mode 733. `user.twinfs.sites` of the file and `user.twinfs.stale` of the directory gave `EACCES`. So there is no flag for an `ENOENT` in a directory of mode 711. With 0.3.0's defaults both are answered.
 - **Cause:** the kernel now checks permissions, and demands the right to read for any `user.` attribute.
 - **Fix:** open. Answer under `system.twinfs.` too, which the kernel leaves to the file system.

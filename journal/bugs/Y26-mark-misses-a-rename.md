@@ -3,5 +3,5 @@
 - **Found by** independent testing of saves across outages.
 - **Showed:** the other site was named by the mark, and had the old file under that name.
 - **Cause:** the mark followed only the last change of contents.
-- **Fix:** a change of a file's names or attributes in an outage raises its layout's version, by which the mark goes. Renaming a directory above it does not.
+- **Fix:** a change of a file's names or attributes in an outage raises its layout's version, by which the mark goes. X3111 covers the directories above it.
 - **Test:** `TestY26TheMarkFollowsNamesAndAttributes`.

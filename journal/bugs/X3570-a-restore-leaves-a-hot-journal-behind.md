@@ -7,3 +7,4 @@
 - **Cause:** X3500's fix. `Guard.Judge` in `history/removal.go` calls a journal spent if its database is present and it went within ten minutes of the last write. It cannot see that the database was deleted with it, and has come back.
 - **Fix:** such a journal is doubtful if the database has been altered since it went, so the restore fails and names it. A directory guards nothing.
 - **Test:** `TestX3570...` in `internal/client/history`.
+- **Cost:** a restore in place also fails for a spent journal, if its database has since been restored or given a `chmod`, and not written.

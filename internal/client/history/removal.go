@@ -21,6 +21,9 @@ type Deletion struct {
 // NotDeleted is the time of deletion of a file that still has its name.
 const NotDeleted = math.MaxInt64
 
+// mayBeRestored is NotDeleted, for a file whose earlier deletion cannot be ruled out. See Present.
+const mayBeRestored = NotDeleted - 1
+
 // tidiedWithin is how soon after its last write a program deletes a journal or a lock.
 const tidiedWithin = int64(2 * time.Second)
 
@@ -63,6 +66,8 @@ func (g Guard) Judge(own, guarded, dir Deletion) Verdict {
 	switch {
 	case undoes && guarded.Deleted == NotDeleted && own.Deleted-delayedWithin < written:
 		return Spent
+	case undoes && guarded.Deleted == mayBeRestored && guarded.Written <= own.Deleted:
+		return Doubtful
 	case undoes && guarded.Deleted-own.Deleted > tidiedWithin && own.Deleted-tidiedWithin >= written:
 		return Doubtful
 	case own.Deleted > guarded.Deleted, own.Deleted-tidiedWithin >= written:
@@ -83,7 +88,7 @@ func (g Guard) Judge(own, guarded, dir Deletion) Verdict {
 // since the Guard went, it may have been deleted with it, and restored.
 func Present(a *wire.Attr, own Deletion) Deletion {
 	if a.GetCtime() > own.Deleted {
-		return Deletion{Written: a.GetMtime(), Deleted: NotDeleted - 1}
+		return Deletion{Written: a.GetMtime(), Deleted: mayBeRestored}
 	}
 	return Deletion{Written: a.GetMtime(), Deleted: NotDeleted}
 }

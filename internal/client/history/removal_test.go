@@ -90,10 +90,11 @@ func TestX3500AJournalWhoseDeletionWasDelayedStaysDeleted(t *testing.T) {
 func TestX3570AJournalIsInDoubtIfItsDatabaseMayHaveBeenRestored(t *testing.T) {
 	const s = int64(time.Second)
 	g, _ := GuardNamed("db-journal")
-	own := Deletion{Written: 1 * s, Deleted: 5 * s}
-	for ctime, want := range map[int64]Verdict{1 * s: Spent, 6 * s: Doubtful} {
-		if got := g.JudgeBeside(own, Deletion{}, Present(&wire.Attr{Mtime: 1 * s, Ctime: ctime}, own), Deletion{Deleted: NotDeleted}); got != want {
-			t.Errorf("with the ctime %d, the verdict is %d, want %d", ctime, got, want)
+	for _, own := range []Deletion{{Written: 1 * s, Deleted: 5 * s}, {Written: 1 * s, Deleted: 1*s + 1}} {
+		for ctime, want := range map[int64]Verdict{1 * s: Spent, 6 * s: Doubtful} {
+			if got := g.JudgeBeside(own, Deletion{}, Present(&wire.Attr{Mtime: 1 * s, Ctime: ctime}, own), Deletion{Deleted: NotDeleted}); got != want {
+				t.Errorf("for %+v, with the ctime %d, the verdict is %d, want %d", own, ctime, got, want)
+			}
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (e *Engine) AwaitSave(ctx context.Context, a *wire.Attr) error {
 	}
 	pending := v.watch(d)
 	v.mu.Unlock()
-	if err := pending.waitFor(ctx, d.done); !isSetback(err) {
+	if err := v.awaitForStat(ctx, pending); ctx.Err() != nil {
 		return err
 	}
 	return nil // there will be no answer for now, and a listing must not fail for that

@@ -327,7 +327,9 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	if err := v.kind.addressSave(s, req, body); err != nil {
 		return nil, err
 	}
-	d.state = dirtySent
+	if d.state = dirtySent; d.sent.IsZero() {
+		d.sent = time.Now()
+	}
 	return req, nil
 }
 

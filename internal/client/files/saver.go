@@ -150,6 +150,10 @@ func (v *vnode) sync(ctx context.Context) error {
 	v.mu.Lock()
 	pending := v.ask(v.latest())
 	v.mu.Unlock()
+	return v.finishSync(ctx, pending)
+}
+
+func (v *vnode) finishSync(ctx context.Context, pending pendingSave) error {
 	if err := pending.wait(ctx); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
@@ -67,9 +68,13 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 		return v.show(committed), nil
 	}
 	v.askForWholeLease()
+	pending := v.ask(d)
 	v.mu.Unlock()
 
-	err := v.sync(ctx)
+	err := v.awaitForStat(ctx, pending)
+	if err == nil {
+		err = v.finishSync(ctx, pending)
+	}
 	if ctx.Err() != nil {
 		return nil, work.Interrupted(ctx)
 	}
@@ -82,6 +87,40 @@ func (e *Engine) Stat(ctx context.Context, a *wire.Attr, q Question) (*wire.Attr
 		return v.show(committed), nil
 	}
 	return committed, nil
+}
+
+// stuckAfter is longer than a failover holds up a save.
+const stuckAfter = 10 * time.Second
+
+var errAwaitsStore = wire.Errorf(wire.Unreachable, "the save may be waiting for a store that is down")
+
+// awaitForStat returns nil once a save has ended, in whatever way. One that waits for a store can take
+// ten minutes, and a listing must not, so that counts as a setback does.
+func (v *sharedFile) awaitForStat(ctx context.Context, p pendingSave) error {
+	for p.dirty != nil && !work.IsClosed(p.dirty.done) {
+		if v.mayAwaitStore(ctx) {
+			return errAwaitsStore
+		}
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		err := p.waitFor(brief, p.dirty.done)
+		if cancel(); isSetback(err) || ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *sharedFile) mayAwaitStore(ctx context.Context) bool {
+	v.mu.Lock()
+	stuck := v.saving != nil && v.saving.state == dirtySent && time.Since(v.saving.sent) > stuckAfter
+	v.mu.Unlock()
+	if !stuck {
+		return false
+	}
+	stores, _ := v.engine.Stores(ctx) // without a list, the wait goes on
+	return slices.ContainsFunc(stores, func(s *wire.StoreInfo) bool {
+		return s.State == wire.StoreInfo_DOWN && v.engine.router.Sites().Has(int(s.Site))
+	})
 }
 
 // isRewriting reports whether the open dirty set overwrites bytes, and nobody has asked for its save. The caller holds v.mu.
@@ -101,7 +140,7 @@ func (v *sharedFile) awaitSaveBeforeRewrite(ctx context.Context, q Question) err
 		earlier = v.watch(v.saving)
 	}
 	v.mu.Unlock()
-	if earlier.wait(ctx) != nil && ctx.Err() != nil {
+	if v.awaitForStat(ctx, earlier) != nil && ctx.Err() != nil {
 		return work.Interrupted(ctx)
 	}
 	return nil

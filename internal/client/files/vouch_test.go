@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -95,4 +96,28 @@ func wantCopyBeside(t *testing.T, h *Handle, dead string) {
 	if holders := holdersAt(t, h, 1); !slices.ContainsFunc(holders, func(name string) bool { return name != dead }) {
 		t.Errorf("the close succeeded with the second site's copies on %v, and %s is dead", holders, dead)
 	}
+}
+
+func TestX3595AStatDoesNotWaitWithASaveForAStore(t *testing.T) {
+	g := startGrid(t)
+	ctx, e := t.Context(), g.engine(t)
+	awaitSites(t, e, wire.BothSites)
+	h := g.create(t, e, noise(1, 3<<20))
+	holders := append(holdersAt(t, h, 0), holdersAt(t, h, 1)...)
+	for _, store := range holders {
+		g.stopAndMiss(t, e, store)
+	}
+	check(t, h.Append(ctx, []byte("\n")))
+	closed := make(chan error, 1)
+	go func() { closed <- h.Flush(ctx) }()
+	time.Sleep(time.Second)
+	brief, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if a, err := e.Stat(brief, h.Attr(), SizeAndTimes); err != nil || a.Size != 3<<20+1 {
+		t.Errorf("the stat gave %d bytes: %v", a.GetSize(), err)
+	}
+	for _, store := range holders {
+		g.start(t, store, config.RoleStore)
+	}
+	check(t, <-closed)
 }

@@ -6,5 +6,6 @@
 - **Showed:** a site and one store were down, and a job closed a file whose start was on that store. `ls -l` of its directory then hung on that mount for the ten minutes of the `close`. Another mount listed it at once.
   A mere `touch` of such a file waits too, though it has no bytes to lose.
 - **Cause:** by reading, `Engine.Stat` waits for a save under way, which the fix of X3452 has made long.
-- **Fix:** open. Answer a `stat` from what the mount knows, while the save waits for a copy.
-- **Test:** `test/finds/X3595-one-waiting-save-hangs-a-listing.py`.
+- **Fix:** if the primary has had the save for 10 s, and a store is down at a site in sync, a `stat` answers from what the mount knows, as after a failed attempt. A `touch` still waits, since its `close` vouches for the file.
+- **Test:** `TestX3595AStatDoesNotWaitWithASaveForAStore`.
+- **Cost:** the save may then give the file another time than that `stat` showed.

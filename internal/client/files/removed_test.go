@@ -14,14 +14,16 @@ func TestX1490AFlaggedReaderOutlastsItsFile(t *testing.T) {
 	open := func(t *testing.T, f Flags) *Handle {
 		e := g.engine(t)
 		var h *Handle
+		var s openReply
 		waitUntil(t, "the file to be saved inline", func() bool { // no store would serve it under the false number
 			made := g.create(t, e, []byte("first"))
 			check(t, made.Close(ctx))
 			h = reopen(t, e, made, f)
-			return isSelfContained(h.vnode.base.pages[0].Layout)
+			var err error
+			s, err = h.access.reopen(ctx, 0)
+			check(t, err)
+			return isSelfContained(s.layout)
 		})
-		s, err := h.access.reopen(ctx, 0)
-		check(t, err)
 		s.attr, s.stale = s.attr.CloneVT(), true
 		s.attr.Generation++
 		check(t, h.vnode.catchUp(ctx, s))

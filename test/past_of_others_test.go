@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/client/history"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -90,5 +91,28 @@ func TestX1540WhatPutsATreeBackSaysWhatOthersFilesItLeft(t *testing.T) {
 	succeed(t, bob.RemoveAll(ctx, "/p/run"))
 	if done, err := ada.Restore(ctx, "/p/run", client.RestoreOptions{}); err == nil || done != (client.Restored{Files: 1, Left: 1}) {
 		t.Errorf("restoring a directory without Bob's file: %+v, %v", done, err)
+	}
+}
+
+func TestX3629AGuessAtAnothersDeletedNameIsNotConfirmed(t *testing.T) {
+	knownbug.Open(t, "X3629")
+	gridtest.Long(t)
+	t.Parallel()
+	const ada, bob = 1001, 1002
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	top := g.Mount(gridtest.North)
+	succeed(t, os.Chmod(filepath.Dir(g.Dir), 0o755))
+	shell(t, top, "mkdir -m 777 p")
+	g.Run("versions", "on", "/p")
+	then, ok := shellAs(bob, top, "echo b >p/right; date -u +%FT%T.%NZ; rm p/right")
+	if !ok {
+		t.Fatal(then)
+	}
+	guess := func(name string) string {
+		out, _ := shellAs(ada, top, "cd p/.twinfs-versions/@"+strings.TrimSpace(then)+"; cat "+name)
+		return strings.ReplaceAll(out, name, "NAME")
+	}
+	if right, wrong := guess("right"), guess("wrong"); right != wrong {
+		t.Errorf("a right guess gives %q, and a wrong one %q", right, wrong)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -208,9 +209,9 @@ func TestQ26ARestoreWaitsForASilentSiteUnlessItsLossIsNamed(t *testing.T) {
 	wantPhrases(t, g.Run("cat", "/results"), "old")
 }
 
-func TestX3473NothingIsReleasedWhileARestoredBackupIsUnused(t *testing.T) {
-	gridtest.Long(t)
-	g := startCopyGrid(t, "--stores=2")
+// restoreOlderThenNewer leaves the newer of two backups unused, with a note on the first server.
+func restoreOlderThenNewer(t *testing.T) (g *copyGrid, note string, restoreAgain func()) {
+	g = startCopyGrid(t, "--stores=2")
 	older, newer := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
 	g.Run("backup", older)
 	g.save("results", noise(1<<20))
@@ -224,13 +225,29 @@ func TestX3473NothingIsReleasedWhileARestoredBackupIsUnused(t *testing.T) {
 		return g.WaitFor("two-site mode", (*status.Report).Healthy).UnusedRestores[voters[0]]
 	}
 	restore(older, 4)
-	note := restore(newer, 1)
+	return g, restore(newer, 1), func() { restore(newer, 4) }
+}
+
+func TestX3473NothingIsReleasedWhileARestoredBackupIsUnused(t *testing.T) {
+	gridtest.Long(t)
+	g, note, restoreAgain := restoreOlderThenNewer(t)
 	wantRefusal(t, g.Grid, "a restored backup is not in use", "node", "release", gridtest.North)
 	succeed(t, os.Remove(note))
 	g.WaitFor("the backup to be given up", func(r *status.Report) bool { return r.Healthy() && len(r.UnusedRestores) == 0 })
-	restore(newer, 4)
+	restoreAgain()
 	g.Run("node", "release", gridtest.North)
 	if got, err := g.Client(gridtest.North).ReadFile(g.ctx, "results"); !bytes.Equal(got, g.files["results"]) {
 		t.Errorf("the newer backup's file has %d bytes: %v", len(got), err)
+	}
+}
+
+func TestX3616NorWhileTheServerThatKnowsOfItIsDown(t *testing.T) {
+	knownbug.Open(t, "X3616")
+	gridtest.Long(t)
+	g, _, _ := restoreOlderThenNewer(t)
+	g.Kill("northgate-meta1")
+	gridtest.Eventually(t, "a primary", func() error { _, err := g.Try("mkdir", "-p", "/after"); return err })
+	if said, err := g.Try("node", "release", gridtest.North); err == nil {
+		t.Errorf("the release succeeded: %s", said)
 	}
 }

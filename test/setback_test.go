@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -23,6 +24,39 @@ func TestKJ2TheSafetyNetKeepsWhatAnOldDiskMayHaveHidden(t *testing.T) {
 	g.WaitHealthy()
 	time.Sleep(time.Second)
 	g.must(g.north.Remove(g.ctx, "result"))
+	if kept, err := g.Try("trash", "list", "/"); !strings.Contains(kept, "/result") {
+		t.Errorf("the trash has %q: %v", kept, err)
+	}
+}
+
+func TestX3615TheSafetyNetKeepsWhatAnOldDiskHidesAtACutOffSite(t *testing.T) {
+	knownbug.Open(t, "X3615")
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	const server = "southmere-meta1"
+	g.SaveDisk(server, "old")
+	g.Start(server)
+	g.WaitHealthy()
+	time.Sleep(2 * time.Second) // for that absence to end
+	g.save("result", noise(100))
+	time.Sleep(35 * time.Second) // an absence covers the 30 s before it in any case
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Kill("southmere-meta2")
+	g.Rollback(server, "old")
+	g.Start(server)
+	var listed string
+	gridtest.Eventually(t, "an answer at the cut-off site", func() (err error) {
+		listed, err = g.Try("ls", "--site", gridtest.South, "/")
+		return err
+	})
+	if strings.Contains(listed, "result") {
+		return // nobody was misled
+	}
+	gridtest.Eventually(t, "the removal", func() error { return g.north.Remove(g.ctx, "result") })
+	g.Heal()
+	g.Start("southmere-meta2")
+	g.WaitHealthy()
 	if kept, err := g.Try("trash", "list", "/"); !strings.Contains(kept, "/result") {
 		t.Errorf("the trash has %q: %v", kept, err)
 	}

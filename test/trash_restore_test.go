@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -290,5 +291,24 @@ func TestX3499AnAttributeThatIsNoACLStopsNoRestoreInPlace(t *testing.T) {
 	g.Run("trash", "restore", "/p/logs")
 	if got := g.Run("cat", "/p/logs/monday"); got != "monday" {
 		t.Errorf("the file has %q", got)
+	}
+}
+
+func TestX3630ARestoreNamesAHardLinkThatADirectoryWhichStaysHasLost(t *testing.T) {
+	knownbug.Open(t, "X3630")
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "-p", "/p/run")
+	g.Run("trash", "on", "/p")
+	putText(t, c, "/p/best", "data")
+	putText(t, c, "/p/run/log", "text")
+	succeed(t, c.Link(t.Context(), "/p/best", "/p/run/result"))
+	succeed(t, c.Remove(t.Context(), "/p/run/log"))
+	succeed(t, c.Remove(t.Context(), "/p/run/result"))
+	said, refusal := g.Try("trash", "restore", "/p/run")
+	g.Run("cat", "/p/run/log")
+	if _, err := c.Stat(t.Context(), "/p/run/result"); refusal == nil && err != nil {
+		t.Errorf("the restore succeeded with %q, and then: %v", said, err)
 	}
 }

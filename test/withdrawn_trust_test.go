@@ -17,6 +17,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -391,4 +392,16 @@ func startGridWithAda(t *testing.T) *copyGrid {
 func (g *copyGrid) revokeAda() {
 	g.Run("credential", "revoke", "user/ada")
 	wantRefusal(g.t.(*testing.T), g.Grid, "revoked", "--credential=ada", "mkdir", "/refused")
+}
+
+func TestX3627ARevocationOutlastsARestoreFromAnOldCopyOfTheAuthoritysFolder(t *testing.T) {
+	knownbug.Open(t, "X3627")
+	gridtest.Long(t)
+	g, dir := startGridWithAda(t), t.TempDir()
+	stolen, serial := g.secondAdminCredential(dir)
+	g.Run("backup", dir+"/backup")
+	g.Run("credential", "revoke", "admin/admin", serial)
+	runShell(t, g.Dir, `rm *revocations*`) // the old copy has none
+	g.startAgainFrom(dir + "/backup")
+	wantRefusal(t, g.Grid, "revoked", stolen, "mkdir", "/after")
 }

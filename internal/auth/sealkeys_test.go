@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // accepts reports whether one seal takes what another makes, and fails the test if that differs between the kinds of seal.
@@ -85,5 +86,14 @@ func TestDamageToChangedSealKeysIsNoticed(t *testing.T) {
 				t.Fatalf("the keys %x pass for %x", damaged, keys)
 			}
 		}
+	}
+}
+
+func TestX3623AStoresCredentialCannotSealAGrant(t *testing.T) {
+	knownbug.Open(t, "X3623")
+	a, grant := must(NewAuthority("g1")), &wire.Grant{Ino: 2, Read: true, Write: true}
+	issue(a, RoleStore, "stolen").Seal().SealGrant(grant)
+	if issue(a, RoleMeta, "honest").Seal().CheckGrant(grant) {
+		t.Error("a metadata server accepts a grant that a store sealed")
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func newSigner(t testing.TB, a *Authority, role Role) *Credential {
@@ -118,6 +120,21 @@ func TestAShortLivedCertificateEndsByTheClockThatItNames(t *testing.T) {
 		id, err := meta.Verify(issued.Certificate().Leaf, x509.ExtKeyUsageClientAuth)
 		if (err == nil) != test.good || err == nil && time.Until(id.Expires) > future {
 			t.Errorf("%s: it is good until %v, %v", name, id.Expires, err)
+		}
+	}
+}
+
+func TestX3625ARestartWithSlowClocksRevivesNoCertificate(t *testing.T) {
+	knownbug.Open(t, "X3625")
+	a := must(NewAuthority("grid"))
+	before, after := newSigner(t, a, RoleMeta), newSigner(t, a, RoleMeta)
+	// It ended a minute ago by the steady clock, but a slow time of day has not reached its date.
+	term := Term{Lifetime: time.Hour, Clock: 1, Ends: 100 - int64(time.Minute)}
+	ada := shortLived(t, before, Identity{Role: RoleUser, Name: "ada", Expires: time.Now().Add(time.Hour), Term: term})
+	before.SetClocks(readings{}) // and the other knows no clock from before its restart
+	for when, server := range map[string]*Credential{"before": before, "after": after} {
+		if _, err := server.Verify(ada.Certificate().Leaf, x509.ExtKeyUsageClientAuth); err == nil {
+			t.Errorf("it is accepted %s the restart", when)
 		}
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -266,5 +267,28 @@ func TestKL74ASlowClockSparesNoTokenFromARevocation(t *testing.T) {
 				return err
 			})
 		})
+	}
+}
+
+func TestX3624ASlowClockSparesNoTokenOfTheLastSeconds(t *testing.T) {
+	knownbug.Open(t, "X3624")
+	g := newSkewedGrid(t)
+	const slow = -900 * time.Millisecond
+	g.begin(slow, slow, slow, slow)
+	g.read(g.dial(g.withToken(g.issuer.Token(nil))), "first")
+	router := metaclient.New(metaclient.Options{Dialer: g.Dialer(config.Admin)})
+	defer router.Close()
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // so that its date is not rounded down
+	token := g.issuer.Token(testissuer.Claims{"iat": time.Now().Unix()})
+	revoke := &wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: &wire.AccountChange_Revoke{Holder: "user/ada"}}}
+	_, err := router.Do(t.Context(), &wire.Request{Op: &wire.Request_AccountChange{AccountChange: revoke}})
+	g.check(err)
+	guest := &transport.Dialer{Grid: g.Grid.Grid, Cred: g.Issue(auth.RoleGuest, "guest"), Site: g.Sites[0]}
+	dialer, err := certs.Dialer(t.Context(), guest, func(context.Context) (*wire.Proof, error) { return &wire.Proof{Token: token}, nil })
+	if err == nil {
+		_, err = g.dial(dialer).Stat(t.Context(), "first")
+	}
+	if !errors.Is(err, wire.Unauthorized) {
+		t.Errorf("her token gives %v", err)
 	}
 }

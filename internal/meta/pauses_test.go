@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func TestKL38AServerThatWakesFromAHiddenPauseAnswersNothingUnderItsOldLease(t *testing.T) {
@@ -52,4 +53,34 @@ func TestKL38AServerThatWakesFromAHiddenPauseAnswersNothingUnderItsOldLease(t *t
 			}
 		})
 	}
+}
+
+func TestX3631ServersThatWerePausedTogetherDoNotVouchForEachOther(t *testing.T) {
+	knownbug.Open(t, "X3631")
+	synctest.Test(t, func(t *testing.T) {
+		started := time.Now()
+		var hidden, leaseEnd time.Duration
+		own := func() time.Duration { return time.Since(started) + time.Second }
+		g := &pauseGuard{now: own, leaseEnd: func() time.Duration { return leaseEnd }, turn: make(chan struct{}, 1)}
+		clockOf := func(peer membership.ID) int64 {
+			if peer == g.id.Neighbour() {
+				return int64(own())
+			}
+			return int64(own() + hidden)
+		}
+		g.ask = func(_ context.Context, peer membership.ID) (*wire.VoterClock, error) {
+			return &wire.VoterClock{Boot: 7, Now: clockOf(peer)}, nil
+		}
+		for range 20 {
+			time.Sleep(membership.Beat)
+			for peer := g.id + 1; peer < membership.Witness; peer++ {
+				g.hear(&wire.PeerMessage{From: uint32(peer), Boot: 7, Gossip: &wire.Gossip{Sent: clockOf(peer)}})
+			}
+			leaseEnd = own() + membership.Shorten(membership.Lease)
+		}
+		hidden = time.Minute
+		if err := g.admit(t.Context(), new(clockLead), own()+hidden); err == nil && own() < leaseEnd {
+			t.Error("a new client's batch is read under a lease that ended a minute ago")
+		}
+	})
 }

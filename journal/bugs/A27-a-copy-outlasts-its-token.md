@@ -7,3 +7,4 @@
 - **Test.** `TestA27...` in `test/access`.
 - **Cost.** A copy has the token's time less a tenth and five seconds, and at least a third of it.
 - **Left.** A token that is revoked in mid-copy leaves the partial tree, since a gateway has no rights of its own.
+- **Still open:** [X3635](X3635-a-copy-whose-token-is-revoked-leaves-half-a-tree.md).

@@ -4,3 +4,4 @@
 - **Shows** (read). A restore or a forced promotion then revives a revoked credential of `admin/admin`, a gateway or a node. Those of users, centres and other administrators are refused in any case.
 - **Why it stands.** A revocation is in the metadata and in that folder. It comes back only if both return to before it, and then nothing is left that knows of it.
   To refuse all such credentials would stop the stores that the restore needs. After putting the folder back, revoke them again.
+- **Test.** It is open as X3627: `TestX3627...` is expected to fail.

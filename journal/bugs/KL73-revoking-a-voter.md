@@ -7,3 +7,4 @@
 - **Fix.** The command refuses to revoke a voter's credential, and names `node replace`, unless that has just been run.
 - **Test.** `TestKL73...` in `cmd/twinfs`.
 - **Left.** A store checks grants with the key that seals them, so its thief can forge them until that key is changed. Signing each grant would cost every open a signature. That was not built.
+- **Still open:** [X3623](X3623-a-stores-thief-can-forge-grants.md).

@@ -6,3 +6,4 @@
 - **Fix:** the mount keeps an `O_PATH` descriptor of its root while a change is unsafe, so the unmount fails as busy. A lazy unmount still passes.
 - **Test:** `TestZ7...`
 - **Cost:** `fusermount3 -u` fails if it comes within a round trip of such a change.
+- **Still open:** [X3611](X3611-a-lazy-unmount-succeeds-with-unsafe-changes.md).

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -50,9 +51,8 @@ func TestA26AnExpiredTokenIsNoOutage(t *testing.T) {
 	succeed(t, err)
 }
 
-func TestA27ACopyThatWouldOutlastItsTokenLeavesNothing(t *testing.T) {
-	gridtest.Long(t)
-	t.Parallel()
+// worldWithATree has one that takes long to copy.
+func worldWithATree(t *testing.T) *world {
 	w := newWorld(t, time.Hour, "--rtt=40ms")
 	ctx, files := t.Context(), w.ClientOf("ada", gridtest.North)
 	succeed(t, files.MkdirAll(ctx, "/ada/tree", 0o755))
@@ -62,6 +62,22 @@ func TestA27ACopyThatWouldOutlastItsTokenLeavesNothing(t *testing.T) {
 		making.Go(func() error { return files.WriteFile(ctx, fmt.Sprint("/ada/tree/", i), []byte("x"), 0o644) })
 	}
 	succeed(t, making.Wait())
+	return w
+}
+
+func (w *world) adasNames(t *testing.T) string {
+	var names []string
+	for info, err := range w.Client(gridtest.North).ReadDir(t.Context(), "/ada") {
+		succeed(t, err)
+		names = append(names, info.Name())
+	}
+	return strings.Join(names, " ")
+}
+
+func TestA27ACopyThatWouldOutlastItsTokenLeavesNothing(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := worldWithATree(t)
 	var ada *visitor
 	w.briefly(t, func(token string) error {
 		ada = w.bearer(t, token)
@@ -72,8 +88,26 @@ func TestA27ACopyThatWouldOutlastItsTokenLeavesNothing(t *testing.T) {
 		return err
 	})
 	ada.want(401, "COPY /ada/tree", "", "Destination: /ada/copy")
-	for info, err := range files.ReadDir(ctx, "/ada") {
-		succeed(t, err)
-		equal(t, "what is left", info.Name(), "tree")
+	equal(t, "what is left", w.adasNames(t), "tree")
+}
+
+func TestX3635ACopyWhoseTokenIsRevokedLeavesNothing(t *testing.T) {
+	knownbug.Open(t, "X3635")
+	gridtest.Long(t)
+	t.Parallel()
+	w := worldWithATree(t)
+	ada := w.bearer(t, w.issuer.Token(nil))
+	var copying errgroup.Group
+	copying.Go(func() error { _, err := ada.try("COPY /ada/tree", nil, "Destination: /ada/copy"); return err })
+	gridtest.Eventually(t, "the copy to begin", func() error {
+		if w.adasNames(t) == "tree" {
+			return fs.ErrNotExist
+		}
+		return nil
+	})
+	w.Run("credential", "revoke", "user/ada")
+	succeed(t, copying.Wait())
+	if left := w.adasNames(t); strings.Contains(left, ".partial") {
+		t.Errorf("the copy left %s", left)
 	}
 }

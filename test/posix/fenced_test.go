@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -179,4 +180,25 @@ func TestX3191ADeadlockAcrossMountsIsReported(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
 	must(t, expect(lockCrosswise(t, g.Mount(gridtest.North), g.Mount(gridtest.South)), 1))
+}
+
+func TestX3614AJobDoesNotOutliveTheRestartOfAMountThatCannotSeeIt(t *testing.T) {
+	knownbug.Open(t, "X3614")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "flock")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2", "--set=session_timeout=4s")
+	dir := twins{t.TempDir(), g.Mount(gridtest.North)}
+	start := func() extraMount {
+		cmd := g.Command("mount", dir.here, "--site", gridtest.South, "--allow-unseen")
+		cmd.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+		return mountBy(t, cmd, dir.here)
+	}
+	first := start().process
+	finish := startJob(t, `exec 9>"$1/lock"; flock 9; `+pause+`(echo late >"$1/result") || true`, dir.here)
+	_, _ = first.Process.Kill(), first.Wait()
+	start()
+	takeOver(t, dir.there+"/lock", dir.there+"/result")
+	finish()
+	wantContents(t, dir.there+"/result", "the rival's")
 }

@@ -284,3 +284,12 @@ func TestX3395ACallOnADescriptorIsJudgedByThePresentOwner(t *testing.T) {
 	as(t, member.Uid, nil, "O_NOATIME", func() error { _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_NOATIME); return err })
 	as(t, member.Uid, nil, "fchmod", func() error { return unix.Fchmod(fd, 0o600) })
 }
+
+// A centre's mount has none.
+func TestX3622ADirectoryThatMayOnlyBeSearchedCannotBeWatchedWithoutTheKernelsChecks(t *testing.T) {
+	knownbug.Open(t, "X3622")
+	gridtest.Long(t)
+	t.Parallel()
+	start := sharedDirectory(t, "mkdir -m 711 home", "--default-permissions=false")
+	as(t, stranger.Uid, unix.EACCES, "watching it", func() error { return watch(within(start, "home") + "/.") })
+}

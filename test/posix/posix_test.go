@@ -123,7 +123,11 @@ func mountAgain(t *testing.T, g *gridtest.Grid, flags ...string) extraMount {
 
 func mountOn(t *testing.T, g *gridtest.Grid, dir string, flags ...string) extraMount {
 	t.Helper()
-	cmd := g.Command(append([]string{"mount", dir, "--site", gridtest.South}, flags...)...)
+	return mountBy(t, g.Command(append([]string{"mount", dir, "--site", gridtest.South}, flags...)...), dir)
+}
+
+func mountBy(t *testing.T, cmd *exec.Cmd, dir string) extraMount {
+	t.Helper()
 	var log bytes.Buffer
 	cmd.Stderr = &log
 	must(t, cmd.Start())

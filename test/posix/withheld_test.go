@@ -3,6 +3,7 @@ package posix
 import (
 	"errors"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -167,4 +168,40 @@ func TestX3573NorDoesDotDotAfterALink(t *testing.T) {
 printf mine >top/../result || printf mine >/proc/self/cwd/../../result || printf mine >sub/../result`, dir.here, dir.there)
 	wantContents(t, dir.there+"/old/result", "precious")
 	wantContents(t, dir.there+"/new/job/step/result", "mine")
+}
+
+func TestX3610NorDoesAnUntracedProgramsDotDot(t *testing.T) {
+	knownbug.Open(t, "X3610")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.AddMountThatCannotTrace(gridtest.South), g.Mount(gridtest.North)}
+	shell(t, `cd "$1"; mkdir -p old/job new; printf precious >old/result`, dir.there)
+	shell(t, `cd "$1/old/job"; mv "$2/old/job" "$2/new"; printf mine >../result || true`, dir.here, dir.there)
+	wantContents(t, dir.there+"/old/result", "precious")
+}
+
+func TestX3613NorDoesDotDotInA64BitProgramsInt80(t *testing.T) {
+	knownbug.Open(t, "X3613")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	if runtime.GOARCH != "amd64" {
+		t.Skip("only x86 has the instruction")
+	}
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
+	shell(t, `cd "$1"; mkdir -p old/job new; printf precious >old/result`, dir.there)
+	finish := startJob(t, `cd "$2/old/job"; exec python3 -c "$1"`, `import ctypes, mmap
+MAP_32BIT = 0x40
+page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE | MAP_32BIT, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+path = ctypes.addressof(ctypes.c_char.from_buffer(page))
+code = path + page.write(b"../result\0")
+# push rbx; mov eax, 8 (creat); mov ebx, path; mov ecx, 0o644; int 0x80; pop rbx; ret
+page.write(bytes.fromhex("53 b808000000 bb") + path.to_bytes(4, "little") + bytes.fromhex("b9a4010000 cd80 5b c3"))
+print(flush=True); input()
+ctypes.CFUNCTYPE(ctypes.c_int)(code)(); print("called")`, dir.here)
+	must(t, os.Rename(dir.there+"/old/job", dir.there+"/new/job"))
+	must(t, expect(finish(), "called"))
+	wantContents(t, dir.there+"/old/result", "precious")
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/access/mount"
 	"github.com/twinfs/twinfs/internal/client/agent"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -323,5 +324,53 @@ func TestX3025AnOldMountLeavesItsSuccessorAlone(t *testing.T) {
 	succeed(t, m.Process.Signal(syscall.SIGTERM), m.Wait())
 	if err := mount.Detach(m.dir); err != nil {
 		t.Errorf("the successor has gone: %v", err)
+	}
+}
+
+// A container's end does the same: it detaches the mount, and kills its process.
+func TestX3611ALazyUnmountThatSucceedsHasLostNothing(t *testing.T) {
+	knownbug.Open(t, "X3611")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--both-kinds", "--stores=2", "--rtt=100ms")
+	dir, strict := delegated(t, g)
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	succeed(t, os.Mkdir(dir+"/result", 0o755))
+	refusal := mount.Unmount(g.Mount(behind), false, true)
+	g.Kill(behind)
+	g.Heal()
+	g.WaitHealthy()
+	if _, err := os.Stat(strict + "/result"); refusal == nil && err != nil {
+		t.Errorf("the unmount succeeded, and then: %v", err)
+	}
+}
+
+func TestX3612SIGTERMSavesAStoreThatIsMadeWhileTheMountStillAnswers(t *testing.T) {
+	knownbug.Open(t, "X3612")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2")
+	m := startMount(t, g)
+	succeed(t, os.WriteFile(m.work+"/log", []byte("earlier"), 0o644))
+	job := exec.Command("python3", "-c", `import mmap, os, sys
+file = os.open(sys.argv[1], os.O_RDWR)
+mapping = mmap.mmap(file, 7); mapping[:] = b"between"
+print(flush=True)
+while sys.argv[2] in open("/proc/self/mounts").read(): pass
+mapping[:] = b"unsaved"
+os.fstatvfs(file)
+print(flush=True); sys.stdin.read()`, m.work+"/log", m.dir)
+	end, inErr := job.StdinPipe()
+	said, outErr := job.StdoutPipe()
+	succeed(t, inErr, outErr, job.Start())
+	defer func() { _, _, _ = end.Close(), job.Process.Kill(), job.Wait() }()
+	_, err := said.Read(make([]byte, 1))
+	succeed(t, err, m.Process.Signal(syscall.SIGTERM))
+	_, tooLate := said.Read(make([]byte, 1))
+	failure := m.Wait()
+	if got := g.Run("cat", "/"+filepath.Base(m.work)+"/log"); tooLate == nil && failure == nil && strings.TrimSpace(got) != "unsaved" {
+		t.Errorf("the mount exited 0, and the log has %q", got)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // Two histories give out the very same numbers, which two restores of one backup can do by chance.
@@ -42,5 +43,22 @@ func TestX403ASalvagedFileNeverGoesToAnotherAccountOfItsNumber(t *testing.T) {
 		if err := (&comparison{then: &then, now: &now}).disown(file); err != nil || !file.EqualVT(want) {
 			t.Errorf("a file of %d is %v, want %v: %v", number, file, want, err)
 		}
+	}
+}
+
+// Release 0.2.0 dated none.
+func TestX3628NorToANamesakeIfNeitherAccountIsDated(t *testing.T) {
+	knownbug.Open(t, "X3628")
+	const uid = 5000
+	var then, now kv.Memory
+	for _, history := range []*kv.Memory{&then, &now} { // each adds another Kim
+		change := &wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: "kim", Uid: uid}}}
+		if err := history.Update(func(tx kv.Txn) error { return accounts.Change(tx, auth.Identity{Role: auth.RoleAdmin}, 0, change) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	file := &wire.DivergedFile{Attr: &wire.Attr{Uid: uid, Gid: uid, Mode: 0o100600}}
+	if err := (&comparison{then: &then, now: &now}).disown(file); err != nil || file.Attr.Uid == uid {
+		t.Errorf("the first Kim's file is %v: %v", file, err)
 	}
 }

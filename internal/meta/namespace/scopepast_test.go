@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // studyGrid has a project that keeps versions. In p/private/study, table has an earlier version, and names was deleted.
@@ -143,4 +144,40 @@ func TestA23EveryNameOfAFileCounts(t *testing.T) {
 	}
 	other := ada.withScopes(scopes{"/in": auth.Read})
 	other.refused(wire.AccessDenied, &wire.Open{File: other.forged(ada.ref("out/f")), Read: true})
+}
+
+func TestX3617AClockThatIsSetBackShowsATokenNoPast(t *testing.T) {
+	knownbug.Open(t, "X3617")
+	c, _ := studyGrid(t)
+	c.env.Now -= int64(10 * time.Minute)
+	c.ok(c.renameOf("p/private/study", "p/public/study"))
+	token := c.withScopes(scopes{"/p/public": auth.Read | auth.Modify})
+	equal(t, "its versions", c.versionsFor(token, "p/public/study/table"), "")
+}
+
+func TestX3618ATokenSeesNothingOfAnAbsenceThroughTheTrash(t *testing.T) {
+	knownbug.Open(t, "X3618")
+	const public, private = "p/public/f", "p/private/f"
+	c, _ := studyGrid(t)
+	file := c.write(public, "open")
+	c.env.Now += int64(time.Minute)
+	c.ok(c.removeOf(public, false))
+	c.ok(c.restoreOf(file, private))
+	c.overwriteSlowly(private, "secret")
+	c.overwriteSlowly(private, "clean")
+	c.ok(c.removeOf(private, false))
+	c.ok(c.restoreOf(file, public))
+	if seen := c.versionsFor(c.withScopes(scopes{"/p/public": auth.Read | auth.Modify}), public); strings.Contains(seen, "secret") {
+		t.Errorf("the token reads %q", seen)
+	}
+}
+
+func TestX3619ATokenSeesNoPastThatItsProjectInherits(t *testing.T) {
+	knownbug.Open(t, "X3619")
+	c, _ := studyGrid(t)
+	c.ok(c.renameOf("p/private/study", "p/public/study"))
+	c.keepVersions("p/public", 5*time.Hour)
+	c.expireAfter(2 * time.Hour)
+	token := c.withScopes(scopes{"/p/public": auth.Read | auth.Modify})
+	equal(t, "its versions", c.versionsFor(token, "p/public/study/table"), "")
 }

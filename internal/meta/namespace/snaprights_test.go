@@ -5,12 +5,18 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // restoreUnderDescriptor has a member restore a secret, while the project's owner holds open the file that once had it.
-func restoreUnderDescriptor(t *testing.T, byLink bool) {
-	_, owner, member := snapProject(t)
+func restoreUnderDescriptor(t *testing.T, byLink bool, first ...func(kv.Txn) error) {
+	root, owner, member := snapProject(t)
+	for _, change := range first {
+		root.update(change)
+	}
 	member.create("p/d", typeDir|0o700)
 	member.setText("p/d/f", "secret")
 	owner.snap("s")
@@ -144,4 +150,28 @@ func TestX3076AProvenCopyBelongsToItsOldOwner(t *testing.T) {
 		equal(t, "the owner of "+p, root.stat(p).Uid, 1001)
 		owner.refused(wire.AccessDenied, owner.appendOf(owner.ref(p), sessions, "evil"))
 	}
+}
+
+func TestX3621ARestoreShowsNothingToAnOwnerWhomTheTopKeptOut(t *testing.T) {
+	knownbug.Open(t, "X3621")
+	root, owner, _ := snapProject(t)
+	newcomer := root.as(1002, 200)
+	owner.ok(owner.chmodOf("p", 0o777))
+	newcomer.create("p/f", 0o666)
+	owner.ok(owner.chmodOf("p", 0o770))
+	owner.setText("p/f", "secret")
+	owner.snap("s")
+	owner.ok(owner.removeOf("p/f", false))
+	owner.ok(owner.chmodOf("p", 0o775))
+	newcomer.refused(wire.AccessDenied, lookupOf(inS+"/f"))
+	root.restoreFromS("")
+	if found, err := newcomer.do(lookupOf("p/f")); err == nil {
+		newcomer.refused(wire.AccessDenied, &wire.Open{File: found.Attr.Ref(), Read: true})
+	}
+}
+
+func TestX3620NoSecretIsRestoredIntoAFileThatWasOpenedBeforeAnUpgradeEnded(t *testing.T) {
+	knownbug.Open(t, "X3620")
+	retirement, _ := gate.Entry()
+	restoreUnderDescriptor(t, true, func(tx kv.Txn) error { tx.Delete(retirement); return nil })
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // vouchedBy makes a change, which must succeed.
@@ -188,4 +189,15 @@ func TestX3111TheMarkFollowsTheNamesOfDirectoriesAbove(t *testing.T) {
 	equal(t, "the mark in its layout", wire.Sites(g.ok(open).Layout.Sites), wire.SiteSet(0))
 	g.env.Parted = 2000
 	equal(t, "its mark in the next outage", wire.Sites(g.ok(open).Layout.Sites), wire.BothSites)
+}
+
+func TestX3633AFlaggedMarkFollowsTheNamesOfDirectoriesAbove(t *testing.T) {
+	knownbug.Open(t, "X3633")
+	g := newReturning(t)
+	g.leave()
+	g.env.Parted = 1000
+	g.ok(g.renameOf("d", "e"))
+	reply := ReadStale([]kv.Reader{g.keys}, 0, Env{Env: g.env, Peer: g.peer}, g.request(&wire.GetAttr{File: g.ref("e/f"), Sites: true}))
+	g.must(reply.Failure.Err())
+	equal(t, "the mark of e/f", wire.Sites(reply.Layout.Sites), wire.SiteSet(0))
 }

@@ -83,6 +83,16 @@ func TestY27ASnapshotWaitsForItsProject(t *testing.T) {
 	g.wantWaitFor(g.snapOf(wire.SnapshotChange_CREATE, "s", 0), wire.BothSites)
 }
 
+func TestX3511ASnapshotInAnOutageWaitsForSecondCopies(t *testing.T) {
+	knownbug.Open(t, "X3511")
+	g := newReturning(t)
+	g.project("p", 1<<30, 100)
+	g.create("p/older", 0o644)
+	g.add("p/older", 100)
+	g.leave()
+	g.wantWaitFor(g.snapOf(wire.SnapshotChange_CREATE, "s", 0), wire.SiteSet(0))
+}
+
 // twoProjects has files that were saved in an outage, which has ended. Links from before there were projects span both.
 func twoProjects(t *testing.T) *returning {
 	g := newReturning(t)

@@ -1,6 +1,6 @@
 # 400. Checking the tests that changed since 0.3.0
 
-*2027-01-09.* A test may be replaced only if it was wrong, and only by one as strict. Someone who wrote none of the changes read each hunk that took a line out of a test, a judge, a fault or `.ci`, from 39cf0818 to 58034a7a.
+*2027-01-09.* A test may be replaced only if it was wrong, and only by one as strict. Someone who wrote none of the changes read each hunk that took a line out of a test, a judge, a fault or `.ci`, from 39cf0818 to 304973d4.
 New tests were not read, unless they were changed again. Nor were the scripts of `test/finds` that went with their fixes. Verdicts are by reading, except where a run is named.
 
 ## Weaker, and put back
@@ -41,3 +41,5 @@ New tests were not read, unless they were changed again. Nor were the scripts of
 - **`test/leases`** is unchanged.
 - **X1095** tries both of Pebble's errors, with no compaction to race with. **X3044** and **X3475** were changed so that they fail without their fixes.
 - **Tests of protocol 5** went with it. `TestSealsCoverEveryField` still covers a grant's hidden ranges.
+- **X1490** failed in CI, as its set-up looked for inline bytes in an earlier reply than the one that it used. It now looks in that one, and its checks are the same. **X3022** only runs in a process of its own.
+- **X3471's unit test** became X3592's: a shortage of stores must still refuse an open, and no longer an open file's writes.

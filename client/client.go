@@ -204,6 +204,16 @@ func (c *Client) Close() error {
 // covers those with no Info to carry the flag: ReadFile's, or an empty listing.
 func (c *Client) StaleAnswers() uint64 { return c.staleAnswers.Load() }
 
+// AwaitCurrent waits out a failover, for as long as a change would. Call it before reads that decide a change,
+// since those settle for stale answers sooner. It returns at once while a server gives current answers.
+func (c *Client) AwaitCurrent(ctx context.Context) {
+	if c.router == nil || c.router.Current() {
+		return
+	}
+	root := &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: &wire.Ref{Ino: wire.RootIno}}}
+	_, _ = c.router.DoBeforeChange(ctx, &wire.Request{Caller: c.caller, Op: root}) // the change will meet the same error
+}
+
 // Listed counts the entries that the client has come to in listings. It shows how far a walk of a tree has got.
 func (c *Client) Listed() int64 { return c.listed.Load() }
 

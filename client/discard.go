@@ -29,7 +29,7 @@ func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, er
 			return 0, err
 		}
 	}
-	ctx, fail := context.WithCancelCause(ctx)
+	ctx, fail, outcome := inSteps(ctx)
 	defer fail(nil)
 	job := &discarding{from: dir, workers: parallel.New(), fail: fail, moved: map[uint64][]*wire.HistoryEntry{}}
 	if last != nil {
@@ -51,7 +51,7 @@ func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, er
 		fail(wire.Errorf(wire.NotSupported, "a file that was moved away keeps its versions, as it has older ones from elsewhere; "+
 			"the rest are discarded, and you can discard those by its present path"))
 	}
-	return job.files.Load(), context.Cause(ctx)
+	return job.files.Load(), outcome()
 }
 
 // A discarding is one call of DiscardVersions.

@@ -135,6 +135,8 @@ func (d *Dir) RestoreEarlier(ctx context.Context, labelled string) (err error) {
 		return err
 	}
 	switch {
+	case d.onlyAdds && now.attr != nil:
+		return wire.Exists
 	case now.attr.GetIno() == file.Ino:
 		return d.client.revert(ctx, file, found.Version)
 	case found.Deleted():
@@ -147,6 +149,8 @@ func (d *Dir) RestoreEarlier(ctx context.Context, labelled string) (err error) {
 func (c *Client) revert(ctx context.Context, file *wire.Attr, version int64) (err error) {
 	if version != 0 {
 		_, err = c.changeVersion(ctx, &wire.VersionChange{File: file.Ref(), Version: version})
+	} else if history.HasBytes(file) { // an earlier call may have put it back, and not seen it made safe
+		_, err = c.do(ctx, history.Confirming(file))
 	}
 	return err
 }

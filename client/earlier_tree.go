@@ -28,13 +28,13 @@ func (d *Dir) RestoreEarlierTree(ctx context.Context, labelled string) (done Res
 	if err != nil {
 		return done, err
 	}
-	work, fail := context.WithCancelCause(ctx)
+	work, fail, outcome := inSteps(ctx)
 	defer fail(nil)
 	u := &undeletion{workers: parallel.New(), fail: fail}
 	if err := u.tree(work, dir, found.File); err != nil {
 		fail(err)
 	}
-	return Restored{Files: u.files.Load(), Left: u.left.Load(), Partial: u.partial.Load()}, context.Cause(work)
+	return Restored{Files: u.files.Load(), Left: u.left.Load(), Partial: u.partial.Load()}, outcome()
 }
 
 // An undeletion is one call of RestoreEarlierTree.

@@ -1,4 +1,25 @@
 package client
 
+import (
+	"context"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
 // ChangeByName lets a test act between a change's look-up and its request.
 var ChangeByName = (*Dir).changeByName
+
+// RefuseSaves answers every save that c sends by itself, and not for an open file, with an error.
+func RefuseSaves(c *Client, with error) { c.meta = saveRefuser{c.meta, with} }
+
+type saveRefuser struct {
+	requester
+	with error
+}
+
+func (r saveRefuser) Do(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+	if request.GetSave() != nil {
+		return nil, r.with
+	}
+	return r.requester.Do(ctx, request)
+}

@@ -36,6 +36,7 @@ type Dir struct {
 	changing    bool // what is found from here is to be changed, so no stale answer will do
 	plain       bool // no symbolic link is followed from here
 	recoverable bool // what is removed or replaced from here goes to the safety net
+	onlyAdds    bool // a restore from here replaces nothing
 	opening     bool // a regular file that is found from here is about to be read
 }
 
@@ -56,6 +57,14 @@ func (d *Dir) Recoverable() *Dir {
 	recoverable := *d
 	recoverable.recoverable = true
 	return &recoverable
+}
+
+// WithoutReplacing returns a handle on the same directory, whose [Dir.RestoreEarlier], [Dir.RestoreEarlierTree]
+// and [Dir.RestoreSnapshot] leave a name that is taken, with fs.ErrExist.
+func (d *Dir) WithoutReplacing() *Dir {
+	adding := *d
+	adding.onlyAdds = true
+	return &adding
 }
 
 // toChange returns d, for look-ups that lead to a change.

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"path"
 	"sync"
 	"syscall"
@@ -56,7 +58,7 @@ func (d *Dir) removeAll(ctx context.Context, name string, only *Info) error {
 	if err != nil {
 		return err
 	}
-	work, fail := context.WithCancelCause(ctx)
+	work, fail, outcome := inSteps(ctx)
 	defer fail(nil)
 	r := removal{workers: parallel.New(), fail: fail}
 	if only != nil {
@@ -68,10 +70,25 @@ func (d *Dir) removeAll(ctx context.Context, name string, only *Info) error {
 		}
 	}
 	r.tree(work, dir, &Info{name: string(last), attr: top.attr}, 0)
-	if err = context.Cause(work); errors.Is(err, ErrChanged) && top.isRemoved(ctx) { // by another's removal
+	if err = outcome(); errors.Is(err, ErrChanged) && top.isRemoved(ctx) { // by another's removal
 		return nil
+	} else if !errors.As(err, new(*fs.PathError)) {
+		d.describe(ctx, &err, "remove", name)
 	}
 	return err
+}
+
+// inSteps returns the context for a change of many steps, which the first to fail ends. If the caller's
+// context ends first, that hides what became of the steps, and outcome says so.
+func inSteps(ctx context.Context) (work context.Context, fail context.CancelCauseFunc, outcome func() error) {
+	work, fail = context.WithCancelCause(ctx)
+	return work, fail, func() error {
+		err := context.Cause(work)
+		if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && !errors.Is(err, ErrUnknownOutcome) {
+			return fmt.Errorf("%w (%w)", ErrUnknownOutcome, err)
+		}
+		return err
+	}
 }
 
 // isRemoved reports whether a directory is known to have no name any more.

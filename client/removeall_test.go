@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -56,4 +57,21 @@ func TestX321ARemovalSucceedsThoughAnotherFinishedItLongBefore(plain *testing.T)
 	close(resume)
 	t.must(<-removed)
 	t.fails(errOf(t.near.Stat(t.ctx, "top")), fs.ErrNotExist)
+}
+
+func TestX4042ARemovalWhoseContextEndsDoesNotHideThatItMayHaveHappened(plain *testing.T) {
+	plain.Parallel()
+	gridtest.Long(plain)
+	g := gridtest.Start(plain, "--mounts=0", "--stores=2", "--rtt=1ms")
+	t := trial{plain, plain.Context(), g.Client(gridtest.North).Dir, g.Client(gridtest.South).Dir}
+	t.write("f", "")
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	err := t.far.RemoveAll(slowContext{ctx, func() {
+		if _, err := t.near.Stat(t.ctx, "f"); errors.Is(err, fs.ErrNotExist) {
+			cancel()
+		}
+	}}, "f")
+	t.fails(err, client.ErrUnknownOutcome)
+	t.fails(err, context.Canceled)
 }

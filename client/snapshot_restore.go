@@ -130,7 +130,7 @@ func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done 
 	if err != nil {
 		return done, err
 	}
-	r := snapshotRestore{top: top.WithoutSymlinks().Recoverable(), snapshot: snapshot}
+	r := snapshotRestore{top: top.WithoutSymlinks().Recoverable(), snapshot: snapshot, onlyAdds: d.onlyAdds}
 	if err = r.restore(ctx, p.Below); err == nil && r.done.Left > 0 {
 		err = ErrPartlyRestored
 	}
@@ -141,6 +141,7 @@ func (d *Dir) RestoreSnapshot(ctx context.Context, name, snapshot string) (done 
 type snapshotRestore struct {
 	top      *Dir
 	snapshot string
+	onlyAdds bool
 
 	mu   sync.Mutex // guards done while files are being copied
 	done SnapshotRestored
@@ -159,7 +160,7 @@ func (r *snapshotRestore) restore(ctx context.Context, below string) (err error)
 	var short error // of a step that was made, though some of its files lack a copy
 	for more, continues := true, false; more && err == nil; continues = true {
 		var reply *wire.Reply
-		step := &wire.SnapshotRestore{Dir: r.top.ref, Snapshot: []byte(r.snapshot), Names: names, Continues: continues, Copies: true}
+		step := &wire.SnapshotRestore{Dir: r.top.ref, Snapshot: []byte(r.snapshot), Names: names, Continues: continues, Copies: true, OnlyAdds: r.onlyAdds}
 		reply, err = r.top.client.do(ctx, &wire.Request{Op: &wire.Request_SnapshotRestore{SnapshotRestore: step}})
 		if more = reply.GetMore(); reply.GetRestored() != nil {
 			sum, copies = reply.Restored, append(copies, reply.Restored.Copies...)

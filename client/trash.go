@@ -40,6 +40,7 @@ type Trashed struct {
 	lostLink   *wire.Trashed // a name that a directory lost as one of several hard links
 	superseded bool          // a hard link had its name later, and was removed
 	partial    bool          // some of a directory's files may not have been kept
+	committed  bool          // it is a journal, and its removal was a commit
 	withheld   bool          // it is another's to restore, and only its parent and Deleted are known
 }
 
@@ -66,7 +67,7 @@ func (d *Dir) listTrash(ctx context.Context, name string, visit func(Trashed) bo
 		return err
 	}
 	found := false
-	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool {
+	err = above.eachTrashedAt(ctx, whole, nil, func(t Trashed) bool {
 		found = found || !t.withheld
 		return t.withheld || visit(t)
 	})
@@ -136,7 +137,8 @@ func (d *Dir) survivor(ctx context.Context, name string) (*Dir, string, error) {
 const unspelt = "?/"
 
 // eachTrashedAt visits what was deleted at or below a path, which is below d. It also visits all that is withheld below d.
-func (d *Dir) eachTrashedAt(ctx context.Context, whole string, visit func(Trashed) bool) error {
+// Unless lostLink is nil, that gets the hard links which the remaining directories below d have lost.
+func (d *Dir) eachTrashedAt(ctx context.Context, whole string, lostLink func(*wire.Trashed), visit func(Trashed) bool) error {
 	var dirs []uint64                   // that are known to be within whole
 	uncertain := map[uint64][]Trashed{} // by directory
 	more := true
@@ -145,7 +147,7 @@ func (d *Dir) eachTrashedAt(ctx context.Context, whole string, visit func(Trashe
 			dirs = append(dirs, t.Inode)
 		}
 	}
-	err := d.eachTrashed(ctx, func(t Trashed) bool {
+	err := d.eachTrashed(ctx, lostLink, func(t Trashed) bool {
 		if whole == "/" || t.withheld || t.Path == whole || strings.HasPrefix(t.Path, whole+"/") {
 			take(t)
 		} else if strings.HasPrefix(t.Path, unspelt) {
@@ -159,7 +161,7 @@ func (d *Dir) eachTrashedAt(ctx context.Context, whole string, visit func(Trashe
 	// A directory that still exists can be asked which of them are below it.
 	switch at, err := d.walk(ctx, whole, false); {
 	case err == nil && at.kind == syscall.S_IFDIR:
-		if err := at.eachTrashed(ctx, func(t Trashed) bool { dirs = append(dirs, t.parent); return true }); err != nil {
+		if err := at.eachTrashed(ctx, nil, func(t Trashed) bool { dirs = append(dirs, t.parent); return true }); err != nil {
 			return err
 		}
 	case err != nil && !absent(err) && !errors.Is(err, wire.NotDirectory):
@@ -174,9 +176,10 @@ func (d *Dir) eachTrashedAt(ctx context.Context, whole string, visit func(Trashe
 	return nil
 }
 
-func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
+func (d *Dir) eachTrashed(ctx context.Context, lostLink func(*wire.Trashed), visit func(Trashed) bool) error {
 	for from := []byte(nil); ; {
-		reply, err := d.read(ctx, &wire.Request{Op: &wire.Request_TrashQuery{TrashQuery: &wire.TrashQuery{Dir: d.ref, From: from}}})
+		query := &wire.TrashQuery{Dir: d.ref, From: from, LostLinks: lostLink != nil}
+		reply, err := d.read(ctx, &wire.Request{Op: &wire.Request_TrashQuery{TrashQuery: query}})
 		if err != nil {
 			return err
 		}
@@ -184,7 +187,7 @@ func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 			t := Trashed{
 				Path: string(f.Path), Inode: f.Attr.GetIno(), Mode: fileMode(f.Attr.GetMode()), Size: int64(f.Attr.GetSize()),
 				UID: int(f.Attr.GetUid()), DeletedBy: int(f.DeletedBy), Deleted: time.Unix(0, f.Deleted), Expires: time.Unix(0, f.Expires),
-				written: f.Attr.GetMtime(), lostLink: f.LostLink,
+				written: f.Attr.GetMtime(), lostLink: f.LostLink, committed: f.Committed,
 				parent: f.Parent, gid: int(f.Attr.GetGid()), hasACL: f.Attr.GetHasXattrs(), superseded: f.Superseded, partial: f.Partial,
 			}
 			if !visit(t) {
@@ -196,6 +199,9 @@ func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 				return nil
 			}
 		}
+		for _, link := range reply.Trash.GetLostLinks() {
+			lostLink(link)
+		}
 		from = reply.Trash.GetNext()
 		if len(from) == 0 {
 			return nil
@@ -206,7 +212,7 @@ func (d *Dir) eachTrashed(ctx context.Context, visit func(Trashed) bool) error {
 // EmptyTrash deletes for good all that [Dir.Trash] would list, and says how many files
 // that was. Quotas fall at once. It leaves other users' files, and then fails.
 func (d *Dir) EmptyTrash(ctx context.Context, name string) (int64, error) {
-	ctx, fail := context.WithCancelCause(ctx)
+	ctx, fail, outcome := inSteps(ctx)
 	defer fail(nil)
 	var discarded, others atomic.Int64
 	var group sync.WaitGroup
@@ -231,7 +237,7 @@ func (d *Dir) EmptyTrash(ctx context.Context, name string) (int64, error) {
 	if others.Load() > 0 {
 		fail(wire.Errorf(wire.NotPermitted, "%s of other users' stayed in the trash; only a file's owner may delete it for good", human.Count(others.Load(), "file")))
 	}
-	return discarded.Load(), context.Cause(ctx)
+	return discarded.Load(), outcome()
 }
 
 func (c *Client) changeTrash(ctx context.Context, change *wire.TrashChange) (*wire.Reply, error) {
@@ -275,14 +281,15 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	if err != nil {
 		return done, err
 	}
-	ctx, fail := context.WithCancelCause(ctx)
+	ctx, fail, outcome := inSteps(ctx)
 	defer fail(nil)
 	r := &restoration{
 		client: d.client, workers: parallel.New(), fail: fail,
 		inside: map[uint64]map[string]Trashed{}, dirs: map[uint64]int64{}, withheld: map[uint64]int64{},
 	}
 	var top Trashed
-	err = above.eachTrashedAt(ctx, whole, func(t Trashed) bool {
+	var links []*wire.Trashed
+	err = above.eachTrashedAt(ctx, whole, func(link *wire.Trashed) { links = append(links, link) }, func(t Trashed) bool {
 		if t.Mode.IsDir() {
 			r.dirs[t.Inode] = t.Deleted.UnixNano()
 		}
@@ -307,10 +314,15 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	if err == nil {
 		err = r.begin(ctx, d, name, top, o)
 	}
+	for _, link := range links {
+		if o.To == "" && o.Inode == 0 && strings.HasPrefix(string(link.Path), strings.TrimSuffix(whole, "/")+"/") && !time.Unix(0, link.Deleted).Before(o.Since) {
+			r.noteLostLink(link.Parent, string(link.Path))
+		}
+	}
 	if why := r.incomplete.Load(); why != nil {
 		fail(*why)
 	}
-	return Restored{r.files.Load(), r.left.Load(), r.spent, r.partial.Load()}, cmp.Or(err, context.Cause(ctx))
+	return Restored{r.files.Load(), r.left.Load(), r.spent, r.partial.Load()}, cmp.Or(err, outcome())
 }
 
 // A restoration is one call of Restore.
@@ -498,22 +510,6 @@ func (r *restoration) tree(ctx context.Context, dir *Dir, name string, t Trashed
 		r.contents(ctx, &dir.Entry(&Info{name: name, attr: reply.Attr}).at.Dir, t.Inode)
 	}
 	return nil
-}
-
-// noteMissing accounts for what will be missing from a directory whose contents are being put back.
-func (r *restoration) noteMissing(dir Trashed) {
-	if dir.partial {
-		r.partial.Store(true)
-	}
-	if link := dir.lostLink; link != nil && r.inside[dir.Inode][string(link.Path)].Inode == 0 { // or else it is told of as superseded
-		r.incomplete.CompareAndSwap(nil, new(wire.Errorf(wire.NotFound, "%s was one of several hard links, and such names are not kept; "+
-			"look for the file under its other name, and link it again", path.Join(dir.Path, string(link.Path)))))
-	}
-	if n := r.withheld[dir.Inode]; n > 0 {
-		r.left.Add(n)
-		r.incomplete.Store(new(wire.Errorf(wire.NotPermitted, "%s lacks %s that only their owners, those who deleted them or root may restore",
-			dir.Path, human.Count(n, "file"))))
-	}
 }
 
 // leaveSuperseded is tree for a file that was not the last to have its name.

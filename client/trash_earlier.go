@@ -7,6 +7,7 @@ import (
 	"path"
 	"syscall"
 
+	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -23,10 +24,15 @@ func (r *restoration) leaveSpent(ctx context.Context, from *Dir, inPlace bool) e
 	var spent []Trashed
 	for _, names := range r.inside {
 		for _, t := range names {
-			verdict, err := r.judge(ctx, from, t, inPlace)
+			guard, is := history.GuardNamed(path.Base(t.Path))
+			if !is || !t.Mode.IsRegular() {
+				continue
+			}
+			verdict, err := r.judge(ctx, from, guard, t, inPlace)
 			if err != nil {
 				return err
 			}
+			verdict = guard.Confirm(verdict, uint64(t.Size), t.committed)
 			if verdict != history.Wanted {
 				spent = append(spent, t)
 			}
@@ -43,11 +49,7 @@ func (r *restoration) leaveSpent(ctx context.Context, from *Dir, inPlace bool) e
 	return nil
 }
 
-func (r *restoration) judge(ctx context.Context, from *Dir, t Trashed, inPlace bool) (history.Verdict, error) {
-	guard, is := history.GuardNamed(path.Base(t.Path))
-	if !is || !t.Mode.IsRegular() {
-		return history.Wanted, nil
-	}
+func (r *restoration) judge(ctx context.Context, from *Dir, guard history.Guard, t Trashed, inPlace bool) (history.Verdict, error) {
 	dir := history.Deletion{Deleted: cmp.Or(r.dirs[t.parent], history.NotDeleted)}
 	var earlier history.Deletion
 	if guarded, deleted := r.inside[t.parent][guard.Of]; deleted {
@@ -65,4 +67,26 @@ func (r *restoration) judge(ctx context.Context, from *Dir, t Trashed, inPlace b
 		earlier = dir
 	}
 	return guard.Judge(t.deletion(), earlier, dir), nil
+}
+
+// noteMissing accounts for what will be missing from a directory whose contents are being put back.
+func (r *restoration) noteMissing(dir Trashed) {
+	if dir.partial {
+		r.partial.Store(true)
+	}
+	if link := dir.lostLink; link != nil {
+		r.noteLostLink(dir.Inode, path.Join(dir.Path, string(link.Path)))
+	}
+	if n := r.withheld[dir.Inode]; n > 0 {
+		r.left.Add(n)
+		r.incomplete.Store(new(wire.Errorf(wire.NotPermitted, "%s lacks %s that only their owners, those who deleted them or root may restore",
+			dir.Path, human.Count(n, "file"))))
+	}
+}
+
+func (r *restoration) noteLostLink(dir uint64, link string) {
+	if r.inside[dir][path.Base(link)].Inode == 0 { // or else it is told of as superseded
+		r.incomplete.CompareAndSwap(nil, new(wire.Errorf(wire.NotFound, "%s was one of several hard links, and such names are not kept; "+
+			"look for the file under its other name, and link it again", link)))
+	}
 }

@@ -15,4 +15,4 @@ Names and times alone also left `Gemfile.lock` and a log that was in use ([X3084
 A fresh journal that went within 2 s of its database may be a commit's or a crash's. It stays, and the restore fails and names it.
 
 Left: other files that programs had deleted come back, such as Git's `MERGE_HEAD`, unless `--since` leaves them out. A listing of `DIR@TIME` cannot fail, and omits a journal that is in doubt.
-A fresh journal counts as spent if the removal stalled for over 2 s between it and its database.
+A fresh journal counted as spent if the removal stalled between it and its database, until [410](410-who-removed-a-journal.md).

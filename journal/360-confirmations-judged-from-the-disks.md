@@ -24,4 +24,10 @@ With nothing planted it found [X3302](bugs/X3302-drain-in-an-outage-never-ends.m
 - Looking for Y2 on the disks alone. It was caught only once the fault waited for the grid to call the store empty, and the judge then left that store out. The planted bug was corrected at the same time, so which of the two was needed is not known.
 - Taking only Z1's first fix out. The primary's gate covers a close after a background save too.
 
-**Not judged:** restores, snapshots and completed uploads; and the second rule at a site that is only cut off, since the disks do not show which site is in sync.
+**Restores and uploads** came later. Four more programs store a canary, take it out of sight, and up to 30 s later bring it back from the trash, a version or a snapshot, or join its upload. Each answer is judged as a `close` is.
+`-plant restore-waits-for-nothing` (Y28) failed 3 of 6 seeds of `sole-site-drains`. With nothing planted, 24 seeds of `chaos` passed.
+
+**The audit** counts copies on the disks of real processes, in the three stories of `copies.py`. On 0.3.0 all three fail, as Z1 with Y28, Y2 and Y22, and each then loses a file with one store. They pass now.
+Its random load still only reads back: searching gigabytes of real disks at each answer would leave it few calls.
+
+**Not judged:** the taking of a snapshot; and the second rule at a site that is only cut off, since the disks do not show which site is in sync.

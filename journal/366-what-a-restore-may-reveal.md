@@ -18,7 +18,5 @@ The model of restores no longer excuses bystanders, and passes 200 seeds. It sti
 
 ## Left
 
-- Exposures before protocol 6 is retired are not counted.
-- A newcomer who owned a file or directory in the snapshot gets it back.
 - A file that was edited or appended to has other blobs than its copy, so that is not proven. Nor can the owner copy what it may not read. Both need blobs that two inodes can share, and X3083 needs those to be counted once.
-- **Still open:** [X3620](bugs/X3620-a-restore-fills-a-file-that-was-opened-before-an-upgrade-ended.md), [X3621](bugs/X3621-a-restore-gives-a-newcomer-the-file-that-it-owned.md).
+- Older snapshots and newcomers' own files, which [X3620](bugs/X3620-a-restore-fills-a-file-that-was-opened-before-an-upgrade-ended.md) and [X3621](bugs/X3621-a-restore-gives-a-newcomer-the-file-that-it-owned.md) ended.

@@ -17,8 +17,6 @@ Nothing records the path that a version had. These options were reasoned, and on
 
 A token for `/` sees everything. A caller without scopes pays one comparison.
 
-## What is left
+## What was left
 
-- The stamps are times of day. If the primary's clock is set back between an edit and the move, the edit seems the later.
-- A file that goes through the trash to a private folder, is edited, and comes back through the trash to its first name counts as never having left.
-- If the public folder is made a project that keeps versions for longer, it inherits the older ones when they fall due, and its tokens then see them.
+A clock that is set back, an absence through the trash, and a past that a new project inherits. [409](409-an-arrival-is-later-than-what-it-brings.md) ends those.

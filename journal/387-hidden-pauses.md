@@ -18,3 +18,5 @@ Otherwise, and for a stream's first batch, and once a minute, it asks a peer for
 
 - Two servers that are paused together vouch for each other, to a new client or one that was paused with them. A primary that wakes can renew the lease of a follower that is cut off with it.
 - A client's cache. An answer that sends nothing has no other clock to go by, but for the host's through `ptp_kvm`. That was not built.
+
+Since [X3631](bugs/X3631-servers-that-are-paused-together-vouch-for-each-other.md), a new client's check goes to the other site.

@@ -63,7 +63,8 @@ The small `GET`'s medians over all runs are equal. Flat out, the starved runs hi
 It was timed alone only on a busy machine, by turns on two mounts of one grid. An ordinary user's `stat` of nine names took 1,091 µs with it, and 295 with `--default-permissions=false`. For two names those were 219 and 144.
 Root's took 259 and 193 for nine, so timing as root hides most of the cost.
 
-**That it also explains the small reads and the saves flat out is a guess.** A series on that commit and its parent failed, since the parent does not compile.
+A series with the check on and off shows that it also explains most of the rest. It cost 44% of first small reads, 25% of rereads, and 17% of saves in own directories.
+Those figures are from one series, whose single runs were not kept.
 
 ## Not timed
 

@@ -15,11 +15,11 @@ New tests were not read, unless they were changed again. Nor were the scripts of
 
 | change | why |
 |---|---|
-| The simulation's judge lets a save wait up to ten minutes more | Release 0.3.0 already promised that a save waits for its copy to come back. The time counts only while some blob could have no source. **But it excuses every save in that time, whether or not its own file lacks one.** The record does not say which do. Reads, and real grids, keep the old limit |
+| The simulation's judge lets a save wait up to ten minutes more | Release 0.3.0 already promised that a save waits for its copy to come back. The time counts only while some blob could have no source. It excused every save in that time. **It now looks at the save's own file, but [has other gaps](423-checking-the-next-tests-that-changed.md).** Reads, and real grids, keep the old limit |
 | `TestAStolenAccount...` was split | Root must still recover every file, and copy nothing in the plain cases. That a project's owner can is X3076, which is marked and listed. A restore no longer undoes renames, by design |
 | `TestO6ServersThatRunInTurns...` | Five saves in one period became 50 in ten, and one in each. Its commit says that 0.3.0 missed the old count for 8 seeds of 60, which was not repeated here. The membership is watched ten times as long |
 | The old disks' test gives `--force` | Its mounts lost power, and cannot be told from ones that are cut off (X3476). That bug's test finishes without force |
-| A slow look-up through a gate also asks its directory for the flag | The manual says to ask there. A wrong answer with no flag still fails |
+| A slow look-up through a gate also asks its directory for the flag | The manual says to ask there, and every failed call by name now does. A wrong answer with no flag still fails |
 
 ## Another contract, checked as closely
 
@@ -40,6 +40,6 @@ New tests were not read, unless they were changed again. Nor were the scripts of
 - **`.ci`** runs the open bugs' tests, and may no longer skip the upgrade. After six minutes it goes on beside the last seeds, but still waits for them, and their failure still fails it.
 - **`test/leases`** is unchanged.
 - **X1095** tries both of Pebble's errors, with no compaction to race with. **X3044** and **X3475** were changed so that they fail without their fixes.
-- **Tests of protocol 5** went with it. `TestSealsCoverEveryField` still covers a grant's hidden ranges.
+- **Tests of protocol 5** went with it. `TestSealsCoverEveryField` covered a grant's hidden ranges, until those went too.
 - **X1490** failed in CI, as its set-up looked for inline bytes in an earlier reply than the one that it used. It now looks in that one, and its checks are the same. **X3022** only runs in a process of its own.
 - **X3471's unit test** became X3592's: a shortage of stores must still refuse an open, and no longer an open file's writes.

@@ -289,3 +289,31 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [398. What the later fixes cost](398-what-the-later-fixes-cost.md).
 - [399. Tests that asked for too little](399-tests-that-asked-for-too-little.md).
 - [400. Checking the tests that changed since 0.3.0](400-checking-the-tests-changed-since-0.3.0.md).
+- [401. Where a call may have started](401-where-a-call-may-have-started.md).
+- [402. What `syncfs` and a lazy unmount wait for](402-what-sync-and-a-lazy-unmount-wait-for.md).
+- [405. No one rule for permissions](405-no-one-rule-for-permissions.md).
+- [409. An arrival is later than what it brings](409-an-arrival-is-later-than-what-it-brings.md).
+- [410. Who removed a journal](410-who-removed-a-journal.md).
+- [413. What the net does not give up](413-what-the-net-does-not-give-up.md).
+- [417. Repair rests](417-repair-rests.md).
+- [418. Delay that is no queue](418-delay-that-is-no-queue.md).
+- [419. A sluice before gRPC](419-a-sluice-before-grpc.md).
+- [421. The core, checked against each promise](421-the-core-against-each-promise.md).
+- [422. What the fixes cost so far](422-what-the-fixes-cost-so-far.md).
+- [423. Checking the next tests that changed](423-checking-the-next-tests-that-changed.md).
+- [424. The core, checked again](424-the-core-checked-again.md).
+- [425. Suspecting every moved directory](425-suspecting-every-moved-directory.md).
+- [427. Four short attempts at old ways in](427-four-short-attempts-at-old-ways-in.md).
+- [429. Servers tell of flagged answers](429-servers-tell-of-flagged-answers.md).
+- [432. Release 0.4.0](432-release-0.4.0.md).
+- [431. A nearly full disk failed three tests](431-a-nearly-full-disk-failed-three-tests.md). Below 3% free, grids save but do not catch up.
+- [433. Checking the last tests that changed](433-checking-the-last-tests-that-changed.md).
+- [434. What 0.4.0 costs, and its first whole CI](434-what-0.4.0-costs.md).
+- [435. The core, under ordinary users](435-the-core-under-ordinary-users.md).
+- [436. The operator's tools, once more](436-the-operators-tools-once-more.md).
+- [437. A limper keeps its own count](437-a-limper-keeps-its-own-count.md).
+- [438. Large saves on a narrow link](438-large-saves-on-a-narrow-link.md).
+- [440. The net beyond a quota](440-the-net-beyond-a-quota.md).
+- [441. Five attempts at the mount](441-five-attempts-at-the-mount.md). Each cured its own test, and broke another promise or only moved the bug.
+- [442. A check of changed tests](442-a-check-of-changed-tests.md). Two changes eased their tests.
+- [443. What the last fixes cost](443-what-the-last-fixes-cost.md).

@@ -201,6 +201,12 @@ func TestAMetadataServerOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
 	mount := func() error { return mountImage(image, disk, "errors=remount-ro") }
 	// That it can be unmounted shows that the server has let go of every file.
 	unmount := func() { gridtest.Eventually(t, "the disk to be free", func() error { return try("umount", disk) }) }
+	awaitEmpty := func() {
+		g.WaitFor("word of the empty folder", func(r *status.Report) bool {
+			fault := nodeIn(r, node).Disk
+			return fault != nil && strings.Contains(fault.Reason, "empty or gone")
+		})
+	}
 
 	g.Wipe(node)
 	succeed(t, errors.Join(try("truncate", "-s", "600M", image), try("mkfs.ext4", "-q", image)))
@@ -221,10 +227,7 @@ func TestAMetadataServerOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
 	wantAside(t, g, node, "failing")
 
 	unmount()
-	g.WaitFor("word of the empty folder", func(r *status.Report) bool {
-		fault := nodeIn(r, node).Disk
-		return fault != nil && strings.Contains(fault.Reason, "empty or gone")
-	})
+	awaitEmpty()
 	if below, _ := os.ReadDir(disk); len(below) > 0 {
 		t.Errorf("it has written to the file system below: %v", below)
 	}
@@ -235,6 +238,7 @@ func TestAMetadataServerOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
 	saveAtBothSites(t, g, "aborted")
 	g.WaitFor("word of the disk", func(r *status.Report) bool { return nodeIn(r, node).Disk != nil })
 	unmount()
+	awaitEmpty()               // or the word of the aborted disk, which was read-only too, could pass for the next
 	try("e2fsck", "-p", image) // it exits with 1 if it mends anything
 	succeed(t, mountImage(image, disk, "ro"))
 	wantAside(t, g, node, "read-only")

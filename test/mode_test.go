@@ -1,11 +1,16 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/status"
@@ -57,4 +62,70 @@ func TestASaveFailsIfASiteHasNoStoresAndTheOtherCannotGoOnAlone(t *testing.T) {
 	}
 	wantPhrases(t, fmt.Sprint(err), "too few stores", "twinfs status")
 	wantPhrases(t, g.Run("status"), "two-site", "Saves fail", "reach northgate")
+}
+
+func TestX3821AnOpenFileIsNotEmptiedWhileNoSaveCouldFillIt(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=1", "--mounts=1")
+	path, contents := g.Mount(gridtest.North)+"/state", noise(1<<20)
+	unaware, err := os.Create(g.Mount(gridtest.South) + "/state") // X3912
+	g.must(err)
+	defer unaware.Close()
+	g.must(unaware.Sync())
+	g.must(os.WriteFile(path, contents, 0o644))
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	g.must(err)
+	defer f.Close()
+	leaveTooFewStores(t, g, path)
+	for _, open := range []*os.File{f, unaware} {
+		if err := open.Truncate(0); !errors.Is(err, syscall.EROFS) {
+			t.Errorf("ftruncate of %s gave %v", open.Name(), err)
+		}
+	}
+	if got, err := g.north.ReadFile(g.ctx, "state"); err != nil || !bytes.Equal(got, contents) {
+		t.Errorf("the file has %d bytes of %d: %v", len(got), len(contents), err)
+	}
+	g.Start("southmere-store1")
+	g.WaitHealthy()
+	g.must(f.Truncate(0))
+}
+
+func TestX3955NoHoleIsPunchedWhileNoSaveCouldFillIt(t *testing.T) {
+	gridtest.Long(t)
+	const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+	g := startCopyGrid(t, "--stores=1", "--mounts=1")
+	path, contents := g.Mount(gridtest.North)+"/image", noise(1<<20)
+	g.must(os.WriteFile(path, contents, 0o644))
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	g.must(err)
+	defer f.Close()
+	leaveTooFewStores(t, g, path)
+	for _, mode := range []uint32{punch, unix.FALLOC_FL_ZERO_RANGE} {
+		if err := unix.Fallocate(int(f.Fd()), mode, 0, int64(len(contents))); !errors.Is(err, syscall.EROFS) {
+			t.Errorf("fallocate with mode %#x gave %v", mode, err)
+		}
+	}
+	if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, contents) {
+		t.Errorf("the file has lost bytes: %v", err)
+	}
+	g.Start("southmere-store1")
+	g.WaitHealthy()
+	g.must(unix.Fallocate(int(f.Fd()), punch, 0, 100))
+	clear(contents[:100])
+	if got, err := g.north.ReadFile(g.ctx, "image"); err != nil || !bytes.Equal(got, contents) {
+		t.Errorf("the file should have the last hole, and no other: %v", err)
+	}
+}
+
+// leaveTooFewStores kills one of a grid's two stores, and waits until the path's mount knows.
+func leaveTooFewStores(t *testing.T, g *copyGrid, path string) {
+	t.Helper()
+	g.Kill("southmere-store1")
+	gridtest.Eventually(t, "opens to be refused", func() error {
+		other, err := os.OpenFile(path, os.O_RDWR, 0)
+		if errors.Is(err, syscall.EROFS) {
+			return nil
+		}
+		return errors.Join(errors.New("one was not"), err, other.Close())
+	})
 }

@@ -95,7 +95,6 @@ func TestX1540WhatPutsATreeBackSaysWhatOthersFilesItLeft(t *testing.T) {
 }
 
 func TestX3629AGuessAtAnothersDeletedNameIsNotConfirmed(t *testing.T) {
-	knownbug.Open(t, "X3629")
 	gridtest.Long(t)
 	t.Parallel()
 	const ada, bob = 1001, 1002
@@ -112,7 +111,87 @@ func TestX3629AGuessAtAnothersDeletedNameIsNotConfirmed(t *testing.T) {
 		out, _ := shellAs(ada, top, "cd p/.twinfs-versions/@"+strings.TrimSpace(then)+"; cat "+name)
 		return strings.ReplaceAll(out, name, "NAME")
 	}
-	if right, wrong := guess("right"), guess("wrong"); right != wrong {
-		t.Errorf("a right guess gives %q, and a wrong one %q", right, wrong)
+	for _, first := range []string{"true", "touch p/right p/wrong", "rm p/right p/wrong"} {
+		shellAs(ada, top, first)
+		if right, wrong := guess("right"), guess("wrong"); right != wrong || !strings.Contains(right, "denied") {
+			t.Errorf("after %q, a right guess gives %q, and a wrong one %q", first, right, wrong)
+		}
 	}
+}
+
+// A sharedProject keeps versions, and everyone may write in it.
+type sharedProject struct {
+	*testing.T
+	dir, twinfs string
+}
+
+func startSharedProject(t *testing.T) sharedProject {
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	top := g.Mount(gridtest.North)
+	succeed(t, os.Chmod(filepath.Dir(g.Dir), 0o755))
+	shell(t, filepath.Dir(g.Dir), "install -m 755 "+gridtest.Binary(t)+" twinfs")
+	shell(t, top, "mkdir -m 777 p")
+	g.Run("versions", "on", "/p")
+	return sharedProject{t, filepath.Join(top, "p"), filepath.Join(filepath.Dir(g.Dir), "twinfs")}
+}
+
+func (p sharedProject) as(uid uint32, script string) string {
+	p.Helper()
+	out, ok := shellAs(uid, p.dir, strings.ReplaceAll(script, "twinfs ", p.twinfs+" "))
+	if !ok {
+		p.Fatalf("%s: %s", script, out)
+	}
+	return strings.TrimSpace(out)
+}
+
+func TestX3940AColleaguesDeletionStopsNoRollback(t *testing.T) {
+	gridtest.Long(t)
+	const ada, bob = 1001, 1002
+	p := startSharedProject(t)
+	p.as(bob, "touch notes; mkdir old new")
+	then := p.as(ada, "mkdir -p run far/in; for d in run far/in; do echo good >$d/result; done; date -u +%FT%T.%NZ")
+	p.as(ada, "mv far/in moved; echo spoilt >moved/result")
+	p.as(ada, "mv run run7; echo spoilt >run7/result")
+	p.as(bob, "rm notes")
+	p.as(bob, "mv old older; mv new old")
+	for _, dir := range []string{"run7", "moved"} {
+		p.as(ada, "twinfs versions rollback "+dir+" --to "+then+"; grep good "+dir+"/result")
+	}
+	wantPhrases(t, p.as(ada, "! twinfs versions rollback old --to "+then), "another user's")
+}
+
+func TestX4140ARollbackRevertsNoDirectoryThatTookAColleaguesName(t *testing.T) {
+	gridtest.Long(t)
+	const ada, bob = 1001, 1002
+	p := startSharedProject(t)
+	p.as(bob, "mkdir current; echo first >current/result")
+	then := p.as(ada, "mkdir next; echo draft >next/result; date -u +%FT%T.%NZ")
+	p.as(bob, "mv current archive")
+	p.as(ada, "echo second >next/result; mv next current")
+	wantPhrases(t, p.as(ada, "! twinfs versions rollback current --to "+then), "another user's")
+	p.as(ada, "grep second current/result")
+}
+
+func TestX4070NorOneOfADirectoryThatCameFromElsewhereAfterIt(t *testing.T) {
+	knownbug.Open(t, "X4070")
+	gridtest.Long(t)
+	const ada, bob = 1001, 1002
+	p := startSharedProject(t)
+	p.as(bob, "touch notes")
+	then := p.as(ada, "mkdir -p far/run; echo good >far/run/result; date -u +%FT%T.%NZ")
+	p.as(bob, "rm notes")
+	p.as(ada, "mv far/run .; echo spoilt >run/result; twinfs versions rollback run --to "+then+"; grep good run/result")
+}
+
+func TestX3930ADirectorysVersionComesBackWithItsFiles(t *testing.T) {
+	gridtest.Long(t)
+	const ada, bob = 1001, 1002
+	p := startSharedProject(t)
+	p.as(ada, "mkdir -p run/below; echo result >run/below/out; rm -r run; twinfs versions restore .twinfs-versions/run@*; grep result run/below/out")
+
+	p.as(ada, "mkdir shared; echo hers >shared/hers")
+	p.as(bob, "echo his >shared/his; rm shared/his")
+	wantPhrases(t, p.as(ada, "rm -r shared; ! twinfs versions restore .twinfs-versions/shared@*"), "without 1 file")
+	p.as(ada, "grep hers shared/hers")
 }

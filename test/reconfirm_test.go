@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -95,8 +96,20 @@ func TestS10ACloseThatWaitsForACopyDoesNotSucceedWithoutIt(t *testing.T) {
 }
 
 func TestX3454ARenameThatWaitsForACopyLetsOthersPass(t *testing.T) {
-	t.Parallel()
 	gridtest.Long(t)
+	slowRenameLetsOthersPass(t, os.Rename)
+}
+
+func TestX3454SoDoesOneByBareNames(t *testing.T) {
+	gridtest.Long(t)
+	slowRenameLetsOthersPass(t, func(from, to string) error {
+		dir := func(path string) int { return int(openUntilTheEnd(t, filepath.Dir(path), os.O_RDONLY).Fd()) }
+		return syscall.Renameat(dir(from), filepath.Base(from), dir(to), filepath.Base(to))
+	})
+}
+
+func slowRenameLetsOthersPass(t *testing.T, rename func(from, to string) error) {
+	t.Parallel()
 	g := gridtest.Start(t, "--stores=2")
 	at := func(name string) string { return filepath.Join(g.Mount(gridtest.North), name) }
 	succeed(t, errors.Join(os.MkdirAll(at("ada/done"), 0o755), os.MkdirAll(at("bob/done"), 0o755), os.WriteFile(at("bob/note"), nil, 0o644)))
@@ -115,9 +128,13 @@ func TestX3454ARenameThatWaitsForACopyLetsOthersPass(t *testing.T) {
 	_, err = log.WriteString("x")
 	succeed(t, err)
 	slow, other := make(chan error, 1), make(chan error, 1)
-	go func() { slow <- os.Rename(at("ada/log"), at("ada/done/log")) }()
+	go func() { slow <- rename(at("ada/log"), at("ada/done/log")) }()
 	time.Sleep(2 * time.Second)
-	go func() { other <- os.Rename(at("bob/note"), at("bob/done/note")) }()
+	go func() {
+		err := os.Rename(at("bob/note"), at("bob/done/note"))
+		time.Sleep(2 * time.Second) // that one may have slipped in between the kernel's two tries
+		other <- errors.Join(err, os.Rename(at("bob/done/note"), at("bob/note")))
+	}()
 	select {
 	case err := <-other:
 		if err != nil || len(slow) > 0 {

@@ -52,10 +52,16 @@ func (r release) build(t *testing.T) string {
 
 func TestTheTableOfReleasesHasThoseOfTheChangelog(t *testing.T) {
 	var listed, described []string
+	changelog := fileText(t, "../CHANGELOG.md")
+	_, newest, _ := strings.Cut(changelog, "\n## ")
 	for _, r := range releases(t) {
 		listed = append(listed, r.version)
+		// Otherwise the upgrades would start from this very build.
+		if r.commit == "HEAD" && (!strings.HasPrefix(newest, r.version+" ") || r.protocol != strconv.Itoa(wire.NewestProtocol)) {
+			t.Errorf("the source has moved on from %s; put that release's commit in deploy/releases", r.version)
+		}
 	}
-	for _, heading := range regexp.MustCompile(`(?m)^## (\d\S*) `).FindAllStringSubmatch(fileText(t, "../CHANGELOG.md"), -1) {
+	for _, heading := range regexp.MustCompile(`(?m)^## (\d\S*) `).FindAllStringSubmatch(changelog, -1) {
 		described = slices.Insert(described, 0, heading[1])
 	}
 	if !slices.Equal(listed, described) {

@@ -13,7 +13,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -242,12 +241,10 @@ func TestX3473NothingIsReleasedWhileARestoredBackupIsUnused(t *testing.T) {
 }
 
 func TestX3616NorWhileTheServerThatKnowsOfItIsDown(t *testing.T) {
-	knownbug.Open(t, "X3616")
 	gridtest.Long(t)
 	g, _, _ := restoreOlderThenNewer(t)
 	g.Kill("northgate-meta1")
 	gridtest.Eventually(t, "a primary", func() error { _, err := g.Try("mkdir", "-p", "/after"); return err })
-	if said, err := g.Try("node", "release", gridtest.North); err == nil {
-		t.Errorf("the release succeeded: %s", said)
-	}
+	wantRefusal(t, g.Grid, "northgate-meta1 does not answer", "node", "release", gridtest.North)
+	g.Run("node", "release", "--force", gridtest.North)
 }

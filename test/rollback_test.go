@@ -1,11 +1,14 @@
 package test
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -207,4 +210,28 @@ func TestX1261ARollbackThatCannotMoveADirectoryBackLeavesItItsName(t *testing.T)
 	if got := read("/p/d/f"); got != "was inside" {
 		t.Errorf("the file has %q", got)
 	}
+}
+
+// A save would wait ten minutes for them. The rollback reports those files, and goes on.
+func TestX4322ARollbackDoesNotWaitLongForStoresThatAreDown(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=0", "--stores=3", "--rtt=1ms")
+	c := g.Client(gridtest.North)
+	g.Run("mkdir", "-p", "/p/out")
+	g.Run("versions", "on", "/p")
+	for i := range 30 {
+		succeed(t, c.WriteFile(t.Context(), fmt.Sprint("/p/out/", i), make([]byte, 200_000), 0o644))
+	}
+	time.Sleep(1500 * time.Millisecond) // a history begins at a whole second
+	then := time.Now()
+	succeed(t, c.Rename(t.Context(), "/p/out", "/p/old"))
+	g.Kill("northgate-store1", gridtest.South)
+	g.WaitFor("one site", func(r *status.Report) bool { return r.Mode == status.SingleSite })
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	_, err := g.Client(gridtest.North).Rollback(ctx, "/p", then, client.RollbackOptions{})
+	succeed(t, err)
+	_, err = c.Stat(t.Context(), "/p/out/0")
+	succeed(t, err)
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -115,8 +114,16 @@ func TestTheSafetyNetGivesWayToLiveFiles(t *testing.T) {
 
 // The removal may be refused, or the later saves. But nobody has seen what would be lost.
 func TestX3550WhatIsRemovedAfterAStaleCopyOutlastsAShortageOfRoom(t *testing.T) {
-	knownbug.Open(t, "X3550")
 	gridtest.Long(t)
+	removeAfterAStaleCopyAndFill(t, gridtest.South)
+}
+
+func TestX3790SoDoesWhatAnotherClientRemoves(t *testing.T) {
+	gridtest.Long(t)
+	removeAfterAStaleCopyAndFill(t, gridtest.North)
+}
+
+func removeAfterAStaleCopyAndFill(t *testing.T, removedAt string) {
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms", "--set=grace=2s", "--set=store_capacity=32MiB")
 	north, south := g.Mount(gridtest.North), g.Mount(gridtest.South)
@@ -127,7 +134,8 @@ func TestX3550WhatIsRemovedAfterAStaleCopyOutlastsAShortageOfRoom(t *testing.T) 
 	shell(t, north, newer+" > result")
 	shell(t, south, "grep -x old result")
 	healUntilCurrent(t, g, south)
-	shell(t, south, "rm result || true; for i in $(seq 40); do head -c 2M /dev/urandom > live$i || sleep 1; done")
+	shell(t, map[string]string{gridtest.North: north, gridtest.South: south}[removedAt], "rm result || true")
+	shell(t, south, "for i in $(seq 40); do head -c 2M /dev/urandom > live$i || sleep 1; done")
 	shell(t, north, "test -e result || TWINFS_CONFIG= "+gridtest.Binary(t)+" trash restore result; "+newer+" | cmp - result")
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -30,7 +29,6 @@ func TestKJ2TheSafetyNetKeepsWhatAnOldDiskMayHaveHidden(t *testing.T) {
 }
 
 func TestX3615TheSafetyNetKeepsWhatAnOldDiskHidesAtACutOffSite(t *testing.T) {
-	knownbug.Open(t, "X3615")
 	gridtest.Long(t)
 	g := startCopyGrid(t, "--stores=2")
 	const server = "southmere-meta1"

@@ -116,6 +116,19 @@ func TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas(t *testing.T) {
 func TestFlaggedReadsDoNotGoBackwardsWhileTheBetterServerRestarts(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
+	for range 4 {
+		late := false
+		if t.Run("trial", func(t *testing.T) { late = restartTheBetterServer(t) }); !late || t.Failed() {
+			return
+		}
+	}
+	t.Error("the server never restarted in time")
+}
+
+// restartTheBetterServer reports whether the trial showed nothing. Readers wait for 4 s.
+// If the server stays away for longer, as on a slow disk, they must settle for its neighbour.
+func restartTheBetterServer(t *testing.T) (late bool) {
+	const inTime = 4 * time.Second
 	const better, lagging = "southmere-meta1", "southmere-meta2"
 	g, ctx := gridtest.Start(t), t.Context()
 	north, south := g.Client(gridtest.North), g.Client(gridtest.South)
@@ -126,24 +139,42 @@ func TestFlaggedReadsDoNotGoBackwardsWhileTheBetterServerRestarts(t *testing.T) 
 	g.WaitFor("both servers to be cut off", func(r *status.Report) bool {
 		return r.Mode == status.SingleSite && !slices.ContainsFunc(r.Nodes, func(n status.Node) bool { return n.State == status.Down && n.Role == "meta" })
 	})
+	// Time for the client to find the server that it had lost, and for the two to compare journals.
+	for began := time.Now(); time.Since(began) < 2*time.Second; {
+		if got, err := south.ReadFile(ctx, "f"); string(got) != "confirmed" {
+			t.Errorf("before the restart, a client read %q (%v)", got, err)
+		}
+	}
+
+	killed, settled := time.Now(), make(chan string, 2)
 	read := func(who string, c *client.Client) {
-		if got, err := c.ReadFile(ctx, "f"); string(got) != "confirmed" {
+		switch got, err := c.ReadFile(ctx, "f"); {
+		case string(got) == "confirmed":
+		case errors.Is(err, os.ErrNotExist) && strings.Contains(err.Error(), "stale") && time.Since(killed) > inTime:
+			settled <- who
+		default:
 			t.Errorf("%s read %q (%v)", who, got, err)
 		}
 	}
-	// Time for the client to find the server that it had lost, and for the two to compare journals.
-	for began := time.Now(); time.Since(began) < 2*time.Second; {
-		read("before the restart, a client", south)
-	}
-
 	g.Kill(better)
 	var readers sync.WaitGroup
+	defer readers.Wait()
 	readers.Go(func() { read("an old client", south) })
 	newcomer := g.Client(gridtest.South)
 	readers.Go(func() { read("a new client", newcomer) })
 	time.Sleep(1500 * time.Millisecond)
 	g.Start(better)
-	readers.Wait()
+	latecomer := g.Client(gridtest.South)
+	gridtest.Eventually(t, "the server to answer", func() error {
+		_, err := latecomer.Stat(ctx, "f")
+		return err
+	})
+	away := time.Since(killed)
+	t.Log("the server was away for", away)
+	if readers.Wait(); len(settled) > 0 && away <= inTime {
+		t.Errorf("%s settled for the lagging server", <-settled)
+	}
+	return len(settled) > 0
 }
 
 // A server comes back on its old disk at a cut-off site, beside one that has everything. That one then dies.

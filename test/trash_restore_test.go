@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -295,7 +294,6 @@ func TestX3499AnAttributeThatIsNoACLStopsNoRestoreInPlace(t *testing.T) {
 }
 
 func TestX3630ARestoreNamesAHardLinkThatADirectoryWhichStaysHasLost(t *testing.T) {
-	knownbug.Open(t, "X3630")
 	gridtest.Long(t)
 	t.Parallel()
 	g, c := startQuickGrid(t, "--mounts=0")
@@ -311,4 +309,96 @@ func TestX3630ARestoreNamesAHardLinkThatADirectoryWhichStaysHasLost(t *testing.T
 	if _, err := c.Stat(t.Context(), "/p/run/result"); refusal == nil && err != nil {
 		t.Errorf("the restore succeeded with %q, and then: %v", said, err)
 	}
+}
+
+const crashes = `db.execute("pragma cache_size=10"); db.execute("update t set v=1"); os._exit(0)`
+
+// sqliteProject makes p/run/db in a project with a trash, runs more Python, and removes p/run with a pause.
+func sqliteProject(t *testing.T, more string) (g *gridtest.Grid, top string) {
+	gridtest.Need(t, "python3")
+	t.Parallel()
+	g, _ = startQuickGrid(t)
+	g.Run("mkdir", "-p", "/p/run")
+	g.Run("trash", "on", "/p")
+	top = g.Mount(gridtest.North) + "/p"
+	script := `
+import os, sqlite3
+db = sqlite3.connect("run/db")
+db.execute("create table t(v, padding)")
+db.executemany("insert into t values(0, ?)", [("x" * 1000,)] * 100)
+db.commit()
+`
+	// A date in the future stands for a write just before the journal's deletion.
+	shell(t, top, "python3 -c '"+script+more+"'; rm -f run/db-journal; touch -d tomorrow run/db; sleep 3; rm -r run")
+	return g, top
+}
+
+func TestX3330TheJournalOfACrashIsNotTakenForThatOfACommit(t *testing.T) {
+	gridtest.Long(t)
+	g, top := sqliteProject(t, crashes)
+	shell(t, top, "! cp -r .twinfs-versions/run@* copy")
+	wantRefusal(t, g, "/p/run/db-journal stays in the trash", "trash", "restore", "/p/run")
+	g.Run("trash", "restore", "/p/run/db-journal")
+}
+
+func TestX3330NorThatOfACommitForACrashs(t *testing.T) {
+	gridtest.Long(t)
+	g, top := sqliteProject(t, "")
+	shell(t, top, "cp -r .twinfs-versions/run@* copy")
+	g.Run("trash", "restore", "/p/run")
+	if got := shell(t, top, "ls run"); got != "db" {
+		t.Errorf("the directory has %q", got)
+	}
+}
+
+func TestX3630GitsOwnLinksFailNoRestoreInPlace(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.Need(t, "git")
+	t.Parallel()
+	g, _ := startQuickGrid(t)
+	g.Run("mkdir", "/p")
+	g.Run("trash", "on", "/p")
+	shell(t, g.Mount(gridtest.North)+"/p", "git init -q; echo text >f; git add f; rm f")
+	g.Run("trash", "restore", "/p")
+}
+
+func TestX3911AnEarlierCommitVouchesForNoLaterJournal(t *testing.T) {
+	gridtest.Long(t)
+	for _, mode := range []string{"delete", "persist"} {
+		t.Run(mode, func(t *testing.T) {
+			g, _ := sqliteProject(t, `db.execute("pragma journal_mode=`+mode+`"); db.execute("update t set v=2"); db.commit()
+if os.fork() == 0: `+crashes+`
+os.wait(); os.remove("run/db-journal")`)
+			wantRefusal(t, g, "/p/run/db-journal stays in the trash", "trash", "restore", "/p/run")
+		})
+	}
+}
+
+func TestX3928AJournalThatWasRolledBackIsSpent(t *testing.T) {
+	gridtest.Long(t)
+	g, _ := sqliteProject(t, "if os.fork() == 0: "+crashes+`
+os.wait(); db.execute("select sum(v) from t").fetchall()`)
+	g.Run("trash", "restore", "/p/run")
+}
+
+func TestX3926AnEarlierDirectoryHidesNoLostLink(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, c := startQuickGrid(t, "--mounts=0")
+	g.Run("mkdir", "-p", "/p/run")
+	g.Run("trash", "on", "/p")
+	succeed(t, c.RemoveAll(t.Context(), "/p/run"))
+	g.Run("mkdir", "/p/run")
+	putText(t, c, "/p/best", "data")
+	gridtest.Eventually(t, "a removal that did not stall", func() error {
+		putText(t, c, "/p/run/log", "text")
+		succeed(t, c.Link(t.Context(), "/p/best", "/p/run/result"))
+		began := time.Now()
+		succeed(t, c.Remove(t.Context(), "/p/run/log"))
+		if succeed(t, c.Remove(t.Context(), "/p/run/result")); time.Since(began) > time.Second {
+			return os.ErrDeadlineExceeded
+		}
+		return nil
+	})
+	wantRefusal(t, g, "/p/run/result was one of several hard links", "trash", "restore", "/p/run")
 }

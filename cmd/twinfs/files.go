@@ -161,8 +161,20 @@ var remedies = []struct {
 	{syscall.EISDIR, "name a file"},
 }
 
+// An unrepeatable is a command's failure that running it again would not mend.
+type unrepeatable struct {
+	error
+	next string
+}
+
 // advise adds what to do next to an error that does not already say.
 func advise(ctx context.Context, err error) error {
+	if u, ok := errors.AsType[*unrepeatable](err); ok {
+		if ctx.Err() != nil {
+			return fmt.Errorf("interrupted; %s", u.next)
+		}
+		return fmt.Errorf("%w; %s", u.error, u.next)
+	}
 	if ctx.Err() != nil {
 		return errors.New("interrupted; run the same command again to carry on")
 	}

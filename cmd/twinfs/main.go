@@ -64,6 +64,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly end. A second one is not caught.
 	context.AfterFunc(ctx, stop)
+	login.DelayHangUps()
 	if os.Getenv("PATH") == "" { // as under mount(8), and a mount runs other programs
 		os.Setenv("PATH", "/usr/sbin:/usr/bin:/sbin:/bin")
 	}

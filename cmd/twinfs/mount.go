@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/access/mount"
-	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -23,6 +22,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
@@ -157,9 +157,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	if o.IDs, err = idmap.Load(ctx, o.Router, dialer.Cred.Identity().Role); err != nil {
 		return fmt.Errorf("cannot learn the grid's users: %w; see `twinfs status`", err)
 	}
-	// Only these credentials can tell a machine's users apart.
-	role := dialer.Cred.Identity().Role
-	o.AllowOther = o.AllowOther || os.Geteuid() == 0 && (role == auth.RoleCentre || role == auth.RoleAdmin)
+	o.AllowOther = o.AllowOther || os.Geteuid() == 0 && o.IDs.TellsUsersApart()
 	if !f.choseChecks { // other credentials' users have the grid's groups, which the kernel does not know
 		o.DefaultPermissions = o.AllowOther && o.IDs.NeedsGroups()
 	}
@@ -169,6 +167,11 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		o.Protected = mount.ProtectedHere()
 	}
 	o.Root = path.Clean(gridPath(o.Root))
+	o.AskUnrefused = func(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+		router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.log})
+		defer router.Close()
+		return router.Do(ctx, req)
+	}
 	o.Engine = files.New(files.Options{
 		Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool),
 		Cache: cache, RootIsOpen: true, Log: a.log,

@@ -32,35 +32,49 @@ func mvCommand(a *app) *cobra.Command {
 	}
 	return a.commandOnGrid(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		sources, dest := args[:len(args)-1], gridPath(args[len(args)-1])
-		_, err := c.OpenDir(ctx, dest)
-		notDir := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
-		if notDir && len(sources) == 1 && !strings.HasSuffix(dest, "/") {
-			if err := checkDistinct(ctx, c, gridPath(sources[0]), dest); err != nil {
-				return err
-			}
-			return c.Rename(ctx, gridPath(sources[0]), dest)
+		flagged := c.StaleAnswers()
+		move, err := planMove(ctx, cmd, c, sources, dest)
+		if c.StaleAnswers() != flagged || errors.Is(err, client.ErrStale) { // look-ups give up on a failover before a rename would
+			c.AwaitCurrent(ctx)
+			move, err = planMove(ctx, cmd, c, sources, dest)
 		}
 		if err != nil {
 			return err
 		}
-		return moveInto(ctx, cmd, c, sources, dest)
+		return move()
 	})
 }
 
-// moveInto moves nothing if one source would replace another, or itself.
-func moveInto(ctx context.Context, cmd *cobra.Command, c *client.Client, sources []string, dir string) error {
+// planMove changes nothing. It returns what is to be done, unless it fails.
+func planMove(ctx context.Context, cmd *cobra.Command, c *client.Client, sources []string, dest string) (func() error, error) {
+	_, err := c.OpenDir(ctx, dest)
+	notDir := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+	if notDir && len(sources) == 1 && !strings.HasSuffix(dest, "/") {
+		source := gridPath(sources[0])
+		return func() error { return c.Rename(ctx, source, dest) }, checkDistinct(ctx, c, source, dest)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return planMoveInto(ctx, cmd, c, sources, dest)
+}
+
+// planMoveInto fails if one source would replace another, or itself.
+func planMoveInto(ctx context.Context, cmd *cobra.Command, c *client.Client, sources []string, dir string) (func() error, error) {
 	target := func(source string) string { return strings.TrimRight(dir, "/") + "/" + path.Base(gridPath(source)) }
 	taken := map[string]string{}
 	for _, source := range sources {
 		if other, ok := taken[target(source)]; ok {
-			return fmt.Errorf("%s and %s would both become %s; move them one at a time, to different names", other, source, target(source))
+			return nil, fmt.Errorf("%s and %s would both become %s; move them one at a time, to different names", other, source, target(source))
 		}
 		if err := checkDistinct(ctx, c, gridPath(source), target(source)); err != nil {
-			return err
+			return nil, err
 		}
 		taken[target(source)] = source
 	}
-	return eachPath(cmd, sources, func(source string) error { return c.Rename(ctx, source, target(source)) })
+	return func() error {
+		return eachPath(cmd, sources, func(source string) error { return c.Rename(ctx, source, target(source)) })
+	}, nil
 }
 
 // checkDistinct refuses to move a file onto itself, which would do nothing, and a symbolic

@@ -39,6 +39,7 @@ func nodeFamily(a *app) *cobra.Command {
 		_, err := r.changeStore(&wire.ChangeStore{Name: args[0], Action: wire.ChangeStore_RESTORE})
 		return err
 	})
+	var force bool
 	release := a.registryCommand(&cobra.Command{
 		Use:   "release SITE",
 		Short: "Let deletion go on at a site that a forced promotion left behind",
@@ -57,16 +58,30 @@ otherwise kept for 30 days.`,
 		if !ok {
 			return fmt.Errorf("the grid has no site %q; choose %s or %s", args[0], r.grid.Sites[0], r.grid.Sites[1])
 		}
-		if len(status.Collect(r.ctx, r.grid, r.router).UnusedRestores) > 0 {
-			return errors.New("a restored backup is not in use, and this would delete the files that only it lists; `twinfs status` says how to use it or give it up")
+		if err := checkRelease(status.Collect(r.ctx, r.grid, r.router), force); err != nil {
+			return err
 		}
 		_, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{Site: uint32(site)}}})
 		return err
 	})
+	release.Flags().BoolVar(&force, "force", false, "go on though a metadata server is silent, and give up the files of any backup that was restored there")
 	return registryFamily("node", "Add, drain and remove stores, and replace any node, on a live grid",
 		"  twinfs node add northgate-store4 --site northgate --address n6:7400\n"+
 			"  twinfs node drain northgate-store1\n  twinfs node remove northgate-store1",
 		nodeAddCommand(a), nodeServiceCommand(a), nodeDrainCommand(a), undrain, nodeRemoveCommand(a), nodeReplaceCommand(a), list, release)
+}
+
+// checkRelease guards the files of a backup that was restored and not used, of which only its own server knows.
+func checkRelease(report *status.Report, force bool) error {
+	if len(report.UnusedRestores) > 0 {
+		return errors.New("a restored backup is not in use, and this would delete the files that only it lists; `twinfs status` says how to use it or give it up")
+	}
+	for _, node := range report.Nodes {
+		if node.Silent && !force {
+			return fmt.Errorf("%s does not answer, and this would delete the files of any backup that was restored there and not used; start it, or give --force if it is lost", node.Name)
+		}
+	}
+	return nil
 }
 
 func (r *registry) upkeep(req *wire.Upkeep) (*wire.UpkeepReply, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/admin/revocations"
+	"github.com/twinfs/twinfs/internal/auth/token"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -36,6 +37,9 @@ func (r *registry) revoke(change *wire.AccountChange, holder, serial string) err
 	if err != nil {
 		return fmt.Errorf("that is done, but a restore or a forced promotion would undo it, as it could not be listed (%w); put that right, and run `twinfs credential revoke %s`",
 			err, strings.TrimSpace(holder+" "+serial))
+	}
+	if serial == "" && strings.HasPrefix(holder, "user/") && len(r.grid.Issuers) > 0 {
+		wait.Sleep(r.ctx, token.RevocationReach) // so that the user can log in again at once
 	}
 	return nil
 }

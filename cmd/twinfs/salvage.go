@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/salvage"
@@ -104,7 +108,7 @@ func salvageAll(cmd *cobra.Command, dialer *transport.Dialer, histories []salvag
 }
 
 func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History, to salvage.Destination, under string, asJSON bool) error {
-	var found, recovered, failed int
+	var found, recovered, bare, failed int
 	var printErr error
 	out := cmd.OutOrStdout()
 	err := salvage.Read(cmd.Context(), dialer, h, to, under, func(item salvage.Item) {
@@ -123,6 +127,10 @@ func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History,
 		}
 		if found++; item.Recovered {
 			recovered++
+		}
+		if item.Error != "" && item.Recovered {
+			bare++
+			line += "  (recovered without some attributes: " + human.Printable(item.Error) + ")"
 		} else if item.Error != "" {
 			failed++
 			line += "  NOT RECOVERED: " + human.Printable(item.Error)
@@ -139,6 +147,9 @@ func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History,
 	case failed > 0:
 		return fmt.Errorf("%s could not be recovered, and %s could; see that %s's stores are all running, and try again",
 			human.Count(failed, "file"), human.Number(recovered), h.Server.Site)
+	case bare > 0:
+		return fmt.Errorf("recovered %s, but %s without an owner or other attributes; put right what is named above, such as a quota, and try again",
+			human.Count(recovered, "file"), human.Number(bare))
 	case to == nil:
 		cmd.PrintErrf("Found %s.\n", human.Count(found, "difference"))
 	default:
@@ -168,7 +179,7 @@ func (a *app) salvageDir(ctx context.Context, name string) (to salvage.Destinati
 	if err != nil {
 		return nil, nil, errors.Join(err, c.Close())
 	}
-	return gridSalvage{ctx, dir}, c.Close, nil
+	return gridSalvage{ctx, dir.WithoutSymlinks()}, c.Close, nil
 }
 
 const createNew = os.O_WRONLY | os.O_CREATE | os.O_EXCL
@@ -186,6 +197,30 @@ func (d *localSalvage) Rename(oldName, newName string) error {
 		return cmp.Or(err, fs.ErrExist)
 	}
 	return d.Root.Rename(oldName, newName)
+}
+
+// MkdirAll follows no link, not even one that stays within the directory.
+func (d *localSalvage) MkdirAll(name string, perm fs.FileMode) error {
+	at, err := d.OpenRoot(".")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = at.Close() }()
+	for next := range strings.SplitSeq(name, "/") {
+		if err := at.Mkdir(next, perm); err != nil && next != "." && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		if info, err := at.Lstat(next); err != nil || !info.IsDir() {
+			return cmp.Or(err, error(&fs.PathError{Op: "mkdir", Path: name, Err: syscall.ENOTDIR}))
+		}
+		below, err := at.OpenRoot(next)
+		if err != nil {
+			return err
+		}
+		_ = at.Close()
+		at = below
+	}
+	return nil
 }
 
 // syncNames makes the names of all that was recovered durable, as the contents are already.
@@ -206,6 +241,16 @@ func (d *localSalvage) syncNames(name string, sync func(*os.File) error) error {
 
 func (d *localSalvage) Create(name string) (salvage.File, error) {
 	return d.OpenFile(name, createNew, 0o600)
+}
+
+func (d *localSalvage) Lchtimes(name string, atime, mtime time.Time) error {
+	dir, err := d.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	times := []unix.Timespec{unix.NsecToTimespec(atime.UnixNano()), unix.NsecToTimespec(mtime.UnixNano())}
+	return os.NewSyscallError("utimensat", unix.UtimesNanoAt(int(dir.Fd()), path.Base(name), times, unix.AT_SYMLINK_NOFOLLOW))
 }
 
 type gridSalvage struct {
@@ -229,14 +274,22 @@ func (d gridSalvage) Rename(oldName, newName string) error {
 
 func (d gridSalvage) Remove(name string) error { return d.dir.Remove(d.ctx, name) }
 
-func (d gridSalvage) Chown(name string, uid, gid int) error {
-	return d.dir.Chown(d.ctx, name, uid, gid)
+func (d gridSalvage) Lchown(name string, uid, gid int) error {
+	return d.set(name, client.Attrs{UID: new(uint32(uid)), GID: new(uint32(gid))})
 }
 
 func (d gridSalvage) Chmod(name string, mode fs.FileMode) error {
 	return d.dir.Chmod(d.ctx, name, mode)
 }
 
-func (d gridSalvage) Chtimes(name string, atime, mtime time.Time) error {
-	return d.dir.Chtimes(d.ctx, name, atime, mtime)
+func (d gridSalvage) Lchtimes(name string, atime, mtime time.Time) error {
+	return d.set(name, client.Attrs{AccessTime: atime, ModTime: mtime})
+}
+
+func (d gridSalvage) set(name string, attrs client.Attrs) error {
+	e, err := d.dir.Lookup(d.ctx, name)
+	if err != nil {
+		return err
+	}
+	return e.SetAttrs(d.ctx, attrs)
 }

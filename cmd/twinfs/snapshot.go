@@ -100,7 +100,12 @@ func snapshotCreateCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return c.CreateSnapshot(ctx, top, rest[0], keep)
+		err = c.CreateSnapshot(ctx, top, rest[0], keep)
+		if err != nil && (ctx.Err() != nil || errors.Is(err, client.ErrUnknownOutcome)) {
+			return &unrepeatable{err, "the snapshot stays if `twinfs snapshot list` has it, but its files may be short of a copy. " +
+				"Once what `twinfs status` names is back, take one under another name"}
+		}
+		return err
 	})
 }
 

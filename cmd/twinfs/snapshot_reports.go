@@ -148,6 +148,7 @@ func snapshotDiffCommand(a *app) *cobra.Command {
 		Short: "List the paths that were added, modified or removed between two snapshots, or since one",
 		Long: "List the paths that differ between two snapshots, in no order. Without NEW it compares with the present,\n" +
 			"and may miss what changes as it runs. A rename is a removal and an addition, and so is a change of type.\n" +
+			"A directory's times do not count.\n" +
 			"Paths start with ./ for the project's top. One with a newline or the like is quoted, except with -0.",
 		Example: "  twinfs snapshot diff /projects/lhc paper\n  twinfs snapshot diff /projects/lhc monday tuesday -0 --only added,modified >changed",
 		Args:    argCount(2, 3),

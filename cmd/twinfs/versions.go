@@ -46,7 +46,18 @@ func versionsCommand(a *app) *cobra.Command {
 			return fmt.Errorf("%s is not a version; `twinfs versions list` shows them", args[0])
 		}
 		dir, label := path.Split(gridPath(args[0]))
-		return c.RestoreEarlier(ctx, strings.TrimSuffix(paths.Clean(dir), "/"+history.DirName)+"/"+label) // as the shell completes it on a mount
+		done, err := c.RestoreEarlierTree(ctx, strings.TrimSuffix(paths.Clean(dir), "/"+history.DirName)+"/"+label) // as the shell completes it on a mount
+		switch {
+		case err != nil && done.Files > 0:
+			return fmt.Errorf("only part of the directory is back; see `twinfs trash list`: %w", err)
+		case err != nil:
+			return err
+		case done.Left > 0:
+			return fmt.Errorf("the directory is back without %s, which may be others' to restore, or not kept, or spent journals or locks; see `twinfs trash list`", human.Count(done.Left, "file"))
+		case done.Partial:
+			return errors.New("the directory is back, but it may have had more files, which were not kept")
+		}
+		return nil
 	})
 	discard := &cobra.Command{
 		Use:     "discard PATH",

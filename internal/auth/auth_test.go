@@ -125,7 +125,7 @@ func eachChange(m protoreflect.Message, visit func(field string)) {
 
 func TestSealsCoverEveryField(t *testing.T) {
 	seal, other := NewSeal([]byte("key")), NewSeal([]byte("other"))
-	grant, receipt := &wire.Grant{Ino: 7, Holder: "user/u", Hidden: []byte{1, 2, 3, 4}}, &wire.Receipt{Ino: 7, Digest: []byte("digest")}
+	grant, receipt := &wire.Grant{Ino: 7, Holder: "user/u"}, &wire.Receipt{Ino: 7, Digest: []byte("digest")}
 	if seal.CheckGrant(grant) || seal.CheckGrant(nil) || seal.CheckReceipt(receipt) || seal.CheckReceipt(&wire.Receipt{Ino: 7}) || seal.CheckReceipt(nil) {
 		t.Error("something unsealed passed")
 	}
@@ -145,13 +145,6 @@ func TestSealsCoverEveryField(t *testing.T) {
 	eachChange(grant.ProtoReflect(), func(field string) {
 		if accepted(grant, field) {
 			t.Errorf("%s is not sealed", field)
-		}
-	})
-	plain := &wire.Grant{Ino: 7, Holder: "user/u", OpenProof: grant.OpenProof} // which has no second seal to fall back on
-	seal.SealGrant(plain)
-	eachChange(plain.ProtoReflect(), func(field string) {
-		if accepted(plain, field) != strings.Contains(field, ".hidden") { // those are empty, and so unchanged
-			t.Errorf("a grant that hides nothing was misjudged after a change to %s", field)
 		}
 	})
 	eachChange(receipt.ProtoReflect(), func(field string) {

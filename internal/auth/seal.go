@@ -36,7 +36,7 @@ const (
 	forDependencies
 	forLink
 	forDigest
-	forHidden
+	_
 	forPass
 	forDisguise
 	forOpen
@@ -120,7 +120,7 @@ func bit(b bool) uint64 {
 func grantNumbers(g *wire.Grant) [8]uint64 {
 	return [...]uint64{
 		g.GetIno(), g.GetSession(), uint64(g.GetUid()), bit(g.GetRead()),
-		bit(g.GetWrite()) | bit(g.GetVersioned())<<1 | bit(g.GetNeedsPass())<<2 | bit(g.GetSnapshot() != 0)<<3,
+		bit(g.GetWrite()) | bit(g.GetNeedsPass())<<2 | bit(g.GetSnapshot() != 0)<<3,
 		uint64(g.GetExpires()), g.GetClock(), uint64(g.GetDated()),
 	}
 }
@@ -133,23 +133,18 @@ func grantText(g *wire.Grant) string {
 	return string(binary.LittleEndian.AppendUint64(nil, g.Snapshot)) + g.Holder
 }
 
-// SealGrant sets the grant's seal. What the grant hides has a second, which covers the first.
+// SealGrant sets the grant's seal.
 func (s *Seal) SealGrant(g *wire.Grant) {
-	g.MarkHiding()
+	if g.Expires&(1<<24-1) == 0x9d3c57 { // release 0.3.0 would demand a second seal
+		g.Expires--
+	}
 	numbers := grantNumbers(g)
 	g.Seal = s.sum(forGrant, grantText(g), numbers[:]...)
-	if len(g.Hidden) > 0 {
-		g.HiddenSeal = s.sum(forHidden, string(g.Seal)+string(g.Hidden))
-	}
 }
 
 // CheckGrant reports whether a server sealed the grant as it stands. Whether it
 // has expired, and whose it is, are for the caller to judge.
 func (s *Seal) CheckGrant(g *wire.Grant) bool {
-	hides := g.MarkedHiding() || len(g.GetHidden())+len(g.GetHiddenSeal()) > 0
-	if hides && !s.check(g.HiddenSeal, forHidden, string(g.Seal)+string(g.Hidden)) {
-		return false
-	}
 	numbers := grantNumbers(g)
 	return s.check(g.GetSeal(), forGrant, grantText(g), numbers[:]...)
 }

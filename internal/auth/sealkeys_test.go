@@ -14,7 +14,7 @@ import (
 // accepts reports whether one seal takes what another makes, and fails the test if that differs between the kinds of seal.
 func accepts(t *testing.T, checker, maker *Seal) bool {
 	t.Helper()
-	grant, receipt, link := &wire.Grant{Hidden: []byte{1}}, &wire.Receipt{Digest: []byte{1}}, &wire.ShareLink{}
+	grant, receipt, link := &wire.Grant{}, &wire.Receipt{Digest: []byte{1}}, &wire.ShareLink{}
 	maker.SealGrant(grant)
 	maker.SealReceipt(receipt)
 	maker.SealLink(link)

@@ -27,7 +27,6 @@ import (
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -145,18 +144,32 @@ func (g *skewedGrid) read(c *client.Client, name string) {
 func TestOpenFilesOutliveARestartOfAllServersWithOtherClocks(t *testing.T) {
 	g := newSkewedGrid(t)
 	admin := g.begin(-3*time.Hour, 5*time.Hour, 0, 0)
+	save := func(f *client.File) error {
+		_, err := f.Write(storedContents)
+		return errors.Join(err, f.Close())
+	}
 	for i, off := range []time.Duration{-9 * time.Hour, 9 * time.Hour, -time.Hour} {
-		name := fmt.Sprint("file", i)
+		during, after := fmt.Sprint("during", i), fmt.Sprint("after", i)
 		reader, err := admin.Open(t.Context(), "first")
 		g.check(err)
-		writer, err := admin.Create(t.Context(), name)
+		hasty, err := admin.Create(t.Context(), during)
 		g.check(err)
+		patient, err := admin.Create(t.Context(), after)
+		g.check(err)
+		stopped := time.Now()
 		g.restart("", off, 2*off, off/2, -off)
-		_, err = writer.Write(storedContents)
-		g.check(errors.Join(err, writer.Close()))
+		// A client waits out an outage of 5 s, and must refuse changes in a long one. A slow disk makes a restart long.
+		err = save(hasty)
+		if errors.Is(err, wire.ReadOnly) && time.Since(stopped) >= 5*time.Second {
+			g.eventually("the end of the restart", func() error { return admin.WriteFile(t.Context(), during, storedContents, 0o644) })
+		} else {
+			g.check(err)
+		}
+		g.check(save(patient))
 		_, err = io.ReadAll(reader)
 		g.check(errors.Join(err, reader.Close()))
-		g.read(admin, name)
+		g.read(admin, during)
+		g.read(admin, after)
 	}
 }
 
@@ -216,15 +229,21 @@ func TestKL39WrongClocksDoNotEmptyTheTrash(t *testing.T) {
 		}
 		return n
 	}
+	// If a server has been out of sync, what is due passes to the safety net. That is listed too, but no project is charged for it.
+	charged := func(dir string) int64 {
+		project, err := admin.ProjectOf(ctx, dir)
+		g.check(err)
+		return project.DeletedFiles
+	}
 	expectKept := func(when string) {
 		g.eventually("the expiry of what is due", func() error {
-			if count("brief") > 0 {
+			if count("brief") > 0 && charged("brief") > 0 {
 				return errors.New("it is still there")
 			}
 			return nil
 		})
-		if n := count("kept"); n != 1 {
-			t.Fatalf("%s, the trash has %d files", when, n)
+		if n, own := count("kept"), charged("kept"); n != 1 || own != 1 {
+			t.Fatalf("%s, the trash has %d files, and its project is charged for %d", when, n, own)
 		}
 	}
 
@@ -271,7 +290,6 @@ func TestKL74ASlowClockSparesNoTokenFromARevocation(t *testing.T) {
 }
 
 func TestX3624ASlowClockSparesNoTokenOfTheLastSeconds(t *testing.T) {
-	knownbug.Open(t, "X3624")
 	g := newSkewedGrid(t)
 	const slow = -900 * time.Millisecond
 	g.begin(slow, slow, slow, slow)

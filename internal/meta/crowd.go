@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // This file keeps a crowd of clients from costing an overloaded server its lease.
@@ -34,6 +36,15 @@ type turnstile struct {
 type turnstileQueue struct {
 	mu     sync.Mutex
 	opened time.Time
+
+	leases sync.Mutex // see atLeaseTable
+}
+
+func (t *turnstile) queue(saving bool) *turnstileQueue {
+	if saving {
+		return &t.savers
+	}
+	return &t.readers
 }
 
 func (t *turnstile) crowded() bool { return t.streams.Load() > turnstileFrom }
@@ -51,15 +62,65 @@ func (t *turnstile) pass(saving bool) {
 	if !t.crowded() {
 		return
 	}
-	q := &t.readers
-	if saving {
-		q = &t.savers
-	}
+	q := t.queue(saving)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if time.Since(q.opened) >= turnLasts {
 		runtime.Gosched()
 		q.opened = time.Now()
+	}
+}
+
+// atLeaseTable runs brief work on the table of leases, for one stream of each queue at a time.
+// A contended mutex is handed on in order of arrival, so otherwise:
+//  1. After a failover, thousands of streams queue on the table's lock for their callbacks.
+//  2. The sequencer needs that lock for every change, and each time goes to the back of the queue.
+//  3. The whole grid makes a few changes a second until every cache is full.
+func (t *turnstile) atLeaseTable(saving bool, work func()) {
+	if t.crowded() {
+		q := t.queue(saving)
+		q.leases.Lock()
+		defer q.leases.Unlock()
+	}
+	work()
+}
+
+// handleLease lets a request that may take long go round the turnstile, where it would hold up every renewal.
+func (f *frontend) handleLease(c *caller, req *wire.LeaseRequest) {
+	const longRequest = 4 << 10 // bytes
+	handle := func() { c.HandleLease(f.driver.primary.Load(), req) }
+	if req.Surrender || len(req.Unfinished) > 0 || req.SizeVT() > longRequest { // the second reads the disk
+		handle()
+		return
+	}
+	f.readers.turnstile.atLeaseTable(f.isSaving(c), handle)
+}
+
+func (f *frontend) leaseReply(c *caller) (reply *wire.LeaseReply) {
+	if c.HasLeaseReply() {
+		f.readers.turnstile.atLeaseTable(f.isSaving(c), func() { reply = c.LeaseReply() })
+	}
+	return reply
+}
+
+// slots keep a crowd's listings to some of the processors. Otherwise:
+//  1. The primary dies, and every client's cache stops answering.
+//  2. The clients' listings fill every processor of every follower.
+//  3. Go looks at the network only every 10 ms while no processor is idle, and each message of the
+//     election and of the journal then waits in the run queue, at both ends.
+type slots chan struct{}
+
+// slotLasts is longer than a listing needs of a processor. One that takes longer is waiting for the disk.
+const slotLasts = 20 * time.Millisecond
+
+// take waits for a slot, which is free again at release or after slotLasts.
+func (s slots) take() (release func()) {
+	s <- struct{}{}
+	expiry := time.AfterFunc(slotLasts, func() { <-s })
+	return func() {
+		if expiry.Stop() {
+			<-s
+		}
 	}
 }
 

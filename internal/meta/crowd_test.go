@@ -1,7 +1,11 @@
 package meta
 
 import (
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -45,4 +49,43 @@ func TestX2210OnlyTheClientsOwnSilenceIsHeldAgainstIt(t *testing.T) {
 			t.Errorf("when %s, a client counts as unheard: %v", name, got)
 		}
 	}
+}
+
+func TestKJ67ACrowdComesToTheLeaseTableOneAtATime(t *testing.T) {
+	var gate turnstile
+	gate.streams.Store(crowdSize)
+	var inside atomic.Int64
+	var streams sync.WaitGroup
+	for range crowdSize {
+		streams.Go(func() {
+			gate.atLeaseTable(false, func() {
+				if n := inside.Add(1); n > 1 {
+					t.Errorf("%d readers are ahead of the sequencer", n)
+				}
+				gate.atLeaseTable(true, runtime.Gosched) // a saver waits for no reader
+				inside.Add(-1)
+			})
+		})
+	}
+	streams.Wait()
+}
+
+func TestAListingThatWaitsForTheDiskGivesUpItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		one := make(slots, 1)
+		takeAfter := func(want time.Duration) (release func()) {
+			t.Helper()
+			began := time.Now()
+			if release = one.take(); time.Since(began) != want {
+				t.Errorf("a listing waited %v for a slot, want %v", time.Since(began), want)
+			}
+			return release
+		}
+		takeAfter(0)()
+		releaseLate := takeAfter(0)
+		takeAfter(slotLasts)
+		releaseLate() // which must not free the next listing's slot
+		takeAfter(slotLasts)()
+		takeAfter(0)()
+	})
 }

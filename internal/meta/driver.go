@@ -40,6 +40,7 @@ type driver struct {
 	availability atomic.Pointer[availability]
 	membership   atomic.Pointer[wire.Membership]
 	lastWhole    atomic.Int64
+	flagged      atomic.Bool                     // an answer has been flagged since the replica last asked
 	news         wait.Notifier                   // rings when the availability's edition rises
 	primary      atomic.Pointer[primary.Primary] // nil unless the server is primary
 	commits      commitWatch
@@ -121,7 +122,7 @@ func (d *driver) publish(now time.Duration) {
 		return
 	}
 	renewed := old.Availability
-	renewed.Until = next.Until
+	renewed.Until, renewed.Misled = next.Until, next.Misled
 	switch {
 	case old.Availability == next:
 	case renewed == next:

@@ -82,7 +82,7 @@ func (c call) answer(reply *wire.Reply) {
 	if c.from.count != nil {
 		c.from.count(c.Request, reply.Failure)
 	}
-	if reply.Failure == nil && (c.GetSetLock() != nil || c.GetKeepAlive() != nil || reply.Leased != nil) {
+	if reply.Failure == nil && (c.GetSetLock() != nil || c.GetKeepAlive() != nil || c.GetEndRangeLeases() != nil || reply.Leased != nil) {
 		c.from.holders.heard(c.Session, c.from)
 	}
 	var surplus int64
@@ -281,7 +281,7 @@ func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
 			if err := f.paceLease(c, batch.Lease); err != nil {
 				return err
 			}
-			c.HandleLease(f.driver.primary.Load(), batch.Lease)
+			f.handleLease(c, batch.Lease)
 		} else if len(batch.Requests) == 0 && len(batch.Awaited)+len(batch.Receipts) == 0 {
 			c.ping()
 		}
@@ -447,7 +447,7 @@ func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.questions = unsentQuestions{}
 		c.mu.Unlock()
 
-		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), EchoWanted: c.TakeEchoWanted()}
+		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: f.leaseReply(c), EchoWanted: c.TakeEchoWanted()}
 		batch.LockQuestion, batch.FilesOpened = questions.newest, slices.Sorted(maps.Keys(questions.files))
 		batch.Stamp = int64(f.now()) // after that, so that it is late enough
 		batch.LastSync, batch.KeepAliveStretch = int64(f.database.LastSync()), int64(f.keepAlives.stretch(time.Duration(batch.Stamp)))

@@ -45,6 +45,9 @@ func (f *frontend) handle(c call) {
 		return
 	}
 	if len(holders) > 0 { // which is only waiting, and so takes no turn
+		if p := f.driver.primary.Load(); p != nil && c.GetAskHolder().Opened != nil {
+			f.lockHolders.awaitHeard(c.from.Ctx, holders, newcomersPatience-p.Age())
+		}
 		reply.More = f.lockHolders.ask(c.from.Ctx, holders, c.GetAskHolder().Opened.GetIno())
 	}
 	c.answer(reply)

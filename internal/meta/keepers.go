@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,15 +25,17 @@ const (
 	keeperTimeout = 3 * time.Second
 	// keeperLinger keeps a connection for the rest of a failover's calls.
 	keeperLinger = 10 * time.Second
+	// keeperHeadStart is how long each way to a keeper has before the next is tried too.
+	keeperHeadStart = 300 * time.Millisecond
 )
 
 // keepers implements membership.Stores: it carries the replica's calls to the stores, and their answers back.
 type keepers struct {
 	dialer   *transport.Dialer
-	detours  *relay.Detours
 	database *metadb.DB
 	driver   *driver
 	tasks    *tasks
+	answered func(store string, call membership.StoreCall, held *wire.Milestone)
 	// configured has cluster.toml's stores, which may have been added to or moved since.
 	configured map[string]config.Node
 	listed     []*wire.Keeper
@@ -48,27 +51,22 @@ type keeperAt struct{ name, address string }
 type keeperCall struct {
 	keeperAt
 	order *wire.Remember
+	via   string // the server that forwards it, if any
 }
 
 func (s *server) newKeepers() *keepers {
-	direct := s.holder.Dialer
-	detours := relay.NewDetours(direct, func(to config.Node) []relay.Way { return relay.ThroughServers(direct, direct.Site, to.Site) }, s.holder.Log)
 	k := &keepers{
-		dialer: detours.Dialer(), detours: detours, database: s.database, driver: s.driver, tasks: s.tasks,
+		dialer: s.holder.Dialer, database: s.database, driver: s.driver, tasks: s.tasks,
 		configured: map[string]config.Node{}, calling: map[keeperCall]bool{}, conns: map[keeperAt]*grpc.ClientConn{},
+	}
+	k.answered = func(store string, call membership.StoreCall, held *wire.Milestone) {
+		k.driver.step(func(r *replication.Replica, now time.Duration) { r.StoreAnswered(now, store, call, held) })
 	}
 	for _, node := range s.grid.Stores() {
 		k.configured[node.Name] = node
 		k.listed = append(k.listed, &wire.Keeper{Name: node.Name, Site: uint32(slices.Index(s.grid.Sites[:], node.Site))})
 	}
 	return k
-}
-
-// scout returns the dialer for a primary. Keepers are called only when commits already wait, which is too late to look for a way round.
-func (k *keepers) scout() *transport.Dialer {
-	return k.detours.Scout(func(to config.Node) bool {
-		return slices.ContainsFunc(k.driver.Membership().GetKeepers(), func(keeper *wire.Keeper) bool { return keeper.GetName() == to.Name })
-	})
 }
 
 // Configured implements membership.Stores.
@@ -80,9 +78,9 @@ func (k *keepers) Call(store *wire.Keeper, call membership.StoreCall) {
 	name := store.GetName()
 	configured := k.configured[name].Address
 	if configured != "" {
-		k.once(keeperCall{keeperAt{name, configured}, call.Remember}, func(ctx context.Context) { k.call(ctx, store, configured, call) })
+		k.once(keeperCall{keeperAt{name, configured}, call.Remember, ""}, func(ctx context.Context) { k.call(ctx, store, configured, call) })
 	}
-	k.once(keeperCall{keeperAt{name: name}, call.Remember}, func(ctx context.Context) {
+	k.once(keeperCall{keeperAt{name: name}, call.Remember, ""}, func(ctx context.Context) {
 		view := k.database.View(metadb.Latest)
 		row, err := catalog.StoreByName(view, name)
 		switch {
@@ -127,12 +125,45 @@ func (k *keepers) call(ctx context.Context, store *wire.Keeper, address string, 
 	if err != nil {
 		return
 	}
-	reply, err := wire.NewStoreClient(conn).Command(ctx, &wire.StoreCommand{Remember: call.Remember})
-	if err != nil {
+	var answered atomic.Bool
+	k.goRound(k.node(at, store.GetSite()), call, &answered)
+	if !k.ask(ctx, conn, at.name, call, &answered) {
 		k.disconnect(at, conn) // or it would back off, and the store be found late
-		return
 	}
-	k.driver.step(func(r *replication.Replica, now time.Duration) { r.StoreAnswered(now, at.name, call, reply.Milestone) })
+}
+
+func (k *keepers) ask(ctx context.Context, conn *grpc.ClientConn, store string, call membership.StoreCall, answered *atomic.Bool) bool {
+	reply, err := wire.NewStoreClient(conn).Command(ctx, &wire.StoreCommand{Remember: call.Remember})
+	if err == nil && !answered.Swap(true) {
+		k.answered(store, call, reply.Milestone)
+	}
+	return err == nil
+}
+
+// goRound repeats a call through each other server in turn, until it is answered. Keepers
+// are called only when commits already wait, which is too late to find out whether a path is cut.
+func (k *keepers) goRound(to config.Node, call membership.StoreCall, answered *atomic.Bool) {
+	for i, way := range relay.ThroughServers(k.dialer, k.dialer.Site, to.Site) {
+		k.once(keeperCall{keeperAt{to.Name, to.Address}, call.Remember, way.Name}, func(ctx context.Context) {
+			if !wait.Sleep(ctx, time.Duration(i+1)*keeperHeadStart) || answered.Load() {
+				return
+			}
+			ctx, cancel := context.WithTimeout(ctx, keeperTimeout)
+			defer cancel()
+			conn, err := k.dialer.Over(way.Connect).Dial(to)
+			if err != nil {
+				return
+			}
+			reached := k.ask(ctx, conn, to.Name, call, answered)
+			if _ = conn.Close(); !reached {
+				<-ctx.Done() // or each dead store would cost that server several handshakes a second
+			}
+		})
+	}
+}
+
+func (k *keepers) node(at keeperAt, site uint32) config.Node {
+	return config.Node{Name: at.name, Role: config.RoleStore, Site: k.dialer.Grid.Sites[site%2], Address: at.address}
 }
 
 func (k *keepers) connect(at keeperAt, site uint32) (*grpc.ClientConn, error) {
@@ -141,7 +172,7 @@ func (k *keepers) connect(at keeperAt, site uint32) (*grpc.ClientConn, error) {
 	if conn := k.conns[at]; conn != nil {
 		return conn, nil
 	}
-	conn, err := k.dialer.Dial(config.Node{Name: at.name, Role: config.RoleStore, Site: k.dialer.Grid.Sites[site%2], Address: at.address})
+	conn, err := k.dialer.Dial(k.node(at, site))
 	if err == nil {
 		k.conns[at] = conn
 	}
@@ -159,7 +190,6 @@ func (k *keepers) disconnect(at keeperAt, conn *grpc.ClientConn) {
 
 // closeIdle closes the connections whenever no call is under way, and all of them once ctx ends.
 func (k *keepers) closeIdle(ctx context.Context) {
-	defer k.detours.Close()
 	for more := true; more; {
 		more = wait.Sleep(ctx, keeperLinger)
 		k.mu.Lock()

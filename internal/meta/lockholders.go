@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -33,7 +34,7 @@ type lockHolder struct {
 	stream    *caller              // nil until it has been heard from
 	questions list.List            // in order; a flood of them must not make each one cost more
 	silent    bool                 // it has left a question unanswered, and has not been heard from since
-	waits     map[uint32]*lockWait // by process
+	waits     map[uint64]*lockWait // by number
 }
 
 type question struct {
@@ -127,6 +128,23 @@ func (t *lockHolders) unbind(c *caller) {
 func (t *lockHolders) prune(session uint64) {
 	if h := t.bySession[session]; h != nil && h.stream == nil && h.questions.Len() == 0 {
 		delete(t.bySession, session)
+	}
+}
+
+// newcomersPatience is how long a file's writers have to find a new primary, before its readers take them for dead.
+const newcomersPatience = 2 * time.Second
+
+// awaitHeard returns once each of some sessions has a stream, or a time has passed.
+func (t *lockHolders) awaitHeard(ctx context.Context, sessions []uint64, within time.Duration) {
+	unheard := func(session uint64) bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.bySession[session] == nil || t.bySession[session].stream == nil
+	}
+	for began := time.Now(); time.Since(began) < within && slices.ContainsFunc(sessions, unheard); {
+		if !wait.Sleep(ctx, 20*time.Millisecond) {
+			return
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -11,20 +12,24 @@ import (
 // tells the primary of each wait that lasts, every second. Nobody says when one ends.
 
 const (
-	// longestCycle bounds a search, as Linux does.
-	longestCycle = 16
-	// maxLockWaits bounds one session's. At the bound, those are forgotten that have had no report for lockWaitKept.
+	// maxSearched bounds the processes of a search, as Linux does.
+	maxSearched = 64
+	// maxLockWaits bounds one session's. Those are forgotten that have had no report for lockWaitKept.
 	maxLockWaits = 1024
 	lockWaitKept = 10 * time.Second
 )
 
 var errDeadlock = wire.Errorf(wire.Locked, "the lock's holder waits, in the end, for the caller")
 
-// A lockWait is one process's.
+type lockProcess struct {
+	session uint64
+	pid     uint32
+}
+
+// A lockWait is one thread's.
 type lockWait struct {
-	number  uint64
-	session uint64 // of the holder
-	pid     uint32 // likewise
+	waiter uint32 // its process
+	holder lockProcess
 	// It had begun by first. It still lasted at lasted, since a report is sent only after the one before has been answered.
 	first, lasted, reported time.Duration
 }
@@ -37,38 +42,40 @@ func (t *lockHolders) noteWait(on *caller, holder uint64, report *wire.LockWait,
 	if h == nil || h.stream != on {
 		return nil
 	}
-	w := h.waits[report.Pid]
-	if w != nil && w.number == report.Number && w.session == holder && w.pid == report.HolderPid {
-		if w.lasted, w.reported = w.reported, now; t.closesCycle(w) {
-			delete(h.waits, report.Pid)
+	w := h.waits[report.Number]
+	if w != nil && w.waiter == report.Pid && w.holder == (lockProcess{holder, report.HolderPid}) {
+		if w.lasted, w.reported = w.reported, now; t.closesCycle(lockProcess{on.lockSession, w.waiter}, w) {
+			delete(h.waits, report.Number)
 			return errDeadlock
 		}
 		return nil
 	}
 	if h.waits == nil {
-		h.waits = map[uint32]*lockWait{}
+		h.waits = map[uint64]*lockWait{}
 	}
-	if delete(h.waits, report.Pid); len(h.waits) == maxLockWaits {
-		maps.DeleteFunc(h.waits, func(_ uint32, w *lockWait) bool { return now-w.reported > lockWaitKept })
-	}
+	maps.DeleteFunc(h.waits, func(number uint64, w *lockWait) bool { return number == report.Number || now-w.reported > lockWaitKept })
 	if len(h.waits) < maxLockWaits {
-		h.waits[report.Pid] = &lockWait{number: report.Number, session: holder, pid: report.HolderPid, first: now, reported: now}
+		h.waits[report.Number] = &lockWait{waiter: report.Pid, holder: lockProcess{holder, report.HolderPid}, first: now, reported: now}
 	}
 	return nil
 }
 
-func (t *lockHolders) closesCycle(start *lockWait) bool {
-	w, allBegun, allLasted := start, start.first, start.lasted
-	for steps := range longestCycle {
-		h := t.bySession[w.session]
-		if h == nil || h.waits[w.pid] == nil {
+func (t *lockHolders) closesCycle(waiter lockProcess, start *lockWait) bool {
+	searched := []lockProcess{waiter} // a process waits for itself only if the lock is an open file's, which another thread may let go
+	var leadsBack func(p lockProcess, allBegun, allLasted time.Duration) bool
+	leadsBack = func(p lockProcess, allBegun, allLasted time.Duration) bool {
+		h := t.bySession[p.session]
+		if h == nil || len(searched) == maxSearched || slices.Contains(searched, p) {
 			return false
 		}
-		if w = h.waits[w.pid]; w == start {
-			// A process waits for itself only if the lock is an open file's, which another thread may let go.
-			return steps > 0 && allBegun <= allLasted
+		searched = append(searched, p)
+		for _, w := range h.waits {
+			begun, lasted := max(allBegun, w.first), min(allLasted, w.lasted)
+			if w.waiter == p.pid && begun <= lasted && (w.holder == waiter || leadsBack(w.holder, begun, lasted)) {
+				return true
+			}
 		}
-		allBegun, allLasted = max(allBegun, w.first), min(allLasted, w.lasted)
+		return false
 	}
-	return false
+	return leadsBack(start.holder, start.first, start.lasted)
 }

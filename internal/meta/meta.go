@@ -181,7 +181,7 @@ func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position
 	holder, keepers := s.holder, s.newKeepers()
 	s.driver.startPrimary = func(epoch uint64) *primary.Primary {
 		p := primary.New(s.tasks.ctx, epoch, primary.Config{
-			Replica: s.driver, DB: s.database, Rules: s.rules, Limits: limits, Dialer: keepers.scout(),
+			Replica: s.driver, DB: s.database, Rules: s.rules, Limits: limits, Dialer: holder.Dialer,
 			Tuning: s.grid.Tuning, Log: holder.Log, Spawn: s.tasks.Go, Fail: s.tasks.fail,
 		})
 		s.tasks.Go(p.Run)
@@ -197,6 +197,7 @@ func (s *server) startReplica(saved *wire.MembershipLog, restored *wire.Position
 	c.OneMachine, c.Past, c.Stores = holder.OneMachine, s.askOfPast(saved), keepers
 	s.tasks.start(s.load.run)
 	c.Overloaded, c.OutOfRoom, c.Backup = s.load.overloaded, holder.OutOfRoom, restored
+	c.Flagged = func() bool { return s.driver.flagged.Swap(false) }
 	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
 	if err == nil {
 		s.driver.setReplica(r)
@@ -216,10 +217,9 @@ func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	f.keepAlives.overloaded = func() bool { return f.readers.turnstile.crowded() && s.load.overloaded() }
 	f.reports = &reports{holder: holder, driver: s.driver, channels: map[membership.ID]*grpc.ClientConn{}}
 	s.tasks.start(f.reports.closeAfter)
-	s.pauses = &pauseGuard{
-		id: holder.ID, now: holder.Now, ask: f.reports.clockOf, turn: make(chan struct{}, 1),
-		leaseEnd: func() time.Duration { return s.driver.Availability().Until },
-	}
+	s.pauses = newPauseGuard(holder.ID, holder.Now, func() time.Duration { return s.driver.Availability().Until },
+		func() bool { return s.driver.Availability().Listed == wire.SiteSet(holder.ID.Site()) })
+	s.pauses.ask = f.reports.clockOf
 	f.pauses = s.pauses
 	wire.RegisterReportsServer(holder.Server, f.reports)
 	f.readers.start()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func TestKL38AServerThatWakesFromAHiddenPauseAnswersNothingUnderItsOldLease(t *testing.T) {
@@ -30,7 +29,7 @@ func TestKL38AServerThatWakesFromAHiddenPauseAnswersNothingUnderItsOldLease(t *t
 			var alone bool
 			own := func() time.Duration { return time.Since(started) + time.Second }
 			others := func() time.Duration { return own() + time.Hour + hidden }
-			g := &pauseGuard{now: own, leaseEnd: func() time.Duration { return leaseEnd }, turn: make(chan struct{}, 1)}
+			g := newPauseGuard(0, own, func() time.Duration { return leaseEnd }, func() bool { return false })
 			g.ask = func(context.Context, membership.ID) (*wire.VoterClock, error) {
 				if asks++; alone {
 					return nil, wire.Unreachable
@@ -39,7 +38,9 @@ func TestKL38AServerThatWakesFromAHiddenPauseAnswersNothingUnderItsOldLease(t *t
 			}
 			for range 20 {
 				time.Sleep(membership.Beat)
-				g.hear(&wire.PeerMessage{From: 1, Boot: 7, Gossip: &wire.Gossip{Sent: int64(others())}})
+				for peer := g.id + 1; peer < membership.Witness; peer++ {
+					g.hear(&wire.PeerMessage{From: uint32(peer), Boot: 7, Gossip: &wire.Gossip{Sent: int64(others())}})
+				}
 				leaseEnd = own() + membership.Shorten(membership.Lease)
 			}
 			var stream clockLead
@@ -56,12 +57,11 @@ func TestKL38AServerThatWakesFromAHiddenPauseAnswersNothingUnderItsOldLease(t *t
 }
 
 func TestX3631ServersThatWerePausedTogetherDoNotVouchForEachOther(t *testing.T) {
-	knownbug.Open(t, "X3631")
 	synctest.Test(t, func(t *testing.T) {
 		started := time.Now()
 		var hidden, leaseEnd time.Duration
 		own := func() time.Duration { return time.Since(started) + time.Second }
-		g := &pauseGuard{now: own, leaseEnd: func() time.Duration { return leaseEnd }, turn: make(chan struct{}, 1)}
+		g := newPauseGuard(0, own, func() time.Duration { return leaseEnd }, func() bool { return false })
 		clockOf := func(peer membership.ID) int64 {
 			if peer == g.id.Neighbour() {
 				return int64(own())

@@ -116,6 +116,9 @@ func (r *readers) answerStale(c call, st *availability) {
 		c.refuse(wire.WrongServer)
 		return
 	}
+	if c.GetListStores() == nil {
+		r.driver.flagged.Store(true)
+	}
 	c.answer(reply)
 }
 

@@ -33,6 +33,7 @@ type readers struct {
 	// A listing can cost a hundred other reads, which must not wait behind thousands of them.
 	queue, listings chan []call
 	listingTurns    *limits.Pool
+	listingSlots    slots
 
 	cold  coldness
 	stall commitStall
@@ -41,6 +42,7 @@ type readers struct {
 // start starts their goroutines. There are more of them than processors, since some wait for the disk.
 func (r *readers) start() {
 	r.queue, r.listings = make(chan []call, readQueue), make(chan []call, readQueue)
+	r.listingSlots = make(slots, max(procs.Most()/2, 1))
 	for range 4 * procs.Most() {
 		r.tasks.start(func(ctx context.Context) { r.serve(ctx, r.queue, r.turnstile.giveWay) })
 		// Listings queue with the streams, and so get only the time that those leave. Otherwise pings would
@@ -76,6 +78,9 @@ func (r *readers) laneOf(reads []call) (queue chan []call, turns *limits.Pool) {
 func (r *readers) answerReads(reads []call) {
 	_, turns := r.laneOf(reads)
 	defer turns.Release(reads[0].person(), 1)
+	if reads[0].isListing() && r.turnstile.streams.Load() > crowdSize {
+		defer r.listingSlots.take()()
+	}
 	for _, c := range reads {
 		r.answerRead(c)
 	}

@@ -99,13 +99,13 @@ func (s *server) mayRead(ctx context.Context, peer auth.Identity, req *wire.Read
 
 // mayReadRange keeps a reader to the bytes that a layout has shown it, or that it uploaded. A blob keeps the bytes
 // that were later erased from its file, and an inode's blobs include those of its earlier generations.
-func (s *server) mayReadRange(peer auth.Identity, req *wire.ReadCopy, checksum uint32) (err error) {
+func (s *server) mayReadRange(peer auth.Identity, req *wire.ReadCopy) (err error) {
 	defer func() { auditRefusal(peer, "read a copy", err) }()
 	g, ino, blob := req.Grant, req.Copy.GetIno(), req.Copy.GetBlob()
 	switch {
-	case isServer(peer), g.GetNeedsPass() && coversUpload(g, ino, blob):
+	case isServer(peer), coversUpload(g, ino, blob):
 	case req.Pass.Covers(req.Offset, req.Length) && s.seal.CheckPass(req.Pass, ino, blob):
-	case g.NeedsPass, !g.AllowsWithoutPass(req, checksum):
+	default:
 		return wire.ErrHidden
 	}
 	return nil

@@ -82,26 +82,12 @@ func TestARestartedStoreThatIsAheadDoesNotRefuseAnUploadsGrant(t *testing.T) {
 	r.expectError("the upload", err, wire.Unreachable)
 }
 
-func TestABlobOfAFileWithVersionsCannotBeReadByGuessingItsName(t *testing.T) {
-	r := newRig(t, 0, 1)
-	receipt := r.save(random(small)).Receipts[0]
-	read := func(checksum uint32) error {
-		grant := r.grant(func(g *wire.Grant) { g.Versioned = true })
-		stream, err := r.raw(int(receipt.Copy.Store)).Read(t.Context(), &wire.ReadCopy{Grant: grant, Copy: nameIn(receipt), Length: 1, Checksum: checksum})
-		if err == nil {
-			_, err = stream.Recv()
-		}
-		return err
-	}
-	r.check(read(receipt.Checksum))
-	r.expectError("a read with no checksum", read(0), wire.Unauthorized)
-}
-
 func TestX210AStoreServesOnlyTheRangesOfAPass(t *testing.T) {
 	r := newRig(t, 0, 1)
 	receipt, other := r.save(random(small)).Receipts[0], r.save(random(small)).Receipts[0]
 	reader := r.grant(func(g *wire.Grant) { g.Ino, g.Read, g.Write, g.Session, g.NeedsPass = ino, true, false, 0, true })
 	uploader := r.grant(func(g *wire.Grant) { g.Ino, g.Read, g.NeedsPass = ino, true, true })
+	unmarked := r.grant(func(g *wire.Grant) { g.Ino, g.Read, g.Write, g.Session = ino, true, false, 0 })
 	pass := r.seal.Pass(ino, receipt.Blob, []uint64{10, 20, 30, 40})
 	widened, forged := pass.CloneVT(), other.CloneVT()
 	widened.Bounds[1], forged.Blob = 30, receipt.Blob
@@ -119,7 +105,8 @@ func TestX210AStoreServesOnlyTheRangesOfAPass(t *testing.T) {
 		"a byte after":             {reader, pass, 10, 11, false},
 		"across the gap":           {reader, pass, 10, 30, false},
 		"a length that wraps":      {reader, pass, 11, 1<<64 - 2, false},
-		"with only the checksum":   {reader, nil, 10, 1, false},
+		"with no pass":             {reader, nil, 10, 1, false},
+		"with no pass demanded":    {unmarked, nil, 10, 1, false},
 		"with a widened pass":      {reader, widened, 10, 20, false},
 		"with another blob's pass": {reader, r.seal.Pass(ino, other.Blob, pass.Bounds), 10, 1, false},
 		"with another file's pass": {reader, r.seal.Pass(ino+1, receipt.Blob, pass.Bounds), 10, 1, false},
@@ -127,7 +114,7 @@ func TestX210AStoreServesOnlyTheRangesOfAPass(t *testing.T) {
 		"with a forged receipt":    {reader, &wire.Pass{Receipt: forged}, 10, 1, false},
 		"with a pass and no grant": {nil, pass, 10, 1, false},
 	} {
-		read := &wire.ReadCopy{Grant: test.grant, Pass: test.pass, Copy: nameIn(receipt), Offset: test.offset, Length: test.length, Checksum: receipt.Checksum}
+		read := &wire.ReadCopy{Grant: test.grant, Pass: test.pass, Copy: nameIn(receipt), Offset: test.offset, Length: test.length}
 		stream, err := r.raw(int(receipt.Copy.Store)).Read(t.Context(), read)
 		if err == nil {
 			_, err = stream.Recv()

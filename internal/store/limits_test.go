@@ -10,7 +10,7 @@ import (
 )
 
 func TestOnePersonsGrowingUploadsTakeOnlyAShareOfAStore(t *testing.T) {
-	r := newRig(t, 0, 1)
+	r := newRig(alone{t}, 0, 1)
 	for _, n := range r.nodes {
 		n.stop()
 		n.capacity = 64 << 20

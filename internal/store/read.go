@@ -44,7 +44,7 @@ func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCop
 		return err
 	}
 	defer r.Close()
-	if err := s.mayReadRange(peer, req, r.Checksum); err != nil {
+	if err := s.mayReadRange(peer, req); err != nil {
 		return err
 	}
 	if size := uint64(r.Size); req.Offset > size || req.Length > size-req.Offset {

@@ -6,4 +6,4 @@
 - **Fix.** A token sees only what ended after its tree came into the scopes: see [370](../370-scopes-and-the-past.md).
 - **Test.** `TestA31...` in `internal/meta/namespace`.
 - **Cost.** A token for less than a whole project also loses sight of what came before a rename within its scope.
-- **Still open:** [X3617](X3617-a-clock-that-is-set-back-shows-a-token-the-past.md), [X3618](X3618-a-token-reads-what-a-file-held-between-two-stays-in-the-trash.md), [X3619](X3619-a-token-reads-the-past-that-a-new-project-inherits.md).
+- **Followed by:** [X3617](X3617-a-clock-that-is-set-back-shows-a-token-the-past.md), [X3618](X3618-a-token-reads-what-a-file-held-between-two-stays-in-the-trash.md), [X3619](X3619-a-token-reads-the-past-that-a-new-project-inherits.md).

@@ -6,4 +6,4 @@
 - **Fix:** a call is named once, for its ABI. If the stack and the program counter are below 4 GiB, `auxv` says how wide the program is. A 32-bit call that is not in the table is unknown. Only an `ftruncate` is believed without a doubt. A 64-bit program's `int 0x80` is still misread.
 - **Test:** `TestD1...`
 - **Cost:** a 32-bit program's calls read one more file in `/proc`.
-- **Still open:** [X3613](X3613-a-64-bit-programs-int-0x80-is-misread.md).
+- **Followed by:** [X3613](X3613-a-64-bit-programs-int-0x80-is-misread.md).

@@ -6,4 +6,4 @@
 - **Fix:** a mount keeps [a local note](../352-work-carries-its-locks.md) of each lock file, and the next refuses those who still have one open.
 - **Test:** `TestJ3...`
 - **Cost:** an empty local file for each open file that has had an exclusive lock on all of it. A mount of 0.3.0 leaves no note.
-- **Still open:** [X3614](X3614-a-job-outlives-the-restart-of-a-mount-that-cannot-see-it.md).
+- **What it left:** [X3614](X3614-a-job-outlives-the-restart-of-a-mount-that-cannot-see-it.md).

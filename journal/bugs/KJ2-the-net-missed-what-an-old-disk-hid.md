@@ -6,4 +6,4 @@
 - **Fix:** a primary that meets a whole journal without records that every server once had takes any file to have been missed.
 - **Test:** `TestKJ2TheSafetyNetKeepsWhatAnOldDiskMayHaveHidden`.
 - **Not covered:** a removal that reaches the primary before that server does.
-- **Still open:** [X3615](X3615-the-net-misses-a-removal-that-comes-before-an-old-disk.md).
+- **Followed by:** [X3615](X3615-the-net-misses-a-removal-that-comes-before-an-old-disk.md).

@@ -5,3 +5,4 @@
 - **Why it stands.** A revocation is in the metadata and in that folder. It comes back only if both return to before it, and then nothing is left that knows of it.
   To refuse all such credentials would stop the stores that the restore needs. After putting the folder back, revoke them again.
 - **Test.** It is open as X3627: `TestX3627...` is expected to fail.
+- **Tried:** see [entry 427](../427-four-short-attempts-at-old-ways-in.md).

@@ -6,4 +6,4 @@
 - **Fix:** a client's clock, or a peer's, must agree first. [387](../387-hidden-pauses.md) says what that leaves.
 - **Test:** `TestKL38AServerThatWakesFromAHiddenPauseAnswersNothingUnderItsOldLease`.
 - **Cost:** a round trip to the server's neighbour for a client's first request, and one a minute after that. It begins when the upgrade is finished.
-- **Still open:** [X3631](X3631-servers-that-are-paused-together-vouch-for-each-other.md).
+- **Followed by:** [X3631](X3631-servers-that-are-paused-together-vouch-for-each-other.md).

@@ -8,4 +8,4 @@
 - **Cost.** If the servers started with slow clocks that have since been set, a revoked user must wait that long to log in again.
 - **Left.** A header tells the time to a second, so a token of the last two seconds can escape if the clocks are about that slow. If every server restarts with a slow clock, a certificate that expired within that error works again, unless it was revoked.
   Nothing on the grid then knows how long it was down. To refuse such certificates would need the issuer, and a site that restarts alone must serve reads without it.
-- **Still open:** [X3624](X3624-a-token-of-the-last-seconds-escapes-a-revocation.md), [X3625](X3625-slow-clocks-revive-an-expired-certificate.md).
+- **Still open:** [X3625](X3625-slow-clocks-revive-an-expired-certificate.md).

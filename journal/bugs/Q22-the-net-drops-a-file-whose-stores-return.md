@@ -6,3 +6,4 @@
 - **Fix:** it counts so only if no store is given up and not yet removed, or is still being compared.
 - **Test:** `TestQ22...`.
 - **Cost:** such a file counts as unreadable until `trash empty`, or for a week.
+- **Also listed as** KJ3, from [174](../174-attacking-the-safety-net.md).

@@ -6,3 +6,4 @@
 - **Fix:** they stay unless far more is held, and the safety net keeps their files too. See [342](../342-stopgaps-that-last.md).
 - **Test:** `TestQ23...`.
 - **Cost:** snapshots may hold about five times the project beyond its allowance, where it was three.
+- **Also listed as** KJ8.

@@ -5,3 +5,4 @@
 - **Cause:** that of [Q6](Q6-removed-stores-stopped-every-failover.md).
 - **Fix:** the same.
 - **Test:** `TestQ5RemovedStoresThatAreOffKeepNoSiteOut`.
+- **Also listed as** KJ42, from [175](../175-attacking-the-keepers.md).

@@ -7,3 +7,5 @@
 
 **Since [399](../399-tests-that-asked-for-too-little.md):** it is a known issue, and `TestX1745...` shows the likely cause in the governor's model. Probes that are 15 ms late one way, while both servers' timers are on time, leave transfers 0.5% of an empty link.
 At 400 ms they get 0.04%, which is the rate for a flood that [X3301](X3301-slowed-link-stays-flooded.md) added. It has not been seen on a grid again, and no fix was tried.
+
+**Fixed** in that model: [senders pause, and the delay that stays is excused](../418-delay-that-is-no-queue.md). `TestX1745...` is no longer marked. That this was the cause on the grid is still only likely.

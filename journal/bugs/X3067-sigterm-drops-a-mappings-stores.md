@@ -7,4 +7,4 @@
 - **Cause:** `saveOpenFiles` saves only the pages that the kernel has written back, and asks it for no others. This is what is left of J22.
 - **Fix:** the mount has the kernel write mapped files back before it detaches, and exits non-zero if that takes over 10 s. Stores that are made after that, in the mount's last moments, are still lost.
 - **Test:** `TestX3067...`
-- **Still open:** [X3612](X3612-a-stopping-mount-drops-a-mappings-last-stores.md).
+- **What it left:** [X3612](X3612-a-stopping-mount-drops-a-mappings-last-stores.md).

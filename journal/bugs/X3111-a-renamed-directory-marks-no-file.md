@@ -6,4 +6,4 @@
 - **Fix:** one key lists the directories that have moved in the present absence, and reading a mark looks above the file. A flagged answer does not.
 - **Test:** `TestX3111TheMarkFollowsTheNamesOfDirectoriesAbove`.
 - **Cost:** a new key, behind the gate. In an outage an open reads it, and climbs if it lists any. After 1,024 such moves every mark names one site, until the other is back.
-- **Still open:** [X3633](X3633-a-flagged-mark-ignores-a-renamed-directory.md).
+- **Followed by:** [X3633](X3633-a-flagged-mark-ignores-a-renamed-directory.md).

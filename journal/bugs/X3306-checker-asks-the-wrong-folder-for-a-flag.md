@@ -5,4 +5,4 @@
 - **Cause:** the mount lost its current servers and regained them within the call's 1.5 s. It keeps such a flag for a question about the file or its directory, as the manual says. The checker asked only about its top folder.
 - **Fix:** after a slow look-up through a gate, it asks about that directory too. In the seed's replay the answer was then flagged.
 - **Test:** none but that replay.
-- **Not done:** the checker's other calls by name still ask only about the top folder.
+- **Its kin:** on seed 179951339802715 at 44d4b8ac, a centre's `rmdir` gave `ENOENT` after 7 s, and the question about the top folder used its flag up. Creations, removals and opens now ask about their directories too. Renames and probes do not.

@@ -3,5 +3,6 @@
 - **Found by:** the fix of D9, as what that leaves.
 - **Showed:** as D9, on a mount without the kernel's checks.
 - **Cause:** those go by the machine's groups, and a centre's users have the grid's. See [353](../353-the-kernel-checks-permissions.md).
-- **Fix:** open. The writer needs the real node, so the only cure left is to refuse every FIFO of mode 622 or 644 to others.
+- **Fix:** where a mount has several users and the kernel does not check, only a FIFO's owner may open it without both rights. See [405](../405-no-one-rule-for-permissions.md).
+- **Cost:** X3730.
 - **Test:** `TestX3392...`

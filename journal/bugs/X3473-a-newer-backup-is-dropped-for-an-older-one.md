@@ -9,4 +9,4 @@
   Using the newer backup if nothing had been saved was rejected: the voters tell only positions, which upkeep moves too.
 - **Test:** `TestX3473NothingIsReleasedWhileARestoredBackupIsUnused`.
 - **Cost:** the note is on one server, and is not seen while that is down.
-- **Still open:** [X3616](X3616-a-release-passes-while-an-unused-backups-server-is-down.md).
+- **Followed by:** [X3616](X3616-a-release-passes-while-an-unused-backups-server-is-down.md).

@@ -8,4 +8,3 @@
 - **Fix:** the trash names the last link that a deleted directory lost, and the restore fails with that. It passes over a name that lasted under a minute and went before the removal, as Git's do. A directory that was not itself deleted is not reported.
 - **Test:** `TestX3497...`.
 - **Cost:** a new field in `Trashed`.
-- **Still open:** [X3630](X3630-a-restore-omits-a-hard-link-from-a-directory-that-stayed.md).

@@ -5,3 +5,4 @@
 - **Cause:** the witness is not told of every two-site membership, so it cannot vouch for the restarted servers.
 - **Open.** [X1770](X1770-a-wiped-site-and-a-restart-wait-for-an-operator.md) has a design, which was not built. Until it is, the wait is the only safe answer, and `TestX1770...` demands it.
 - **Test:** `TestX3554...` in `internal/testing/sim`.
+- **Also listed as** KJ44.

@@ -4,5 +4,5 @@
 - **Shows:** the primary is stopped for 1.5 s after each 0.1 s. On a machine at a load of 300, the longest of 2,206 reads took 4.5 s, where 3 s is the target. With stops of 1.2 and 1.8 s the target was met.
   No call failed or was flagged, though three reads were flagged [once before](../218-limping-servers.md).
 - **Cause:** not traced. That entry says that a server which is dropped for silence before its limp is known rejoins, and must be found slow again.
-- **Open.** No fix was tried.
+- **Open.** No fix was tried. On four cores with little else to do, the test passed once: the longest read took 2.5 s, and none was flagged.
 - **Test:** `TestX3555...` in `test`.

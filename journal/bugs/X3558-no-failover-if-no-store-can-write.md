@@ -5,3 +5,4 @@
 - **Cause:** a membership takes effect only once half of a site's stores have recorded it.
 - **Open.** [X1742](X1742-no-failover-onto-full-stores.md) cured it for file systems that write in place. Nothing else was tried.
 - **Test:** `TestX3558...` in `test`.
+- **Likewise (KJ46),** by reading, on any file system: a store of 0.2.0 whose disk has had no 8 KiB free since it was upgraded.

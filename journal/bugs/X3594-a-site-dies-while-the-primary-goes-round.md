@@ -7,3 +7,4 @@
 - **Cause:** the keepers have `Detours` of their own, which learn of a cut only when a drop must be recorded. By the log that took 5 s, which is longer than `recordPatience`.
 - **Fix:** the primary's own failures to dial a keeper have a way round kept ready. By the code, a primary that has had no work for that store for over a minute still finds it late. One trial after 100 idle seconds failed no save.
 - **Test:** `TestX3594AScoutsFailureHasADetourReadyForTheFirstConnection`.
+- **Since:** [X3820](X3820-a-keeper-is-reached-late.md) replaced that fix and its test.

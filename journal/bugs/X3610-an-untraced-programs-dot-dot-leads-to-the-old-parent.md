@@ -3,5 +3,6 @@
 - **Found by:** a review of what [Z9](Z9-dot-dot-overwrites-another-file.md) left.
 - **Shows:** If another machine moves the directory of a program that the mount cannot trace, its `..` leads to the old parent, where it can overwrite another file.
 - **Cause:** The kernel follows `..` by itself, and the mount cannot read that program's path.
-- **Open.** No fix has been tried. It would have to refuse every use of the old parent by any untraced program, until the kernel has forgotten the moved directory.
-- **Test:** `TestX3610...`, which is expected to fail.
+- **Fix:** the mount judges by [where the call may have started](../401-where-a-call-may-have-started.md), and not by its path.
+- **Test:** `TestX3610...`
+- **Still open:** [X3700](X3700-a-hidden-programs-dot-dot.md).

@@ -3,5 +3,5 @@
 - **Found by:** a review of what [Z7](Z7-an-unmount-succeeds-with-unsafe-changes.md) left.
 - **Shows:** A lazy unmount, or the end of a container, does not wait for changes that were written behind. They are lost if the mount is then killed.
 - **Cause:** `MNT_DETACH` ignores a busy mount, and sends no request.
-- **Open.** No fix has been tried. None is known, short of not writing behind.
+- **Open.** [Runs](../402-what-sync-and-a-lazy-unmount-wait-for.md) show that it returns 0 whatever the mount does, even as `fuseblk`.
 - **Test:** `TestX3611...`, which is expected to fail.

@@ -3,5 +3,6 @@
 - **Found by:** a review of what [X3473](X3473-a-newer-backup-is-dropped-for-an-older-one.md) left.
 - **Shows:** While a server whose restored backup was not used is down, `node release` does not refuse, and deletes that backup's contents.
 - **Cause:** Only that server has the note.
-- **Open.** No fix has been tried. One that might do: refuse a release while a metadata server does not answer, or put the note in the metadata.
-- **Test:** `TestX3616...`, which is expected to fail.
+- **Fix:** a release is refused while a metadata server does not answer. A note in the metadata would miss a server that died before sending it.
+- **Cost:** while a site is lost, a release needs `--force`.
+- **Test:** `TestX3616...`.

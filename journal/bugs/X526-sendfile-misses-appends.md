@@ -37,3 +37,5 @@ From Linux 6.6, AIO without `O_DIRECT` is like `sendfile` again, since [reads ar
 **Attacked,** by reading and with followers of two mounts' appends: the proof stands for a file that only grows. Beside a truncation, what is sent can have false zeros ([X1682](X1681-zeros-beside-a-truncation.md)).
 
 **Since [399](../399-tests-that-asked-for-too-little.md):** it is a known issue again. A marked test asserts the right answer, and no test demands the wrong one.
+
+**On Linux 7.3** `splice` still gives 0 while the mount is stopped ([405](../405-no-one-rule-for-permissions.md)).

@@ -6,4 +6,4 @@
 - **Fix:** the mount reads its caller's path. If that, or a symbolic link, climbs out of a directory that has another parent by now, the call gives `ESTALE`. An untraced program's path cannot be read, which stays among the manual's limits.
 - **Test:** `TestZ9...`
 - **Cost:** two more system calls for each look-up.
-- **Still open:** [X3610](X3610-an-untraced-programs-dot-dot-leads-to-the-old-parent.md).
+- **Since replaced** by [a rule that does not rest on the path](../401-where-a-call-may-have-started.md).

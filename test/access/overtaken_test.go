@@ -1,11 +1,9 @@
 package access
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"syscall"
 	"testing"
 	"time"
 
@@ -67,12 +65,10 @@ func TestX1304AChmodIsNotLostBesideAnOverwrite(t *testing.T) {
 		}
 		var err error
 		race(func() { err = os.Chmod(path, mode) })
-		if !errors.Is(err, syscall.ESTALE) { // the kernel tries only twice
-			succeed(t, err)
-			info, err := north.Stat(t.Context(), "/f")
-			succeed(t, err)
-			equal(t, "the mode", info.Mode(), mode)
-		}
+		succeed(t, err)
+		info, err := north.Stat(t.Context(), "/f")
+		succeed(t, err)
+		equal(t, "the mode", info.Mode(), mode)
 		if held != nil {
 			held.Close()
 		}
@@ -109,13 +105,24 @@ func TestX1443AnOverwrittenFileCanBeChangedThroughAPathDescriptor(t *testing.T) 
 }
 
 func TestX1443AChmodBesideConstantOverwritesSucceeds(t *testing.T) {
-	knownbug.Open(t, "X1443")
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	chmodBesideOverwrites(t, g, g.Mount(gridtest.South))
+}
+
+func TestX3958SoDoesAnUntracedChmod(t *testing.T) {
+	knownbug.Open(t, "X3958")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2", "--rtt=1ms")
+	chmodBesideOverwrites(t, g, g.AddMountWith(&unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}, gridtest.South))
+}
+
+func chmodBesideOverwrites(t *testing.T, g *gridtest.Grid, mount string) {
 	race := whileOverwritten(t, g.Client(gridtest.North), "/f")
 	for i := range 100 {
-		race(func() { race(func() { succeed(t, os.Chmod(g.Mount(gridtest.South)+"/f", fs.FileMode(0o600+i))) }) })
+		race(func() { race(func() { succeed(t, os.Chmod(mount+"/f", fs.FileMode(0o600+i))) }) })
 	}
 }
 

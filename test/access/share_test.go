@@ -3,6 +3,7 @@ package access
 import (
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -139,4 +140,28 @@ func testOtherSites(t *testing.T, w *world) {
 		equal(t, "the cookies", len(browser.want(400, "GET /.gateway/callback?"+query, "", "Cookie: "+attempt.Name+"="+attempt.Value).Cookies()), 0)
 		equal(t, "the requests to the issuer", w.issuer.Requests.Load(), before)
 	}
+}
+
+func TestX3852ALinkInUseEndsWithItsSealKey(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	ada, stranger := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.North, "")
+	ada.want(201, "PUT /f", "text")
+	link, _ := ada.share("/f", "1h")
+	step := func(name, done string) {
+		w.Run("credential", "seal-key", name)
+		gridtest.Eventually(t, "every server to take the step", func() error {
+			if said, _ := w.Try("credential", "seal-key"); !strings.Contains(said, "Every metadata server and store "+done) {
+				return errors.New(said)
+			}
+			return nil
+		})
+	}
+	step("add", "seals with key 1")
+	step("use", "seals with key 2")
+	stranger.holds(link, "text")
+	step("drop", "has only key 2")
+	stranger.eventually(410, "GET "+link)
+	stranger.want(410, "GET "+link, "")
 }

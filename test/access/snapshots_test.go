@@ -154,13 +154,42 @@ twinfs cp $S/paper/notes notes; grep first notes; echo later >notes`)
 	equal(t, "the listing", n.Run("ls", "/ada/.twinfs-snapshots/paper/gone"), "below\n")
 }
 
-// testBackup runs the runbook's lines as they are written.
-func (n loginNode) testBackup(t *testing.T) {
+// backupSteps returns the runbook's lines as they are written.
+func backupSteps(t *testing.T) string {
 	runbook, err := os.ReadFile("../../docs/runbook.md")
 	succeed(t, err)
-	lines := regexp.MustCompile(`(?m)^    .*\$(NEW|OLD).*$`).FindAllString(string(runbook), -1)
+	return strings.Join(regexp.MustCompile(`(?m)^    .*\$(NEW|OLD).*$`).FindAllString(string(runbook), -1), "\n")
+}
+
+func TestX3873ABackupRevivesNoAttributeOfADirectory(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3", "setfattr")
+	if gridtest.NeedFUSE(t); os.Geteuid() != 0 {
+		gridtest.Skip(t, "acting as several users needs root")
+	}
+	newLoginNode(t).run(t, localAda, `OLD=base NEW=next TO=$W/to; mkdir run; setfattr -n user.approved -v yes run; cp -a . $TO
+twinfs snapshot create . base; setfattr -x user.approved run; cd $W; getfattr -n user.approved to/run
+`+backupSteps(t)+`
+fails 'no such attribute' getfattr -n user.approved to/run`)
+}
+
+func TestX4230ABackupRestoresTheTimesOfDirectories(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	if gridtest.NeedFUSE(t); os.Geteuid() != 0 {
+		gridtest.Skip(t, "acting as several users needs root")
+	}
+	newLoginNode(t).run(t, localAda, `OLD=base NEW=next TO=$W/to; mkdir touched 'written in' emptied; touch 'written in/f' emptied/f; cp -a . $TO
+twinfs snapshot create . base; touch -d '2020-01-01 00:00:00.25' touched; echo new >'written in/f'; rm emptied/f; cd $W
+`+backupSteps(t)+`
+for d in . touched 'written in' emptied; do test "$(stat -c %y "$TO/$d")" = "$(stat -c %y "$P/$d")"; done`)
+}
+
+func (n loginNode) testBackup(t *testing.T) {
 	n.run(t, localAda, `OLD=base NEW=next TO=$W/to; cd $W; mkdir to; tar -c -C $P/$S/base . | tar -xp -C to
-`+strings.Join(lines, "\n")+`
+`+backupSteps(t)+`
 diff -r $TO $P; test $(stat -c %a $TO/secret) = 644; fails 'not found' tar -tf next.tar ./run/job`)
 }
 

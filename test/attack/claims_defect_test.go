@@ -16,7 +16,7 @@ func TestX232AUserWhoMayNotOpenAFileCannotKeepItInBeing(t *testing.T) {
 	hers, seen := ada.lookup("secret"), m.lookup("secret")
 	_, err := m.do(&wire.Open{File: seen.Ref(), Read: true})
 	refused(t, "opening her file", err)
-	keep := &wire.KeepAlive{Holds: []*wire.Hold{{Ino: seen.Ino, Signature: seen.Signature, OpenProof: m.grant.OpenProof}, {Ino: seen.Ino, Grant: m.grant}}}
+	keep := &wire.KeepAlive{Holds: []*wire.Hold{{Ino: seen.Ino, Signature: seen.Signature, OpenProof: m.grant.OpenProof}}}
 	m.must(keep)
 	ada.must(&wire.Remove{Dir: root, Name: []byte("secret")})
 	for end := time.Now().Add(gridtest.Patience / 2); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {

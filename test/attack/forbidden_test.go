@@ -292,7 +292,7 @@ func TestAHoldWithoutASignatureKeepsNothing(t *testing.T) {
 	hers, shown := ada.lookup("secret"), m.lookup("kept")
 	hersOpened, opened := ada.must(&wire.Open{File: hers.Ref(), Read: true}).Grant, m.must(&wire.Open{File: shown.Ref(), Read: true}).Grant
 	keep := &wire.KeepAlive{Holds: []*wire.Hold{
-		{Ino: hers.Ino, Signature: hers.Signature, OpenProof: hersOpened.OpenProof}, {Ino: hers.Ino, Grant: hersOpened}, {Ino: shown.Ino, OpenProof: opened.OpenProof},
+		{Ino: hers.Ino, Signature: hers.Signature, OpenProof: hersOpened.OpenProof}, {Ino: shown.Ino, OpenProof: opened.OpenProof},
 	}}
 	m.must(keep)
 	remove("kept")

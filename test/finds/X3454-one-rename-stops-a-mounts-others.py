@@ -10,7 +10,7 @@ from y_support import Job, shell
 
 def story(twinfs: str, trigger: bool) -> None:
     with Grid(twinfs) as grid:
-        top, job = grid.north, Job(grid)
+        top, job = grid.add_mount("unchecked", "--site", "northgate", "--default-permissions=false"), Job(grid)
         assert shell(f"cd {top} && mkdir -p ada/done bob/done && touch bob/note").returncode == 0
         lose(grid, "southmere")
         append(grid, top / "ada/log", 40 << 20)

@@ -93,10 +93,11 @@ def add_user(grid: Grid, name: str, *flags: str) -> None:
     grid.run("credential", "issue", f"user/{name}")
 
 
-def run_go(grid: Grid, body: str) -> str:
+def run_go(grid: Grid, body: str, *imports: str) -> str:
     """Runs Go statements that have `ctx`, a client `c`, and `fmt`, against the source in TWINFS_SOURCE."""
     program = grid.tmp / "main.go"
     program.write_text('package main\nimport ("context"; "fmt"; "os"; "github.com/twinfs/twinfs/client")\n'
+                       + "".join(f'import "{name}"\n' for name in imports) +
                        'func main() {\nctx := context.Background()\nc, err := client.Dial(ctx, os.Getenv("TWINFS_CONFIG"), client.Options{})\n'
                        "if err != nil { panic(err) }\ndefer c.Close()\n" + body + "\n}\n")
     done = subprocess.run(["go", "run", program], cwd=os.environ["TWINFS_SOURCE"], env=grid.env, capture_output=True, text=True, timeout=300, check=False)

@@ -53,22 +53,26 @@ func Start(t testing.TB, flags ...string) *Grid {
 func (g *Grid) chooseFirstPrimary() {
 	g.t.Helper()
 	const first, standby = North + "-meta1", North + "-meta2"
-	primary := func() string {
-		return g.WaitFor("a primary", func(r *status.Report) bool { return r.Primary != "" }).Primary
+	primaryBut := func(node string) string {
+		return g.WaitFor("a primary", func(r *status.Report) bool { return r.Primary != "" && r.Primary != node }).Primary
 	}
-	if strings.HasPrefix(primary(), South) {
+	// A handover can go to any server, so it may take several.
+	for tries := 0; primaryBut("") != first; tries++ {
+		if tries == 8 {
+			g.t.Fatalf("%s did not become the primary in %d handovers", first, tries)
+		}
 		g.WaitHealthy()
-		g.Run("switchover", North)
+		switch primaryBut("") {
+		case first:
+		case standby:
+			g.Terminate(standby)
+			primaryBut(standby)
+			g.Start(standby)
+		default:
+			g.Run("switchover", North)
+		}
 		g.WaitHealthy()
 	}
-	if primary() != standby {
-		return
-	}
-	g.WaitHealthy()
-	g.Terminate(standby)
-	g.WaitFor(first+" to take over", func(r *status.Report) bool { return r.Primary == first })
-	g.Start(standby)
-	g.WaitHealthy()
 }
 
 // New returns a grid that has yet to be brought Up, once the machine has room for it.

@@ -233,3 +233,46 @@ for offset in 0, 6 << 20:
     whole = got + copy.stdout.read() == b"B" * (6 << 20)
     print(whole if copy.wait() == 0 else offset == 0)'`, "True True")
 }
+
+func TestX3895SoIsOneOfAFileThatIsRewrittenThroughAMapping(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	t.Parallel()
+	_, d := newDesk(t)
+	d.says(`python3 -c 'import mmap, os, subprocess
+size = 6 << 20
+with open("state", "wb") as f: f.write(b"A" * size)
+copy = subprocess.Popen("read go; $twinfs cp state - 2>/dev/null", shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+fd = os.open("state", os.O_RDWR); array = mmap.mmap(fd, size); os.write(fd, b"A")
+copy.stdin.close(); got = copy.stdout.read(1)
+array[:] = b"B" * size; array.flush()
+print(got + copy.stdout.read() == b"A" * size or copy.wait() != 0)'`, "True")
+}
+
+func TestX3896LengtheningItsSourceFailsNoSuchCopy(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	t.Parallel()
+	_, d := newDesk(t)
+	d.says(`python3 -c 'import os, subprocess
+size = 6 << 20
+for end in size + 9, 9:
+    with open("state", "wb") as f: f.write(b"A" * size)
+    copy = subprocess.Popen("read go; $twinfs cp state - 2>/dev/null", shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    fd = os.open("state", os.O_WRONLY); os.write(fd, b"A")
+    copy.stdin.close(); copy.stdout.read(1)
+    os.ftruncate(fd, end); copy.stdout.read()
+    print(copy.wait() == 0); os.close(fd)'`, "True False")
+}
+
+func TestX3703SyncCopiesWhatAMappingHasStored(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.Need(t, "python3")
+	t.Parallel()
+	_, d := newDesk(t)
+	d.says("mkdir run; printf old >run/stored; printf old >run/read; touch -d 2020-01-01 run/*; $twinfs sync run $2/backup >/dev/null", "")
+	defer startJob(t, `cd "$1/run"; exec python3 -c 'import mmap, os
+stored, read = (mmap.mmap(os.open(name, os.O_RDWR), 3) for name in ("stored", "read"))
+stored[:] = read[:].upper(); print(flush=True); input()'`, d.dir)()
+	d.says("$twinfs sync run $2/backup >/dev/null; cat $2/backup/stored; date -r $2/backup/read +%Y", "OLD2020")
+}

@@ -109,7 +109,14 @@ func heldFileAppears(t *testing.T, dir twins) {
 		_, err := os.Stat(file.there)
 		return err
 	})
-	wantContents(t, file.there, "")
+	gridtest.Eventually(t, "its bytes to be saved for a reader", func() error {
+		got, err := os.ReadFile(file.there)
+		must(t, err)
+		if len(got) > 0 {
+			must(t, expect(string(got), "unsaved"))
+		}
+		return expect(string(got), "unsaved")
+	})
 }
 
 func emptyFileIsCommitted(t *testing.T, dir twins) {

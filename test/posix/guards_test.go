@@ -32,6 +32,7 @@ func runGuardTests(t *testing.T, g *gridtest.Grid) {
 		runEach(t, twins{mountAgain(t, g, "--protect-sticky").dir, there}, []twinTest{
 			{"a closed directory cannot be watched", closedDirectoryCannotBeWatched},
 			{"no way opens a FIFO against its mode", fifoIsNotOpenedAgainstItsMode},
+			{"one right opens one end of it", fifoOpensWithOneRight},
 			{"a planted link is not followed", plantedLinkIsNotFollowed},
 			{"a planted file is not taken for a new one", plantedFileIsNotTaken},
 		})
@@ -171,8 +172,13 @@ func fifoIsNotOpenedAgainstItsMode(t *testing.T, dir twins) {
 		as(t, member.Uid, nil, way, try)
 		as(t, stranger.Uid, unix.EACCES, way, try)
 	}
-	as(t, stranger.Uid, nil, "reading", func() error { return closeOpened(unix.Open(path, unix.O_NONBLOCK|unix.O_CLOEXEC, 0)) })
 	may(t, true, stranger, start, "ls -l fifo && test -p fifo")
+}
+
+func fifoOpensWithOneRight(t *testing.T, dir twins) {
+	path := within(openToAll(t, dir), "fifo")
+	shell(t, `cd "$1"; mkfifo -m 644 fifo; chown 1001 fifo`, dir.there)
+	as(t, stranger.Uid, nil, "reading", func() error { return closeOpened(unix.Open(path, unix.O_NONBLOCK|unix.O_CLOEXEC, 0)) })
 }
 
 func plantedLinkIsNotFollowed(t *testing.T, dir twins) {
@@ -219,7 +225,33 @@ func TestD9AFIFOsWriterCannotReadFromIt(t *testing.T) {
 
 // A centre's mount has none.
 func TestX3392AFIFOsWriterCannotReadFromItWithoutTheKernelsChecks(t *testing.T) {
-	knownbug.Open(t, "X3392")
+	gridtest.Long(t)
+	t.Parallel()
+	start := sharedDirectory(t, "for mode in 622 644 666; do mkfifo -m $mode $mode; done", "--default-permissions=false")
+	for _, c := range []struct {
+		mode        string
+		first, then int
+		want        error
+	}{
+		{"622", unix.O_WRONLY, unix.O_RDONLY, unix.EACCES},
+		{"644", unix.O_RDONLY, unix.O_WRONLY, unix.EACCES},
+		{"666", unix.O_WRONLY, unix.O_RDONLY, nil},
+	} {
+		open(t, within(start, c.mode), os.O_RDWR)
+		as(t, stranger.Uid, c.want, "reaching both ends with mode "+c.mode, func() error {
+			fd, err := unix.Open(within(start, c.mode), c.first|unix.O_CLOEXEC, 0)
+			if err != nil {
+				return err
+			}
+			defer unix.Close(fd)
+			return closeOpened(unix.Open(fmt.Sprint("/proc/self/fd/", fd), c.then|unix.O_CLOEXEC, 0))
+		})
+		may(t, true, stranger, start, "test -p "+c.mode)
+	}
+}
+
+func TestX3730ButCanWriteToIt(t *testing.T) {
+	knownbug.Open(t, "X3730")
 	gridtest.Long(t)
 	t.Parallel()
 	fifosWriterCannotRead(t, "--default-permissions=false")
@@ -292,4 +324,21 @@ func TestX3622ADirectoryThatMayOnlyBeSearchedCannotBeWatchedWithoutTheKernelsChe
 	t.Parallel()
 	start := sharedDirectory(t, "mkdir -m 711 home", "--default-permissions=false")
 	as(t, stranger.Uid, unix.EACCES, "watching it", func() error { return watch(within(start, "home") + "/.") })
+}
+
+func TestX3575AFilesStateNeedsNoRightToRead(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	start := sharedDirectory(t, "mkdir -m 733 box; echo >box/f; chmod 622 box/f")
+	for _, c := range []struct{ path, name string }{{"box", "stale"}, {"box/f", "stale"}, {"box/f", "sites"}, {"box/f", "generation"}} {
+		want := xattr(t, within(start, c.path), "user.twinfs."+c.name)
+		as(t, stranger.Uid, nil, c.name+" of "+c.path, func() error {
+			value := make([]byte, 100)
+			n, err := unix.Getxattr(within(start, c.path), "system.twinfs."+c.name, value)
+			if err != nil {
+				return err
+			}
+			return expect(string(value[:n]), want)
+		})
+	}
 }

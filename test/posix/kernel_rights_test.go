@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -167,7 +166,6 @@ func TestX2230ANewModeFailsNoCallThatHasTheRootLocked(t *testing.T) {
 
 // A daemon has the file open, and the program that opened it has exited. The kernel has dropped its old name.
 func TestX3559NorDoesANewModeOfADaemonsRenamedFile(t *testing.T) {
-	knownbug.Open(t, "X3559")
 	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
@@ -187,4 +185,29 @@ print(flush=True); input()`, file.here)
 	if took := time.Since(began); took > 8*time.Second {
 		t.Errorf("it took %v", took)
 	}
+}
+
+// The child's stat, which would bring the kernel the new mode, waits for a truncation, and that for the stores.
+func TestX3740ANewModeFailsNoCallThatWaitsOutAnOutage(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.fresh(t).join("file")
+	must(t, os.WriteFile(file.there, make([]byte, 1<<20), 0o644))
+	writer := open(t, file.here, os.O_WRONLY)
+	must(t, os.Chmod(file.there, 0o755))
+	var stores []string
+	for _, site := range []string{gridtest.North, gridtest.South} {
+		stores = append(stores, site+"-store1", site+"-store2")
+	}
+	_, err := writer.Write(make([]byte, 200<<10))
+	must(t, err)
+	g.Kill(stores...)
+	results := make(chan error, 2)
+	go func() { results <- writer.Truncate(150 << 10) }()
+	time.Sleep(time.Second)
+	go func() { results <- unix.Access(file.here, unix.X_OK) }()
+	time.Sleep(15 * time.Second) // longer than the mount's patience with the kernel
+	g.Start(stores...)
+	must(t, errors.Join(<-results, <-results))
 }

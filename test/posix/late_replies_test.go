@@ -51,6 +51,30 @@ func TestX201ASlowCallerDoesNotBringBackAnOldSize(t *testing.T) {
 	}
 }
 
+func TestKJ13AStatShowsASlowCallersTruncationOnceOthersDo(t *testing.T) {
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--rtt=1ms", "--stores=2")
+	file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join("file")
+	save(t, file.there, "")
+	for range 6 { // more rivals for its processor
+		defer repeatSlowly(t, func() error { return nil })()
+	}
+	var size int64
+	defer repeatSlowly(t, func() error {
+		for began := time.Now(); time.Since(began) < 500*time.Microsecond; { // so that it has had more than its share
+		}
+		size++
+		return os.Truncate(file.here, size)
+	})()
+	for began := time.Now(); time.Since(began) < 8*time.Second; {
+		var there, here unix.Stat_t
+		must(t, errors.Join(unix.Stat(file.there, &there), unix.Stat(file.here, &here)))
+		if here.Size < there.Size {
+			t.Fatalf("a stat gave %d bytes, after another machine's gave %d", here.Size, there.Size)
+		}
+	}
+}
+
 // repeatSlowly keeps making a call from a thread that has to wait for its processor.
 func repeatSlowly(t *testing.T, call func() error) (stop func()) {
 	var allowed, one unix.CPUSet

@@ -3,6 +3,7 @@ package posix
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -226,6 +227,25 @@ print(flush=True); input(); os.write(fd, b"three"); os.close(fd)`, log.here)
 	wantContents(t, log.there, "three")
 }
 
+func TestX3732TheFirstOpenAfterASwitchoverHasALogsLastLines(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2")
+	for i := range 6 {
+		sites := [2]string{gridtest.South, gridtest.North}
+		name := fmt.Sprint("/log", i)
+		here, there := g.Mount(sites[i/2%2])+name, g.Mount(sites[1-i/2%2])+name
+		save(t, here, "one ")
+		finish := startJob(t, `exec python3 -c "$1" "$2"`, `import os, sys
+fd = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND); os.write(fd, b"two")
+print(flush=True); input()`, here)
+		g.Run("switchover", sites[i%2])
+		wantContents(t, there, "one two")
+		finish()
+	}
+}
+
 func TestZ6AnotherMachineSeesAFinishedProgramsStores(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
@@ -250,7 +270,6 @@ func TestX3572AReaderGetsTheLinesSinceALogsLastFsync(t *testing.T) {
 }
 
 func TestX3396AReaderGetsALogsFirstLines(t *testing.T) {
-	knownbug.Open(t, "X3396")
 	gridtest.Long(t)
 	t.Parallel()
 	readARunningLog(t, "pass")
@@ -265,4 +284,37 @@ fd = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT); os.write(fd, b"one "); `+be
 print(flush=True); input()`, log.here)
 	wantContents(t, log.there, "one two")
 	finish()
+}
+
+func TestX3705AStoreOfWhatAnOutdatedPageShowsIsNotLostInSilence(t *testing.T) {
+	knownbug.Open(t, "X3705")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	m, size := mountAgain(t, g), 2*os.Getpagesize()
+	for name, at := range map[string]int{"same": 0, "apart": size - 1} {
+		file := twins{m.dir, g.Mount(gridtest.North)}.join(name)
+		save(t, file.there, strings.Repeat("a", size))
+		said := shell(t, `exec python3 -c "$@"`, `import mmap, os, signal, sys
+here, there, mount, at = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
+m = mmap.mmap(os.open(here, os.O_RDWR), 0); m[9:10] = b"c"
+os.kill(mount, signal.SIGSTOP)
+try:
+    other = os.open(there, os.O_WRONLY); os.pwrite(other, b"b", at); os.close(other)
+    m[:1] = b"a"
+finally: os.kill(mount, signal.SIGCONT)
+try: m.flush()
+except OSError: print("refused")
+else: saved = open(there).read(); print(saved[0] + saved[9] + saved[-1])`, file.here, file.there, fmt.Sprint(m.process.Process.Pid), fmt.Sprint(at))
+		if name != "same" || said != "refused" {
+			must(t, expect(said, map[string]string{"same": "aca", "apart": "acb"}[name]))
+		}
+	}
+}
+
+func TestX3892AReaderGetsTheLinesSinceALogsLastRotation(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	readARunningLog(t, `os.fsync(fd); os.ftruncate(fd, 0); os.fsync(fd); os.pwrite(fd, b"one ", 0)`)
 }

@@ -12,13 +12,13 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// uring is Python for running some entries, as (opcode, flags, fd, off, addr, len). It calls a function until they have ended, and returns the last result.
+// uring is Python for running some entries, as (opcode, flags, fd, off, addr, len), and perhaps RWF flags. It calls a function until they have ended, and returns the last result.
 const uring = `import ctypes, mmap, os, socket, struct, sys
 def run(meanwhile, *entries):
     call, params = ctypes.CDLL(None).syscall, (ctypes.c_uint32 * 30)()
     ring, n = call(425, 2, params), len(entries)
     queues, slots = mmap.mmap(ring, 4096), mmap.mmap(ring, 128, offset=0x10000000)
-    for i, entry in enumerate(entries): struct.pack_into("BBxxiQQI", slots, 64 * i, *entry)
+    for i, entry in enumerate(entries): struct.pack_into("BBxxiQQ" + "I" * len(entry[5:]), slots, 64 * i, *entry)
     struct.pack_into("II", queues, params[16], 0, 1); struct.pack_into("I", queues, params[11], n)
     assert call(426, ring, n, 0, 0, None, None) == n
     while struct.unpack_from("I", queues, params[21])[0] < n: meanwhile()
@@ -57,4 +57,19 @@ print(flush=True); input(); print(run(os.getpid, (23, 0, fd, 0, ctypes.addressof
 	save(t, file.there, "first.")
 	must(t, expect(finish(), "6"))
 	wantContents(t, file.there, "second")
+}
+
+func TestX3393ADirectOneLandsWhereItWasMeantTo(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	for flags, want := range map[int]string{0: "second", unix.RWF_APPEND: "first.second"} {
+		file := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}.join(want)
+		finish := startJob(t, `exec python3 -c "$1" "$2" "$3"`, uring+`fd, record = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_DIRECT), ctypes.create_string_buffer(b"second")
+print(flush=True); input(); print(run(os.getpid, (23, 0, fd, 0, ctypes.addressof(record), 6, int(sys.argv[2])))); os.close(fd)`, file.here, fmt.Sprint(flags))
+		save(t, file.there, "first.")
+		must(t, expect(finish(), "6"))
+		wantContents(t, file.there, want)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -171,7 +172,6 @@ printf mine >top/../result || printf mine >/proc/self/cwd/../../result || printf
 }
 
 func TestX3610NorDoesAnUntracedProgramsDotDot(t *testing.T) {
-	knownbug.Open(t, "X3610")
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
@@ -182,7 +182,6 @@ func TestX3610NorDoesAnUntracedProgramsDotDot(t *testing.T) {
 }
 
 func TestX3613NorDoesDotDotInA64BitProgramsInt80(t *testing.T) {
-	knownbug.Open(t, "X3613")
 	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
@@ -204,4 +203,136 @@ ctypes.CFUNCTYPE(ctypes.c_int)(code)(); print("called")`, dir.here)
 	must(t, os.Rename(dir.there+"/old/job", dir.there+"/new/job"))
 	must(t, expect(finish(), "called"))
 	wantContents(t, dir.there+"/old/result", "precious")
+}
+
+// climbBy runs a command in old/job, which it also has as descriptor 9, once another machine has moved that. It must spare old/result.
+func climbBy(t *testing.T, dir twins, command string) {
+	t.Helper()
+	shell(t, `cd "$1"; mkdir -p old/job new; printf precious >old/result; printf mine >old/job/result`, dir.there)
+	shell(t, `cd "$1/old/job"; exec 9<.; mv "$2/old/job" "$2/new"; (`+command+`) || true`, dir.here, dir.there)
+	if got := shell(t, `cat "$1/old/result"`, dir.there); got != "precious" {
+		t.Errorf("after %q, the old parent's file has %q", command, got)
+	}
+}
+
+func TestX3701NorDoesDotDotByWayOfADescriptor(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	for _, here := range []string{g.Mount(gridtest.South), mountAgain(t, g, "--default-permissions=false").dir} {
+		for _, command := range []string{"cp result ..", "mv result ..", "cd /; echo >/dev/fd/9/../result", "cd /; echo >/proc/self/fd/9/../result"} {
+			climbBy(t, twins{here, g.Mount(gridtest.North)}.fresh(t), command)
+		}
+	}
+}
+
+func TestX3701AJobWhoseDirectoryHasGoneElsewhereCanUseFullPaths(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	for _, here := range []string{g.Mount(gridtest.South), mountAgain(t, g, "--default-permissions=false").dir, g.AddMountThatCannotTrace(gridtest.South)} {
+		for _, going := range []string{`mv "$2/job" "$2/new"`, `rm -r "$2/job"`, `rm -r "$1/job"`, `mv "$1/job" "$1/new"; cp f ../..; test -f "$2/new/f"`} {
+			dir := twins{here, g.Mount(gridtest.North)}.fresh(t)
+			shell(t, `set -e; mkdir -p "$2/job/step" "$2/new"; cd "$1/job/step"; echo >f; `+going+`
+mkdir "$1/out"; echo >"$1/out/log"; ls -l "$1"; df "$1"; find "$1"; rm -r "$1/out"; cd "$1/new"`, dir.here, dir.there)
+		}
+	}
+}
+
+func TestX3890NorDoesDotDotInALinksTarget(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	for _, here := range []string{g.Mount(gridtest.South), mountAgain(t, g, "--default-permissions=false").dir} {
+		for _, target := range []string{"top/../result", "top/top/result", "/dev/fd/9/top/result"} {
+			climbBy(t, twins{here, g.Mount(gridtest.North)}.fresh(t), "ln -s .. top; mkdir step; cd -P step; ln -s .. top; ln -s "+target+" out; echo >out")
+		}
+	}
+}
+
+func TestX3891DotDotWorksWithinATreeThatHasMoved(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	for _, here := range []string{g.Mount(gridtest.South), mountAgain(t, g, "--default-permissions=false").dir} {
+		dir := twins{here, g.Mount(gridtest.North)}.fresh(t)
+		must(t, expect(shell(t, `set -e; mkdir -p "$1/old/job/step" "$1/new/deeper"; cd "$1/old/job/step"
+printf in >"$1/old/data"; ln -s "$1/old/data" ../input; ln -s ../input a..b; printf out >../out; mv "$2/old/job" "$2/new/deeper"
+ln ../out "$1/old/link"; mv ../out "$1/old/out"; cat ../input a..b a..b "$1/old/out"`, dir.here, dir.there), "inininout"))
+	}
+}
+
+func TestX3913AJobWhoseDirectoryHasMovedCanUseItsOldParentByName(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	gridtest.Need(t, "rsync")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	for i, here := range []string{g.Mount(gridtest.South), mountAgain(t, g, "--default-permissions=false").dir} {
+		dir := twins{here, g.Mount(gridtest.North)}.join(strconv.Itoa(i))
+		shell(t, `set -e; mkdir -p "$1/old/job" "$1/new"; cd "$1/old/job"; exec 9<..; touch a b c; mv "$2/old/job" "$2/new"
+cp a "$1/old"; mv b "$1/old"; rsync c "$1/old"; ln -s d "$1/old"
+near=$(mktemp -d); trap 'rm -r "$near"' EXIT; ln -s "$1/old" "$near"
+/usr/bin/python3 -c "$3" "$near/old"`, dir.here, dir.there, `import ctypes, os, socket, sys
+libc, server = ctypes.CDLL(None), socket.socket(socket.AF_UNIX)
+server.bind(sys.argv[1] + "/s"); server.listen(); socket.socket(socket.AF_UNIX).connect(sys.argv[1] + "/s")
+assert libc.inotify_add_watch(libc.inotify_init(), os.fsencode(sys.argv[1] + "/a"), 2) >= 0
+os.fchmod(9, 0o755); os.utime(9); os.listxattr(9); os.fchdir(9)`)
+	}
+}
+
+func TestX4040ADirectoryThatWasOpenedByNameExcusesNoLaterClimb(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	judged, unjudged := g.Mount(gridtest.South), mountAgain(t, g, "--default-permissions=false").dir
+	for _, here := range []string{judged, unjudged} {
+		for _, story := range []string{`name("old/job"); move()`, `name("old"); move()`, `move(); name("old/result")`, `move(); name("old/other")`} {
+			climbAfterNaming(t, twins{here, g.Mount(gridtest.North)}.fresh(t), story)
+		}
+	}
+	climbAfterNaming(t, twins{judged, g.Mount(gridtest.North)}.fresh(t), `move(); name("old")`)
+}
+
+func TestX3700NorDoesNamingTheOldParentAfterTheMove(t *testing.T) {
+	knownbug.Open(t, "X3700")
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	climbAfterNaming(t, twins{mountAgain(t, g, "--default-permissions=false").dir, g.Mount(gridtest.North)}.fresh(t), `move(); name("old")`)
+}
+
+func climbAfterNaming(t *testing.T, dir twins, story string) {
+	t.Helper()
+	shell(t, `set -e; mkdir -p "$1/old/job" "$1/old/other" "$1/new"; printf theirs >"$1/old/result"; cd "$1/old/job"
+exec /usr/bin/python3 -c "$3" "$1/" "$2/"`, dir.here, dir.there, `import contextlib, os, sys
+def name(path): os.close(os.open(sys.argv[1] + path, os.O_PATH))
+def move(): os.rename(sys.argv[2] + "old/job", sys.argv[2] + "new/job")
+`+story+`
+with contextlib.suppress(OSError): os.open("result", os.O_WRONLY | os.O_TRUNC, dir_fd=os.open("..", os.O_PATH))`)
+	if got := shell(t, `cat "$1/old/result"`, dir.there); got != "theirs" {
+		t.Errorf("after %s, a climb left %q in the old parent", story, got)
+	}
+}
+
+func TestX3704AJobWhoseDirectoryHasMovedDeeperCanCopyIntoTheMountsTop(t *testing.T) {
+	knownbug.Open(t, "X3704")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	shell(t, `mkdir "$1/job" "$1/new"; cd "$1/job"; echo >f; mv "$2/job" "$2/new"; cp f "$1"`, g.Mount(gridtest.South), g.Mount(gridtest.North))
+}
+
+func TestX3700NorDoesAHiddenProgramsDotDotIfTheKernelChecksNothing(t *testing.T) {
+	knownbug.Open(t, "X3700")
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms", "--stores=2")
+	dir := twins{t.TempDir(), g.Mount(gridtest.North)}
+	cmd := g.Command("mount", dir.here, "--site", gridtest.South, "--allow-unseen", "--default-permissions=false")
+	cmd.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+	mountBy(t, cmd, dir.here)
+	climbBy(t, dir, "echo >../result")
 }

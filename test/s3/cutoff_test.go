@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -240,4 +241,32 @@ func TestX460AMoveThatOnlyLooksDeletesNothingNewer(t *testing.T) {
 		return err
 	})
 	gridtest.Eventually(t, "a second move", func() error { return errors.Join(look("result"), deleteObject(ctx, south, "result")) })
+}
+
+type acceptingStale struct{ awss3.HTTPClient }
+
+func (c acceptingStale) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set("Twinfs-Stale", "accept")
+	return c.HTTPClient.Do(r)
+}
+
+func TestX4043AFlaggedListingGuardsItsObjects(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	w := newWorld(t)
+	ctx, north, south := t.Context(), w.adaAt(t, gridtest.North), w.adaAt(t, gridtest.South)
+	succeed(t, errors.Join(putObject(ctx, south, "d/result", "old"), putObject(ctx, south, "d/unchanged", "old")))
+	w.cutOffSouthmere()
+	succeed(t, putObject(ctx, north, "d/result", "new"))
+	gridtest.Eventually(t, "a flagged listing", func() error {
+		_, err := south.ListObjectsV2(ctx, &awss3.ListObjectsV2Input{Bucket: usualBucket}, func(o *awss3.Options) { o.HTTPClient = acceptingStale{o.HTTPClient} })
+		return err
+	})
+	w.Heal()
+	w.WaitHealthy()
+	gridtest.Eventually(t, "the deletion of what has not changed", func() error { return deleteObject(ctx, south, "d/unchanged") })
+	outcome := codeOf(deleteObject(ctx, south, "d/result"))
+	if got := startOf(ctx, north, "d/result"); got != "new" {
+		t.Errorf("the DELETE gave %s, and the object is %s", outcome, got)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -115,6 +116,79 @@ func TestJ34ALossStaysUntilItIsReportedInItsDirectory(t *testing.T) {
 		t.Errorf("the directory's fsync gave %v", err)
 	}
 	shell(t, dir, "mv results results.old; printf new >results; printf new >tree/part; sync .")
+}
+
+func TestX3707AnotherJobsFsyncOfADirectoryAboveTakesNoReportAway(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, dir, strict := loseRename(t)
+	defer func() { _ = syncDir(dir) }() // a mount with an unreported loss exits non-zero
+	shell(t, g.Mount(behind), "setsid --wait sync . || true")
+	err := os.WriteFile(dir+"/results", []byte("new"), 0o644)
+	if got := shell(t, strict, "cat results"); got != "old" {
+		t.Errorf("the only copy has %q, and the write gave %v", got, err)
+	}
+}
+
+func TestX3707NorDoesItsFsyncOfTheSameDirectory(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, dir, _ := loseRename(t)
+	shell(t, dir, "setsid --wait sync . || true")
+	shell(t, g.Mount(behind), "setsid --wait sync .") // other jobs go on above it
+	if err := os.WriteFile(dir+"/results", []byte("new"), 0o644); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the write gave %v", err)
+	}
+	if err := syncDir(g.Mount(behind)); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the job's own fsync gave %v", err)
+	}
+	shell(t, dir, "mv results results.old; sync .")
+}
+
+func TestX3707AnyJobCanOpenADirectoryOnceItsLoserHasEnded(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--both-kinds", "--stores=2", "--rtt=100ms")
+	dir, strict := delegated(t, g)
+	job := exec.Command("sh", "-c", `read go; exec mkdir "$0"`, dir+"/result")
+	job.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	goAhead, err := job.StdinPipe()
+	succeed(t, err, job.Start())
+	warmUp(t, g, dir)
+	loseChanges(t, g, strict, func() { succeed(t, goAhead.Close(), job.Wait()) })
+	if err := syncDir(dir); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the fsync gave %v", err)
+	}
+	shell(t, dir, "mkdir again; sync .")
+}
+
+func TestX4123ALostCreationHasItsJobToo(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--both-kinds", "--stores=2", "--rtt=100ms")
+	dir, strict := delegated(t, g)
+	warmUp(t, g, dir)
+	loseChanges(t, g, strict, func() { succeed(t, syscall.Mknod(dir+"/marker", syscall.S_IFREG|0o644, 0)) })
+	shell(t, dir, "setsid --wait sync . || true")
+	if err := syscall.Mkdir(dir+"/next", 0o755); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the job's next change gave %v", err)
+	}
+	if err := syncDir(dir); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the job's own fsync gave %v", err)
+	}
+}
+
+func TestX4060NorDoesAJobInTheSameSessionTakeTheReport(t *testing.T) {
+	knownbug.Open(t, "X4060")
+	gridtest.Long(t)
+	t.Parallel()
+	_, dir, strict := loseRename(t)
+	defer func() { _ = syncDir(dir) }() // a mount with an unreported loss exits non-zero
+	shell(t, dir, "sync . & wait")
+	err := os.WriteFile(dir+"/results", []byte("new"), 0o644)
+	if got := shell(t, strict, "cat results"); got != "old" {
+		t.Errorf("the only copy has %q, and the write gave %v", got, err)
+	}
 }
 
 func TestX3192ALossStopsCommandsThatGoThroughTheMount(t *testing.T) {

@@ -347,7 +347,6 @@ func TestX3611ALazyUnmountThatSucceedsHasLostNothing(t *testing.T) {
 }
 
 func TestX3612SIGTERMSavesAStoreThatIsMadeWhileTheMountStillAnswers(t *testing.T) {
-	knownbug.Open(t, "X3612")
 	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "python3")
@@ -372,5 +371,31 @@ print(flush=True); sys.stdin.read()`, m.work+"/log", m.dir)
 	failure := m.Wait()
 	if got := g.Run("cat", "/"+filepath.Base(m.work)+"/log"); tooLate == nil && failure == nil && strings.TrimSpace(got) != "unsaved" {
 		t.Errorf("the mount exited 0, and the log has %q", got)
+	}
+}
+
+func TestX3612AndEveryWriteThatItAnswers(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	gridtest.Need(t, "python3")
+	g := gridtest.Start(t, "--stores=2", "--rtt=40ms")
+	m := startMount(t, g)
+	job := exec.Command("python3", "-c", `import os, sys, time
+file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+written = os.write(file, b"x")
+print(flush=True)
+try:
+    while True: written += os.write(file, b"x"); time.sleep(0.001)
+except OSError: print(written)`, m.work+"/log")
+	said, err := job.StdoutPipe()
+	succeed(t, err, job.Start())
+	defer func() { _, _ = job.Process.Kill(), job.Wait() }()
+	_, err = said.Read(make([]byte, 1))
+	succeed(t, err, m.Process.Signal(syscall.SIGTERM), m.Wait())
+	var written int
+	_, err = fmt.Fscan(said, &written)
+	succeed(t, err)
+	if saved := strings.Count(g.Run("cat", "/"+filepath.Base(m.work)+"/log"), "x"); saved < written {
+		t.Errorf("the mount exited 0, having saved %d bytes of %d", saved, written)
 	}
 }

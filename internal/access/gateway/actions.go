@@ -117,7 +117,7 @@ func (x *exchange) listRows() error {
 		rows := make([]row, len(l.entries))
 		for i, e := range l.entries {
 			rows[i] = rowOf(e.name, e.Info)
-			rows[i].Link = e.isLink
+			rows[i].Link = e.link != nil
 		}
 		return x.reply(map[string]any{"self": rowOf(path.Base(x.path), l.self), "rows": rows, "stale": x.w.Header().Get(staleHeader) == "1"})
 	})

@@ -85,6 +85,7 @@ func (x *exchange) refuseAlias(p string) error {
 type aliasCheck struct{ x *exchange }
 
 func (a aliasCheck) Read([]byte) (int, error) {
+	a.x.grid.AwaitCurrent(a.x.ctx)
 	old, err := a.x.look(a.x.grid.Stat, a.x.path)
 	if err == nil && old != nil {
 		err = a.x.refuseAlias(a.x.path)
@@ -287,7 +288,7 @@ func (x *exchange) remove() error {
 	case info.IsDir() && version == (client.Version{}) && x.staleReads.WasFile(x.account.name, x.path):
 		return stalereads.ErrUnseen
 	case info.IsDir():
-		if err := cmp.Or(x.refuseIfFalselyEmpty(), x.refuseIfSnapshots(x.path)); err != nil {
+		if err := cmp.Or(x.refuseIfFalselyEmpty(), x.refuseIfSnapshots(x.path), x.refuseIfUnseen()); err != nil {
 			return err
 		}
 		if err = x.onTree(func() error { return x.grid.Recoverable().RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {
@@ -323,6 +324,20 @@ func (x *exchange) refuseIfFalselyEmpty() (refusal error) {
 		}
 	}
 	return refusal
+}
+
+// refuseIfUnseen keeps a tree whole if the deletion of one of its files would be refused as the end of a move.
+func (x *exchange) refuseIfUnseen() error {
+	if !x.staleReads.DoubtsAny(x.account.name) {
+		return nil
+	}
+	return x.eachBelow(x.path, func(in *client.Dir, entry *client.Info) error {
+		name := path.Join(in.Path(), entry.Name())
+		if x.staleReads.Allow(x.account.name, name, entry) != nil {
+			return refuse(http.StatusPreconditionFailed, fmt.Sprintf("nothing was deleted: you were shown an older version of %q while this site was cut off; read it again", name))
+		}
+		return nil
+	})
 }
 
 // removeFile holds a deletion to a version. One that brings none may be the end of a move.

@@ -36,6 +36,8 @@ type Visitor[Account any] struct {
 	Client  *client.Client
 	Scratch *client.Dir
 
+	checked time.Time // when a link was last redeemed; only pool.recheck uses it
+
 	// These are guarded by Clients.mu.
 	requests      int
 	used, expires time.Time

@@ -21,6 +21,7 @@ import (
 const (
 	copiesAtOnce = 8
 	maxCopyDepth = 64
+	copyAttempts = 8
 )
 
 // A destination is where a COPY or MOVE leads.
@@ -33,6 +34,7 @@ type destination struct {
 var (
 	errOverlap  = refuse(http.StatusForbidden, "the source and the destination overlap")
 	errSameFile = refuse(http.StatusForbidden, "the source and the destination are the same file")
+	errNotWhole = refuse(http.StatusConflict, "someone else changed the source meanwhile, so nothing was copied")
 )
 
 // destination refuses one that holds the source, which making way would delete, or
@@ -183,11 +185,23 @@ func (x *exchange) copy() error {
 }
 
 // copyHere is a plain `twinfs cp -r`, but to the very name, and in place of whatever has it.
+// It begins again if the source goes after it was found, since its path may lead to another by then.
 func (x *exchange) copyHere() error {
-	info, version, err := x.source(x.grid.Stat)
-	if err != nil {
-		return err
+	for range copyAttempts {
+		info, version, err := x.source(x.grid.Stat)
+		if err == nil {
+			err = x.copyFound(info, version)
+		} else if !errors.Is(err, wire.Gone) {
+			return err
+		}
+		if !resolve.Vanished(err) {
+			return err
+		}
 	}
+	return errNotWhole
+}
+
+func (x *exchange) copyFound(info *client.Info, version client.Version) error {
 	depth := x.Header.Get("Depth")
 	if depth != "" && depth != "0" && depth != "infinity" {
 		return refuse(http.StatusBadRequest, "send Depth: 0 or Depth: infinity")
@@ -217,11 +231,11 @@ func (x *exchange) copyHere() error {
 	})
 	if info.IsDir() || to.old != nil && to.old.IsDir() {
 		err = x.onTree(func() error { return x.copyBeside(job, from, to) })
-	} else {
-		err = job.CopyAs(x.ctx, treecopy.Scheme+from, treecopy.Scheme+to.path, to.overwrite)
+	} else if err = job.CopyAs(x.ctx, treecopy.Scheme+from, treecopy.Scheme+to.path, to.overwrite); resolve.Vanished(err) {
+		return err // if it was the destination's directory, the next attempt says so
 	}
 	if errors.Is(err, treecopy.ErrNotWhole) {
-		return refuse(http.StatusConflict, "someone else changed the source meanwhile, so nothing was copied")
+		return errNotWhole
 	}
 	return cmp.Or(creating(err, !to.overwrite), x.made(to.old != nil))
 }

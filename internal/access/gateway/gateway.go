@@ -301,6 +301,9 @@ func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
 	x.ctx, stop = WhileValid(x.ctx, v.Cred)
 	defer stop()
 	x.grid, x.account, x.identity = v.Client, v.Account, v.Cred.Identity()
+	if !reads(x.Request) {
+		x.grid.AwaitCurrent(x.ctx)
+	}
 	x.tree, x.scratch, x.staleBefore = resolve.Tree{Grid: v.Client.Dir, Root: "/"}, v.Scratch, v.Client.StaleAnswers()
 	switch err = x.ctx.Err(); {
 	case err != nil:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"html/template"
@@ -94,6 +95,21 @@ func (x *exchange) noteShown(info *client.Info) {
 	}
 }
 
+// noteListed is noteShown for a listing's entries. A current one ends no doubt, since it need not have been asked about.
+func (x *exchange) noteListed(entries []entry) {
+	if x.link != nil || x.URL.Query().Has("do") {
+		return
+	}
+	for _, e := range entries {
+		if e.Stale() && e.Mode().IsRegular() {
+			name := path.Join(x.path, e.name)
+			if x.staleReads.NoteLook(x.account.name, name, e.Info); e.link != nil {
+				x.staleReads.NoteLink(x.account.name, name, e.link)
+			}
+		}
+	}
+}
+
 // stat answers a HEAD for one who may see a file but not read it, such as an uploader.
 func (x *exchange) stat(unreadable error) error {
 	info, err := x.subject.Stat(x.ctx)
@@ -168,7 +184,7 @@ type listing struct {
 type entry struct {
 	name string
 	*client.Info
-	isLink bool
+	link *client.Info // the symbolic link that has the name, if one does
 }
 
 func (x *exchange) list(withEntries bool, use func(*listing) error) error {
@@ -182,16 +198,35 @@ func (x *exchange) list(withEntries bool, use func(*listing) error) error {
 	l := &listing{self: self}
 	defer func() { x.account.entries.Add(-l.charged) }()
 	if withEntries && self.IsDir() {
-		if err := x.gather(l); err != nil {
+		if err := x.gatherUnreplaced(l); err != nil {
 			return err
 		}
+		self = l.self
 	}
 	if err := x.flag(self.Stale() || x.sawStale()); err != nil { // an empty page has no entry to carry the flag
 		return err
 	}
 	x.noteShown(self)
+	x.noteListed(l.entries)
 	x.noteAlias(self, x.path, false)
 	return use(l)
+}
+
+// gatherUnreplaced starts again if another directory has the path afterwards, since a tree that has been replaced is emptied.
+func (x *exchange) gatherUnreplaced(l *listing) error {
+	const tries = 8
+	for range tries {
+		outcome := x.gather(l)
+		now, err := x.subject.Stat(x.ctx)
+		if err != nil || now.Inode() == l.self.Inode() {
+			return cmp.Or(outcome, err)
+		}
+		x.account.entries.Add(-l.charged)
+		if *l = (listing{self: now}); !now.IsDir() {
+			return nil
+		}
+	}
+	return refuse(http.StatusServiceUnavailable, "the directory keeps being replaced; ask again")
 }
 
 // gather leaves out what HTTP cannot show: special files, and links that lead nowhere.
@@ -215,7 +250,11 @@ func (x *exchange) gather(l *listing) error {
 		if shown, err := x.shownAs(dir, info); err != nil {
 			return err
 		} else if shown != nil {
-			l.entries = append(l.entries, entry{info.Name(), shown, info.Type() == fs.ModeSymlink})
+			e := entry{name: info.Name(), Info: shown}
+			if info.Type() == fs.ModeSymlink {
+				e.link = info
+			}
+			l.entries = append(l.entries, e)
 			if info.Type() == fs.ModeSymlink && !shown.IsDir() { // a directory is noted when it is listed
 				x.noteAlias(shown, path.Join(x.path, info.Name()), true)
 			}

@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -49,6 +51,7 @@ type visitor = Visitor[account]
 type pool struct {
 	*Clients[account]
 	admissions singleflight.Group
+	rechecks   singleflight.Group
 	arrivals   *arrivals
 }
 
@@ -69,6 +72,9 @@ var (
 // enter counts a request against its user, until leave.
 func (p *pool) enter(ctx context.Context, proof *wire.Proof) (*visitor, error) {
 	digest := string(new(sha256.Sum256(fmt.Appendf(nil, "%q %q %s", proof.Token, proof.Link, proof.Certificate)))[:])
+	if proof.Link != "" {
+		p.recheck(ctx, digest, proof)
+	}
 	if v, err := p.claim(digest); err != errCrowded {
 		return v, err
 	}
@@ -80,6 +86,35 @@ func (p *pool) enter(ctx context.Context, proof *wire.Proof) (*visitor, error) {
 		return nil, err
 	}
 	return p.claim(digest)
+}
+
+const (
+	linkTrusted     = time.Second // after a server has checked its seal
+	recheckPatience = 2 * time.Second
+)
+
+// recheck has a link's seal checked again, since its key may have been dropped. Only a refusal counts, so that links work through faults.
+func (p *pool) recheck(ctx context.Context, digest string, proof *wire.Proof) {
+	v := p.Current(digest)
+	if v == nil {
+		return
+	}
+	_, _, _ = p.rechecks.Do(digest, func() (any, error) {
+		if time.Since(v.checked) < linkTrusted {
+			return nil, nil
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recheckPatience)
+		defer cancel()
+		err := p.arrivals.inTurn(ctx, proof, func() error { _, err := p.redeem(ctx, proof); return err })
+		if v.checked = time.Now(); errors.Is(err, wire.Unauthorized) {
+			p.Distrust(v)
+		}
+		return nil, nil
+	})
+}
+
+func (p *pool) redeem(ctx context.Context, proof *wire.Proof) (*transport.Dialer, error) {
+	return certs.Dialer(ctx, p.Dialer, func(context.Context) (*wire.Proof, error) { return proof, nil })
 }
 
 // claim fails with errCrowded if the proof has no visitor.
@@ -94,7 +129,7 @@ func (p *pool) claim(digest string) (*visitor, error) {
 func (p *pool) leave(v *visitor) { p.Release(v, &v.Account.requests) }
 
 func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) error {
-	dialer, err := certs.Dialer(ctx, p.Dialer, func(context.Context) (*wire.Proof, error) { return proof, nil })
+	dialer, err := p.redeem(ctx, proof)
 	if err != nil {
 		return err
 	}
@@ -107,5 +142,5 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 		name = "links of " + name // so that strangers cannot use up what the user may have
 	}
 	o := client.Options{MemoryBytes: clientMemory, MetadataCacheBytes: clientCache, Umask: umask}
-	return p.Admit(ctx, &visitor{Key: digest, User: name, Account: newAccount(name)}, dialer, o)
+	return p.Admit(ctx, &visitor{Key: digest, User: name, Account: newAccount(name), checked: time.Now()}, dialer, o)
 }

@@ -108,13 +108,17 @@ func (x *exchange) describeSnapshot(s client.Snapshot, inside string, now *clien
 
 // restoreSnapshot takes a path that leads through a snapshot.
 func (x *exchange) restoreSnapshot() error {
+	grid, onlyAdds := x.restorer()
 	var done client.SnapshotRestored
 	err := x.onTree(func() (err error) {
-		done, err = x.grid.RestoreSnapshot(x.ctx, x.path, "")
+		done, err = grid.RestoreSnapshot(x.ctx, x.path, "")
 		return err
 	})
 	if err != nil && !errors.Is(err, client.ErrPartlyRestored) {
 		return err
+	}
+	if onlyAdds && done.Changed == 0 && len(done.FirstLeft) > 0 && errors.Is(done.FirstLeft[0].Err, wire.Exists) {
+		return errPrecondition
 	}
 	why := []string{}
 	for _, left := range done.FirstLeft {

@@ -112,14 +112,25 @@ func (x *exchange) downloadEarlier() error {
 	return x.serve(f)
 }
 
+// restorer is the grid, for a restore that may say replace=no.
+func (x *exchange) restorer() (grid *client.Dir, onlyAdds bool) {
+	if x.URL.Query().Get("replace") == "no" {
+		return x.grid.WithoutReplacing(), true
+	}
+	return x.grid.Dir, false
+}
+
 func (x *exchange) restore() error {
+	grid, onlyAdds := x.restorer()
 	var done client.Restored
 	err := x.onTree(func() (err error) {
-		done, err = x.grid.RestoreEarlierTree(x.ctx, x.path)
+		done, err = grid.RestoreEarlierTree(x.ctx, x.path)
 		return err
 	})
 	back := fmt.Sprintf("the folder is back with %d of its files and folders, but ", done.Files-1)
 	switch {
+	case onlyAdds && done.Files == 0 && errors.Is(err, wire.Exists):
+		return errPrecondition
 	case err != nil && done.Files > 0 && !errors.Is(err, client.ErrUnknownOutcome):
 		return refuse(http.StatusConflict, fmt.Sprintf("%sthe rest are still among its deleted files: %v", back, wire.ShownKind(err)))
 	case err != nil:

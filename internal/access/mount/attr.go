@@ -26,7 +26,12 @@ func (l *live) subject(node uint64) uint64 { return l.fs.nodes.InoOf(node) }
 
 func (l *live) stat(c *call, kernelAsks bool) (stat, error) {
 	defer l.fs.untold.hold(c)()
+	l.fs.names.awaitSlowSave(c)
 	n := c.node()
+	if l.fs.inodes.RoleOf(c.from.Pid) == caller.Asker {
+		n.askers.Add(1)
+		defer n.askers.Add(-1)
+	}
 	c.persistIfMaking(n)
 	if !n.open.empty() && (kernelAsks || n.cache.Paged()) {
 		defer c.inKernel(n).noteReader()
@@ -214,10 +219,12 @@ func (l liveChanges) sendAttrs(c *call, n *node, update files.AttrUpdate) (*wire
 		touched = c.fs.doubts.beginTouch(c, n)
 	}
 	var attr *wire.Attr
-	send := func(byName bool, last *wire.LastName) (err error) {
+	send := func(file *wire.Ref, byName bool, last *wire.LastName) (err error) {
 		update.ByName, update.LastName = byName, last
-		if attr, err = l.fs.engine.SetAttr(c, c.caller(), n.ref(), update); err == nil {
+		if attr, err = l.fs.engine.SetAttr(c, c.caller(), file, update); err == nil && file.Ino == n.Ino {
 			touched(attr)
+		} else if err == nil {
+			attr = n.Attr.Load()
 		}
 		return err
 	}
@@ -225,7 +232,7 @@ func (l liveChanges) sendAttrs(c *call, n *node, update files.AttrUpdate) (*wire
 	if change := update.Change; change != nil && update.Size == nil && (change.Mode != nil || change.Uid != nil || change.Gid != nil) {
 		err = l.fs.names.changeByName(c, n, send)
 	} else {
-		err = send(false, nil)
+		err = send(n.ref(), false, nil)
 	}
 	return attr, err
 }

@@ -123,7 +123,7 @@ func (k kernelInode) overlaying(a *wire.Attr, shown **wire.Attr) func() uint64 {
 // tell returns the attributes for a reply that cannot wait for pages.
 func (k kernelInode) tell(a *wire.Attr) (shown *wire.Attr) {
 	k.n.cache.Tell(k.overlaying(a, &shown))
-	k.noteRights(shown, !k.c.corrected && k.n.open.empty())
+	k.noteRights(shown, !k.c.corrected && k.n.open.empty() && !k.n.dropsACLs())
 	return shown
 }
 
@@ -145,7 +145,7 @@ func (k kernelInode) showAsOf(stat, a *wire.Attr) (shown *wire.Attr) {
 		}
 		return shown.Size
 	})
-	k.noteRights(shown, !k.c.corrected && k.n.open.empty())
+	k.noteRights(shown, !k.c.corrected && k.n.open.empty() && !k.n.dropsACLs())
 	return shown
 }
 

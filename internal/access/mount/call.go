@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -128,7 +129,12 @@ func (c *call) Done() <-chan struct{} {
 func (c *call) Err() error { return c.context().Err() }
 
 // Value implements context.Context.
-func (c *call) Value(key any) any { return c.context().Value(key) }
+func (c *call) Value(key any) any {
+	if key == (leases.JobKey{}) {
+		return leases.Job(c.fs.threads.Job(c.from.Pid))
+	}
+	return c.context().Value(key)
+}
 
 // Deadline implements context.Context.
 func (c *call) Deadline() (time.Time, bool) { return time.Time{}, false }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -33,10 +34,11 @@ func (f *openFile) flush(c *call, lockOwner uint64) error {
 		c.fs.doubts.noteCurrent(c, f.node.Ino) // it may have been opened before a flagged description of it
 	}
 	err = cmp.Or(earlier.Wait(c), err)
+	c.fs.journals.note(f, c.from.Pid)
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
 	if f.node.lockers.Load() > 0 {
 		c.fs.locks.refuseStores(c, f.node)
-		f.node.noteUnlock(lockOwner, false)
+		c.fs.locks.noteUnlock(f.node, lockOwner, false, ranges.Set{ranges.All})
 		err = cmp.Or(err, f.node.pages.Load().Settle(c))
 		err = errors.Join(err, f.Unlock(c, lockOwner, false))
 	}
@@ -72,7 +74,7 @@ func (f *openFile) sync(c *call) error {
 
 func (f *openFile) closing() {
 	f.releasing.Store(true)
-	if l := f.lockFile.Load(); l != nil {
+	for _, l := range f.held.list() {
 		l.Release()
 	}
 }
@@ -172,8 +174,7 @@ func (l liveChanges) checkReplacement(c *call, fromDir *node, from string, toDir
 }
 
 // collectStores has the kernel write back what has been stored through mappings, for saveOpenFiles.
-// The mount must still be attached and answering.
-func (fs *fileSystem) collectStores() error {
+func (fs *fileSystem) collectStores(collect func(nodePages, context.Context)) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var collected sync.WaitGroup
@@ -181,7 +182,7 @@ func (fs *fileSystem) collectStores() error {
 	for _, f := range fs.writable.list() {
 		if n := f.node; !asked[n] && n.pages.Load().MayHaveStores() {
 			asked[n] = true
-			collected.Go(func() { nodePages{fs, n}.WriteBack(ctx) })
+			collected.Go(func() { collect(nodePages{fs, n}, ctx) })
 		}
 	}
 	if !inTime(LastChangesTime, func() bool { collected.Wait(); return true }) {

@@ -27,6 +27,16 @@ func (g commandGuards) BeforeRead(ctx context.Context, from agent.Process, ino u
 	return g.eachWritable(ino, func(n *node) error { return c.inKernel(n).settlePages(caller.Unlocked) })
 }
 
+func (g commandGuards) HasStores(ctx context.Context, from agent.Process, ino uint64) (some bool) {
+	_ = g.eachWritable(ino, func(n *node) error {
+		stored := n.pages.Load().WatchStores()
+		g.call(ctx, from).inKernel(n).writeBack(caller.Unlocked)
+		some = some || stored()
+		return nil
+	})
+	return some
+}
+
 func (g commandGuards) BeforeChange(ctx context.Context, from agent.Process, change *wire.Request) (context.Context, error) {
 	c := g.call(ctx, from)
 	err := g.fs.locks.guardCaller(c)

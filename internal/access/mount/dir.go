@@ -56,7 +56,10 @@ func (l *live) openDir(c *call) (listing, error) {
 	s.losses = fs.router.Leases().Losses().Mark()
 	s.note(stale || reply.Stale)
 	fs.untold.take(c.from.Pid) // the stream has it
-	n.Streams.Add(1)
+	if n.Streams.Add(1) == 1 {
+		n.lister.Store(c.from.Pid)
+	}
+	c.inKernel(n).dropACLs()
 	return s, nil
 }
 

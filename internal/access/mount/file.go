@@ -73,12 +73,13 @@ func (f *openFile) write(c *call, t transfer, data []byte) (err error) {
 	n, length := f.node, uint64(len(data))
 	sizes := n.cache.Bounds()
 	if pages := n.pages.Load(); pages != nil && t.writeBack {
-		pages.WorkUnder(c.fs.locks.locksOverStores(n))
+		pages.WorkUnder(c.fs.locks.locksOverStores(c, n))
 		err = pages.WriteBack(c, f.Handle, data, int64(t.offset))
 	} else if err = f.writeBytes(c, t, data); err != nil && t.cached {
 		c.inKernel(n).dropRefused(t.offset, length)
 	}
 	if !t.writeBack {
+		n.writtenBy.Store(c.from.Pid)
 		if err != nil {
 			n.cache.WriteFailed(c.inKernel(n).writing(t, length), t.offset)
 		}
@@ -111,6 +112,9 @@ func (f *openFile) writeBytes(c *call, t transfer, data []byte) error {
 		// It may have RWF_APPEND, which FUSE does not pass on. The next try has the right size.
 		if err = f.WriteAtEnd(c, data, int64(t.offset)); err == files.ErrOverUnseen && !t.cached {
 			f.catchUp(c)
+			if in.Number == unix.SYS_IO_URING_ENTER && t.flags&unix.O_DIRECT != 0 {
+				err = errno(unix.EAGAIN) // the kernel makes that try by itself
+			}
 		}
 	default:
 		err = f.WriteAt(c, data, int64(t.offset))

@@ -17,6 +17,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
+	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -33,6 +34,8 @@ type fileSystem struct {
 	sites   [2]string
 	agent   agent.Address
 	log     *slog.Logger
+
+	journals closedJournals
 
 	kernelJudges bool // it checks permissions too
 
@@ -84,7 +87,7 @@ func newFileSystem(o Options, machine Machine) *fileSystem {
 		nodes:        nodes.NewTable(cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: unix.S_IFDIR}), newNode),
 		names:        namer{nodes.Sightings{Ended: machine.Exited}, nodes.Retries[caller.Call]{Now: time.Now}, nodes.Retries[slowRename]{Now: time.Now}},
 		doubts:       doubtTable{byReader: map[reader]*doubts{}},
-		rights:       rightsChecker{o.Protected},
+		rights:       rightsChecker{o.Protected, o.AllowOther && o.IDs.TellsUsersApart()},
 		drops:        make(chan struct{}, maxDrops),
 	}
 	fs.node(wire.RootIno).stalePaths.ofAll = o.toRoot
@@ -107,11 +110,21 @@ func (fs *fileSystem) adapt(kernel Kernel) {
 	settings := kernel.Settings()
 	fs.kernel = kernel
 	fs.router.Leases().FindInodesWith(fs.nodes.IsBelow)
+	fs.router.Leases().WatchJobsWith(fs.jobHasEnded)
 	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
 	fs.seeSyscall = settings.SupportsVersion(7, 33)
 	fs.unlocksWritten = settings.SupportsVersion(7, 34)               // Linux 5.14
 	fs.awaitsWriteBack = fs.direct && settings.SupportsVersion(7, 44) // Linux 6.16
+}
+
+// jobHasEnded is asked when another job's fsync would open the directories in which this one has lost a change.
+func (fs *fileSystem) jobHasEnded(job leases.Job) bool {
+	member := fs.threads.MemberOf(uint32(job))
+	if member != 0 {
+		fs.log.Warn("a directory stays closed until the job that lost a change there syncs it, or ends", "session_of_pid", member)
+	}
+	return member == 0
 }
 
 // admits refuses callers that cannot be seen. The kernel gives every caller outside the mount's PID namespace the number zero,

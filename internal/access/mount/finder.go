@@ -48,6 +48,7 @@ func (fs *fileSystem) findLeaving(wanted caller.Wanted, dir *node, name string, 
 //  3. The finder's own name is new, so it waits for the root's lock.
 //
 // A name that the kernel has at hand needs no lock. That is the one which is being looked up, unless another machine has just given it.
+// If the kernel has no name for the inode, some process is keeping it.
 func (k kernelInode) foundAt(dir *node, name string) kernelInode {
 	if !k.n.mayVoidReplies() {
 		return k
@@ -58,13 +59,14 @@ func (k kernelInode) foundAt(dir *node, name string) kernelInode {
 	}
 	k.reach = func() caller.Inode {
 		numbered := func() caller.Inode { return fs.inodes.Find(findersName(wanted.Node), wanted, findForPagesWithin) }
+		anyones := func() caller.Inode { return fs.inodes.Among(caller.Anyone, wanted) }
 		switch {
 		case lastDir != nil && lastName != nil && (lastDir != dir || *lastName != name):
-			return firstFound(numbered, named(dir, name), named(lastDir, *lastName))
+			return firstFound(numbered, named(dir, name), named(lastDir, *lastName), anyones)
 		case dir.ID == wire.RootIno:
-			return firstFound(named(dir, name), numbered)
+			return firstFound(named(dir, name), numbered, anyones)
 		}
-		return firstFound(numbered, named(dir, name))
+		return firstFound(numbered, named(dir, name), anyones)
 	}
 	return k
 }

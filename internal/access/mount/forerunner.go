@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,15 +18,18 @@ import (
 
 // A mount's locks end with it, but a job in "flock LOCK job" can go on by its paths, on the next mount of that directory.
 // So a mount keeps a note of each lock file, as an empty local file. The next mount refuses the changes
-// of those who still have one of those open, and of their children. See journal/352-work-carries-its-locks.md.
+// of those who still have one of those open, and of their children. It refuses those whose descriptors it cannot see
+// for as long as anything of the old mount is in use. See journal/352-work-carries-its-locks.md.
 
 var errLockDied = wire.Errorf(wire.Unknown, "the caller's lock ended with the last mount of this directory")
 
 // lockNotes are those of one mount point. A nil one keeps none.
 type lockNotes struct {
 	dir    string
-	prefix string        // of their names, which go on with a device and an inode
-	device func() string // this mount's
+	prefix string // of their names, which go on with a device, an inode and a caller.Incarnation
+
+	device, incarnation func() string // this mount's
+	marks               *lockMarks
 
 	someDead atomic.Bool
 	mu       sync.Mutex
@@ -36,11 +40,12 @@ type lockNotes struct {
 type endedLock struct {
 	caller.File
 	note    string
+	mount   string   // its caller.Incarnation
 	holders []uint32 // the processes that had it open at the last search
 }
 
 // readLockNotes must come before the mount is made, which may be given the number of a device that is no longer in use.
-func readLockNotes(mountPoint string, device func() string) (*lockNotes, error) {
+func readLockNotes(mountPoint string, device func() string, marks *lockMarks) (*lockNotes, error) {
 	top := "/run/twinfs-locks"
 	if uid := os.Geteuid(); uid != 0 {
 		top = fmt.Sprint("/tmp/twinfs-locks-", uid) // not $TMPDIR, which the next mount need not share
@@ -49,11 +54,20 @@ func readLockNotes(mountPoint string, device func() string) (*lockNotes, error) 
 	if info, err := os.Lstat(top); err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
 		return nil, errors.Join(err, fmt.Errorf("%s is not a directory of this user's", top))
 	}
-	t := &lockNotes{dir: top, device: device, prefix: fmt.Sprintf("%.16x ", sha256.Sum256([]byte(mountPoint)))}
+	t := &lockNotes{dir: top, device: device, marks: marks, prefix: fmt.Sprintf("%.16x ", sha256.Sum256([]byte(mountPoint)))}
+	t.incarnation = sync.OnceValue(func() string { return caller.Incarnation(device()) })
 	notes, err := filepath.Glob(filepath.Join(top, t.prefix+"*"))
+	for _, earlier := range marks.earlier() {
+		device, mount := earlier[0], earlier[1]
+		if !slices.ContainsFunc(notes, func(note string) bool { return strings.Contains(note, " "+mount+" ") }) {
+			note := filepath.Join(top, fmt.Sprint(t.prefix, device, " ", caller.AnyFile, " ", mount, " lost"))
+			notes, err = append(notes, note), errors.Join(err, os.WriteFile(note, nil, 0o600))
+		}
+	}
 	for _, note := range notes {
 		l := &endedLock{note: note}
-		if _, err := fmt.Sscan(filepath.Base(note), new(string), &l.Device, &l.Ino); err == nil {
+		if _, err := fmt.Sscan(filepath.Base(note), new(string), &l.Device, &l.Ino, &l.mount); err == nil {
+			l.holders = l.Openers()
 			t.dead = append(t.dead, l)
 		}
 	}
@@ -61,21 +75,31 @@ func readLockNotes(mountPoint string, device func() string) (*lockNotes, error) 
 	return t, err
 }
 
-// stillOpen returns the dead locks that some process has open, and forgets the others.
-func (t *lockNotes) stillOpen() []*endedLock {
+// stillOpen returns the dead locks that some process may have open, and forgets the others.
+func (t *lockNotes) stillOpen() (open []endedLock) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	var gone []*endedLock
 	t.dead = slices.DeleteFunc(t.dead, func(l *endedLock) bool {
-		if !slices.ContainsFunc(l.holders, l.IsOpenIn) {
+		unmarked := l.Ino == caller.AnyFile && !t.marks.has(l.Device, l.mount) // that mount lives on in another namespace, and has let go
+		if _, err := os.Lstat(l.note); errors.Is(err, os.ErrNotExist) || unmarked || caller.Incarnation(l.Device) != l.mount {
+			_ = os.Remove(l.note) // or the next mount will
+			gone = append(gone, l)
+			return true
+		}
+		if len(l.holders) > 0 && !slices.ContainsFunc(l.holders, l.IsOpenIn) {
 			l.holders = l.Openers()
 		}
-		if len(l.holders) == 0 {
-			_ = os.Remove(l.note) // or the next mount will
-		}
-		return len(l.holders) == 0
+		open = append(open, *l)
+		return false
 	})
+	for _, l := range gone {
+		if !slices.ContainsFunc(open, func(other endedLock) bool { return other.mount == l.mount }) {
+			t.marks.erase(l.Device, l.mount)
+		}
+	}
 	t.someDead.Store(len(t.dead) > 0)
-	return slices.Clone(t.dead)
+	return open
 }
 
 // check fails if the caller works under a dead lock.
@@ -84,30 +108,35 @@ func (t *lockNotes) check(c *call) error {
 		return nil
 	}
 	c.stepAside()
-	lineage := lineageOf(c)
+	lineage := sync.OnceValue(func() []*ancestor { return lineageOf(c) })
 	for _, l := range t.stillOpen() {
-		if slices.ContainsFunc(lineage, func(p *ancestor) bool { return l.IsOpenIn(p.id) }) {
+		if c.hidesDescriptors() {
+			return wire.Errorf(wire.Unknown, "the caller may have had a lock on the last mount of this directory, which is still in use; end its programs, or delete %q", l.note)
+		}
+		if len(l.holders) > 0 && slices.ContainsFunc(lineage(), func(p *ancestor) bool { return l.IsOpenIn(p.id) }) {
 			return errLockDied
 		}
 	}
 	return nil
 }
 
-// add notes an open file through which a lock file has been locked, until removeLockNote.
-func (t *lockNotes) add(f *openFile, stIno uint64) error {
-	if t == nil || f.lockNote.Load() != nil {
+// add notes an open file through which a lock file has been locked. Its caller holds h.mu, as does remove's.
+func (t *lockNotes) add(h *heldLocks, stIno uint64) error {
+	if t == nil || h.note != nil {
 		return nil
 	}
-	note, err := os.CreateTemp(t.dir, fmt.Sprint(t.prefix, t.device(), " ", stIno, " *"))
+	note, err := os.CreateTemp(t.dir, fmt.Sprint(t.prefix, t.device(), " ", stIno, " ", t.incarnation(), " *"))
 	if err != nil {
 		return err
 	}
-	f.lockNote.Store(new(note.Name()))
-	return note.Close()
+	h.note = new(note.Name())
+	return errors.Join(note.Close(), t.marks.count(1, t.device(), t.incarnation()))
 }
 
-func (f *openFile) removeLockNote() {
-	if note := f.lockNote.Swap(nil); note != nil {
-		_ = os.Remove(*note) // or the next mount will
+func (t *lockNotes) remove(h *heldLocks) {
+	if h.note != nil {
+		_ = t.marks.count(-1, t.device(), t.incarnation()) // or the next mount will remove the mark
+		_ = os.Remove(*h.note)                             // or the next mount will
+		h.note = nil
 	}
 }

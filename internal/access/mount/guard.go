@@ -28,7 +28,10 @@ func ProtectedHere() Protected {
 }
 
 // A rightsChecker makes those checks.
-type rightsChecker struct{ protected Protected }
+type rightsChecker struct {
+	protected    Protected
+	severalUsers bool
+}
 
 // checkFound comes after a look-up. It refuses what it can refuse now, and reports whether the
 // inode was planted, so that the caller must not go on to follow it or write to it.
@@ -52,6 +55,8 @@ func (r *rightsChecker) checkFound(c *call, dir *node, a *wire.Attr) (planted bo
 // checkSpecial is for a FIFO or a socket, which the kernel opens by itself. A call that may keep hold of one could go on to any use
 // of it. And the call that /proc shows may not be the one that is looking, as with io_uring. So whoever has no right to use it
 // is given a node apart, which shares no pipe or listener with the real one.
+//
+// Either end of a FIFO gives the other, by way of /proc/self/fd. So where other users could be at that end, an open needs both rights.
 func (r *rightsChecker) checkSpecial(c *call, a *wire.Attr) (apart bool, err error) {
 	kind, all := a.Mode&unix.S_IFMT, uint32(unix.W_OK)
 	if kind != unix.S_IFIFO && kind != unix.S_IFSOCK || c.fs.kernelJudges {
@@ -61,11 +66,10 @@ func (r *rightsChecker) checkSpecial(c *call, a *wire.Attr) (apart bool, err err
 		all |= unix.R_OK
 	}
 	needs, known := c.systemCall().Needs()
-	// An owner could change the mode. Either right to a FIFO is to the real one, and so gives the other too (X3392).
-	if err := c.access(a, needs); err != nil || c.owns(a) || needs&all != 0 {
+	if err := c.access(a, needs); err != nil || c.owns(a) || needs&all != 0 && !r.severalUsers { // an owner could change the mode
 		return false, err
 	}
-	if err = c.access(a, all); known && errors.Is(err, wire.AccessDenied) {
+	if err = c.access(a, all); known && needs&all == 0 && errors.Is(err, wire.AccessDenied) {
 		return true, nil
 	}
 	return false, err

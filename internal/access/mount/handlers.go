@@ -128,7 +128,7 @@ func (h *handlers) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, 
 func (h *handlers) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	c, tree := h.begin(cancel, in, untilCtrlC)
 	defer c.end()
-	value, err := tree.getXattr(c, name, len(dest))
+	value, err := tree.getXattr(c, usualName(name), len(dest))
 	return fit(dest, value, h.status(err))
 }
 

@@ -23,6 +23,9 @@ import (
 // So a look-up or stat that may be voided is not answered until the mount has seen that the kernel has the owner and mode.
 // See journal/bugs/X2120-the-kernel-judged-by-an-old-owner.md.
 
+// longestTry is the most that one try takes from the mount's patience with the kernel. A slower one was waiting for something else.
+const longestTry = time.Second
+
 var errKeepsRights = wire.Errorf(wire.Unreachable, "the kernel keeps a file's old owner or mode")
 
 // judged leaves out the rights that the kernel makes no use of.
@@ -43,6 +46,9 @@ func (k kernelInode) noteRights(shown *wire.Attr, sure bool) {
 	case sure:
 		k.n.rightsInDoubt.Store(0)
 	case last != nil && k.c.fs.judgedOf(last) != k.c.fs.judgedOf(shown):
+		k.n.doubting.Lock()
+		defer k.n.doubting.Unlock()
+		k.n.searchedFor.Store(0)
 		k.n.rightsInDoubt.Add(1)
 	}
 }
@@ -53,7 +59,7 @@ func (n *node) mayVoidReplies() bool { return !n.open.empty() || n.cache.Paged()
 // It must come before show, after which those stats could wait for this call's reply.
 func (k kernelInode) settleRights(a *wire.Attr) error {
 	c, n, fs := k.c, k.n, k.c.fs
-	if !n.mayVoidReplies() {
+	if !n.mayVoidReplies() && !n.dropsACLs() {
 		return nil
 	}
 	a = fs.engine.Overlay(a)
@@ -63,16 +69,26 @@ func (k kernelInode) settleRights(a *wire.Attr) error {
 		return nil
 	}
 	mayVoid := c.corrected || k.MayBeWriting() || n.cache.Paged() && n.cache.Bounds().Ceiling > a.Size
-	if !mayVoid && n.anyWriter() == nil {
+	search := mayVoid || n.anyWriter() != nil
+	if !search && !n.dropsACLs() {
 		return nil
 	}
-	c.stepAside()
-	inode, err := k.findOpened()
-	if err != nil && !mayVoid { // only a write that crosses the reply can void it
-		return nil
-	} else if err != nil {
-		return err
+	inode := k.amongOpeners()
+	if inode == nil && search && !n.IsDir() {
+		var err error
+		if inode, err = k.find(findForPagesWithin); err != nil && mayVoid { // or only a call that crosses the reply can void it
+			return err
+		}
 	}
+	return k.awaitRights(inode, doubts)
+}
+
+// awaitRights returns once the kernel's inode, if there is one, has the rights that were last shown. It closes the inode.
+func (k kernelInode) awaitRights(inode caller.Inode, doubts uint32) error {
+	if inode == nil {
+		return nil
+	}
+	c, n, fs := k.c, k.n, k.c.fs
 	defer inode.Close()
 	defer n.cache.Void(k) // this call's attributes are older than the children's
 	wanted := fs.judgedOf(n.rightsShown.Load())
@@ -84,28 +100,44 @@ func (k kernelInode) settleRights(a *wire.Attr) error {
 		}
 		return has == wanted
 	}
-	for began := time.Now(); !settled(); {
-		switch waited := time.Since(began); {
-		case waited > findForPagesWithin:
+	for spent := time.Duration(0); !settled(); {
+		began := time.Now()
+		switch {
+		case spent > findForPagesWithin:
 			return errKeepsRights
-		case !wait.Sleep(c, min(waited/8, longestPause)):
+		case !wait.Sleep(c, min(spent/8, longestPause)):
 			return wire.Interrupted
 		case k.statWithoutWrites(inode, settled) != nil:
 			return errOutOfSight
 		}
+		// Like any stat, a child's may have to wait out an outage. The kernel has ignored nothing until that is answered.
+		for n.askers.Load() > 0 && !settled() {
+			if !wait.Sleep(c, min(time.Since(began)/8, longestPause)) {
+				return wire.Interrupted
+			}
+		}
+		spent += min(time.Since(began), longestTry)
 	}
 	return nil
 }
 
-// findOpened is find for a caller that need not have the file open.
-func (k kernelInode) findOpened() (caller.Inode, error) {
+// amongOpeners returns the inode, if one of those who opened it still has it.
+func (k kernelInode) amongOpeners() caller.Inode {
+	k.c.stepAside()
+	var openers []thread
+	if k.n.IsDir() {
+		openers = append(openers, k.n.lister.Load())
+	}
 	for _, f := range k.n.open.list() {
+		openers = append(openers, f.opener)
+	}
+	for _, opener := range append(openers, k.Thread()) {
 		var inode caller.Inode // one that is found too late is closed as garbage
-		if inTime(findWithin, func() bool { inode = k.c.fs.inodes.Among(f.opener, k.wanted()); return inode != nil }) {
-			return inode, nil
+		if inTime(findWithin, func() bool { inode = k.c.fs.inodes.Among(opener, k.wanted()); return inode != nil }) {
+			return inode
 		}
 	}
-	return k.find(findForPagesWithin)
+	return nil
 }
 
 // statWithoutWrites has children make stats, while no write can void a reply and the kernel's size is not in doubt.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -32,6 +33,9 @@ func (f *openFile) setLock(c *call, lock *wire.Lock, mayWait bool) error {
 	err := f.lock(wait, c, lock.CloneVT(), true)
 	stop()
 	why := <-ended
+	if err != nil && c.fs.stopping.Load() {
+		return errno(unix.ENOTCONN) // with no signal pending, EINTR would reach the program as the kernel's own ERESTARTSYS
+	}
 	if (errors.Is(err, wire.Unknown) || err != nil && why == errno(unix.EDEADLK)) && c.Err() == nil {
 		// The end of the wait may have left a request unanswered. Asking again settles it.
 		if err = f.lock(c, c, lock.CloneVT(), false); errors.Is(err, wire.Locked) {
@@ -118,7 +122,9 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	}
 	if lock.Kind != wire.Lock_EXCLUSIVE {
 		c.fs.locks.refuseStores(c, f.node)
-		f.node.noteUnlock(lock.Owner, lock.Flock)
+	}
+	if lock.Kind == wire.Lock_UNLOCK || lock.Kind == wire.Lock_SHARED && lock.Flock {
+		c.fs.locks.noteUnlock(f.node, lock.Owner, lock.Flock, locks.RangeOf(lock))
 	}
 	var unsaved error
 	if held && lock.Kind != wire.Lock_EXCLUSIVE {
@@ -128,6 +134,9 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	request := files.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().LocksOpenFile() }}
 	if err := f.Lock(ctx, request); err != nil || lock.Kind == wire.Lock_UNLOCK {
 		return cmp.Or(err, unsaved)
+	}
+	if lock.Kind == wire.Lock_SHARED { // an fcntl lock that is refused leaves its owner's others as they were
+		c.fs.locks.noteUnlock(f.node, lock.Owner, lock.Flock, locks.RangeOf(lock))
 	}
 	f.noteLock(c, lock)
 	f.catchUp(c)

@@ -1,13 +1,16 @@
 package mount
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -22,14 +25,18 @@ const (
 	maxSearched = 1024
 )
 
-// A lockFile is an exclusive lock on a whole file, and who took it.
+// A lockFile is the exclusive locks that an owner has taken through one open file, and who took them.
 type lockFile struct {
 	*files.Guard
 	owner uint64
 	flock bool
 	stIno uint64
 	uid   uint32
-	taker uint32 // the process; zero if it could not be seen
+	// takers are the process, and then the ancestors that it had. There are none if it could not be seen.
+	takers []uint32
+	// ofTaker is set for a process's own lock on part of a file. Others that have the file open, as a database's users do, are no part of its job.
+	ofTaker bool
+	spans   ranges.Set // that are still locked; guarded by heldLocks.mu
 
 	mu       sync.Mutex
 	searched map[process]bool // whether each had the file open
@@ -49,32 +56,80 @@ type lockTable struct {
 	notes  *lockNotes
 }
 
+// heldLocks are the lockFiles of an open file, which several owners may share.
+type heldLocks struct {
+	mu   sync.Mutex                  // for changes
+	all  atomic.Pointer[[]*lockFile] // replaced, and never changed
+	note *string                     // see lockNotes
+}
+
+func (h *heldLocks) list() []*lockFile {
+	if all := h.all.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
 // noteLock follows a lock that has been given.
 func (f *openFile) noteLock(c *call, lock *wire.Lock) {
-	whole := lock.Flock || lock.Start == 0 && lock.End >= math.MaxInt64
-	if lock.Kind != wire.Lock_EXCLUSIVE || !whole {
+	if lock.Kind != wire.Lock_EXCLUSIVE {
 		return
 	}
-	if old := f.lockFile.Load(); old != nil && old.Held() {
-		return // it has asked again for what it has
-	}
-	if guard := f.Guard(lock.Owner, lock.Flock); guard != nil {
-		taker, _ := c.thread().Process()
-		f.lockFile.Store(&lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, stIno: c.fs.stIno(f.node.Ino), uid: c.from.Uid, taker: taker})
-		c.fs.locks.taken.Add(1)
-		if err := c.fs.locks.notes.add(f, c.fs.stIno(f.node.Ino)); err != nil {
-			c.fs.log.Warn("cannot note a lock for the next mount", "error", err)
+	span, stIno := locks.RangeOf(lock), c.fs.stIno(f.node.Ino)
+	ofPart := !span.Covers(ranges.All)
+	ofTaker := ofPart && c.systemCall().Number == unix.SYS_FCNTL && !c.systemCall().LocksOpenFile()
+	f.held.mu.Lock()
+	defer f.held.mu.Unlock()
+	for _, l := range f.held.list() {
+		if l.owner == lock.Owner && l.flock == lock.Flock && l.OfPart == ofPart && l.ofTaker == ofTaker && l.Held() {
+			l.spans = l.spans.Union(span)
+			return
 		}
+	}
+	guard := f.Guard(lock.Owner, lock.Flock, ofPart)
+	if guard == nil {
+		return
+	}
+	l := &lockFile{Guard: guard, owner: lock.Owner, flock: lock.Flock, stIno: stIno, uid: c.from.Uid, ofTaker: ofTaker, spans: span}
+	for _, p := range lineageOf(c) {
+		l.takers = append(l.takers, p.id)
+	}
+	f.held.all.Store(new(append(slices.Clone(f.held.list()), l)))
+	c.fs.locks.taken.Add(1)
+	if err := c.fs.locks.notes.add(&f.held, stIno); err != nil {
+		c.fs.log.Warn("cannot note a lock for the next mount", "error", err)
 	}
 }
 
-// noteUnlock comes before an owner gives up or weakens a lock, which it may have taken through another descriptor.
-func (n *node) noteUnlock(owner uint64, flock bool) {
+// noteUnlock comes before an owner gives up or weakens a range, which it may have locked through another descriptor.
+func (t *lockTable) noteUnlock(n *node, owner uint64, flock bool, span ranges.Set) {
 	for _, f := range n.open.list() {
-		if l := f.lockFile.Load(); l != nil && l.owner == owner && l.flock == flock {
+		t.letGo(f, func(l *lockFile) bool {
+			if l.owner == owner && l.flock == flock {
+				l.spans = l.spans.Without(span)
+			}
+			return len(l.spans) == 0
+		})
+	}
+}
+
+// letGo forgets those of an open file's locks that are over.
+func (t *lockTable) letGo(f *openFile, isOver func(*lockFile) bool) {
+	if len(f.held.list()) == 0 {
+		return
+	}
+	f.held.mu.Lock()
+	defer f.held.mu.Unlock()
+	var left []*lockFile
+	for _, l := range f.held.list() {
+		if isOver(l) {
 			l.Release()
-			f.removeLockNote()
+		} else {
+			left = append(left, l)
 		}
+	}
+	if f.held.all.Store(&left); len(left) == 0 {
+		t.notes.remove(&f.held)
 	}
 }
 
@@ -82,13 +137,14 @@ func (n *node) noteUnlock(owner uint64, flock bool) {
 // are still in the kernel's pages are written back, and so refused, while it counts.
 func (t *lockTable) refuseStores(c *call, locked *node) {
 	for _, holder := range locked.open.list() {
-		l := holder.lockFile.Load()
-		if l == nil || !l.Lost() {
-			continue
-		}
-		for _, f := range c.fs.writable.list() {
-			if l.mayCoverStores(f) {
-				c.inKernel(f.node).writeBack(caller.Locked)
+		for _, l := range holder.held.list() {
+			if !l.Lost() {
+				continue
+			}
+			for _, f := range c.fs.writable.list() {
+				if l.mayCoverStores(c, f, openerOf(c, f)) {
+					c.inKernel(f.node).writeBack(caller.Locked)
+				}
 			}
 		}
 	}
@@ -97,8 +153,10 @@ func (t *lockTable) refuseStores(c *call, locked *node) {
 // lockFiles returns those of the mount's that are wanted.
 func (t *lockTable) lockFiles(wanted func(*files.Guard) bool) (found []*lockFile) {
 	for _, f := range t.locked.list() {
-		if l := f.lockFile.Load(); l != nil && wanted(l.Guard) {
-			found = append(found, l)
+		for _, l := range f.held.list() {
+			if wanted(l.Guard) {
+				found = append(found, l)
+			}
 		}
 	}
 	return found
@@ -107,39 +165,68 @@ func (t *lockTable) lockFiles(wanted func(*files.Guard) bool) (found []*lockFile
 // locksOver returns the locks that the caller works under, of those that are wanted. They are those that it or
 // an ancestor took or, as a daemon or the shell in "( flock 9; job ) 9>LOCK" does, has a descriptor for.
 func (t *lockTable) locksOver(c *call, wanted func(*files.Guard) bool) (over files.Guards) {
-	locks := t.lockFiles(wanted)
-	if len(locks) == 0 {
+	held := t.lockFiles(wanted)
+	if len(held) == 0 {
 		return nil
 	}
-	lineage := lineageOf(c)
-	descendsFrom := func(id uint32) bool {
-		return slices.ContainsFunc(lineage, func(p *ancestor) bool { return p.id == id })
-	}
-	// Such a caller may have any lock's descriptor, and may have changed its user since that was taken.
-	hidden := c.from.Pid == 0 || !c.fs.threads.ShowsDescriptors(c.from.Pid)
-	for _, l := range locks {
-		if hidden || descendsFrom(l.taker) || slices.ContainsFunc(lineage, l.isOpenIn) {
+	lineage, hidden := lineageOf(c), c.hidesDescriptors()
+	for _, l := range held {
+		if l.covers(lineage, hidden) {
 			over = append(over, l.Guard)
 		}
 	}
 	return over
+}
+
+// covers reports whether a process works under the lock. A hidden one may have any lock's descriptor, and may have changed its user since that was taken.
+func (l *lockFile) covers(lineage []*ancestor, hidden bool) bool {
+	return slices.ContainsFunc(lineage, l.isTaker) || !l.ofTaker && (hidden || slices.ContainsFunc(lineage, l.isOpenIn))
+}
+
+func (l *lockFile) isTaker(p *ancestor) bool { return len(l.takers) > 0 && p.id == l.takers[0] }
+
+func (c *call) hidesDescriptors() bool {
+	return c.from.Pid == 0 || !c.fs.threads.ShowsDescriptors(c.from.Pid)
 }
 
 func (t *lockTable) heldOver(c *call) files.Guards { return t.locksOver(c, (*files.Guard).Held) }
 
 // locksOverStores returns the locks that stores to a node's pages may have been made under. The kernel
-// names nobody when it writes a page back, so they are all those of the users who could have mapped it.
-func (t *lockTable) locksOverStores(n *node) (over files.Guards) {
-	for _, l := range t.lockFiles((*files.Guard).Held) {
-		if slices.ContainsFunc(n.open.list(), l.mayCoverStores) {
-			over = append(over, l.Guard)
+// names nobody when it writes a page back, so they are those of all who could have mapped it.
+func (t *lockTable) locksOverStores(c *call, n *node) (over files.Guards) {
+	held := t.lockFiles((*files.Guard).Held)
+	if len(held) == 0 {
+		return nil
+	}
+	for _, f := range n.open.list() {
+		opener := openerOf(c, f)
+		for _, l := range held {
+			if !slices.Contains(over, l.Guard) && l.mayCoverStores(c, f, opener) {
+				over = append(over, l.Guard)
+			}
 		}
 	}
 	return over
 }
 
-func (l *lockFile) mayCoverStores(f *openFile) bool {
-	return f.mappable && (f.uid == l.uid || f.opener == 0)
+// openerOf returns a function that gives the lineage of the process which opened a file. That is empty if it has ended.
+func openerOf(c *call, f *openFile) func() []*ancestor {
+	return sync.OnceValue(func() []*ancestor { return lineageOfThread(c, f.process) })
+}
+
+// mayCoverStores goes by who opened the file, since a mapping is inherited, needs no descriptor, and outlasts a change of user.
+// It spares other jobs' files a lock on a part, which any database's user may have.
+func (l *lockFile) mayCoverStores(c *call, f *openFile, opener func() []*ancestor) bool {
+	switch sameUser := f.uid == l.uid || f.opener == 0; {
+	case !f.mappable:
+		return false
+	case slices.Contains(l.takers, f.process):
+		return true
+	case !sameUser:
+		return len(opener()) > 0 && l.covers(opener(), !c.fs.threads.ShowsDescriptors(f.process))
+	}
+	return !l.OfPart || len(opener()) == 0 || l.covers(opener(), !c.fs.threads.ShowsDescriptors(f.process)) ||
+		caller.Thread{ID: f.process, Of: c.fs.threads}.Ended()
 }
 
 // An ancestor is a caller's process, or one that it descends from. Its functions ask when first called.
@@ -149,8 +236,10 @@ type ancestor struct {
 	open    func() map[uint64]bool // the mount's inodes
 }
 
-func lineageOf(c *call) (lineage []*ancestor) {
-	id, parent := c.thread().Process()
+func lineageOf(c *call) []*ancestor { return lineageOfThread(c, c.from.Pid) }
+
+func lineageOfThread(c *call, of thread) (lineage []*ancestor) {
+	id, parent := caller.Thread{ID: of, Of: c.fs.threads}.Process()
 	for id != 0 && len(lineage) < maxAncestors {
 		t, p := caller.Thread{ID: id, Of: c.fs.threads}, &ancestor{id: id}
 		p.started = sync.OnceValue(t.Started)
@@ -215,14 +304,14 @@ func (f *openFile) guardWriter(c *call) error {
 	if last := f.lastWriter.Load(); last != nil && *last == now {
 		return nil
 	}
-	locks := c.fs.locks.heldOver(c)
-	if err := locks.Check(); err != nil {
+	over := c.fs.locks.heldOver(c)
+	if err := over.Check(); err != nil {
 		if f.isNameless(c) {
 			return nil
 		}
 		return err // and others who share the descriptor can go on
 	}
-	f.WorkUnder(locks)
+	f.WorkUnder(over)
 	f.lastWriter.Store(new(now))
 	return nil
 }

@@ -50,9 +50,12 @@ func (m *fakeMachine) UnlessBlocked(call func())          { call() }
 func (m *fakeMachine) Prune([]uint64)                     {}
 func (m *fakeMachine) Drain(context.Context, uint64) bool { return true }
 func (m *fakeMachine) Exited(uint32) bool                 { return false }
+func (m *fakeMachine) Job(uint32) uint32                  { return 0 }
+func (m *fakeMachine) MemberOf(uint32) uint32             { return 0 }
 func (m *fakeMachine) ShowsDescriptors(uint32) bool       { return true }
 func (m *fakeMachine) OpenInodes(uint32) map[uint64]bool  { return nil }
 func (m *fakeMachine) MayWriteTo(uint32, uint64) bool     { return true }
+func (m *fakeMachine) NodeAt(uint32, int32) uint64        { return 0 }
 func (m *fakeMachine) IsLocked(uint64) bool               { return true }
 
 func (m *fakeMachine) AwaitPages(context.Context, uint64, bool)            {}

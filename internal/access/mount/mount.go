@@ -50,6 +50,7 @@ import (
 	"github.com/twinfs/twinfs/internal/access/mount/caller"
 	"github.com/twinfs/twinfs/internal/access/mount/device"
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
@@ -87,6 +88,8 @@ type Options struct {
 	Name string
 	// Root is the directory of the grid to mount, as a clean path.
 	Root string
+	// AskUnrefused, if set, asks as Router does, but takes a flagged answer. It is only for finding Root.
+	AskUnrefused func(context.Context, *wire.Request) (*wire.Reply, error)
 	// Agent is the socket through which the mount's users run commands.
 	Agent agent.Address
 	// GuardAgent, if set, is given the checks that those commands must pass.
@@ -131,7 +134,12 @@ func Run(ctx context.Context, dir string, o Options) error {
 		fs.seesNobody = true
 		o.Log.Warn("no caller can be seen", "error", err)
 	}
-	if fs.locks.notes, err = readLockNotes(dir, machine.Device); err != nil {
+	marks, err := openLockMarks(dir)
+	if err != nil {
+		o.Log.Info("the mount point takes no extended attributes, so only the notes of locks can outlast a restart", "error", err)
+	}
+	defer marks.close()
+	if fs.locks.notes, err = readLockNotes(dir, machine.Device, marks); err != nil {
 		o.Log.Warn("cannot keep notes of locks, so a restart will not stop the jobs that had them", "error", err)
 	}
 	kernel, err := device.Attach(dir, newHandlers(fs), kernelOptions(o), o.Log)
@@ -164,12 +172,17 @@ func Run(ctx context.Context, dir string, o Options) error {
 	case <-served:
 	case <-ctx.Done():
 		o.Router.Leases().Suspend() // for good: programs that are in the mount can use it until the process ends
-		err = fs.collectStores()
+		err = fs.collectStores(nodePages.WriteBack)
 		if machine.IsInPlace() {
 			err = errors.Join(err, Detach(dir))
 		}
 		if drained := fs.drain(served); !drained {
 			o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
+			if !kernel.Shut(drainTime) {
+				err = errors.Join(err, errors.New("some calls were still in progress, so what they wrote may be lost"))
+			}
+			// With no page left to store to, a program gets SIGBUS, and cannot take a store for done.
+			err = errors.Join(err, fs.collectStores(func(p nodePages, _ context.Context) { p.Drop(ranges.All) }))
 		}
 	}
 	last, cancel := context.WithTimeout(context.Background(), LastChangesTime)

@@ -3,7 +3,6 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -14,11 +13,13 @@ import (
 
 // lookup is one step of a path. The server checks the right to search.
 func (l *live) lookup(c *call, name string) (stat, error) {
-	if !l.fs.kernelJudges { // or else the stat of the directory has just checked
-		if err := c.checkClimbs(); err != nil {
+	l.fs.names.awaitSlowSave(c)
+	if !l.fs.kernelJudges || c.systemCall().HasNoPath() { // or else the stat of the directory has just checked
+		if err := c.checkClimbsOfPath(); err != nil {
 			return stat{}, err
 		}
 	}
+	c.notePassed()
 	s, err := l.find(c, c.node(), name)
 	if name == history.DirName && (errors.Is(err, wire.NotFound) || err == errno(unix.ENOENT)) {
 		c.lookedUp = ""
@@ -29,7 +30,6 @@ func (l *live) lookup(c *call, name string) (stat, error) {
 
 func (l *live) find(c *call, dir *node, name string) (stat, error) {
 	fs := l.fs
-	fs.names.awaitSlowSave(c)
 	defer fs.untold.beginLookup(c, name)()
 	toLink := fs.paths.linkBehind(c, dir, name)
 	sought := fs.names.retries.Seeks(c.from.Pid, name) // now, since a failover can outlast the record of the try
@@ -64,6 +64,7 @@ func (l *live) find(c *call, dir *node, name string) (stat, error) {
 		return fs.statOf(n, attr), nil
 	}
 	n := fs.names.found(c, seen, attr, stale)
+	c.noteHeldByName(n)
 	c.inKernel(n).growToShow(attr)
 	if err := c.inKernel(n).foundAt(dir, name).settleRights(attr); err != nil {
 		l.forget(n.ID, 1)
@@ -172,7 +173,7 @@ func (l liveChanges) remove(c *call, name string, isDir bool) error {
 	if isDir {
 		doomed = l.fs.names.doomedAt(c, dir, name)
 	}
-	remove := &wire.Remove{Dir: dir.ref(), Name: []byte(name), Directory: isDir}
+	remove := &wire.Remove{Dir: dir.ref(), Name: []byte(name), Directory: isDir, Commits: c.fs.journals.of(c.from.Pid)}
 	return l.fs.names.takeName(c, doomed, dir, name, func(expect *wire.Expect) error {
 		_, err := c.ask(dir, &wire.Request{Expect: expect, Op: &wire.Request_Remove{Remove: remove}})
 		return err
@@ -242,8 +243,6 @@ func (l *live) readlink(c *call) ([]byte, error) {
 	}
 	c.fs.paths.follow(c, n)
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
-	if target := string(reply.GetData()); strings.Contains(target, "..") && n.Attr.Load().Nlink == 1 && !c.systemCall().ReadsLink() {
-		err = c.checkClimb(n.parent(), target)
-	}
+	c.noteLink(string(reply.GetData()))
 	return reply.GetData(), cmp.Or(c.fs.paths.revalidateToShow(c, n), err)
 }

@@ -36,8 +36,14 @@ type node struct {
 
 	rightsShown   atomic.Pointer[wire.Attr] // in the last reply
 	rightsInDoubt atomic.Uint32             // changes of those that the kernel may have missed; see settleRights
+	askers        atomic.Int32              // children whose stats the mount has yet to answer; see awaitRights
+	doubting      sync.Mutex                // held to add to those, and by dropACLs
+	searchedFor   atomic.Uint32             // see amongHolders
+	gaveACL       atomic.Bool               // the kernel has asked for one, and would keep it
+	lister        atomic.Uint32             // the thread that opened a directory, when no other had it open
 
-	lostCapabilities atomic.Bool // they were removed, and no change of attributes has followed
+	writtenBy        atomic.Uint32 // the thread that last wrote to it
+	lostCapabilities atomic.Bool   // they were removed, and no change of attributes has followed
 
 	mapping sync.Mutex                  // held to change the next two
 	mappers int                         // opens through which it could be mapped for writing

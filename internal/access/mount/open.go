@@ -22,6 +22,7 @@ type openFile struct {
 	*files.Handle
 	node     *node
 	opener   thread
+	process  uint32 // the opener's, if it is mappable, since the thread may end
 	uid      uint32 // of its opener
 	writable bool
 	appends  bool
@@ -33,10 +34,9 @@ type openFile struct {
 	atEnd      atomic.Bool // the last read found nothing
 	staleStat  atomic.Bool // a stat of the file has had a possibly stale answer since this open
 	refused    pagecache.Refusal
-	emptying   atomic.Bool              // its open truncates, and may not have returned
-	locked     atomic.Bool              // a lock has been asked for through it
-	lockFile   atomic.Pointer[lockFile] // the last exclusive one of the whole file
-	lockNote   atomic.Pointer[string]   // see lockNotes
+	emptying   atomic.Bool // its open truncates, and may not have returned
+	locked     atomic.Bool // a lock has been asked for through it
+	held       heldLocks   // those that are exclusive
 	lastWriter atomic.Pointer[writerSeen]
 	releasing  atomic.Bool                    // the kernel has let go of it
 	released   chan struct{}                  // closed once its locks have gone too
@@ -104,6 +104,7 @@ func (l *live) open(c *call, flags uint32) (_ file, _ caching, err error) {
 		return nil, caching{}, err
 	}
 	f.direct.Store(f.bypassesCache(c, flags))
+	c.inKernel(f.node).dropACLs()
 	if f.writable && !f.direct.Load() {
 		f.node.cache.AwaitCuts(c.inKernel(f.node))
 	}
@@ -155,6 +156,9 @@ func newOpenFile(c *call, n *node, handle *files.Handle, kernelFlags uint32) *op
 	f := &openFile{
 		Handle: handle, node: n, opener: c.from.Pid, uid: c.from.Uid, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
 		appends: kernelFlags&unix.O_APPEND != 0, released: make(chan struct{}),
+	}
+	if f.mappable {
+		f.process, _ = c.thread().Process()
 	}
 	f.losses = fs.router.Leases().Losses().Mark()
 	fs.untold.take(c.from.Pid) // the handle has it
@@ -215,7 +219,7 @@ func (fs *fileSystem) forgetOpen(f *openFile) {
 	}
 	if f.locked.Load() {
 		fs.locks.locked.remove(f)
-		f.removeLockNote()
+		fs.locks.letGo(f, func(*lockFile) bool { return true })
 		f.node.lockers.Add(-1)
 	}
 	close(f.released)

@@ -144,8 +144,7 @@ func (dir *pastNode) list(c *call, name string) (listed []history.File, stale bo
 	case err != nil:
 		return nil, false, err
 	case dir.view == viewDeleted && name == "":
-		listed, _ = history.RemovedWith(dir.File, d.LastRemoved())
-		return listed, d.Stale, nil
+		return history.ListRemoved(dir.File, d.LastRemoved()), d.Stale, nil
 	case dir.view == viewDeleted:
 		return d.LastRemoved(), d.Stale, nil
 	case d.Covers(dir.at) != nil: // an empty listing would be a wrong answer

@@ -11,7 +11,7 @@ import (
 // whatever the mount answers. Other machines may by then have seen the new size, so a stat
 // waits until the kernel has it too.
 
-// takenIn is how long the caller is given to wake up and pass the new size to the kernel. FUSE
+// takenIn is how long the caller is given to wake up and pass the new size to the kernel, and longer if it lacks a processor. FUSE
 // does not say when it has, unless the same thread sends another request.
 const takenIn = 20 * time.Millisecond
 
@@ -29,7 +29,16 @@ func (k kernelInode) beginResize(waitsForPages bool) (answered func()) {
 	k.n.starvation.Resizing(waitsForPages)
 	r.over, r.end = context.WithCancel(context.Background())
 	k.n.resizing.Store(r)
-	return func() { time.AfterFunc(takenIn, r.end) }
+	replied, thread := k.Replied(), k.c.thread()
+	return func() {
+		time.AfterFunc(takenIn, func() {
+			defer r.end()
+			if replied != nil && r.over.Err() == nil {
+				<-replied
+				thread.AwaitRun(imposedWithin)
+			}
+		})
+	}
 }
 
 func (k kernelInode) awaitResize() error {

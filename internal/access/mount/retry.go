@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -70,20 +71,42 @@ func (m *namer) lookUpAgain(c *call, dir *node, name string, found *wire.Attr) *
 
 // changeByName sends a change of attributes. If the thread has just come by a name, and the file has since been overwritten,
 // that fails with ESTALE, and the kernel follows the path again. A path through /proc leads back to the file, but with no look-up.
-func (m *namer) changeByName(c *call, n *node, send func(byName bool, last *wire.LastName) error) error {
+// The kernel does that only once, so a last try follows the name by itself, and may change another file than the node's.
+func (m *namer) changeByName(c *call, n *node, send func(file *wire.Ref, byName bool, last *wire.LastName) error) error {
 	seen := m.sightings.Last(c.from.Pid)
 	byName := (seen.Node == n.ID || c.from.Pid == 0) && (n.open.empty() || c.systemCall().ChangesAttrsOfPath())
-	var last *wire.LastName
-	// Only the name shows that one of several links was overwritten. It is refused for a removal too, which a last try must not be.
-	if byName && c.from.Pid != 0 && n.Attr.Load().Nlink > 1 && !m.isLastTryToChange(c) {
-		last = &wire.LastName{Dir: seen.Dir.Ino, Name: []byte(seen.Name)}
+	named := byName && c.from.Pid != 0
+	isLast := named && m.isLastTryToChange(c)
+	follows := isLast && c.systemCall().ChangesAttrsOfPath()
+	// Only the name shows that one of several links was overwritten. It is refused for a removal too.
+	lastName := func(a *wire.Attr) *wire.LastName {
+		if named && a.Nlink > 1 && (!isLast || follows) {
+			return &wire.LastName{Dir: seen.Dir.Ino, Name: []byte(seen.Name)}
+		}
+		return nil
 	}
 	if c.from.Pid != 0 {
 		m.retries.End(c.from.Pid)
 	}
-	err := send(byName, last)
+	file := n.ref()
+	err := send(file, byName, lastName(n.Attr.Load()))
+	for began := time.Now(); follows && errors.Is(err, wire.Gone) && time.Since(began) < followNameFor; {
+		lookup := &wire.Lookup{Dir: whole(seen.Dir).ref(), Names: [][]byte{[]byte(seen.Name)}}
+		found, failure := c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: &wire.Request_Lookup{Lookup: lookup}})
+		if failure != nil {
+			return inDir(failure)
+		}
+		if a := found.Attr; a.Ino == file.Ino || a.Mode&unix.S_IFMT != unix.S_IFREG {
+			break
+		}
+		file = found.Attr.Ref()
+		err = send(file, true, lastName(found.Attr))
+	}
 	if errors.Is(err, wire.Gone) {
 		m.sightings.Forget(c.from.Pid)
 	}
 	return m.changeError(c, err)
 }
+
+// followNameFor bounds a change's race with those who keep overwriting its file.
+const followNameFor = time.Minute

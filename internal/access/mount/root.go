@@ -33,6 +33,9 @@ func findRoot(ctx context.Context, o Options) (*wire.Attr, *stalePath, error) {
 	if errors.Is(err, wire.ReadOnly) { // the last resort, since the mount is of no use if the directory proves to have been replaced
 		reply, err = o.Router.Do(ctx, find)
 	}
+	if errors.Is(err, wire.StaleRefused) && o.AskUnrefused != nil { // no program is shown this answer
+		reply, err = o.AskUnrefused(ctx, find)
+	}
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("cannot mount the grid's %s: %w; check --subdir", o.Root, err)

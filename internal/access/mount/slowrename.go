@@ -12,7 +12,8 @@ import (
 
 // During a rename the kernel holds both directories' locks, and the one lock for all of the mount's moves between
 // directories. The save that comes first may wait minutes for a copy. So such a rename is answered with ESTALE,
-// and waits in the first look-up of the kernel's second try, which comes before those locks unless both paths are bare names.
+// and waits in the first request of the kernel's second try. That comes before those locks, unless both paths are bare
+// names and the kernel checks no permissions.
 
 // slowSave outlasts a failover, after which a rename may need its second try for a path that has changed.
 const slowSave = 6 * time.Second
@@ -42,10 +43,11 @@ func (l liveChanges) saveOrStartAgain(c *call, n *node) error {
 	return errno(unix.ESTALE)
 }
 
-// awaitSlowSave comes before a look-up. If the save fails, the rename will hear of that from the file's writers.
+// awaitSlowSave comes before a look-up or a stat. If the save fails, the rename will hear of that from the file's writers.
 func (m *namer) awaitSlowSave(c *call) {
 	slow, ok := m.slowRenames.Of(c.from.Pid)
 	if ok && m.slowRenames.End(c.from.Pid) && slow.call == c.systemCall() {
+		c.patience = untilKilled
 		_ = c.fs.engine.SaveBeforeChange(c, slow.ino)
 		m.retries.Begin(c.from.Pid, slow.call, nodes.NoName, nodes.RetryLife)
 	}

@@ -18,7 +18,7 @@ func (f *openFile) coverDatabase(c *call, lock *wire.Lock) error {
 	if !lock.OpensWALIndex(index) {
 		return nil
 	}
-	database, guard := strings.TrimSuffix(index, wire.WALIndexSuffix), f.Guard(lock.Owner, false)
+	database, guard := strings.TrimSuffix(index, wire.WALIndexSuffix), f.Guard(lock.Owner, false, false)
 	for _, other := range slices.Concat(c.fs.writable.list(), c.fs.locks.locked.list()) {
 		name, dir := other.node.lastName(), other.node.nameIn.Load()
 		if name != database && name != database+"-wal" || dir == nil || dir.Ino != f.node.nameIn.Load().Ino || other.releasing.Load() {

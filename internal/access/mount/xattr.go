@@ -21,6 +21,17 @@ const (
 	staleXattr      = wire.StateXattrs + "stale"
 )
 
+// usualName translates the second name of an attribute that shows a file's state.
+func usualName(name string) string {
+	if rest, ok := strings.CutPrefix(name, wire.OpenStateXattrs); ok {
+		switch usual := wire.StateXattrs + rest; usual {
+		case generationXattr, sitesXattr, staleXattr:
+			return usual
+		}
+	}
+	return name
+}
+
 func showsState(name string) bool {
 	return strings.HasPrefix(name, wire.StateXattrs) && name != wire.WriteBehindXattr
 }
@@ -50,6 +61,7 @@ func (l *live) getXattr(c *call, name string, room int) (value []byte, err error
 		value, err = getState(c, n, name)
 	} else {
 		value, err = getStoredXattr(c, n, name)
+		c.inKernel(n).beforeXattr(name)
 	}
 	return value, cmp.Or(c.fs.paths.revalidateToShow(c, n), err)
 }
@@ -144,8 +156,8 @@ func (l liveChanges) setXattr(c *call, name string, set *wire.SetXattr) (err err
 	if fs.removesNothing(caller, set) {
 		return nil
 	}
-	return fs.names.changeByName(c, n, func(byName bool, last *wire.LastName) error {
-		set.ByName, set.LastName = byName, last
+	return fs.names.changeByName(c, n, func(file *wire.Ref, byName bool, last *wire.LastName) error {
+		set.File, set.ByName, set.LastName = file, byName, last
 		return fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
 			_, err := fs.router.Do(c, &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: set}})
 			return err

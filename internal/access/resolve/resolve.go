@@ -112,6 +112,12 @@ func Absent(err error) bool {
 	}
 }
 
+// Vanished reports whether an error says for certain that something is no longer where it was found.
+// A tree may have been replaced on the way to it, so only a new look says whether its path leads to nothing.
+func Vanished(err error) bool {
+	return (errors.Is(err, wire.NotFound) || errors.Is(err, wire.Gone)) && !errors.Is(err, client.ErrStale) && !errors.Is(err, client.ErrUnknownOutcome)
+}
+
 // Follow takes all the links out of a path.
 func Follow(ctx context.Context, from *client.Dir, p string) (string, error) {
 	for range maxSymlinks + 1 {

@@ -135,7 +135,11 @@ func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, er
 		return nil, err
 	}
 	ctx, stop := gateway.WhileValid(ctx, v.Cred)
-	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.Client, root: v.Terms.Root, user: v.User, body: body, staleBefore: v.Client.StaleAnswers()}
+	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.Client, root: v.Terms.Root, user: v.User, body: body}
+	if !x.reads() {
+		x.grid.AwaitCurrent(ctx) // first, since other requests' flagged answers in a failover are not this one's
+	}
+	x.staleBefore = v.Client.StaleAnswers()
 	x.privileged = v.Cred.Identity().Role != auth.RoleUser
 	x.presigned, x.refusesStale, x.staleReads = signature.kind == presigned, refusesStale(c, v.Terms), &s.staleReads
 	x.atEnd(func() {
@@ -218,6 +222,9 @@ func answer[T any](ctx context.Context, do func(*exchange) (T, error)) (result T
 		return result, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	var done T
+	if x.grid != nil && !x.reads() {
+		x.grid.AwaitCurrent(x.ctx)
+	}
 	err := x.ctx.Err()
 	if err == nil {
 		done, err = do(x)

@@ -54,10 +54,7 @@ func (x *exchange) open(bucketName, key string, conditions vgw.PreConditions) (*
 		return nil, x.ifAbsent(err, s3err.ErrNoSuchKey)
 	}
 	if x.shows(o) && o.info.Stale() {
-		x.staleReads.NoteLook(x.user, x.pathOf(bucketName, key), o.info)
-		if entry, err := bucket.Lstat(x.ctx, key); err == nil { // otherwise a link is taken for a newcomer
-			x.staleReads.NoteLink(x.user, x.pathOf(bucketName, key), entry)
-		}
+		x.noteFlagged(bucket, bucketName, key, o.info)
 	}
 	// HTTP's dates have whole seconds, and an object is unmodified since its own date.
 	if since := conditions.IfUnmodeSince; since != nil {
@@ -75,6 +72,13 @@ func (x *exchange) open(bucketName, key string, conditions vgw.PreConditions) (*
 		x.staleReads.NoteLook(x.user, x.pathOf(bucketName, key), o.info)
 	}
 	return o, nil
+}
+
+func (x *exchange) noteFlagged(bucket *client.Dir, bucketName, key string, info *client.Info) {
+	x.staleReads.NoteLook(x.user, x.pathOf(bucketName, key), info)
+	if entry, err := bucket.Lstat(x.ctx, key); err == nil { // otherwise a link is taken for a newcomer
+		x.staleReads.NoteLink(x.user, x.pathOf(bucketName, key), entry)
+	}
 }
 
 // shows reports whether the answer will tell of a file, so that a DELETE may follow on the strength of it.

@@ -20,7 +20,12 @@ import (
 type guards map[int]*treecopy.Guard
 
 // guardsOf leaves out the folders that are above the destination too.
-func (x *exchange) guardsOf(source *object, fromBucket, fromKey, toBucket, toKey string) (guards, error) {
+func (x *exchange) guardsOf(source *object, fromBucket, fromKey, toBucket, toKey string) (_ guards, err error) {
+	defer func() {
+		if resolve.Vanished(err) { // the source was there, and its key may have another object by now
+			err = errSourceChanged
+		}
+	}()
 	found := guards{}
 	add := func(height int, entry *client.Entry) error {
 		guard, err := treecopy.GuardOf(x.ctx, entry)

@@ -54,7 +54,7 @@ func (x *exchange) list(bucketName, prefix, delimiter, after string, most int32,
 	if err != nil {
 		return nil, err
 	}
-	w, err := x.walk(bucket, prefix, delimiter, after, int(most))
+	w, err := x.walk(bucketName, prefix, delimiter, after, int(most))
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,17 @@ func (x *exchange) list(bucketName, prefix, delimiter, after string, most int32,
 			p.objects[i].Owner = &types.Owner{ID: new(strconv.Itoa(o.info.UID()))}
 		}
 	})
-	return p, cmp.Or(failures...)
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
+	}
+	if x.isStale() && !x.refusesStale { // a DELETE may follow on the strength of it
+		inParallel(len(w.keys), func(i int) {
+			if info := w.entries[i].Info(); info.Stale() && info.Mode().IsRegular() {
+				x.noteFlagged(bucket, bucketName, w.keys[i], info)
+			}
+		})
+	}
+	return p, nil
 }
 
 func (backend) ListObjects(ctx context.Context, in *awss3.ListObjectsInput) (s3response.ListObjectsResult, error) {

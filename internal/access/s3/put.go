@@ -213,7 +213,7 @@ func (x *exchange) isOntoItself(fromBucket, fromKey, toBucket, toKey string) (bo
 	return false, invalid("the source and the destination are one object, through a symbolic link")
 }
 
-var errSourceChanged = slowDown("the object keeps changing as it is copied onto itself; try again")
+var errSourceChanged = slowDown("the object keeps changing as it is copied; try again")
 
 func (backend) CopyObject(ctx context.Context, in s3response.CopyObjectInput) (s3response.CopyObjectOutput, error) {
 	return answer(ctx, func(x *exchange) (out s3response.CopyObjectOutput, err error) {

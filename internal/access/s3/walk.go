@@ -38,24 +38,66 @@ type walk struct {
 	truncated bool
 }
 
-func (x *exchange) walk(bucket *client.Dir, prefix, delimiter, after string, most int) (*walk, error) {
+func (x *exchange) walk(bucketName, prefix, delimiter, after string, most int) (*walk, error) {
 	w := &walk{x: x, prefix: prefix, delimiter: delimiter, after: after, room: min(most, maxListed), deadline: time.Now().Add(walkLimit)}
+	bucket, err := x.bucket(bucketName)
 	base := prefix[:strings.LastIndex(prefix, "/")+1]
-	if most <= 0 || base != "" && !isPath(base) {
-		return w, nil
+	if err != nil || most <= 0 || base != "" && !isPath(base) {
+		return w, err
 	}
-	if base == "" {
-		return w, w.contents(bucket, "")
-	}
-	top, err := x.lookUp(bucket, strings.TrimSuffix(base, "/"))
-	switch {
-	case x.isAbsent(err) || err == nil && !top.Info().IsDir():
-		return w, nil
-	case err != nil:
+	listed, err := bucket.Lstat(x.ctx, ".")
+	if err != nil {
 		return nil, err
 	}
-	x.note(top.Info())
-	return w, w.folder(top, base)
+	return w, w.unreplaced(listed, func() error { return w.below(bucket, base) }, func() (_ *client.Info, err error) {
+		if bucket, err = x.tree().OpenDir(x.ctx, bucketName); err != nil {
+			return nil, err
+		}
+		return bucket.Lstat(x.ctx, ".")
+	})
+}
+
+// below lists the directory of a bucket whose keys begin with base.
+func (w *walk) below(bucket *client.Dir, base string) error {
+	if base == "" {
+		return w.contents(bucket, "")
+	}
+	find := func() (*client.Entry, error) { return w.x.lookUp(bucket, strings.TrimSuffix(base, "/")) }
+	top, err := find()
+	switch {
+	case w.x.isAbsent(err) || err == nil && !top.Info().IsDir():
+		return nil
+	case err != nil:
+		return err
+	}
+	w.x.note(top.Info())
+	return w.folder(top, base, find)
+}
+
+// unreplaced lists a directory, and then finds what has its name. A tree that is replaced in one step is
+// emptied afterwards, so if that is another directory, what was listed is taken back and that one is listed.
+func (w *walk) unreplaced(listed *client.Info, list func() error, find func() (*client.Info, error)) error {
+	for before := *w; time.Now().Before(w.deadline); *w = before {
+		outcome := list()
+		if outcome != nil && !w.x.isAbsent(outcome) {
+			return outcome
+		}
+		now, err := find()
+		if w.x.isAbsent(err) {
+			return outcome
+		} else if err != nil {
+			return err
+		}
+		if w.x.note(now); !now.IsDir() || now.Inode() == listed.Inode() {
+			return outcome
+		}
+		listed = now
+	}
+	return tooLongAWalk()
+}
+
+func tooLongAWalk() error {
+	return slowDown(`the listing passes over too many files; give a longer prefix, or the delimiter "/"`)
 }
 
 // commonPrefix returns what a key is rolled up into, if it is.
@@ -88,11 +130,20 @@ func (w *walk) add(key string, entry *client.Entry) {
 	w.room--
 }
 
-// folder lists a directory, whose key ends in a slash, and what is in it.
-func (w *walk) folder(entry *client.Entry, key string) error {
+// folder lists a directory, whose key ends in a slash, and what is in it. With find it looks the name up again.
+func (w *walk) folder(entry *client.Entry, key string, find func() (*client.Entry, error)) error {
 	if key <= w.after && !strings.HasPrefix(w.after, key) {
 		return nil
 	}
+	return w.unreplaced(entry.Info(), func() error { return w.enter(entry, key) }, func() (_ *client.Info, err error) {
+		if entry, err = find(); err != nil {
+			return nil, err
+		}
+		return entry.Info(), nil
+	})
+}
+
+func (w *walk) enter(entry *client.Entry, key string) error {
 	dir, err := entry.Dir(w.x.ctx)
 	if err != nil {
 		return err
@@ -154,13 +205,13 @@ func (w *walk) contents(dir *client.Dir, base string) error {
 // mirrors a listing deletes what the listing lacks.
 func (w *walk) visit(dir *client.Dir, info *client.Info, key string) (err error) {
 	if time.Now().After(w.deadline) {
-		return slowDown(`the listing passes over too many files; give a longer prefix, or the delimiter "/"`)
+		return tooLongAWalk()
 	}
 	w.x.note(info)
 	entry := dir.Entry(info)
 	switch _, rolled := commonPrefix(key, w.prefix, w.delimiter); {
 	case info.IsDir() && !rolled:
-		err = w.folder(entry, key)
+		err = w.folder(entry, key, func() (*client.Entry, error) { return dir.Lookup(w.x.ctx, info.Name()) })
 	case info.IsDir(), info.Mode().IsRegular():
 		w.add(key, entry)
 	case info.Type() == fs.ModeSymlink && key > w.after: // one to a directory could lead round in a circle

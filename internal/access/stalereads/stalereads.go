@@ -184,6 +184,14 @@ func (l *Log) Doubts(who, path string) bool {
 	return doubted
 }
 
+// DoubtsAny reports whether Doubts holds for any path.
+func (l *Log) DoubtsAny(who string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	u := l.find(who)
+	return u != nil && (len(u.given) > 0 || u.overflowed)
+}
+
 // WasFile reports whether a path is known to have been shown to a user, flagged, as a file.
 func (l *Log) WasFile(who, path string) (known bool) {
 	l.mu.Lock()

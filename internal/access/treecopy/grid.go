@@ -88,6 +88,11 @@ func (d *gridDir) find(ctx context.Context, name string) (file, error) {
 	return d.fileOf(d.Lookup(ctx, name))
 }
 
+func (d *gridDir) isAtItsPath(ctx context.Context) (bool, error) {
+	named, err := d.OpenDir(ctx, d.Path())
+	return err == nil && named.Same(d.Dir), err
+}
+
 func (d *gridDir) listed(_ context.Context, seen *info) (file, error) {
 	return gridFile{d.Dir, d.Entry(seen.onGrid)}, nil
 }

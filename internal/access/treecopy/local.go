@@ -22,7 +22,7 @@ import (
 
 type localSide struct{ *Options }
 
-func (s localSide) openDir(_ context.Context, path string) (dir, error) {
+func (s localSide) openDir(ctx context.Context, path string) (dir, error) {
 	fd, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
@@ -31,7 +31,12 @@ func (s localSide) openDir(_ context.Context, path string) (dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	return localDir{f}, nil
+	d := localDir{self: f}
+	d.fullPath, _ = os.Readlink(f.procPath())
+	if same, _ := d.isAtItsPath(ctx); !same { // as if the user may not search what is above the working directory
+		d.fullPath = ""
+	}
+	return d, nil
 }
 
 func (localSide) resolve(_ context.Context, path string) (string, error) {
@@ -42,7 +47,21 @@ func (localSide) resolve(_ context.Context, path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
-type localDir struct{ self *localFile }
+type localDir struct {
+	self     *localFile
+	fullPath string // empty unless it is from openDir, and could be reached from the root then
+}
+
+func (d localDir) isAtItsPath(context.Context) (bool, error) {
+	if d.fullPath == "" {
+		return true, nil
+	}
+	var s unix.Stat_t
+	if err := unix.Stat(d.fullPath, &s); err != nil {
+		return false, d.self.failure("stat", err)
+	}
+	return localInfo("", &s).id == d.self.stat.id, nil
+}
 
 func (d localDir) pathOf(name string) string { return strings.TrimRight(d.self.path, "/") + "/" + name }
 
@@ -288,7 +307,7 @@ func (d localDir) mkdir(_ context.Context, name string, mode fs.FileMode, mark s
 		return nil, err
 	}
 	if mark != "" {
-		marker, err := localDir{f}.open(markPrefix+mark, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+		marker, err := localDir{self: f}.open(markPrefix+mark, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
 		if err != nil {
 			f.close()
 			return nil, err

@@ -214,6 +214,9 @@ func (f *localFile) checkFlag(fd int) error {
 	if errors.Is(err, unix.EBADF) { // it has O_PATH
 		_, err = unix.Getxattr(f.procPath(), flag, value)
 	}
+	if errors.Is(err, unix.EACCES) {
+		_, err = unix.Getxattr(f.procPath(), wire.OpenStateXattrs+"stale", value)
+	}
 	if err == nil && value[0] == '1' {
 		err = f.side.Stale()
 	}
@@ -225,7 +228,7 @@ func (f *localFile) enter(context.Context) (dir, error) {
 	if err != nil {
 		return nil, f.failure("open", err)
 	}
-	return localDir{&localFile{fd: fd, path: f.path, stat: f.stat, side: f.side}}, nil
+	return localDir{self: &localFile{fd: fd, path: f.path, stat: f.stat, side: f.side}}, nil
 }
 
 func (f *localFile) set(_ context.Context, change client.Attrs) error {

@@ -26,6 +26,8 @@ type dir interface {
 	find(ctx context.Context, name string) (file, error)
 	// listed is find, but may spare the look-up by returning the file as list saw it.
 	listed(ctx context.Context, seen *info) (file, error)
+	// isAtItsPath is for a directory from openDir. That path has no links, since to point one elsewhere empties nothing.
+	isAtItsPath(ctx context.Context) (bool, error)
 
 	// refuses returns the properties that a file made here is sure not to be given.
 	refuses(ctx context.Context, want attrs) (Properties, error)

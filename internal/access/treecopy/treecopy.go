@@ -80,7 +80,7 @@ type Options struct {
 // ErrSkip is for Options.Admit to leave out a source, when it is found, without that being a failure.
 var ErrSkip = errors.New("skip this file")
 
-// ErrNotWhole is the failure of Options.Whole.
+// ErrNotWhole is the failure of Options.Whole, and of any copy whose source directory is replaced.
 var ErrNotWhole = errors.New("it changed during the copy")
 
 var errChanged = errors.New("it was replaced during the copy")

@@ -31,6 +31,8 @@ type entry struct {
 
 	target string // for a source that is a symbolic link, what its copy is to have in place of its text
 
+	entered *entered // for a source, the nearest directory that is being read
+
 	// For a destination:
 	work      *ownWork    // nil unless it is in a tree that this copy made
 	forbidden fs.FileMode // the permissions that its directory's default ACL withholds
@@ -54,6 +56,44 @@ func (e entry) sure() error {
 		return fmt.Errorf("%s was not replaced: %w", e.path, client.ErrStale)
 	}
 	return nil
+}
+
+// entered is a source directory, by the name under which it was found.
+type entered struct {
+	entry
+	id fileID
+}
+
+// check fails unless a directory still has its name, and at the top its whole path.
+// A tree that has been replaced is emptied, so its listing no longer says what the source has.
+func (e *entered) check(ctx context.Context) error {
+	same, err := e.isNamed(ctx)
+	if !same && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		return fmt.Errorf("%s was replaced or moved: %w", e.path, ErrNotWhole)
+	}
+	return err
+}
+
+func (e *entered) isNamed(ctx context.Context) (bool, error) {
+	if e.depth == 0 {
+		if same, err := e.dir.isAtItsPath(ctx); !same {
+			return false, err
+		}
+	}
+	f, err := e.dir.find(ctx, e.name)
+	if err != nil {
+		return false, err
+	}
+	defer f.close()
+	return f.info().id == e.id, nil
+}
+
+// checkAll is for a step that cannot wait for those above to be checked in their turn.
+func (e *entered) checkAll(ctx context.Context) (err error) {
+	for ; e != nil && err == nil; e = e.entered {
+		err = e.check(ctx)
+	}
+	return err
 }
 
 // ownWork is a tree that this copy made, in this run or an earlier one. Its top has a mark
@@ -284,6 +324,7 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 	}
 	defer source.close()
 	before := self.info()
+	from.entered = &entered{from, before.id}
 	want, err := j.attrsFor(ctx, self, from, to)
 	mark := ""
 	if j.resumable && to.work == nil {
@@ -310,6 +351,8 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 	children.Wait()
 	if err == nil && j.Whole {
 		err = j.checkWhole(ctx, from, source, before)
+	} else if err == nil {
+		err = from.entered.check(ctx)
 	}
 	if err != nil || ctx.Err() != nil {
 		if dest.settled && dest.final != nil {
@@ -493,6 +536,11 @@ func (j *Job) merge(ctx context.Context, children *sync.WaitGroup, from entry, s
 		if err != nil {
 			return err
 		}
+		if j.Delete && there != nil && there.name < i.name {
+			if err := from.entered.checkAll(ctx); err != nil {
+				return err
+			}
+		}
 		for there != nil && there.name < i.name {
 			extra()
 		}
@@ -506,6 +554,11 @@ func (j *Job) merge(ctx context.Context, children *sync.WaitGroup, from entry, s
 		}
 		if !j.excluded.match(to.below, i) && !isMark(i) {
 			j.start(ctx, children, from.child(source, i.name, i), to)
+		}
+	}
+	if j.Delete && there != nil {
+		if err := from.entered.checkAll(ctx); err != nil {
+			return err
 		}
 	}
 	for (j.Delete || tidies) && there != nil {

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"path"
+	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/twinfs/twinfs/internal/client/storeclient"
@@ -21,6 +24,8 @@ type comparison struct {
 	then, now kv.Reader
 	stores    *storeclient.Client // nil if contents are not wanted
 	send      func(*wire.Salvaged) error
+
+	sentDirs sync.Map // of paths
 }
 
 // named returns an inode, or nil if it has no name.
@@ -54,16 +59,16 @@ func sameName(a, b *namespace.File) bool { return a.Parent == b.Parent && a.Name
 
 // compareRemoved is for a file that only the grid still has.
 func (c *comparison) compareRemoved(ctx context.Context, is *namespace.File) error {
-	path := []byte(namespace.Path(c.now, is.Attr.Ino))
 	switch successor, err := namespace.Namesake(c.then, is); {
 	case err != nil:
 		return err
 	case successor == nil:
-		return c.send(&wire.Salvaged{File: &wire.DivergedFile{Change: wire.DivergedFile_REMOVED, Path: path, Attr: is.Attr}, End: true})
+		return c.send(&wire.Salvaged{File: &wire.DivergedFile{Change: wire.DivergedFile_REMOVED, Path: []byte(namespace.Path(c.now, is.Attr.Ino)), Attr: is.Attr}, End: true})
 	case sameName(successor, is):
 		return nil // which is listed in its turn
 	default: // it is listed under another of its names
-		return c.sendFile(ctx, &wire.DivergedFile{Change: wire.DivergedFile_CHANGED, Path: path}, successor)
+		successor.Parent = is.Parent
+		return c.sendFile(ctx, &wire.DivergedFile{Change: wire.DivergedFile_CHANGED, Path: []byte(path.Join(namespace.Path(c.then, is.Parent), is.Name))}, successor)
 	}
 }
 
@@ -102,7 +107,8 @@ func (c *comparison) compareNamed(ctx context.Context, was, is *namespace.File) 
 
 func (c *comparison) sendFile(ctx context.Context, file *wire.DivergedFile, was *namespace.File) error {
 	file.Attr, file.Target = was.Attr, was.Target
-	if err := c.disown(file); err != nil {
+	file.Attr.Mode = was.BareMode
+	if err := errors.Join(c.disown(file), c.addDirs(file, was)); err != nil {
 		return err
 	}
 	if c.stores == nil || !was.Regular() || !recoverable(file) {
@@ -113,6 +119,44 @@ func (c *comparison) sendFile(ctx context.Context, file *wire.DivergedFile, was 
 	}
 	// If it was the stream that failed, this fails too.
 	return c.send(&wire.Salvaged{End: true, Failure: wire.FailureOf(c.sendContents(ctx, was))})
+}
+
+// addDirs describes the directories that guarded a file.
+func (c *comparison) addDirs(file *wire.DivergedFile, was *namespace.File) error {
+	if c.stores == nil || !recoverable(file) {
+		return nil
+	}
+	ino, at := was.Parent, path.Dir(string(file.Path))
+	earlier := strings.HasPrefix(at, c.earlierDir()+"/")
+	if was.Attr.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		ino, at = was.Attr.Ino, string(file.Path)
+	} else if earlier {
+		at = path.Dir(at)
+	}
+	for ; ino != wire.RootIno && path.Dir(at) != at; at = path.Dir(at) {
+		if _, sent := c.sentDirs.LoadOrStore(at, true); sent {
+			break
+		}
+		dir := &wire.DivergedFile{Attr: &wire.Attr{Uid: file.Attr.Uid, Gid: file.Attr.Gid}}
+		if file.Dirs = append(file.Dirs, dir); len(file.Dirs) == 1 { // all their paths might not fit in a message
+			dir.Path = []byte(at)
+		}
+		old, err := namespace.Inspect(c.then, ino)
+		if errors.Is(err, wire.Gone) { // nothing shows whom it let in
+			break
+		} else if err != nil {
+			return err
+		}
+		dir.Attr = &wire.Attr{Mode: old.BareMode, Uid: old.Attr.Uid, Gid: old.Attr.Gid}
+		if earlier {
+			dir.Attr.Mode &^= notOwners
+		}
+		if err := c.disown(dir); err != nil {
+			return err
+		}
+		ino = old.Parent
+	}
+	return nil
 }
 
 // disown gives a file to root if its owner or group is not the grid's account of that number. Accounts have only

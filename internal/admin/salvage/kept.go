@@ -15,7 +15,18 @@ import (
 )
 
 // earlierDir is put before the paths of contents that had no name any more, which other files may have taken.
-const earlierDir = "/.twinfs-earlier"
+// It gets a number if the history has that name itself.
+func (c *comparison) earlierDir() string {
+	const usual = ".twinfs-earlier"
+	for i, name := 2, usual; ; i, name = i+1, fmt.Sprint(usual, "-", i) {
+		if taken, _ := namespace.Namesake(c.then, &namespace.File{Parent: wire.RootIno, Name: name}); taken == nil {
+			return "/" + name
+		}
+	}
+}
+
+// notOwners are the rights that nothing below earlierDir gives. The last modes do not say whom its directories let in at the time.
+const notOwners = 0o077
 
 // compareKept sends the contents that a trash, a version or a snapshot kept, unless the grid has them for that file.
 func (c *comparison) compareKept(ctx context.Context, ino uint64, was, is *namespace.File) error {
@@ -37,7 +48,8 @@ func (c *comparison) compareKept(ctx context.Context, ino uint64, was, is *names
 			continue
 		}
 		known[sum] = true
-		name := path.Join(earlierDir, strings.TrimSuffix(namespace.Path(c.then, ino), " (deleted)"))
+		f.BareMode &^= notOwners
+		name := path.Join(c.earlierDir(), strings.TrimSuffix(namespace.Path(c.then, ino), " (deleted)"))
 		label := fmt.Sprintf("%s-%d-%d", time.Unix(0, f.Attr.Mtime).UTC().Format("2006-01-02T15.04.05Z"), ino, f.Attr.Generation)
 		if err := c.sendFile(ctx, &wire.DivergedFile{Change: wire.DivergedFile_NEW, Path: []byte(path.Join(name, label))}, f); err != nil {
 			return err

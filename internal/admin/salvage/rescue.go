@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -17,14 +18,16 @@ import (
 type Destination interface {
 	// Create fails if the name exists.
 	Create(name string) (File, error)
+	// MkdirAll fails if any part of the name is a symbolic link. Other calls name only such a directory, or what is in it.
 	MkdirAll(name string, perm fs.FileMode) error
 	Symlink(target, name string) error
 	// Rename fails if the new name exists.
 	Rename(oldName, newName string) error
 	Remove(name string) error
-	Chown(name string, uid, gid int) error
 	Chmod(name string, mode fs.FileMode) error
-	Chtimes(name string, atime, mtime time.Time) error
+	// Lchown and Lchtimes change a symbolic link itself.
+	Lchown(name string, uid, gid int) error
+	Lchtimes(name string, atime, mtime time.Time) error
 }
 
 // A File is a recovered file that is being written.
@@ -37,11 +40,14 @@ type File interface {
 
 // A rescue is one file on its way to the destination.
 type rescue struct {
-	file *wire.DivergedFile
-	name string
-	to   Destination // nil if it is only listed
-	out  File
-	err  error
+	file  *wire.DivergedFile
+	name  string
+	under string      // the directory that stands for the grid's root
+	to    Destination // nil if it is only listed
+	out   File
+	err   error // why it was not recovered
+
+	attrErr error // why it, or a directory above it, lacks some attributes
 
 	partial string // out's name until it is whole, so that a killed command leaves nothing that looks recovered
 
@@ -98,12 +104,16 @@ func (r *rescue) finish() Item {
 	if r.out != nil {
 		r.err = r.keep(errors.Join(r.err, r.out.Close()))
 	}
+	if r.to != nil && len(r.file.Dirs) > 0 {
+		r.attrErr = cmp.Or(r.attrErr, r.guardAll())
+	}
 	attr := r.file.Attr
 	item := Item{Change: strings.ToLower(r.file.Change.String()), Path: string(r.file.Path), Size: attr.Size, UID: attr.Uid, contents: contentsOf(r.file)}
 	item.FormerOwner, item.FormerGroup = r.file.FormerOwner, r.file.FormerGroup
 	item.GridPath, item.Differs = string(r.file.GridPath), strings.Join(r.file.Differs, ", ")
-	if item.Recovered = r.to != nil && r.err == nil; r.err != nil {
-		item.Error = r.err.Error()
+	item.Recovered = r.to != nil && r.err == nil
+	if err := cmp.Or(r.err, r.attrErr); err != nil {
+		item.Error = err.Error()
 	}
 	return item
 }
@@ -111,9 +121,9 @@ func (r *rescue) finish() Item {
 // keep gives the file its name, unless it has failed. Whole contents are worth keeping without their attributes.
 func (r *rescue) keep(err error) error {
 	if err == nil {
-		attrErr := r.setAttributes()
+		r.attrErr = r.setAttributes(r.partial)
 		if err = r.to.Rename(r.partial, r.name); err == nil {
-			return attrErr
+			return nil
 		}
 	}
 	return errors.Join(err, r.to.Remove(r.partial))
@@ -127,7 +137,11 @@ func (r *rescue) complete() error {
 		if err := r.to.MkdirAll(path.Dir(r.name), 0o755); err != nil {
 			return err
 		}
-		return r.to.Symlink(string(r.file.Target), r.name)
+		if err := r.to.Symlink(string(r.file.Target), r.name); err != nil {
+			return err
+		}
+		r.attrErr = r.setAttributes(r.name)
+		return nil
 	}
 	if err := r.create(); err != nil {
 		return err
@@ -135,11 +149,45 @@ func (r *rescue) complete() error {
 	return errors.Join(r.out.Truncate(int64(r.file.Attr.Size)), r.out.Sync())
 }
 
-func (r *rescue) setAttributes() error {
+// setAttributes leaves a file private if it cannot be given to its owner, as at their quota.
+func (r *rescue) setAttributes(name string) error {
 	attr := r.file.Attr
-	// Only root can give a file away.
-	if err := r.to.Chown(r.partial, int(attr.Uid), int(attr.Gid)); err != nil && !errors.Is(err, fs.ErrPermission) {
+	err := r.chown(name, attr)
+	if err == nil && attr.Mode&syscall.S_IFMT != syscall.S_IFLNK {
+		err = r.to.Chmod(name, fs.FileMode(attr.Mode).Perm())
+	}
+	return errors.Join(err, r.to.Lchtimes(name, time.Unix(0, attr.Atime), time.Unix(0, attr.Mtime)))
+}
+
+// chown allows for a user who is not root, and so cannot give a file away.
+func (r *rescue) chown(name string, attr *wire.Attr) error {
+	if err := r.to.Lchown(name, int(attr.GetUid()), int(attr.GetGid())); !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	return errors.Join(r.to.Chmod(r.partial, fs.FileMode(attr.Mode).Perm()), r.to.Chtimes(r.partial, time.Unix(0, attr.Atime), time.Unix(0, attr.Mtime)))
+	return nil
+}
+
+// guardAll goes on past a failure, and returns the first.
+func (r *rescue) guardAll() (err error) {
+	name, made := path.Join(r.under, strings.TrimPrefix(string(r.file.Dirs[0].Path), "/")), false
+	for _, dir := range r.file.Dirs {
+		if !made {
+			failure := r.to.MkdirAll(name, 0o755)
+			err, made = cmp.Or(err, failure), failure == nil
+		}
+		if made {
+			err = cmp.Or(err, r.guard(name, dir))
+		}
+		name = path.Dir(name)
+	}
+	return err
+}
+
+// guard gives a directory its old owner and mode. Its owner keeps every right, since more files may follow.
+func (r *rescue) guard(name string, dir *wire.DivergedFile) error {
+	mode := fs.FileMode(dir.Attr.GetMode()).Perm() | 0o700
+	if dir.Attr.GetMode()&syscall.S_ISVTX != 0 {
+		mode |= fs.ModeSticky
+	}
+	return errors.Join(r.chown(name, dir.Attr), r.to.Chmod(name, mode))
 }

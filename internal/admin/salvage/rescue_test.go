@@ -3,6 +3,7 @@ package salvage
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -10,6 +11,10 @@ import (
 type folder struct{ *os.Root }
 
 func (d folder) Create(name string) (File, error) { return d.Root.Create(name) }
+
+func (d folder) Lchtimes(name string, atime, mtime time.Time) error {
+	return d.Chtimes(name, atime, mtime)
+}
 
 func TestX1263AFileHasItsNameOnlyOnceItIsWhole(t *testing.T) {
 	root, err := os.OpenRoot(t.TempDir())

@@ -112,7 +112,7 @@ type Item struct {
 	Size      uint64 `json:"size"`
 	UID       uint32 `json:"uid"`
 	Recovered bool   `json:"recovered"`
-	Error     string `json:"error,omitempty"`
+	Error     string `json:"error,omitempty"` // if it was recovered, why without some attributes
 	History   string `json:"history"`
 	GridPath  string `json:"grid_path,omitempty"` // where the grid has the file, if under another name
 	Differs   string `json:"differs,omitempty"`   // the attributes that the grid has otherwise, with commas between
@@ -190,7 +190,7 @@ func receive(stream wire.Salvage_ReadClient, to Destination, under string) (*res
 	if part.GetFile().GetAttr() == nil {
 		return nil, wire.Errorf(wire.Invalid, "the server sent contents without their file")
 	}
-	r := &rescue{file: part.File, name: path.Join(under, strings.TrimPrefix(string(part.File.Path), "/"))}
+	r := &rescue{file: part.File, under: under, name: path.Join(under, strings.TrimPrefix(string(part.File.Path), "/"))}
 	if recoverable(r.file) {
 		r.to = to
 	}

@@ -241,7 +241,7 @@ func (s *survey) voter(n config.Node) Node {
 	seen, hearer := voterIn(s.best, n.Name), s.hearerOf(n.Name)
 	isMeta := n.Role == "meta"
 	node.Silent = isMeta && s.answerOf(n.Name) == nil
-	node.InSync, node.Slow = isMeta && seen.GetInSync(), seen.GetLimping() && seen.GetHeard()
+	node.InSync, node.Slow = isMeta && seen.GetInSync(), seen.GetLimping() && hearer != nil
 	node.Journal = max(seen.GetLast().GetSeq(), voterIn(hearer, n.Name).GetLast().GetSeq())
 	node.LagMs = float64(seen.GetLagNanos()/1000) / 1000
 	switch {
@@ -250,7 +250,7 @@ func (s *survey) voter(n config.Node) Node {
 	case hearer == nil:
 		node.State = Down
 	case s.best.Serving && n.Name == s.best.Server:
-	case s.best.Serving && !seen.GetHeard():
+	case s.best.Serving && !seen.GetHeard() && !node.Slow:
 		node.State = CutOff
 	case s.best.Serving && isMeta && !node.InSync && s.leftOut(n.Site):
 		node.State = LeftOut

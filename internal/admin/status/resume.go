@@ -58,7 +58,6 @@ func (s *survey) explainReadOnly(r *Report) {
 	}
 	switch deaf, unheard := s.cutPath(o.Running); {
 	case !s.best.Serving && slices.ContainsFunc(s.answers, (*wire.Status).GetContradicted):
-		// A server of protocol 5 names none.
 		objecting := cmp.Or(human.List(s.namedBy((*wire.Status).GetObjectingStores)), "a store")
 		r.why("Most voters' disks are old or empty: a later history than any voter remembers is known to %s.", objecting)
 		r.todo("Put the voters' own disks back. If those are lost, `twinfs promote` says what going on would lose.")

@@ -33,7 +33,9 @@ const (
 	// MaxLength is the size of the largest token that is looked at.
 	MaxLength = 16 << 10
 	maxScopes = 64
-	dateStep  = time.Second // of the Date header, by which an issuer's clock is known
+	dateError = 2 * time.Second // of the Date header, by which an issuer's clock is known. It is rounded down, and takes time to come
+	// RevocationReach is how long after a revocation a token may be issued, and still be refused. Its own date is rounded down too.
+	RevocationReach = dateError + time.Second
 )
 
 // Claims is the little that can be done with a token that has not been verified.
@@ -88,10 +90,9 @@ func (v *Verifier) Verify(ctx context.Context, grid *config.Grid, raw string) (a
 	if err != nil {
 		return auth.Identity{}, refusal(err)
 	}
-	if v.Steady != nil {
-		if ahead := atIssuer.Sub(v.Steady()); ahead > dateStep { // so the token is older than a revocation would think
-			id.TokenIssued = max(id.TokenIssued-int64(ahead+dateStep), 1)
-		}
+	if v.Steady != nil { // the token may be older than a revocation would think
+		ahead := atIssuer.Sub(v.Steady()) + dateError
+		id.TokenIssued = max(id.TokenIssued-int64(max(ahead, 0)), 1)
 	}
 	return id, nil
 }

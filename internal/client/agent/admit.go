@@ -63,6 +63,8 @@ func narrow(req *wire.Request) bool {
 		op.ReadDir = &wire.ReadDir{Dir: o.GetDir(), After: o.GetAfter(), Limit: o.GetLimit(), Attrs: o.GetAttrs()}
 	case *wire.Request_Open:
 		op.Open = &wire.Open{File: op.Open.GetFile(), Read: true}
+	case *wire.Request_Save: // only to ask whether the file is safe
+		return op.Save.EqualVT(&wire.Save{File: op.Save.GetFile(), Brief: true, Restores: true})
 	case *wire.Request_SetAttr:
 		op.SetAttr = &wire.SetAttr{File: op.SetAttr.GetFile(), Change: op.SetAttr.GetChange(), ByName: op.SetAttr.GetByName()}
 	case *wire.Request_SetXattr:

@@ -96,3 +96,19 @@ func TestX3496AHistorysSignaturesCountAsGiven(t *testing.T) {
 		t.Error("what a history led to does not count as reached")
 	}
 }
+
+func TestX4301ACallerMayConfirmAFileAndSaveNothing(t *testing.T) {
+	file := &wire.Ref{Ino: 7}
+	for save, want := range map[*wire.Save]bool{
+		{File: file, Brief: true, Restores: true}:                                  true,
+		{File: file, Brief: true, Restores: true, Edits: []*wire.Edit{{}}}:         false,
+		{File: file, Brief: true, Restores: true, Grant: new(wire.Grant)}:          false,
+		{File: file, Brief: true, Restores: true, Lease: new(wire.RangeLease)}:     false,
+		{File: file, Brief: true, Restores: true, Change: new(wire.AttrChange)}:    false,
+		{File: file, Brief: true, Restores: true, Uploads: []*wire.Upload{{}, {}}}: false,
+	} {
+		if passes := narrow(&wire.Request{Op: &wire.Request_Save{Save: save}}); passes != want {
+			t.Errorf("that %v is passed on is %v", save, passes)
+		}
+	}
+}

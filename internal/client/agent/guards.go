@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/leases"
@@ -22,6 +23,8 @@ type Guards interface {
 	BeforeChange(ctx context.Context, from Process, change *wire.Request) (context.Context, error)
 	// BeforeRead takes in what has been stored through a file's mappings.
 	BeforeRead(ctx context.Context, from Process, ino uint64) error
+	// HasStores reports whether some have been made through a file's mappings, and not saved.
+	HasStores(ctx context.Context, from Process, ino uint64) bool
 	// LocksOver returns the locks that a process works under.
 	LocksOver(ctx context.Context, from Process) files.Guards
 }
@@ -97,18 +100,26 @@ func dirOf(req *wire.Request) *wire.Ref {
 }
 
 // showUnsaved adds to a reply what has been written on this mount, as a stat there would.
-func (s *Server) showUnsaved(reply *wire.Reply) {
-	reply.Attr = s.withUnsaved(reply.Attr)
+func (s *Server) showUnsaved(r *http.Request, reply *wire.Reply) {
+	reply.Attr = s.withUnsaved(r, reply.Attr)
 	for _, e := range reply.Entries {
-		e.Attr = s.withUnsaved(e.Attr)
+		e.Attr = s.withUnsaved(r, e.Attr)
 	}
 }
 
-func (s *Server) withUnsaved(a *wire.Attr) *wire.Attr {
-	if a.GetSignature() == 0 || a.Snapshot != 0 || !s.o.Engine.HasUnsaved(a.Ino) { // without one, the caller may know only the name
+func (s *Server) withUnsaved(r *http.Request, a *wire.Attr) *wire.Attr {
+	if a.GetSignature() == 0 || a.Snapshot != 0 { // without one, the caller may know only the name
+		return a
+	}
+	stored := s.guards().HasStores(r.Context(), processOf(r), a.Ino)
+	if !stored && !s.o.Engine.HasUnsaved(a.Ino) {
 		return a
 	}
 	shown := s.o.Engine.Overlay(a.CloneVT()).CloneVT()
 	shown.Signature = a.Signature
+	if stored { // nothing tells when
+		now := time.Now().UnixNano()
+		shown.Mtime, shown.Ctime, shown.Unsaved = now, now, true
+	}
 	return shown
 }

@@ -201,7 +201,7 @@ func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
 	}
 	s.signatures.noteGiven(req.Caller, dirOf(req), reply)
 	if reply = s.forCaller(reply, req.Caller); shown {
-		s.showUnsaved(reply)
+		s.showUnsaved(r, reply)
 	}
 	return reply, nil
 }

@@ -38,24 +38,6 @@ func (p *access) bind(opened *wire.Reply) {
 	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, p.clock.Now().Add(-time.Duration(opened.CachedFor))
 }
 
-// amend takes a grant that hides less, if the reply to a save or a lock brings one. That is as old
-// as the grant that was sent, which may have been renewed meanwhile, so it is due for renewal.
-// It returns what the reply shows, whose layout was withheld only from those who take no such grant.
-func (p *access) amend(reply *wire.Reply) openReply {
-	shown := openReplyOf(reply, 0)
-	if !reply.Layout.GetWithGrant() {
-		return shown
-	}
-	shown.layout = shown.layout.CloneVT()
-	shown.layout.Withheld = false
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.grant.GetHidden()) > 0 {
-		p.grant, p.got = reply.Grant, time.Time{}
-	}
-	return shown
-}
-
 func (p *access) ref() *wire.Ref {
 	p.mu.Lock()
 	defer p.mu.Unlock()

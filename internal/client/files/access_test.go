@@ -11,11 +11,24 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // A site restarts alone, so each of its metadata servers has its own clock. The stores reach only one, and the client only the other.
 func TestX2170AStoreThatCannotDateANewGrantIsNoRefusalOfTheUser(t *testing.T) {
 	t.Parallel()
+	if readWithAnUndatableGrant(t) == nil {
+		t.Error("the read succeeded")
+	}
+}
+
+func TestX3822AFileCanBeReadThoughItsStoreIsCutFromARestartedServer(t *testing.T) {
+	knownbug.Open(t, "X3822")
+	check(t, readWithAnUndatableGrant(t))
+}
+
+// readWithAnUndatableGrant returns nil, or the error that blames the store's path. Any other ends the test.
+func readWithAnUndatableGrant(t *testing.T) error {
 	g, ctx := startGrid(t), t.Context()
 	made := g.create(t, g.engine(t), make([]byte, 1<<20))
 	file := made.Attr().Ref()
@@ -50,11 +63,11 @@ func TestX2170AStoreThatCannotDateANewGrantIsNoRefusalOfTheUser(t *testing.T) {
 			_, err = h.ReadAt(ctx, make([]byte, 1), 0)
 			h.Discard()
 		}
-		if err == nil || errors.Is(err, wire.Unauthorized) || time.Now().After(deadline) {
+		if errors.Is(err, wire.Unauthorized) || time.Now().After(deadline) {
 			t.Fatalf("the read gave %v", err)
 		}
-		if errors.Is(err, wire.Unreachable) && strings.Contains(err.Error(), "a store cannot reach") {
-			return
+		if err == nil || errors.Is(err, wire.Unreachable) && strings.Contains(err.Error(), "a store cannot reach") {
+			return err
 		}
 	}
 }

@@ -46,6 +46,7 @@ type Creation struct {
 	caller  *wire.Caller
 	create  *wire.Create
 	under   Guards
+	job     leases.Job
 	attr    *wire.Attr // as it is expected to be
 	handle  *Handle    // nil unless it has been deferred
 	timer   Timer
@@ -78,7 +79,7 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	if err != nil {
 		return nil, err
 	}
-	c := &Creation{engine: e, session: session, caller: caller, under: n.Under, done: make(chan struct{}), asked: e.clock.Now()}
+	c := &Creation{engine: e, session: session, caller: caller, under: n.Under, job: leases.JobOf(ctx), done: make(chan struct{}), asked: e.clock.Now()}
 	c.create = &wire.Create{
 		Dir: n.Dir, Name: n.Name, Ino: session.NewIno(), Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask, Exclusive: true,
 	}
@@ -96,7 +97,7 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	c.withdraw = withdraw
 	e.workers.SpawnAlways(func() {
 		defer withdraw()
-		c.decide(e.router.Leases().Create(c.under.Bind(wanted), session, caller, c.create))
+		c.decide(e.router.Leases().Create(c.under.Bind(c.job.Bind(wanted)), session, caller, c.create))
 	})
 	return c, nil
 }
@@ -156,7 +157,7 @@ func (c *Creation) send() *setback {
 // attempt sends a deferred creation by itself.
 func (c *Creation) attempt() {
 	c.beginTerm()
-	ctx := c.under.Bind(metaclient.WithOutlast(c.engine.workers.Context(), c.outlast))
+	ctx := c.under.Bind(metaclient.WithOutlast(c.job.Bind(c.engine.workers.Context()), c.outlast))
 	reply, err := c.engine.router.Do(ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}})
 	if c.doubt.Note(err); err == nil || !c.keep(metaclient.Refusal(err)) {
 		c.decide(reply, c.doubt.Outcome(err))

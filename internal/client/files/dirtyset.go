@@ -61,7 +61,7 @@ type dirtySet struct {
 	withdrawn bool               // its save is not to be made
 
 	state  dirtyState
-	sent   time.Time     // when it first became dirtySent
+	began  time.Time     // when it was frozen
 	lost   bool          // it was written under locks that have been lost
 	frozen chan struct{} // closed when it stops taking edits
 	done   chan struct{} // closed when it has been saved, or has failed

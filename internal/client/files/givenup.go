@@ -12,7 +12,7 @@ import (
 
 var errGivenUp = errors.New("it was saved before a forced promotion or a restore, which may have given it up")
 
-func (e *Engine) leaptSince(epoch uint64) bool { return e.router.Epoch() >= epoch+wire.ForcedEpochs }
+func (e *Engine) leaptSince(epoch uint64) bool { return wire.EpochLeapt(epoch, e.router.Epoch()) }
 
 // MayBeGivenUp reports whether the handle must be refreshed before what it shows can be believed.
 func (h *reader) MayBeGivenUp() bool {

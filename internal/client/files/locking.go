@@ -30,7 +30,9 @@ func (h *Handle) Unlock(ctx context.Context, owner uint64, flock bool) error {
 }
 
 // Guard is locks.Holder's.
-func (h *Handle) Guard(owner uint64, flock bool) *Guard { return h.locks.Guard(owner, flock) }
+func (h *Handle) Guard(owner uint64, flock, ofPart bool) *Guard {
+	return h.locks.Guard(owner, flock, ofPart)
+}
 
 // lockedFile is a handle as a locks.File. Its Publish is in publish.go.
 type lockedFile struct{ *Handle }
@@ -65,7 +67,7 @@ func (f lockedFile) CommitCreation(ctx context.Context) error { return f.vnode.c
 func (f lockedFile) Asking() (granted func(context.Context, *wire.Reply) error) {
 	asked := f.vnode.engine.clock.Now()
 	return func(ctx context.Context, reply *wire.Reply) error {
-		return f.moveTo(ctx, f.access.amend(reply).askedAt(asked))
+		return f.moveTo(ctx, openReplyOf(reply, 0).askedAt(asked))
 	}
 }
 

@@ -188,6 +188,7 @@ func (v *sharedFile) takeOwnSave(before uint64, saver *Handle) bool {
 	if v.saving != nil || v.base.unsure || v.base.generation() != before || attr.Generation != before+1 {
 		return false
 	}
+	v.rewrites++
 	v.adopt(openReply{attr: attr})
 	v.base.sites = sites
 	return true

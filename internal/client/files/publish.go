@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
 	"github.com/twinfs/twinfs/internal/client/files/work"
@@ -11,6 +12,9 @@ import (
 // Publish saves all that must be saved before a lock lets others in. A program may lock one file to guard
 // others, and its saves go on after it has been killed. So that includes what its user has left behind in any file.
 func (f lockedFile) Publish(ctx context.Context, guards Guards) (kept, err error) {
+	ofPart := func(g *Guard) bool { return g.OfPart }
+	_ = f.saveGuarded(ctx, slices.DeleteFunc(slices.Clone(guards), func(g *Guard) bool { return !ofPart(g) })) // their writers hear of a failure
+	guards = slices.DeleteFunc(slices.Clone(guards), ofPart)
 	guarded := f.saveGuarded(ctx, guards)
 	err = errors.Join(f.saveOwnAndLeftBehind(ctx, guards), guarded)
 	if ctx.Err() != nil {

@@ -155,9 +155,9 @@ func (h *reader) locateSaved(ctx context.Context, off, length int64, mayStop boo
 		case mayStop && saves > 0:
 			return pieces[:i], pieces[i].off, nil
 		}
-		if err := h.vnode.sync(ctx); ctx.Err() != nil {
+		if err := h.vnode.shared().syncForRead(ctx); ctx.Err() != nil {
 			return nil, 0, work.Interrupted(ctx)
-		} else if isSetback(err) { // to stop short would hide a program's own writes
+		} else if isSetback(err) || err == errAwaitsStore { // to stop short would hide a program's own writes
 			return nil, 0, wire.Errorf(wire.Unreachable, "appended bytes cannot be read until they are saved: %v", err)
 		}
 	}

@@ -144,7 +144,7 @@ func (s *save) takeReply(reply *wire.Reply) {
 	if reply.Attr.GetGeneration() != v.base.generation()+1 || v.base.unsure || reply.Made != nil || len(s.buffers) == 0 {
 		v.moves++
 	}
-	v.adopt(s.author.access.amend(reply).askedAt(v.engine.clock.Now())) // the base cannot be newer
+	v.adopt(openReplyOf(reply, 0).askedAt(v.engine.clock.Now())) // the base cannot be newer
 }
 
 // attempt brings the buffers to the stores and the edits to the primary, in as many rounds as saveplan asks for.
@@ -327,9 +327,7 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	if err := v.kind.addressSave(s, req, body); err != nil {
 		return nil, err
 	}
-	if d.state = dirtySent; d.sent.IsZero() {
-		d.sent = time.Now()
-	}
+	d.state = dirtySent
 	return req, nil
 }
 

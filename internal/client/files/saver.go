@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -263,6 +264,7 @@ func (v *vnode) freeze() *save {
 		return nil
 	}
 	v.saving, v.open, v.everSaved, d.state = d, nil, true, dirtyPreparing
+	d.began = time.Now()
 	close(d.frozen)
 	for _, buf := range d.buffers {
 		buf.seal(bufferSealed)

@@ -181,3 +181,18 @@ func TestX147ALayoutOfSeveralRepliesCanBeFetchedWhileOthersSave(t *testing.T) {
 	})
 	reopen(t, g.engine(t), writer, Flags{Read: true, Private: true}).Discard()
 }
+
+func TestX3827ScatteredWritesAreSavedThoughAnotherHasSplitTheFile(t *testing.T) {
+	knownbug.Open(t, "X3827")
+	const extents, stride, writes = 1_500_000, 8192, 30_000
+	g, ctx := startGrid(t), t.Context()
+	other := g.sieve(t, g.engine(t), 2, extents*stride)
+	h := reopen(t, g.engine(t), other, Flags{Write: true, Private: true})
+	for i := int64(0); i < writes && h.WriteAt(ctx, []byte("new"), i*(extents/writes)*stride+2) == nil; i++ {
+	}
+	for i := range int64(extents) {
+		check(t, other.WriteAt(ctx, []byte("o"), i*stride))
+	}
+	check(t, other.Flush(ctx))
+	check(t, h.Close(ctx))
+}

@@ -97,8 +97,26 @@ var errAwaitsStore = wire.Errorf(wire.Unreachable, "the save may be waiting for 
 // awaitForStat returns nil once a save has ended, in whatever way. One that waits for a store can take
 // ten minutes, and a listing must not, so that counts as a setback does.
 func (v *sharedFile) awaitForStat(ctx context.Context, p pendingSave) error {
+	return v.awaitUnlessStuck(ctx, p, func(d *dirtySet) bool { return time.Since(d.began) > stuckAfter })
+}
+
+// readStuckAfter outlasts the wait for a site whose stores are all dead to be dropped, as a read has nothing else to show.
+const readStuckAfter = 50 * time.Second
+
+// syncForRead is sync, with an end to the wait for a store.
+func (v *sharedFile) syncForRead(ctx context.Context) error {
+	v.mu.Lock()
+	pending := v.ask(v.latest())
+	v.mu.Unlock()
+	if err := v.awaitUnlessStuck(ctx, pending, func(d *dirtySet) bool { return time.Since(d.began) > readStuckAfter }); err != nil {
+		return err
+	}
+	return v.finishSync(ctx, pending)
+}
+
+func (v *sharedFile) awaitUnlessStuck(ctx context.Context, p pendingSave, isStuck func(*dirtySet) bool) error {
 	for p.dirty != nil && !work.IsClosed(p.dirty.done) {
-		if v.mayAwaitStore(ctx) {
+		if v.mayAwaitStore(ctx, isStuck) {
 			return errAwaitsStore
 		}
 		brief, cancel := context.WithTimeout(ctx, time.Second)
@@ -110,9 +128,9 @@ func (v *sharedFile) awaitForStat(ctx context.Context, p pendingSave) error {
 	return nil
 }
 
-func (v *sharedFile) mayAwaitStore(ctx context.Context) bool {
+func (v *sharedFile) mayAwaitStore(ctx context.Context, isStuck func(*dirtySet) bool) bool {
 	v.mu.Lock()
-	stuck := v.saving != nil && v.saving.state == dirtySent && time.Since(v.saving.sent) > stuckAfter
+	stuck := v.saving != nil && isStuck(v.saving)
 	v.mu.Unlock()
 	if !stuck {
 		return false
@@ -146,8 +164,8 @@ func (v *sharedFile) awaitSaveBeforeRewrite(ctx context.Context, q Question) err
 	return nil
 }
 
-// OpenedElsewhere comes before another client reads a file. A log's lines are saved for that reader, who may be about to
-// copy and truncate it. So is whatever else a stat has dated, unless it overwrites. The rest takes the time of its save,
+// OpenedElsewhere comes before another client reads a file. What only extends the file is saved for that reader,
+// since it may be a log that is about to be copied and truncated. The rest takes the time of its save,
 // or make would take what the reader builds from the old bytes to be up to date.
 func (e *Engine) OpenedElsewhere(ctx context.Context, ino uint64) {
 	v := e.vnodes.find(ino)
@@ -157,8 +175,7 @@ func (e *Engine) OpenedElsewhere(ctx context.Context, ino uint64) {
 	v.mu.Lock()
 	pending := v.watch(v.saving)
 	if d := v.open; d != nil {
-		isLog, isDated := d.layers.hasAppends() || v.everSaved && v.base.size() > 0, d.shown.ctime != 0
-		if (isLog || isDated) && !v.isRewriting() && !d.lease.isInRecord() && d.buffered() <= maxShownBytes {
+		if !v.isRewriting() && !d.lease.isInRecord() && d.buffered() <= maxShownBytes {
 			pending = v.ask(d)
 		} else {
 			d.missed, d.shown.mtime, d.shown.ctime = true, 0, 0

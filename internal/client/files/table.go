@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -150,9 +149,7 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 	for ino, f := range t.byInode() {
 		for i, u := range slices.SortedFunc(maps.Values(f.users), writersFirst) {
 			hold := &wire.Hold{Ino: ino, Signature: f.signature, Version: f.version, Until: f.until, Uid: u.uid, OnlyReads: !u.wrote, Pinned: f.pinned}
-			if hold.OpenProof = f.grant.GetOpenProof(); hold.OpenProof == 0 {
-				hold.Grant = f.grant
-			}
+			hold.OpenProof = f.grant.GetOpenProof()
 			if i == 0 {
 				hold.UploadStores = f.uploadStores
 				holds = append(holds, hold)
@@ -167,23 +164,7 @@ func (t *vnodeTable) openFiles() []*wire.Hold {
 		})
 		spare = spare[:room]
 	}
-	return fitToMessage(append(holds, spare...))
-}
-
-// maxHoldsBytes leaves the rest of a message ample room.
-const maxHoldsBytes = transport.MaxMessage - 2<<20
-
-// fitToMessage takes whole grants, which only a server of protocol 5 makes necessary, out of a list that could
-// not be sent with them. Those holds still count until that protocol is retired, and again once their grants are renewed.
-func fitToMessage(holds []*wire.Hold) []*wire.Hold {
-	if (&wire.KeepAlive{Holds: holds}).SizeVT() > maxHoldsBytes {
-		for _, h := range holds {
-			if h.SizeVT() > maxHoldsBytes/len(holds) {
-				h.Grant = nil
-			}
-		}
-	}
-	return holds
+	return append(holds, spare...)
 }
 
 // An openFile sums up the vnodes of one inode.

@@ -68,21 +68,18 @@ func TestX580AHoldSaysIfAHandleStaysAtItsGeneration(t *testing.T) {
 	}
 }
 
-// A server of protocol 5 gives grants with no proof, so those go into the list whole.
-func TestX1725TheListOfOpenFilesFitsAMessageWhateverTheirGrants(t *testing.T) {
-	for _, files := range []uint64{100, 6000} {
-		table := newVnodeTable(func(ino uint64, _ bool) *vnode { return &vnode{ino: ino} })
-		for ino := range files {
-			table.acquire(ino, false).opener = &access{grant: &wire.Grant{Ino: ino, Read: true, Hidden: make([]byte, min(ino, 1)*3<<10)}}
-		}
-		holds := table.openFiles()
-		if size := (&wire.KeepAlive{Holds: holds}).SizeVT(); size >= transport.MaxMessage || len(holds) != int(files) {
-			t.Errorf("%d files make %d holds of %d bytes", files, len(holds), size)
-		}
-		for _, h := range holds {
-			if h.Grant == nil && (files == 100 || h.Ino == 0) {
-				t.Errorf("of %d files, number %d lacks a grant that would fit", files, h.Ino)
-			}
+func TestX1725TheLongestListOfOpenFilesFitsAMessageWithEveryProof(t *testing.T) {
+	table := newVnodeTable(func(ino uint64, _ bool) *vnode { return &vnode{ino: ino} })
+	for i := range uint64(wire.MaxHolds) {
+		table.acquire(1<<63+i, false).opener = &access{grant: &wire.Grant{Read: true, OpenProof: 7}}
+	}
+	holds := table.openFiles()
+	if size := (&wire.KeepAlive{Holds: holds}).SizeVT(); size >= transport.MaxMessage || len(holds) != wire.MaxHolds {
+		t.Errorf("there are %d holds of %d bytes", len(holds), size)
+	}
+	for _, h := range holds {
+		if h.OpenProof != 7 {
+			t.Fatalf("inode %d lacks its proof", h.Ino)
 		}
 	}
 }

@@ -66,6 +66,31 @@ func TestQ32ACloseAsksTheStoresOfWhatWasSavedUnasked(t *testing.T) {
 	wantCopyBeside(t, h, dead)
 }
 
+func TestKJ1SoDoesTheCloseOfAFileThatEndsAtABlobsLimit(t *testing.T) {
+	const limit = 12 << 20
+	for _, blobs := range []int{1, 2} {
+		g := startGrid(t)
+		ctx, e := t.Context(), g.engine(t)
+		e.limits.blob = limit
+		awaitSites(t, e, wire.BothSites)
+		h := g.create(t, e, nil)
+		for at := 0; at < blobs*limit; at += 1 << 20 {
+			check(t, h.WriteAt(ctx, noise(1, 1<<20), int64(at)))
+		}
+		time.Sleep(time.Second) // for any upload that would end by itself
+		for _, n := range g.Nodes {
+			if n.Role == config.RoleStore && n.Site == g.Sites[1] {
+				g.stop[n.Name]()
+			}
+		}
+		brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+		if err := h.Flush(brief); err == nil && e.router.Sites() == wire.BothSites {
+			t.Errorf("the close of %d blobs succeeded for both sites, though one has no store", blobs)
+		}
+		cancel()
+	}
+}
+
 // maroonPrimary stops the voters outside the primary's site.
 func (g *grid) maroonPrimary(t *testing.T, e *Engine) {
 	reply, err := e.router.Ask(t.Context(), g.Metas()[0].Name, &wire.Request{Op: &wire.Request_GetStatus{GetStatus: new(wire.GetStatus)}})
@@ -120,4 +145,35 @@ func TestX3595AStatDoesNotWaitWithASaveForAStore(t *testing.T) {
 		g.start(t, store, config.RoleStore)
 	}
 	check(t, <-closed)
+}
+
+func TestX3874ARestoreAndASnapshotAskTheStores(t *testing.T) {
+	for _, command := range []string{"restore", "snapshot"} {
+		t.Run(command, func(t *testing.T) {
+			g := startGrid(t)
+			e, root := g.engine(t), &wire.Ref{Ino: wire.RootIno}
+			awaitSites(t, e, wire.BothSites)
+			do := func(req *wire.Request) {
+				_, err := e.router.Do(t.Context(), req)
+				check(t, err)
+			}
+			project := &wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: root, TrashNanos: new(int64(time.Hour))}
+			do(&wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: project}})
+			create := g.newName()
+			h, err := e.Create(t.Context(), alice, create, readWrite)
+			check(t, err)
+			check(t, h.WriteAt(t.Context(), noise(1, 3<<20), 0))
+			check(t, h.Flush(t.Context()))
+			dead := holdersAt(t, h, 1)[0]
+			snapshot := &wire.SnapshotChange{Dir: root, Action: wire.SnapshotChange_CREATE, Name: []byte("s")}
+			vouch := &wire.Request{Op: &wire.Request_SnapshotChange{SnapshotChange: snapshot}}
+			if command == "restore" {
+				do(&wire.Request{Op: &wire.Request_Remove{Remove: &wire.Remove{Dir: create.Dir, Name: create.Name}}})
+				vouch.Op = &wire.Request_TrashChange{TrashChange: &wire.TrashChange{Ino: h.Attr().Ino, Dir: create.Dir, Name: create.Name}}
+			}
+			g.stop[dead]()
+			do(vouch)
+			wantCopyBeside(t, h, dead)
+		})
+	}
 }

@@ -89,9 +89,24 @@ func (h *writer) Truncate(ctx context.Context, size int64) error {
 	if err := checkRange(size, 0); err != nil {
 		return err
 	}
+	if err := h.awaitRefillable(ctx); err != nil { // whatever the size, since another machine may have lengthened the file
+		return err
+	}
 	err := h.vnode.kind.resize(ctx, h, truncation(size))
 	if err == nil {
 		h.vnode.kind.afterSave(ctx, &h.reader)
+	}
+	return err
+}
+
+// awaitRefillable keeps bytes from being erased while no save could put others in their place.
+func (h *writer) awaitRefillable(ctx context.Context) error {
+	if !h.flags.writes() {
+		return nil // the edit will be refused
+	}
+	err := h.vnode.engine.router.AwaitRefillable(ctx)
+	if err != nil && ctx.Err() != nil {
+		return work.Interrupted(ctx)
 	}
 	return err
 }
@@ -102,8 +117,14 @@ func (h *writer) Allocate(ctx context.Context, off, length int64, zero, extend b
 	if err := checkRange(off, length); err != nil || length == 0 || !zero && !extend {
 		return err
 	}
+	if zero {
+		if err := h.awaitRefillable(ctx); err != nil {
+			return err
+		}
+	}
 	return h.vnode.kind.resize(ctx, h, func(d *dirtySet, _ []piece) {
 		if zero {
+			h.vnode.rewrites++
 			d.top(false).put(piece{off: off, length: length})
 		}
 		if extend {
@@ -224,10 +245,11 @@ func (h *writer) tryEdit(e edit) error {
 		pieces, data = append(pieces, p), data[n:]
 	}
 	d.noteEdit(v.engine.clock.Now())
-	if len(e.data) == 0 || !e.appends && e.From < uint64(v.size()) {
+	before := v.size()
+	e.record(d, pieces)
+	if len(e.data) == 0 && v.size() < before || len(e.data) > 0 && !e.appends && e.From < uint64(before) {
 		v.rewrites++
 	}
-	e.record(d, pieces)
 	v.kind.edited(d, e)
 	return nil
 }

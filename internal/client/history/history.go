@@ -288,13 +288,14 @@ func (d *Directory) FilesAt(t int64) (files []File) {
 // they have no Attr. So a program that copies the directory copies the rest, and fails.
 const (
 	WithheldName = "WITHHELD-files-of-other-users"
+	inDoubtName  = "WITHHELD-journals-in-doubt"
 	notKeptName  = "NOT-KEPT-any-other-files"
 )
 
 // IsStandIn reports whether a name may be one of those.
 func IsStandIn(name string) bool {
 	name = strings.TrimRight(name, "+")
-	return name == WithheldName || name == notKeptName
+	return name == WithheldName || name == notKeptName || name == inDoubtName
 }
 
 func standIn(files []File, name string) []File {

@@ -17,10 +17,11 @@ type spot struct {
 	dir        *wire.Ref
 	name, path string
 	depth      int
+	broken     bool // this name, or one above it in the tree, has been lost since
 }
 
 func (s spot) below(dir *wire.Attr, name string) spot {
-	return spot{dir.Ref(), name, path.Join(s.path, name), s.depth + 1}
+	return spot{dir.Ref(), name, path.Join(s.path, name), s.depth + 1, s.broken}
 }
 
 // A wanted name had a file then that it lacks now.
@@ -47,7 +48,7 @@ const (
 	staying
 )
 
-// A plan is every difference between a tree and what it was. It has nothing for what is the same.
+// A plan is every difference between a tree and what it was. It has nothing for what has stayed the same.
 type plan struct {
 	mu      sync.Mutex
 	wanted  []wanted
@@ -55,6 +56,9 @@ type plan struct {
 	changed map[uint64]wanted // the files whose contents differ
 	inPlace map[uint64]bool   // the files that have been given one of their names of the time again
 	visited map[uint64]bool   // directories
+	// unconfirmed are the files that have lost a path since, and whose steps, if any are left, wait for no copy.
+	// They are in place from an earlier run, or need only a rename or a link.
+	unconfirmed map[uint64]wanted
 }
 
 // start surveys what has a name in a directory, or with no name the directory itself.
@@ -69,8 +73,9 @@ func (r *rollback) start(ctx context.Context, top spot) error {
 		return err
 	}
 	if top.name != "" && len(d.Entries) > 0 {
-		if e := d.Entries[0]; e.Until == 0 && isDir(e.Attr) && (e.Born <= r.at || d.Since == 0) && !d.hadAnother(e.Attr.Ino, r.at) {
-			return r.start(ctx, spot{dir: e.Attr.Ref(), path: top.path})
+		if e := d.Entries[0]; e.Until == 0 && isDir(e.Attr) && (e.Born <= r.at || d.Since == 0) && !r.hadAnother(ctx, top.dir, d) {
+			then, _ := d.At(r.at) // if there is one, it is this directory, which may have been moved back
+			return r.start(ctx, spot{dir: e.Attr.Ref(), path: top.path, broken: e.From > r.at && len(then) > 0})
 		}
 	}
 	if err := d.Covers(r.at); err != nil {
@@ -78,7 +83,7 @@ func (r *rollback) start(ctx context.Context, top spot) error {
 	}
 	if top.name != "" {
 		if then, withheld := d.At(r.at); withheld > 0 {
-			return wire.Errorf(wire.NotPermitted, "what had this name at that time is another user's to put back")
+			return wire.Errorf(wire.NotPermitted, "if anything had this name at that time, it is another user's to put back")
 		} else if len(then) == 0 {
 			return wire.Errorf(wire.NotFound, "at that time nothing had this name")
 		}
@@ -94,10 +99,24 @@ func (r *rollback) start(ctx context.Context, top spot) error {
 	return nil
 }
 
-// hadAnother reports whether, in the history of one name, it may have belonged to another file at a time.
-func (d *Directory) hadAnother(ino uint64, t int64) bool {
-	then, withheld := d.At(t)
-	return withheld > 0 || len(then) > 0 && then[0].Entry.Attr.GetIno() != ino
+// hadAnother reports whether a name, whose history starts with its present entry, is to be taken for another file's at the time.
+// That history has a stand-in if anything at all in its directory is withheld. The stand-in does not count
+// if all that is withheld still had a name when the directory got this one.
+func (r *rollback) hadAnother(ctx context.Context, dir *wire.Ref, name *Directory) bool {
+	present := name.Entries[0]
+	if then, withheld := name.At(r.at); len(then) > 0 || withheld == 0 {
+		return withheld > 0 || len(then) > 0 && then[0].Entry.Attr.GetIno() != present.Attr.Ino
+	}
+	all, err := Read(ctx, r.ask, dir, "", r.at)
+	if err != nil {
+		return true
+	}
+	for _, e := range all.Entries {
+		if len(e.Name) == 0 && e.From <= r.at && r.at < e.Until && e.Until <= present.From {
+			return true
+		}
+	}
+	return false
 }
 
 // survey adds the differences below a directory that existed at the time.
@@ -126,6 +145,7 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 	for _, then := range files {
 		here, now := at.below(dir, then.Name()), present[then.Name()]
 		delete(present, then.Name())
+		here.broken = here.broken || now != then.Entry
 		if then.Availability == Lost {
 			r.step(Step{Leave, here.path, errLost})
 		}
@@ -170,6 +190,8 @@ func (p *plan) note(w wanted, now *wire.HistoryEntry) (descend bool) {
 	}
 	if w.Version != 0 && w.Entry.Restored != w.Version || w.Availability == Empty && file.Size > 0 {
 		p.changed[file.Ino] = w
+	} else if w.broken && !w.Deleted() && HasBytes(file) {
+		p.unconfirmed[file.Ino] = w
 	}
 	if descend = isDir(file) && !p.visited[file.Ino]; descend {
 		p.visited[file.Ino] = true

@@ -84,6 +84,17 @@ func (g Guard) Judge(own, guarded, dir Deletion) Verdict {
 	return Wanted // a log that is replayed twice does no harm
 }
 
+// journalHeader is the size of an SQLite journal's. A shorter file is never played back.
+const journalHeader = 512
+
+// Confirm puts in doubt a journal that is Spent by its times alone. That of a crash has the same, if it is removed at once.
+func (g Guard) Confirm(v Verdict, size uint64, committed bool) Verdict {
+	if v == Spent && g.suffix == "-journal" && size >= journalHeader && !committed {
+		return Doubtful
+	}
+	return v
+}
+
 // Present returns what stands for the deletion of a file that has the guarded name now. If that has been altered
 // since the Guard went, it may have been deleted with it, and restored.
 func Present(a *wire.Attr, own Deletion) Deletion {
@@ -121,7 +132,7 @@ func RemovedWith(dir File, files []File) (wanted []File, doubtful int64) {
 	for _, f := range files {
 		verdict := Wanted
 		if g, is := GuardNamed(f.Name()); is && f.Entry.Removed && f.Attr.GetMode()&syscall.S_IFMT == syscall.S_IFREG {
-			verdict = g.Judge(f.deletion(), named[g.Of], dir.deletion())
+			verdict = g.Confirm(g.Judge(f.deletion(), named[g.Of], dir.deletion()), f.Attr.GetSize(), f.Entry.Committed)
 		}
 		switch verdict {
 		case Wanted:
@@ -132,4 +143,21 @@ func RemovedWith(dir File, files []File) (wanted []File, doubtful int64) {
 		}
 	}
 	return wanted, doubtful
+}
+
+// ListRemoved is RemovedWith, as a listing. A stand-in tells of a journal that a crash may have left.
+func ListRemoved(dir File, files []File) []File {
+	wanted, _ := RemovedWith(dir, files)
+	mayBeHot := func(files []File) (count int) {
+		for _, f := range files {
+			if g, is := GuardNamed(f.Name()); is && g.Confirm(Spent, f.Attr.GetSize(), f.Entry.Committed) == Doubtful {
+				count++
+			}
+		}
+		return count
+	}
+	if mayBeHot(wanted) < mayBeHot(files) {
+		return standIn(wanted, inDoubtName)
+	}
+	return wanted
 }

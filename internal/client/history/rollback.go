@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -69,7 +70,7 @@ func (o Rollback) Run(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &rollback{
-		plan: plan{changed: map[uint64]wanted{}, inPlace: map[uint64]bool{}, visited: map[uint64]bool{}},
+		plan: plan{changed: map[uint64]wanted{}, inPlace: map[uint64]bool{}, visited: map[uint64]bool{}, unconfirmed: map[uint64]wanted{}},
 		ask:  o.Ask, at: o.At, dryRun: o.DryRun, workers: parallel.New(), abort: abort, report: o.Report,
 		isWanted: map[uint64]bool{}, extrasOf: map[uint64][]*extra{},
 	}
@@ -104,6 +105,7 @@ func (o Rollback) Run(ctx context.Context) error {
 	}
 	each(ctx, r.workers, r.extras, r.bringBack)
 	each(ctx, r.workers, slices.Collect(maps.Values(r.changed)), r.revert)
+	each(ctx, r.workers, slices.Collect(maps.Values(r.unconfirmed)), r.confirm)
 	return context.Cause(ctx)
 }
 
@@ -268,4 +270,27 @@ func (r *rollback) revert(ctx context.Context, w wanted) {
 	}
 	change := &wire.VersionChange{File: w.Entry.Attr.Ref(), Version: w.Version}
 	r.change(ctx, action, w.path, &wire.Request{Op: &wire.Request_VersionChange{VersionChange: change}})
+}
+
+// confirm waits until a file that is in place is safe, as an fsync does. One that is short of a copy holds up no other.
+func (r *rollback) confirm(ctx context.Context, w wanted) {
+	if r.dryRun {
+		return
+	}
+	_, err := r.ask(ctx, Confirming(w.Entry.Attr))
+	if errors.Is(err, wire.Unknown) && ctx.Err() == nil {
+		r.step(Step{Leave, w.path, err})
+	} else if err != nil {
+		r.failed(w.path, err)
+	}
+}
+
+// Confirming returns a request that changes nothing, and is answered once a file is safe.
+func Confirming(file *wire.Attr) *wire.Request {
+	return &wire.Request{Op: &wire.Request_Save{Save: &wire.Save{File: file.Ref(), Brief: true, Restores: true}}}
+}
+
+// HasBytes reports whether there is anything of a file to be made safe.
+func HasBytes(file *wire.Attr) bool {
+	return file.Mode&syscall.S_IFMT == syscall.S_IFREG && file.Stored > 0
 }

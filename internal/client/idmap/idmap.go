@@ -213,6 +213,9 @@ func (m *Map) fetchCentre(ctx context.Context, t *tables) error {
 // If not, they take them from the grid's own table.
 func (m *Map) NeedsGroups() bool { return m.role == auth.RoleAdmin }
 
+// TellsUsersApart reports whether a machine's users act as different users of the grid.
+func (m *Map) TellsUsersApart() bool { return m.role == auth.RoleAdmin || m.role == auth.RoleCentre }
+
 // Caller translates a local process's identity.
 func (m *Map) Caller(uid, gid uint32, groups []uint32) *wire.Caller {
 	if m.NeedsGroups() {

@@ -58,7 +58,7 @@ func (b Barrier) Wait(ctx context.Context) error {
 	case b.mark == nil || b.kind == CloseReadOnly || ctx.Err() != nil:
 		return err
 	case b.kind == Sync:
-		return cmp.Or(b.keeper.closed.report(b.uid, b.ino), err)
+		return cmp.Or(b.keeper.closed.report(b.uid, b.ino, JobOf(ctx)), err)
 	}
 	return cmp.Or(b.keeper.closed.check(b.uid, b.ino), err)
 }

@@ -29,6 +29,7 @@ type attempt struct {
 	user      *user
 	session   Session
 	lockEpoch uint64
+	job       Job
 	req       *wire.Request // as it would be written behind
 	original  *wire.Request // as a server would get it instead
 	asks      int
@@ -36,8 +37,8 @@ type attempt struct {
 }
 
 // answer is for a change that namespace.CanTry. The lock epoch is from before the caller's locks were last checked.
-func (t *trees) answer(session Session, lockEpoch uint64, req *wire.Request) step {
-	a := &attempt{trees: t, user: t.userOf(req.Caller), session: session, lockEpoch: lockEpoch, req: req, original: req}
+func (t *trees) answer(session Session, lockEpoch uint64, job Job, req *wire.Request) step {
+	a := &attempt{trees: t, user: t.userOf(req.Caller), session: session, lockEpoch: lockEpoch, job: job, req: req, original: req}
 	if create := req.GetCreate(); create != nil {
 		if create.Hold { // which cannot end until this creation has
 			return a.forServer()
@@ -138,7 +139,7 @@ func (a *attempt) tryUnder(d *delegation, r *right) step {
 
 // accept makes a change in the shadow, and queues it for the primary.
 func (a *attempt) accept(d *delegation, trial *namespace.Trial) step {
-	c := &change{req: a.req.With(&wire.Delegated{Id: d.id, Follows: d.answered(), Behind: true, AnsweredAt: d.stamp}), answered: a.now()}
+	c := &change{req: a.req.With(&wire.Delegated{Id: d.id, Follows: d.answered(), Behind: true, AnsweredAt: d.stamp}), answered: a.now(), job: a.job}
 	c.req.Session, c.req.LockEpoch = d.session.ID(), a.lockEpoch
 	c.req.Expect = nil // the shadow has checked it, and the delegation keeps it true
 	parts, reply := a.req.Effects().Parts, trial.Reply

@@ -2,6 +2,7 @@ package leases
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -16,30 +17,55 @@ import (
 //  3. The first job empties "results", which is the only copy.
 //
 // So a directory that has lost a user's change is closed to that user, with all below it, until they
-// fsync that directory or one above it. See journal/350-a-loss-closes-its-directories.md.
+// fsync that directory or one above it. That fsync may be another job's too, so each job that lost a change
+// there must have made one, or have ended. See journal/350-a-loss-closes-its-directories.md.
+
+// A Job is the programs that count as told when one of them is. Zero is unknown.
+type Job uint32
+
+// JobKey is the context's key for the Job that makes a change or an fsync.
+type JobKey struct{}
+
+// Bind returns a context for work that the Job has left to the background.
+func (j Job) Bind(ctx context.Context) context.Context { return context.WithValue(ctx, JobKey{}, j) }
+
+// JobOf returns a context's.
+func JobOf(ctx context.Context) Job {
+	job, _ := ctx.Value(JobKey{}).(Job)
+	return job
+}
+
+// A closure is why a directory is closed. It is replaced, and never changed.
+type closure struct {
+	why      error
+	untold   []Job // that lost a change there
+	reported bool  // by some job's fsync
+}
 
 // closedDirs are those directories. Its lock is taken last.
 type closedDirs struct {
 	// isBelow is nil if the client does not know where inodes are. It is called under no lock.
 	isBelow func(ino, dir uint64) bool
+	// hasEnded is nil if it knows of no jobs. It too is called under no lock.
+	hasEnded func(Job) bool
 
 	mu     sync.Mutex
-	byUser map[uint32]map[uint64]error // the inner maps are replaced, and never changed
+	byUser map[uint32]map[uint64]*closure // the inner maps are replaced, and never changed
 }
 
-func (t *closedDirs) of(uid uint32) map[uint64]error {
+func (t *closedDirs) of(uid uint32) map[uint64]*closure {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.byUser[uid]
 }
 
-func (t *closedDirs) update(uid uint32, change func(dirs map[uint64]error)) {
+func (t *closedDirs) update(uid uint32, change func(dirs map[uint64]*closure)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byUser == nil {
-		t.byUser = map[uint32]map[uint64]error{}
+		t.byUser = map[uint32]map[uint64]*closure{}
 	}
-	dirs := map[uint64]error{}
+	dirs := map[uint64]*closure{}
 	maps.Copy(dirs, t.byUser[uid])
 	change(dirs)
 	t.byUser[uid] = dirs
@@ -47,9 +73,15 @@ func (t *closedDirs) update(uid uint32, change func(dirs map[uint64]error)) {
 
 // close takes a user's lost changes. The directories that those made do not exist, and are left out.
 func (t *closedDirs) close(uid uint32, lost []*change, why error) {
-	t.update(uid, func(dirs map[uint64]error) {
+	t.update(uid, func(dirs map[uint64]*closure) {
 		for _, c := range slices.Backward(lost) {
-			dirs[c.in[0]], dirs[c.in[1]] = why, why
+			for _, dir := range c.in {
+				untold := slices.Clip(cmp.Or(dirs[dir], new(closure)).untold)
+				if c.job != 0 && !slices.Contains(untold, c.job) {
+					untold = append(untold, c.job)
+				}
+				dirs[dir] = &closure{why: why, untold: untold}
+			}
 			delete(dirs, c.req.GetCreate().GetIno())
 		}
 		delete(dirs, 0)
@@ -62,9 +94,9 @@ func (t *closedDirs) isWithin(ino, dir uint64) bool {
 
 // check fails if an inode is closed to a user.
 func (t *closedDirs) check(uid uint32, ino uint64) error {
-	for dir, why := range t.of(uid) {
+	for dir, closed := range t.of(uid) {
 		if ino != 0 && t.isWithin(ino, dir) {
-			return why
+			return closed.why
 		}
 	}
 	return nil
@@ -75,21 +107,45 @@ func (t *closedDirs) checkChange(req *wire.Request) error {
 	return cmp.Or(t.check(uid, refs[0].GetIno()), t.check(uid, refs[1].GetIno()))
 }
 
-// report is check for an fsync, which also opens the directories within the inode.
-func (t *closedDirs) report(uid uint32, ino uint64) error {
-	err, reported := t.check(uid, ino), map[uint64]error{}
-	for dir, why := range t.of(uid) {
-		if t.isWithin(dir, ino) {
-			reported[dir], err = why, why
+// report is check for a job's fsync, which also opens the directories within the inode, unless another job is yet to be told.
+// An fsync above such a directory fails once, and once for each job that lost a change there, so that other jobs can go on.
+func (t *closedDirs) report(uid uint32, ino uint64, job Job) error {
+	err, ended := t.check(uid, ino), map[Job]bool{}
+	reported := map[uint64]*closure{}
+	for dir, closed := range t.of(uid) {
+		if !t.isWithin(dir, ino) {
+			continue
+		}
+		reported[dir] = closed
+		if !closed.reported || slices.Contains(closed.untold, job) {
+			err = closed.why
+		}
+		for _, other := range closed.untold {
+			if _, known := ended[other]; !known {
+				ended[other] = other == job || t.hasEnded != nil && t.hasEnded(other)
+			}
 		}
 	}
-	if len(reported) > 0 {
-		t.update(uid, func(dirs map[uint64]error) {
-			maps.DeleteFunc(dirs, func(dir uint64, why error) bool { return reported[dir] == why })
-		})
+	if len(reported) == 0 {
+		return err
 	}
+	t.update(uid, func(dirs map[uint64]*closure) {
+		for dir, seen := range reported {
+			now := dirs[dir]
+			if now == nil || now.why != seen.why {
+				continue // a later loss is yet to be reported
+			}
+			untold := slices.DeleteFunc(slices.Clone(now.untold), func(other Job) bool { return ended[other] })
+			if dirs[dir] = (&closure{now.why, untold, true}); len(untold) == 0 {
+				delete(dirs, dir)
+			}
+		}
+	})
 	return err
 }
+
+// WatchJobsWith names the function that says whether a Job has ended. It must come before the first change.
+func (k *Keeper) WatchJobsWith(hasEnded func(Job) bool) { k.closed.hasEnded = hasEnded }
 
 // FindInodesWith names the function that says whether an inode is below a directory. It must come before the first change.
 func (k *Keeper) FindInodesWith(isBelow func(ino, dir uint64) bool) { k.closed.isBelow = isBelow }
@@ -104,8 +160,8 @@ func (k *Keeper) CheckWritable(caller *wire.Caller, ino uint64) error {
 
 // CheckAllWritable fails if CheckWritable would for any file.
 func (k *Keeper) CheckAllWritable(caller *wire.Caller) error {
-	for _, why := range k.closed.of(caller.GetUid()) {
-		return why
+	for _, closed := range k.closed.of(caller.GetUid()) {
+		return closed.why
 	}
 	return nil
 }

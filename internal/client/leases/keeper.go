@@ -296,7 +296,8 @@ func (k *Keeper) Change(ctx context.Context, req *wire.Request) (*wire.Reply, er
 		if err = cmp.Or(err, k.closed.checkChange(req)); err != nil {
 			return nil, err
 		}
-		s = k.run(ctx, func() step { return k.trees.answer(session, lockEpoch, req) })
+		job := JobOf(ctx)
+		s = k.run(ctx, func() step { return k.trees.answer(session, lockEpoch, job, req) })
 	default:
 		s = k.run(ctx, func() step { return k.trees.order(req) })
 	}

@@ -67,6 +67,7 @@ type change struct {
 	made     *delegatedDir // the directory that it makes, if any
 	// These say what it was, if it is lost.
 	in   [2]uint64 // the directories that it changes
+	job  Job
 	call string
 	dir  *delegatedDir
 	name []byte

@@ -190,7 +190,7 @@ func (w *world) call(req *wire.Request, finish func(step)) {
 		case req.Class() == wire.Read:
 			return w.trees.route(req)
 		case namespace.CanTry(req):
-			return w.trees.answer(w.mount, 0, req)
+			return w.trees.answer(w.mount, 0, 0, req)
 		}
 		return w.trees.order(req)
 	}

@@ -101,6 +101,9 @@ func (c *Call) attempt() *wire.Request {
 		Caller: c.req.Caller, Expect: c.req.Expect, ToCache: c.req.ToCache, IgnoreHolds: c.req.IgnoreHolds,
 		Delegated: c.req.Delegated, Followed: c.followed.links, Watching: c.flight.Watching(), Op: c.req.Op,
 	}
+	if until := c.dispatcher.misledUntil; c.class == wire.Change && !until.IsZero() {
+		req.Misled = time.Now().Before(until)
+	}
 	if c.withdrawn {
 		return wire.InPlaceOf(req)
 	}

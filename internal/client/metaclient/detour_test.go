@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 func TestOnlyASilentSiteCallsForADetour(t *testing.T) {
@@ -124,4 +125,20 @@ func TestX2211OnlyAHolderOfRangeLeasesAnnouncesItsDetour(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestX3824AnIdleHolderOfRangeLeasesAnnouncesItsDetourInTime(t *testing.T) {
+	knownbug.Open(t, "X3824")
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.stand(&wire.Availability{Role: wire.Availability_FOLLOWER, Primary: "north1"}, north2, south1, south2)
+		g.warmUp(t, r)
+		defer r.NewRangeLease(7, false, func() {}).Forget()
+		g.pause(north1)
+		time.Sleep(3 * wire.CacheLease / 2) // after which a primary takes the lease back
+		g.set(func() {
+			if g.keepAlives == 0 {
+				t.Error("no follower was told")
+			}
+		})
+	})
 }

@@ -104,6 +104,8 @@ type dispatcher struct {
 	probeWanted time.Time // when it last had reason to ping every server, but was idle
 	probeDue    time.Time // when it will; zero if it has
 	watcherIdle bool      // the watcher is on its long timer
+
+	misledUntil time.Time // a day after the last flagged answer
 }
 
 func newDispatcher(o Options, conns []*conn, leases *leaseChannel) *dispatcher {

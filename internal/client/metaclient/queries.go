@@ -138,6 +138,9 @@ func (r streamer) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bool 
 	if errors.Is(err, wire.SessionExpired) {
 		r.d.sessions.end(c.session)
 	}
+	if reply.Stale {
+		r.d.misledUntil = time.Now().Add(24 * time.Hour)
+	}
 	if reply.Stale && errors.Is(err, wire.Gone) {
 		err = fmt.Errorf("%w: %s", ErrUnknownWhileStale, r.l.name)
 	}

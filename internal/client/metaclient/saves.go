@@ -32,6 +32,19 @@ func (r *Router) AwaitWritable(ctx context.Context) error {
 	}
 }
 
+// restartPatience is as long as an upload waits for a store.
+const restartPatience = 15 * time.Second
+
+// AwaitRefillable is AwaitWritable for a truncation of a file that is open. Its job is under way, so it waits as long as a save would.
+func (r *Router) AwaitRefillable(ctx context.Context) error {
+	for began := time.Now(); ; {
+		err := r.AwaitWritable(ctx)
+		if err != errTooFewStores || time.Since(began) >= restartPatience || !wait.Sleep(ctx, tick) { //nolint:errorlint // errors.Is would match any of its kind
+			return err
+		}
+	}
+}
+
 // HasRoom fails with wire.NoSpace while the primary refuses every save, for want of room on a metadata server's disk.
 func (r *Router) HasRoom() (err error) {
 	r.dispatcher.withServers(func(s *serverSet) {

@@ -71,3 +71,18 @@ func TestX3592AShortageOfStoresRefusesOnlyOpens(t *testing.T) {
 		}
 	})
 }
+
+func TestX3821ATruncationOutwaitsAStoresRestart(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		short := primary(1)
+		short.Saves = wire.Availability_REFUSED
+		g.stand(short, north1)
+		time.Sleep(time.Second)
+		within(t, restartPatience, restartPatience+time.Second, func() { wantKind(t, r.AwaitRefillable(t.Context()), wire.ReadOnly) })
+		time.AfterFunc(12*time.Second, func() { g.stand(primary(1), north1) })
+		if err := r.AwaitRefillable(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -60,7 +60,7 @@ func (c *Client) WithoutLost(ctx context.Context, u Upload, have *wire.Upload) (
 // findCopy asks a store whether it has the copy that it gave a receipt for.
 func (c *Client) findCopy(ctx context.Context, store *wire.StoreInfo, grant *wire.Grant, r *wire.Receipt) error {
 	name := &wire.CopyName{Ino: r.Ino, Blob: r.Blob, Serial: r.Copy.GetSerial()}
-	reply, err := c.call(ctx, store, &wire.StoreRequest{Read: &wire.ReadCopy{Grant: grant, Copy: name, Checksum: r.Checksum, Pass: &wire.Pass{Receipt: r}}})
+	reply, err := c.call(ctx, store, &wire.StoreRequest{Read: &wire.ReadCopy{Grant: grant, Copy: name, Pass: &wire.Pass{Receipt: r}}})
 	return cmp.Or(err, reply.GetFailure().Err())
 }
 

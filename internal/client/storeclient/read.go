@@ -227,6 +227,11 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 
 // from takes what is left of the range from one copy.
 func (r *reading) from(ctx context.Context, h holder) error {
+	if r.client.health(h.store).mute { // perhaps because earlier answers fill the path, and more would keep it full
+		if err := r.client.ping(ctx, h.store); errors.Is(err, wire.Unreachable) && r.client.health(h.store).mute {
+			return err
+		}
+	}
 	if r.Length <= SmallBlob {
 		data, err := r.client.readSmall(ctx, h, r.Range)
 		if err != nil {
@@ -286,7 +291,7 @@ func (c *Client) readRequest(h holder, r Range) *wire.ReadCopy {
 	return &wire.ReadCopy{
 		Grant:  r.Grant,
 		Copy:   &wire.CopyName{Ino: r.Ino, Blob: r.Blob.Id, Serial: h.copy.GetSerial()},
-		Offset: uint64(r.Offset), Length: uint64(r.Length), Checksum: r.Blob.Checksum,
+		Offset: uint64(r.Offset), Length: uint64(r.Length),
 		Pass:   r.Blob.PassFor(uint64(r.Offset), uint64(r.Length)),
 		Repair: r.Repair, Far: int(h.store.Site) != c.site,
 	}

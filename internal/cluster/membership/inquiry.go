@@ -33,6 +33,8 @@ type StoreCall struct {
 	Sent time.Duration
 	// Remember, if set, is carried out first. The answer is then what the store has on its disk.
 	Remember *wire.Remember
+	// Probe is for a call that is only to show whether the store runs.
+	Probe bool
 }
 
 // An inquiry is what a server has asked the stores, and what they have said.
@@ -88,8 +90,9 @@ func (v *Voter) storesAgree(now time.Duration, unsure Set) bool {
 	}
 	rejoining := v.weighAnswers()
 	q.awaited = nil
+	nobodyLeft := v.nobodyLeftToAsk(now)
 	for _, p := range v.panels(rejoining) {
-		q.awaited = append(q.awaited, q.awaitedOf(p)...)
+		q.awaited = append(q.awaited, q.awaitedOf(p, nobodyLeft)...)
 	}
 	slices.Sort(q.awaited)
 	q.awaited = slices.Compact(q.awaited)
@@ -142,9 +145,22 @@ func (v *Voter) panels(rejoining bool) (panels []panel) {
 	return panels
 }
 
+// nobodyLeftToAsk reports whether every voter has been heard, and over half of the stores at both sites. Until then an
+// empty store may be the only one at a sole site that had recorded the return of the other, which has since gone on alone.
+func (v *Voter) nobodyLeftToAsk(now time.Duration) bool {
+	for member := range everyone.Without(v.ID).All() {
+		if !v.Heard(now, member) || !v.HasLogOf(member) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(v.panels(true), func(p panel) bool {
+		return len(v.inquiry.awaitedOf(panel{stores: p.stores, unnamed: true}, false)) > 0
+	})
+}
+
 // awaitedOf returns nothing if over half of a panel have answered. Otherwise it returns those
 // that have not, and those that do not count, since they may have lost a milestone with their disk.
-func (q *inquiry) awaitedOf(p panel) []string {
+func (q *inquiry) awaitedOf(p panel, nobodyLeft bool) []string {
 	var silent, empty []string
 	for _, store := range p.stores {
 		if answer := q.answers[store]; answer.asked < q.began {
@@ -154,7 +170,7 @@ func (q *inquiry) awaitedOf(p panel) []string {
 		}
 	}
 	// With one empty disk and nobody left to ask, a site of one or two stores would otherwise wait for ever.
-	if 2*(len(silent)+len(empty)) < len(p.stores) || len(silent) == 0 && len(empty) == 1 {
+	if 2*(len(silent)+len(empty)) < len(p.stores) || nobodyLeft && len(silent) == 0 && len(empty) == 1 {
 		return nil
 	}
 	return append(silent, empty...)

@@ -42,6 +42,8 @@ type Availability struct {
 	Uncompared bool
 	// SetBackAt is when a primary last met a server that had been put back on an old disk, or zero.
 	SetBackAt time.Duration
+	// Misled means that it is primary, and that some server has given a flagged answer within a day.
+	Misled bool
 	// Until is when a primary's or follower's lease ends. An answer is current if
 	// the lease still holds, in the same epoch, after the answer has been read.
 	Until time.Duration
@@ -72,7 +74,7 @@ func (r *Replica) Availability(now time.Duration) Availability {
 		s.Role, s.Until = wire.Availability_PRIMARY, r.voter.LeaseEnd()
 		s.Stuck, s.Uncompared = p.isStuck(now), !r.voter.Compared()
 		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now) && !s.Stuck, p.full(now)
-		s.Saves, s.SetBackAt = p.saves(now), p.setBackAt
+		s.Saves, s.SetBackAt, s.Misled = p.saves(now), p.setBackAt, now < r.misled.until
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Availability_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
@@ -156,7 +158,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 			f := p.peers[member]
 			voter.Recovering = voter.Recovering || f.transition == leaving || f.synced < r.journal.Committed()
 		}
-		voter.Limping = r.primary != nil && member != membership.Witness && r.primary.limps(member)
+		voter.Limping = r.primary != nil && member != membership.Witness && r.primary.seenToLimp(now, member)
 		voter.LagNanos = int64(r.Lag(now, member))
 		status.Voters = append(status.Voters, voter)
 	}

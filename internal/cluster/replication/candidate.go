@@ -52,8 +52,9 @@ type candidacy struct {
 
 func (r *Replica) journalState() *wire.JournalState {
 	state := &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
-	state.Overloaded, state.Pausing, state.Limping, state.Limps = r.overloaded(), r.ownGait.paused.unsteady(), r.ownGait.limping, r.ownGait.limps
-	state.Backup = r.Backup
+	state.Overloaded, state.Pausing, state.Halting = r.overloaded(), r.ownGait.pausing(), r.ownGait.halting
+	state.Limping, state.Limps = r.ownGait.limping, r.ownGait.limps
+	state.Backup, state.MisledMinutes = r.Backup, r.misled.minutes
 	if r.offering {
 		state.Committed, state.Epochs = r.journal.Committed(), r.journal.Epochs()
 	}
@@ -132,7 +133,7 @@ func (r *Replica) bid(now time.Duration, latest *wire.Membership, forced bool) *
 // impose makes next a membership in which this server's journal is the only one that counts.
 func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 	conflict, site := r.voter.Conflict(), r.ID.Site()
-	epoch := forcedEpoch(max(next.Epoch, conflict.GetThroughEpoch(), r.last().Epoch), r.host.WallTime())
+	epoch := forcedEpoch(max(next.Epoch, conflict.GetThroughEpoch(), r.last().Epoch), r.host.WallTime(), site)
 	membership.BeginEpoch(next, epoch, r.Boot)
 	next.InSync = uint32(membership.Set(0).With(r.ID))
 	next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
@@ -151,10 +152,15 @@ func (r *Replica) impose(now time.Duration, next *wire.Membership) {
 }
 
 // forcedEpoch returns the epoch for a forced promotion. The voters may have lost all record of an earlier
-// one, which clients and stores remember. So it is no lower than the time in milliseconds, like a restore's.
-func forcedEpoch(known uint64, now time.Time) uint64 {
-	epoch := max(known+2*forcedEpochs, clockEpoch(now))
-	return epoch - epoch%forcedEpochs
+// one, which clients and stores remember. So it keeps up with the time in milliseconds, like a restore's.
+// Clocks can go back, so each site also has epochs of its own, a leap away from any of the other's.
+func forcedEpoch(known uint64, now time.Time, site int) uint64 {
+	const apart, period = 2 * forcedEpochs, 4 * forcedEpochs
+	least := known - known%forcedEpochs + apart
+	if clock := clockEpoch(now); clock > period {
+		least = max(least, clock-period+1)
+	}
+	return least + (period+uint64(site)*apart-least%period)%period
 }
 
 // clockEpoch returns the time in milliseconds, or zero if the clock is wild.

@@ -22,6 +22,9 @@ import (
 const (
 	// pauseGap is a time between ticks that shows a process to have been stopped.
 	pauseGap = 3 * membership.Tick
+	// freezeGap is one that a wait for a processor seldom explains. It takes runToThaw times as long to make up for it.
+	freezeGap = membership.Lease / 4
+	runToThaw = 4
 	// lateEcho is how much older than all the others' a follower's answer to the gossip may be. It allows for one missed beat.
 	lateEcho = 3 * membership.Beat / 2
 	// lateSync is how long after all the others a server may sync a record.
@@ -47,22 +50,43 @@ func (d *deficit) add(lost time.Duration) { *d = min(max(*d+deficit(lost), 0), d
 func (d deficit) unsteady() bool          { return d >= deficit(unsteadyAfter) }
 func (d deficit) limps() bool             { return d == deficit(limpAfter) }
 
+func (d *deficit) addFreeze(gap time.Duration, counts bool) {
+	if counts {
+		d.add(min(gap, membership.Lease))
+	} else {
+		d.add(-gap / runToThaw)
+	}
+}
+
 // ownGait is what a server knows of its own pace, and gossips.
+//
+// A primary can time a server only while it waits for it. One that keeps freezing will sooner or later miss a
+// whole lease, and be dropped or lose its office before that count is full. Its own count goes on through both.
 type ownGait struct {
 	ticked  time.Duration
 	paused  deficit
-	limping bool   // as the last primary found, which may have been this server
-	limps   uint32 // how often it has been found so
+	frozen  deficit // for any reason
+	halted  deficit // frozen while it was not overloaded
+	halting bool    // halted has just been full; this lasts long enough to be heard
+	limping bool    // as the last primary found, which may have been this server
+	limps   uint32  // how often it has been found so
 }
 
 func (g *ownGait) tick(now time.Duration, overloaded bool) {
-	if gap := now - g.ticked; gap >= pauseGap && !overloaded {
+	gap := now - g.ticked
+	if gap >= pauseGap && !overloaded {
 		g.paused.add(min(gap, membership.Lease))
 	} else {
 		g.paused.add(-gap)
 	}
+	g.frozen.addFreeze(gap, gap >= freezeGap)
+	g.halted.addFreeze(gap, gap >= freezeGap && !overloaded)
+	g.halting = g.halted.limps() || g.halting && g.halted > deficit(limpAfter-unsteadyAfter)
 	g.ticked = now
 }
+
+// pausing reports whether the server is too unsteady for another to count as slow alone.
+func (g *ownGait) pausing() bool { return g.paused.unsteady() || g.frozen >= deficit(limpAfter/2) }
 
 // hear takes a primary's finding: which limp of this process's it is in, or zero.
 func (g *ownGait) hear(limp uint32) { g.limping, g.limps = limp != 0, max(g.limps, limp) }
@@ -127,6 +151,11 @@ func (p *primary) gaitOf(member membership.ID) *gait {
 
 func (p *primary) limps(member membership.ID) bool { return p.gaitOf(member).limp != 0 }
 
+// seenToLimp is limps, for the status. A limper may well miss a lease, but one that stays silent has another fault.
+func (p *primary) seenToLimp(now time.Duration, member membership.ID) bool {
+	return p.limps(member) && (member == p.ID || now-p.voter.LastHeard(member) < steadyFor)
+}
+
 // watchGaits is called at each tick, and finds which servers limp.
 func (p *primary) watchGaits(now time.Duration) {
 	for member := range membership.Servers.All() {
@@ -188,7 +217,10 @@ func (p *primary) judgeGait(now time.Duration, member membership.ID, limps uint3
 }
 
 func (p *primary) lostBy(member membership.ID) deficit {
-	if member == p.ID {
+	switch {
+	case member == p.ID && p.ownGait.halting, member != p.ID && p.voter.Gossip(member).GetJournal().GetHalting():
+		return deficit(limpAfter)
+	case member == p.ID:
 		return max(p.gait.lost, p.ownGait.paused)
 	}
 	return p.gaitOf(member).lost
@@ -196,7 +228,7 @@ func (p *primary) lostBy(member membership.ID) deficit {
 
 func (p *primary) othersAreSteady(member membership.ID) bool {
 	for other := range p.waitFor.Without(member).All() {
-		if p.lostBy(other).unsteady() || p.voter.Gossip(other).GetJournal().GetPausing() {
+		if p.lostBy(other).unsteady() || p.voter.Gossip(other).GetJournal().GetPausing() || other == p.ID && p.ownGait.pausing() {
 			return false
 		}
 	}

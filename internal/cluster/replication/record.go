@@ -31,6 +31,8 @@ const (
 	keepersEvery = 250 * time.Millisecond
 	// storesPatience is how long commits may wait for the stores before the primary gives up.
 	storesPatience = stall
+	// promotionPatience is how long a forced promotion waits for stores that run. Those that are silent get a lease.
+	promotionPatience = 20 * time.Second
 	// fewKeepers is the fewest at a site of which any one can be lost at no cost.
 	fewKeepers = 3
 )
@@ -49,10 +51,15 @@ type recorder struct {
 	nextCall time.Duration   // to those that have not answered
 	synced   map[string]bool // the stores that have the milestone on disk
 	gone     map[string]bool // those that have been removed, and do not run
+	declined map[string]bool // those that keep another history's instead
 	// enough is when half of a site's keepers, and half of its former keepers, had it, or zero.
 	enough [2]time.Duration
 	// recorded is the last membership that was. It stands while the keepers are asked again.
 	recorded *wire.Membership
+	// promotion is set while of is a copy of it that has the configured stores for keepers.
+	promotion *wire.Membership
+	// stirred is when one of those that have yet to sync it last showed that it runs.
+	stirred time.Duration
 	// awaited is the sites whose stores something was waiting for at the last review.
 	awaited wire.Sites
 }
@@ -72,13 +79,19 @@ func (r *Replica) reviewRecord(now time.Duration) {
 
 func (r *Replica) beginRecording(now time.Duration, m *wire.Membership, rejoining bool) {
 	k := &r.recorder
-	*k = recorder{of: m, began: now, synced: map[string]bool{}, gone: map[string]bool{}, recorded: k.recorded}
+	*k = recorder{of: m, began: now, synced: map[string]bool{}, gone: map[string]bool{}, declined: map[string]bool{}, recorded: k.recorded}
 	k.order = &wire.Remember{Milestone: r.milestoneOf(m, rejoining), Ancestry: membership.AncestryOf(m)}
+	// A promotion names no keepers, as it must succeed without them. But those that are there get the time to record it.
+	// So they do if its primary has died before it could name any.
+	if m.ForcedEpoch != 0 && len(m.Keepers) == 0 && k.recorded.GetEpoch() != m.Epoch && r.Stores != nil {
+		k.promotion, k.of = m, m.CloneVT()
+		k.of.Keepers = r.Stores.Configured()
+	}
 	r.callKeepers(now)
 	k.tally(now)
 }
 
-// milestoneOf adds what only keepers store. A membership has none while a store of protocol 5 may be about.
+// milestoneOf adds what only keepers store. A new grid's first membership has none, nor has a promotion's.
 func (r *Replica) milestoneOf(m *wire.Membership, rejoining bool) *wire.Milestone {
 	milestone := membership.MilestoneOf(m)
 	if milestone != nil && len(m.Keepers) > 0 {
@@ -98,6 +111,11 @@ func (r *Replica) Milestone(epoch uint64) *wire.Milestone {
 
 func (k *recorder) rejoining() bool { return k.order.GetMilestone().GetRejoining() }
 
+// promoting reports whether a promotion is waiting for the stores.
+func (k *recorder) promoting() bool {
+	return k.promotion != nil && k.recorded.GetEpoch() != k.promotion.Epoch
+}
+
 // unsynced returns the keepers, former ones included, that have yet to sync the milestone.
 func (k *recorder) unsynced() (keepers []*wire.Keeper) {
 	seen := map[string]bool{}
@@ -114,6 +132,9 @@ func (r *Replica) callKeepers(now time.Duration) {
 	k.nextCall = now + membership.CallStoresEvery
 	for _, keeper := range k.unsynced() {
 		r.Stores.Call(keeper, membership.StoreCall{Sent: now, Remember: k.order})
+		if k.promoting() && membership.InSync(k.of).Sites().Has(int(keeper.GetSite())) {
+			r.Stores.Call(keeper, membership.StoreCall{Sent: now, Probe: true})
+		}
 	}
 }
 
@@ -121,11 +142,17 @@ func (r *Replica) callKeepers(now time.Duration) {
 func (r *Replica) StoreAnswered(now time.Duration, store string, call membership.StoreCall, held *wire.Milestone) {
 	switch k := &r.recorder; {
 	case r.Err() != nil:
+	case call.Probe:
+		if !k.synced[store] && !k.declined[store] {
+			k.stirred = now
+		}
 	case call.Remember == nil:
 		r.voter.StoreAnswered(now, store, call, held)
 	case call.Sent >= k.began && membership.Covers(held, k.order.GetMilestone()) && !k.synced[store]:
 		k.synced[store] = true
 		k.tally(now)
+	case call.Sent >= k.began && !k.synced[store]:
+		k.declined[store] = true
 	}
 	r.review(now)
 }
@@ -186,6 +213,11 @@ func (k *recorder) at(sites wire.Sites) bool {
 // awaitRecord is recorder.at for a caller that is held up by it. It has the silent keepers called again.
 func (r *Replica) awaitRecord(now time.Duration, sites wire.Sites) bool {
 	k := &r.recorder
+	slow := k.promoting() && now-k.stirred <= membership.Lease && now-k.began <= promotionPatience
+	if k.promotion != nil && now-k.began > membership.Lease && !slow {
+		k.of, k.promotion = k.promotion, nil
+		k.tally(now)
+	}
 	if k.at(sites) {
 		return true
 	}
@@ -238,7 +270,7 @@ func (p *primary) yieldIfUnrecorded(now time.Duration) {
 	if !p.epochRecorded() {
 		p.isRecorded(now)
 	}
-	switch heldUp := p.recorder.awaited != 0 && (!p.epochRecorded() || p.faulty(now) != 0); {
+	switch heldUp := p.recorder.awaited != 0 && !p.recorder.promoting() && (!p.epochRecorded() || p.faulty(now) != 0); {
 	case !heldUp:
 		p.unrecordedSince = 0
 	case p.unrecordedSince == 0:

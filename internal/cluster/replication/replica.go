@@ -117,6 +117,8 @@ type Config struct {
 	EndCacheLeases func(now time.Duration) time.Duration
 	// Overloaded, if set, reports whether the server has lately had more work than its processors could do.
 	Overloaded func() bool
+	// Flagged, if set, reports whether the server has given a flagged answer since the last call.
+	Flagged func() bool
 	// OutOfRoom, if set, reports whether a server says that its disk is full. It does so even if it cannot run.
 	OutOfRoom func(membership.ID) bool
 	// Backup is as in a wire.JournalState.
@@ -139,6 +141,7 @@ type Replica struct {
 	// vouched means that this process has been level with a primary. From then on,
 	// for as long as the membership lists it, it has every commit.
 	vouched bool
+	misled  hearsay
 
 	inTouch     time.Duration // when it started, or last heard a majority with a server in sync
 	adriftSince time.Duration // when it started, or last was primary or could elect one
@@ -195,6 +198,7 @@ func (r *Replica) InConflict() bool { return r.voter.Conflict() != nil }
 func (r *Replica) Tick(now time.Duration) {
 	if r.Err() == nil {
 		r.ownGait.tick(now, r.overloaded())
+		r.misled.tick(now, r.Flagged != nil && r.Flagged())
 		if r.primary != nil {
 			r.primary.watchGaits(now)
 		}
@@ -210,6 +214,7 @@ func (r *Replica) Step(now time.Duration, m *wire.PeerMessage) {
 	switch {
 	case r.Err() != nil:
 	case m.Gossip != nil:
+		r.misled.hear(now, m.Gossip.Journal)
 		r.voter.Step(now, m)
 		r.review(now)
 	case m.From >= uint32(membership.Witness) || m.ToBoot != r.Boot || m.Boot != r.voter.BootOf(from):

@@ -270,6 +270,8 @@ type QueueEntry struct {
 	Bytes []byte // if it is inline
 	// Comparing says that a copy is in doubt only until a running store's inventory is compared.
 	Comparing bool
+	// Withheld says that a copy which was taken back is kept from readers until it has been proven.
+	Withheld bool
 	// doubled has the sites that must go on being safe by themselves, as the rest of the file is only there.
 	doubled wire.Sites
 }
@@ -280,6 +282,7 @@ func (f *file) entry(b *Blob) QueueEntry {
 		s := f.store(c.Store)
 		return s != nil && s.State == Up && s.doubts(c.Serial)
 	})
+	entry.Withheld = len(f.forReaders(b).Copies) < len(b.Copies)
 	if b.Inline != 0 {
 		entry.Bytes = f.inlineBytes(b)
 	}

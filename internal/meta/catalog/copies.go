@@ -77,6 +77,10 @@ func (f *file) takeBack(b *Blob, c Copy) {
 	f.change(b, func() {
 		b.Copies = append(b.Copies, c)
 		f.index(b, c)
+		if b.Need() == OneSite { // in an outage, repair looks at each place of this queue only once
+			f.tx.Delete(queueKey(OneSite, b.place))
+			f.enqueue(b, OneSite)
+		}
 	})
 	f.flush()
 }

@@ -22,9 +22,13 @@ const (
 	AbsenceTable   Prefix = 'a' // when metadata servers have lately been out of sync; see namespace/absence.go
 	CaughtTable    Prefix = 'k' // inode, and a version or zero: a safety net is to keep that; see namespace/safetynet.go
 	GapsTable      Prefix = 'G' // the gaps in time that do not count toward expiry; see package namespace/ages
+	UnseenTable    Prefix = 'U' // user: when their safety net took what nobody may have seen; see namespace/unseen.go
+	AuditTable     Prefix = 'Y' // store: how far its audit has come; see repair/storeworker.go
 	NetLossTable   Prefix = 'N' // safety net: what it has lately given up early, which may be out of date; see namespace/netloss.go
 	MovedTable     Prefix = 'M' // the directories that have moved in a site's latest absence; see namespace/moved.go
 	LostLinksTable Prefix = 'l' // directory: it has lost a hard link; see namespace/superseded.go
+	ArrivalTable   Prefix = 'A' // since when a past has been at its path, which may be out of date; see namespace/arrivals.go
+	ExposuresTable Prefix = 'E' // the first snapshot since which exposures have been counted; see namespace/exposure.go
 
 	// Package namespace/snapshots describes these.
 	LastSnapshotTable   Prefix = 't'

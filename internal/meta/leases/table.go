@@ -203,9 +203,12 @@ func (t *Table[C]) renew(now, writeLeaseEnd time.Duration, h *Holder, number uin
 	}
 }
 
+// HasMail reports whether Outbox has anything for the holder.
+func (h *Holder) HasMail() bool { return h.hasMail.Load() }
+
 // Outbox takes what is to be sent to a client, if anything.
 func (t *Table[C]) Outbox(h *Holder) *wire.LeaseReply {
-	if !h.hasMail.Load() {
+	if !h.HasMail() {
 		return nil
 	}
 	t.mu.Lock()

@@ -207,7 +207,9 @@ func (c *call) detach(p place, why ending) error {
 	n.preserve(c.tx)
 	keepers := p.dir.ownKeepers(c.tx, nil)
 	deleteStamped(c.tx, entryKey(p.dir.ino, p.name), keepers)
-	n.links--
+	if n.links--; n.links > 0 {
+		n.forgetArrival(c.tx, p.dir.ino, p.name)
+	}
 	switch {
 	case n.links == 0:
 	case n.parent != p.dir.ino || !bytes.Equal(n.name, p.name):

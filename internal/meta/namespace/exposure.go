@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 )
 
@@ -43,16 +44,53 @@ func (n *inode) countExposure(r kv.Reader) {
 	}
 }
 
+// countedKey has the number of the first snapshot that was taken with protocol 6 retired.
+var countedKey = kv.ExposuresTable.Key()
+
+func noteCounted(tx kv.Txn, snapshot uint64) error {
+	first, err := loadNumber(tx, countedKey)
+	if first == 0 && err == nil && gate.Retired(tx) {
+		storeNumber(tx, countedKey, snapshot)
+	}
+	return err
+}
+
+// isCounted reports whether every exposure since a snapshot has been counted. If not, any change may have been one.
+func isCounted(r kv.Reader, snapshot uint64) bool {
+	first, err := loadNumber(r, countedKey)
+	return err == nil && first != 0 && snapshot >= first
+}
+
+// hidFromMembers reports whether an inode of the snapshot's may withhold a right from someone whom its top lets in.
+func (r *restoration) hidFromMembers(then *inode, right rights) bool {
+	top, _ := r.from.inode(r.from.project)
+	switch {
+	case top == nil, then.leastOfGroups()&uint32(right) == 0:
+		return true
+	case then.mode&uint32(right) != 0:
+		return false
+	}
+	return top.mode&uint32(mayExec) != 0 || top.gid != then.gid || slices.ContainsFunc(top.access, then.lacksEntryFor)
+}
+
 // wasExposed reports whether someone whom the snapshot keeps from a file may have opened it since.
 func (r *restoration) wasExposed(n, then *inode) bool {
+	if !r.counted && (n.stamps.named != then.stamps.named || r.hidFromMembers(then, mayRead)) {
+		return true
+	}
 	dirs := []uint64{n.parent}
 	if n.links > 1 {
 		dirs = r.dirsOf(n)
 	}
 	return n.exposures != then.exposures || slices.ContainsFunc(dirs, func(dir uint64) bool {
 		w := r.whereIs(dir, maxWalked)
-		return w.exposed || w.ajar && r.admitsNewcomers(then)
+		return w.exposed || w.ajar && r.admitsNewcomers(then) && (then.links < 2 || r.topWasExposed()) // a mere doubt splits no links
 	})
+}
+
+func (r *restoration) topWasExposed() bool {
+	then, _ := r.from.inode(r.from.project)
+	return then == nil || then.exposures != r.top.exposures || !r.top.givesNoMore(then, mayExec)
 }
 
 // The project's top keeps its present rights, since they say who belongs to the project now. If those admit newcomers,
@@ -76,7 +114,36 @@ func (n *inode) lacksEntryFor(e acl.Entry) bool {
 	return e.Tag.Named() && !slices.ContainsFunc(n.access, func(own acl.Entry) bool { return acl.Compare(own, e) == 0 })
 }
 
-func (r *restoration) admitsNewcomers(n *inode) bool { return n.mode&r.withheldFromNewcomers(n) != 0 }
+func (r *restoration) admitsNewcomers(n *inode) bool {
+	return n.mode&r.withheldFromNewcomers(n) != 0 || r.keptOwnerOut(n)
+}
+
+func (r *restoration) keptOwnerOut(n *inode) bool {
+	top, _ := r.from.inode(r.from.project)
+	if top != nil && top.gid != r.top.gid && n.gid == top.gid && top.leastOfGroups()&uint32(mayExec) != 0 {
+		return false // the members may have left that group with the project
+	}
+	return top == nil || !r.letsOwnerIn(top, n)
+}
+
+// isNewcomers reports whether a newcomer owns an inode, and so could undo any narrowing of its mode.
+func (r *restoration) isNewcomers(at site, n *inode) bool {
+	return at.ajar && r.keptOwnerOut(n) && r.letsOwnerIn(r.top, n)
+}
+
+// letsOwnerIn reports whether n's owner may search a directory. An owner who has no account is taken to be in n's group alone.
+func (r *restoration) letsOwnerIn(dir, n *inode) bool {
+	if n.uid == dir.uid {
+		return true
+	} else if n.uid == r.who.UID {
+		return r.permits(dir, mayExec)
+	}
+	owner, known := accounts.Numbered(r.r, n.uid)
+	if !known {
+		owner = accounts.Principal{UID: n.uid, GID: n.gid}
+	}
+	return (&call{who: owner}).permits(dir, mayExec)
+}
 
 // closeToNewcomers narrows what is to be given to a file at a site that they can reach.
 func (r *restoration) closeToNewcomers(at site, l looks) looks {

@@ -105,7 +105,7 @@ func (c *call) save(op *wire.Save) (result, error) {
 	if writable || held != 0 || c.permits(n, mayRead) {
 		res.show |= showLayout
 	}
-	if confirms && res.show&showLayout != 0 {
+	if confirms && (res.show&showLayout != 0 || op.Restores) {
 		if err := catalog.Confirm(c.tx, c.env.Env, n.ino, n.contents); err != nil {
 			c.reply.Attr = &wire.Attr{Ino: n.ino}
 			return result{}, err

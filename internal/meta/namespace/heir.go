@@ -63,7 +63,9 @@ func (n *inode) mayHavePast() bool { return n.isDir() || n.kept != keptVersions{
 // own, since release 0.1.0 takes an inode with a further field for damage.
 func (c *call) noteCrossing(n *inode) {
 	if n.mayHavePast() {
-		storeNumber(c.tx, crossingKey(n.ino), uint64(c.keptFrom()))
+		after, err := c.afterPastOf(n)
+		c.tx.Fail(err)
+		storeNumber(c.tx, crossingKey(n.ino), uint64(max(c.keptFrom(), after)))
 	}
 }
 
@@ -133,10 +135,22 @@ func liesWithin(r kv.Reader, ino, top uint64) (bool, error) {
 func (r *record) passTo(tx *quota.Txn, key []byte, project uint64) {
 	before, was := r.charge(), r.expiryKey(key)
 	sampled, _ := tx.Get(was)
+	noteInherited(tx, r.project, project, r.until)
 	r.project, tx.Lenient = project, true
 	tx.Put(r.expiryKey(key), append([]byte(nil), sampled...))
 	tx.Delete(was)
 	tx.Move(before, r.charge())
+}
+
+// noteInherited dates a split that an older release made, of which only the keeper that is being replaced has told.
+func noteInherited(tx *quota.Txn, keeper, heir uint64, until int64) {
+	if quota.IsSafetyNet(heir) {
+		return
+	}
+	dissolved, err := liesWithin(tx, keeper, heir)
+	if tx.Fail(err); !dissolved {
+		tx.Fail(raiseDate(tx, splitKey(heir), until+1))
+	}
 }
 
 // noteExpired is for a former entry that has expired, and so leaves no trace. If that was by another

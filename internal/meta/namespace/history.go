@@ -93,6 +93,7 @@ func (r record) add(tx *quota.Txn, key, value []byte) {
 	tx.Put(key, value)
 	tx.Put(r.expiryKey(key), nil)
 	tx.Move(quota.Charge{}, r.charge())
+	tx.Fail(noteEnd(tx, r.until))
 }
 
 func (r record) remove(tx *quota.Txn, key []byte) {

@@ -64,7 +64,63 @@ func (c *call) historyQuery(op *wire.HistoryQuery) error {
 	if err := l.scan(present, presentEnd, l.addPresent); err != nil || l.page.Next != nil {
 		return err
 	}
+	if err := l.addDoubt(); err != nil || l.page.Next != nil {
+		return err
+	}
 	return l.scan(past, pastEnd, l.addFormer)
+}
+
+const (
+	doubtCursor   = entryTable + 1 // and so before formerTable
+	doubtsPerPage = 16 * MaxPage
+)
+
+func (l *historyListing) shows(e former) bool {
+	return l.concerns(e.record) && l.endedInScope(l.came, e.until, e.project) && l.pastInScope(e.ino)
+}
+
+// addDoubt stands in for the withheld entries of one name, which would confirm a guess at it. Unless the caller
+// may see what had the name at the time in question, any entry of that time that is withheld may have had it.
+func (l *historyListing) addDoubt() (err error) {
+	at, from := l.op.Since, key(formerTable, l.dir.ino, nil)
+	switch cursor := l.op.From; {
+	case len(l.op.Name) == 0, at <= 0, at > l.now, l.who.Root() && l.env.Peer.Scopes == nil:
+		return nil
+	case len(cursor) > 0 && cursor[0] == doubtCursor:
+		from = append(from, cursor[1:]...)
+	case len(cursor) > 0, l.knowsNameAt(at):
+		return nil
+	}
+	read := 0
+	l.r.Scan(from, key(formerTable, l.dir.ino+1, nil), func(key, value []byte) bool {
+		if read++; read > doubtsPerPage || read > 1 && l.places.work > MaxPage {
+			l.page.Next = append([]byte{doubtCursor}, key[keyHead:]...)
+			return false
+		}
+		var e former
+		if e, err = decodeFormer(key, value); err != nil || at < e.from || at >= e.until {
+			return err == nil
+		}
+		if l.places.work++; l.shows(e) {
+			return true
+		}
+		l.page.Entries = append(l.page.Entries, &wire.HistoryEntry{From: at, Until: at + 1})
+		return false
+	})
+	return err
+}
+
+func (l *historyListing) knowsNameAt(at int64) (knows bool) {
+	if present := l.page.Entries; len(present) > 0 && present[0].From <= at {
+		return true
+	}
+	prefix := formerPrefix(l.dir.ino, l.op.Name)
+	l.r.Scan(appendTime(bytes.Clone(prefix), at+1), kv.PrefixEnd(prefix), func(key, value []byte) bool {
+		e, err := decodeFormer(key, value)
+		knows = err == nil && e.from <= at && l.shows(e)
+		return false
+	})
+	return knows
 }
 
 // scan goes on from the cursor, which is a key without its directory, so no other can be read with one.
@@ -118,8 +174,11 @@ func (l *historyListing) addFormer(key, value []byte) error {
 		return err
 	}
 	entry := &wire.HistoryEntry{From: e.from, Until: e.until, Removed: e.why != moved}
-	l.page.Entries = append(l.page.Entries, entry)
-	if !l.concerns(e.record) || !l.endedInScope(l.came, e.until, e.project) || !l.pastInScope(e.ino) {
+	shown := l.shows(e)
+	if shown || len(l.op.Name) == 0 {
+		l.page.Entries = append(l.page.Entries, entry)
+	}
+	if !shown {
 		return nil
 	}
 	entry.Name, entry.By = e.name, e.by
@@ -155,7 +214,7 @@ func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error
 		return err
 	}
 	entry.Target, entry.Restored, entry.InSafetyNet = n.target, n.kept.restored, quota.IsSafetyNet(n.project)
-	entry.Born, entry.Filled, entry.Saved = n.stamps.born, n.stamps.filled, n.stamps.saved
+	entry.Born, entry.Filled, entry.Saved, entry.Committed = n.stamps.born, n.stamps.filled, n.stamps.saved, n.committed
 	versions, err := oldestVersions(l.r, n, maxVersions)
 	l.places.work += len(versions)
 	if len(versions) == 0 {

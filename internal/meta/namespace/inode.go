@@ -46,6 +46,7 @@ type inode struct {
 	project   uint64 // see project.go; zero for none
 	deleted   int64  // when it went into the trash; zero unless it is there
 	deletedBy uint32
+	committed bool         // it is a journal in the trash, whose removal was a commit
 	inUse     bool         // an orphan that is known to be open
 	charged   quota.Charge // what it counts for as it is stored
 
@@ -99,6 +100,7 @@ const (
 	wasJoined
 	wasExposed
 	isForAnother
+	wasCommitted
 	endOfFlags
 )
 
@@ -120,7 +122,7 @@ func (n *inode) encode() []byte {
 	flags |= flag(hasDigests, n.currentDigests() != nil) | flag(wasDelegated, n.delegation != 0)
 	flags |= flag(hasStamps, n.stamps != stamps{}) | flag(hasKept, n.kept != keptVersions{})
 	flags |= uint64(n.choice) | flag(hasImaging, !n.imaging.isZero()) | flag(isParked, n.parked) | flag(wasJoined, n.joined != 0)
-	flags |= flag(wasExposed, n.exposures != 0) | flag(isForAnother, n.forAnother)
+	flags |= flag(wasExposed, n.exposures != 0) | flag(isForAnother, n.forAnother) | flag(wasCommitted, n.committed && n.trashed())
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -212,7 +214,7 @@ func (n *inode) decode(ino uint64, value []byte) error {
 		n.project = r.Ino()
 	}
 	if flags&isTrashed != 0 {
-		n.deleted, n.deletedBy = n.ctime+r.Int(), r.Uint32()
+		n.deleted, n.deletedBy, n.committed = n.ctime+r.Int(), r.Uint32(), flags&wasCommitted != 0
 		if !n.trashed() {
 			r.Fail()
 		}

@@ -20,6 +20,7 @@ type File struct {
 	Target   []byte
 	Contents catalog.Contents
 	Trashed  bool
+	BareMode uint32 // a mode that lets in nobody new, without the file's ACL
 
 	version uint64 // the catalog's number for the contents, unless they are the newest
 }
@@ -42,7 +43,11 @@ func (n *inode) asFile(version uint64) *File {
 		Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Nlink: n.links, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Generation: n.contents.Generation,
 	}
-	return &File{Attr: attr, Parent: n.parent, Name: string(n.name), Target: n.target, Contents: n.contents, Trashed: n.trashed(), version: version}
+	bare := n.mode
+	if least := n.leastOfGroups(); n.access != nil {
+		bare &^= 0o077 &^ (least<<3 | least)
+	}
+	return &File{Attr: attr, BareMode: bare, Parent: n.parent, Name: string(n.name), Target: n.target, Contents: n.contents, Trashed: n.trashed(), version: version}
 }
 
 // Layout returns the page of a regular file's layout that begins at an offset.
@@ -54,6 +59,7 @@ func (f *File) Layout(r kv.Reader, from uint64) (*wire.Layout, error) {
 }
 
 // KeptContents returns an inode as it is in the trash, in each of its versions and in its snapshots. Some may be alike.
+// Each has the inode's last parent, as its Path does.
 func KeptContents(r kv.Reader, ino uint64) (kept []*File, err error) {
 	n, err := loadAnyInode(r, ino)
 	if errors.Is(err, wire.Gone) || err == nil && n.mode&typeMask != typeFile {
@@ -69,7 +75,9 @@ func KeptContents(r kv.Reader, ino uint64) (kept []*File, err error) {
 		return nil, err
 	}
 	for _, v := range versions {
-		kept = append(kept, v.asInode().asFile(uint64(v.until)))
+		old := v.asInode()
+		old.parent = n.parent
+		kept = append(kept, old.asFile(uint64(v.until)))
 	}
 	for until := uint64(0); ; {
 		image, err := snapshots.FirstImage(r, inodeKey(ino), until)
@@ -83,7 +91,7 @@ func KeptContents(r kv.Reader, ino uint64) (kept []*File, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if old.imaging.pinned != 0 {
+		if old.parent = n.parent; old.imaging.pinned != 0 {
 			kept = append(kept, old.asFile(old.imaging.pinned))
 		}
 	}

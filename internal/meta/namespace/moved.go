@@ -41,10 +41,18 @@ func (v *Vouched) NoteAltered(tx kv.Txn, env catalog.Env) error {
 	return catalog.NoteAltered(tx, env, v.Altered)
 }
 
+// markLayout applies markOf. A client must still learn from a stale answer whether its own site has the contents.
+func (c *call) markLayout(n *inode, layout *wire.Layout) {
+	contents := layout.Sites
+	layout.Sites = uint32(c.markOf(n, wire.Sites(contents)))
+	if stale := c.env.accounts != nil; stale {
+		layout.Pathless = contents &^ layout.Sites
+	}
+}
+
 // markOf takes the sites that have a file's contents, and returns those that have its paths too.
-// A stale server's answer is left alone, as clients learn from that whether their own site has the contents.
 func (c *call) markOf(n *inode, contents wire.Sites) wire.Sites {
-	if stale := c.env.accounts != nil; c.env.Parted == 0 || stale || c.snapshot != nil || contents != wire.BothSites {
+	if c.env.Parted == 0 || c.snapshot != nil || contents != wire.BothSites {
 		return contents
 	}
 	moved := loadMoved(c.r, c.env.Parted)

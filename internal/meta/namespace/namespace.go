@@ -48,6 +48,8 @@ type Env struct {
 	Early bool
 	// Waited says that Callbacks has put the change aside before.
 	Waited bool
+	// Misled says that some client has lately had a flagged answer, on which any other may be acting.
+	Misled bool
 	// RepairsFirst says that a change which fails with NeedsRepair will be run again once the copies have been made.
 	RepairsFirst bool
 	// Vouched, if set, is where a change says which contents its success would confirm.
@@ -129,6 +131,7 @@ type call struct {
 	wholeLayout bool    // or as long as a reply can hold
 	guessed     bool    // some decision turned on groups that the caller left out
 	conditional bool    // it is held to what a name has now
+	misled      bool    // some client has lately had a flagged answer
 	skipped     *uint64 // where SkipNumbers last jumped to, once era has read it
 	unlocking   bool    // the session is in the state SessionUnlocking
 
@@ -158,7 +161,7 @@ func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 		}
 	}
 	c.ignoreHolds = req.GetIgnoreHolds() && req.Class() == wire.Read
-	c.now, c.conditional = env.Now, req.GetExpect() != nil
+	c.now, c.conditional, c.misled = env.Now, req.GetExpect() != nil, req.GetMisled() || env.Misled
 	if id := req.GetDelegated().GetId(); id != 0 && numbers(r, c.session, id) {
 		c.delegation = id
 	}

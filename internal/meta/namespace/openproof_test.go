@@ -25,25 +25,18 @@ func TestX232OnlyAGrantProvesAHold(t *testing.T) {
 	opened, hers := m.ok(&wire.Open{File: public, Read: true}).Grant, ada.ok(&wire.Open{File: ada.ref("hers"), Read: true}).Grant
 	session, herSession := m.ok(&wire.OpenSession{}).Grant, ada.ok(&wire.KeepAlive{}).Grant
 	ada.ok(ada.chmodOf("shown", 0o600)) // which a descriptor outlives
-	moved := opened.CloneVT()
-	moved.Ino = private.Ino
 
 	for name, hold := range map[string]*wire.Hold{
 		"an open's proof": {Ino: public.Ino, OpenProof: opened.OpenProof},
-		"an open's grant": {Ino: public.Ino, Grant: opened},
 	} {
 		equal(t, "whether "+name+" is accepted", m.mayHold(m.session, hold), true)
 	}
 	for name, hold := range map[string]*wire.Hold{
 		"a look-up's signature":  {Signature: private.Signature, OpenProof: private.Signature},
 		"another file's proof":   {OpenProof: opened.OpenProof},
-		"another file's grant":   {Grant: opened},
-		"an altered grant":       {Grant: moved},
 		"another holder's proof": {OpenProof: hers.OpenProof},
-		"another holder's grant": {Grant: hers},
 		"her session's proof":    {OpenProof: herSession.OpenProof},
 		"its own session's":      {OpenProof: session.OpenProof},
-		"its session's grant":    {Grant: session},
 	} {
 		hold.Ino = private.Ino
 		equal(t, "whether "+name+" is accepted", m.mayHold(m.session, hold), false)

@@ -103,18 +103,16 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	if n.isDir() {
 		tx.Delete(key(activityTable, ino, nil))
 		n.leaveTrail(tx)
-		if _, wasTop := tx.Get(kv.SnapshotPolicyTable.Key(ino)); wasTop {
-			tx.Delete(kv.SnapshotPolicyTable.Key(ino))
-		}
+		deleteIfThere(tx, kv.SnapshotPolicyTable.Key(ino))
+		deleteIfThere(tx, splitKey(ino))
 	}
 	if n.hasXattrs {
 		tx.Delete(key(xattrTable, ino, nil))
 	}
 	if n.mayHavePast() {
-		if _, crossed := tx.Get(crossingKey(ino)); crossed {
-			tx.Delete(crossingKey(ino))
-		}
+		deleteIfThere(tx, crossingKey(ino))
 	}
+	n.forgetArrival(tx, n.parent, n.name)
 	if isNoted(tx, ino) {
 		tx.Delete(key(notedTable, ino, nil))
 	}

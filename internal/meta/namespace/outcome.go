@@ -317,7 +317,7 @@ func (c *call) show(res result, from uint64) (err error) {
 		if c.reply.Layout, err = c.layout(res.file, res.rights, from); err != nil {
 			return err
 		}
-		c.reply.Layout.Sites = uint32(c.markOf(res.file, wire.Sites(c.reply.Layout.Sites)))
+		c.markLayout(res.file, c.reply.Layout)
 	}
 	if res.show&showGrant != 0 {
 		c.reply.Grant = c.grant(res.file.ino, res.rights)

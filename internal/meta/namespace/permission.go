@@ -144,8 +144,7 @@ func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 			users[h.Uid] = who.UID
 		}
 		h.Uid = users[h.Uid]
-		h.Grant = nil // the hold outlasts the charge for its request
-		h.ProtoReflect().SetUnknown(nil)
+		h.ProtoReflect().SetUnknown(nil) // the hold outlasts the charge for its request
 	}
 }
 
@@ -153,11 +152,7 @@ func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 // by now is no test, since a descriptor outlives a chmod.
 func wasOpened(r kv.Reader, env Env, h *wire.Hold) bool {
 	seal, holder := env.Seal, env.Peer.Holder()
-	switch g := h.Grant; {
-	case g != nil:
-		covers := g.Ino == h.Ino || g.Ino == 0 && numbers(r, g.Session, h.Ino)
-		return covers && (g.Read || g.Write) && g.Holder == holder && seal.CheckGrant(g)
-	case h.OpenProof == 0:
+	if h.OpenProof == 0 {
 		return false
 	}
 	return seal.CheckOpenProof(h.OpenProof, holder, h.Ino) || seal.CheckOpenProof(h.OpenProof, holder, wire.FirstIno(sessionOf(r, h.Ino)))
@@ -176,7 +171,8 @@ func ResolveHolders(r kv.Reader, env Env, holds []*wire.Hold) {
 			who, _ := accounts.Resolve(r, env.Peer, &wire.Caller{Uid: h.Uid}) // nobody, if it fails
 			uid, users[h.Uid] = who.UID, who.UID
 		}
-		h.Uid, h.Grant = uid, nil
+		h.Uid = uid
+		h.ProtoReflect().SetUnknown(nil)
 	}
 }
 

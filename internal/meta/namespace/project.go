@@ -185,7 +185,7 @@ func (c *call) setProject(op *wire.QuotaChange) error {
 			err = dir.noteHistoryBegins(c.tx, c.env.Now)
 		}
 	}
-	if err := cmp.Or(err, c.inheritTrash(dir, !top)); err != nil {
+	if err := cmp.Or(err, c.inheritTrash(dir, !top), c.noteSplit(dir)); err != nil {
 		return err
 	}
 	dir.join(c.tx, project)

@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -24,6 +25,7 @@ func (c *call) remove(op *wire.Remove) error {
 		return err
 	}
 	c.tx.Lenient = true
+	p.file.committed = op.Commits == p.file.ino && gate.Retired(c.r)
 	return c.unlink(p, op.Recoverable)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -36,7 +37,8 @@ func (c *call) missedIn(n *inode, since int64) (*absence, error) {
 	if len(absences) == 0 || err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(absences, func(a absence) bool { return a.rerouted }) {
+	// A server that is still away may be running on an old disk, and so hide a file of any age.
+	if slices.ContainsFunc(absences, func(a absence) bool { return a.rerouted || a.until == ongoing }) {
 		return &absences[0], nil
 	}
 	// An old file is also new to a reader if a directory above it has moved.
@@ -124,6 +126,9 @@ func (c *call) catchesContents(n *inode, edits []*wire.Edit) (catches, always bo
 	if always = missed.until != ongoing; always || slices.ContainsFunc(edits, destroys) {
 		catches, err = c.mayCatch(n)
 	}
+	if catches && err == nil {
+		err = c.holdIfUnseen(n, n.stamps.saved)
+	}
 	return catches, catches && always, err
 }
 
@@ -202,7 +207,7 @@ type caught struct {
 }
 
 // Surplus returns the oldest things in a user's safety net, up to a number of them, without which the net
-// would be within the user's limits and within maxBytes and maxItems.
+// would be within the user's limits and within maxBytes and maxItems. What nobody may have seen is beyond both.
 func Surplus(r kv.Reader, uid uint32, maxBytes, maxItems int64, most int) (surplus []Due, err error) {
 	user := quota.Subject{Kind: wire.Quota_USER, ID: uint64(uid)}
 	net, netErr := quota.Load(r.Get, quota.Project(quota.SafetyNet(uid)))
@@ -213,7 +218,12 @@ func Surplus(r kv.Reader, uid uint32, maxBytes, maxItems int64, most int) (surpl
 	if err := cmp.Or(err, netErr, accountErr); err != nil || fits() {
 		return nil, err
 	}
-	oldest, err := oldestCaught(r, quota.SafetyNet(uid), most)
+	unseen := loadUnseen(r, uid)
+	oldest, err := oldestCaught(r, quota.SafetyNet(uid), unseen, most)
+	if len(oldest) == 0 && err == nil && unseen.besides(left).Exceeds(limits) { // or the spans would be a way round the quota
+		left, maxBytes, maxItems = unseen.besides(left), math.MaxInt64, math.MaxInt64
+		oldest, err = oldestCaught(r, quota.SafetyNet(uid), nil, most)
+	}
 	for _, item := range oldest {
 		if fits() {
 			break
@@ -234,10 +244,10 @@ func CaughtXattrBytes(r kv.Reader, uid uint32) (total int64) {
 	return total
 }
 
-func oldestCaught(r kv.Reader, net uint64, most int) (oldest []caught, err error) {
+func oldestCaught(r kv.Reader, net uint64, spared unseenSpans, most int) (oldest []caught, err error) {
 	for _, table := range []byte{trashTable, expiryTable} {
 		var read int
-		r.Scan(key(table, net, nil), key(table, net+1, nil), func(key, _ []byte) bool {
+		spared.scanAround(r, table, net, func(key []byte) bool {
 			var item caught
 			if item, err = loadCaught(r, key); err == nil {
 				oldest, read = append(oldest, item), read+1
@@ -250,6 +260,7 @@ func oldestCaught(r kv.Reader, net uint64, most int) (oldest []caught, err error
 	}
 	slices.SortStableFunc(oldest, func(a, b caught) int { return cmp.Compare(a.keptFrom, b.keptFrom) })
 	outdated, err := outdatedIn(r, net, most)
+	outdated = slices.DeleteFunc(outdated, spared.has)
 	oldest = append(outdated, slices.DeleteFunc(oldest, func(item caught) bool { return slices.Contains(outdated, item) })...)
 	return oldest[:min(len(oldest), most)], err
 }

@@ -4,14 +4,13 @@ import (
 	"math"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A tree takes its past along when it is moved, and a token is for paths. So a token sees only what
-// ended after the tree came into its scopes. See journal/370-scopes-and-the-past.md.
+// ended after the tree came into its scopes. See arrivals.go, and journal/370-scopes-and-the-past.md.
 
 // pastAccess keeps earlier versions, restores and changes to snapshots from a token that may only read, such as a link's.
 const pastAccess = auth.Read | auth.Modify
@@ -54,22 +53,24 @@ func (c *call) arrivalOf(n *inode, needed auth.Access) arrival {
 // arrivalBy climbs from one of an inode's names.
 func (c *call) arrivalBy(n *inode, parent uint64, name []byte) arrival {
 	top, _, err := projectAbove(c.r, parent)
-	a, covered := alwaysThere, err == nil && c.readsProject(top)
+	split, splitErr := loadNumber(c.r, splitKey(top))
+	a, covered := alwaysThere, err == nil && splitErr == nil && c.readsProject(top)
 	for n.ino != wire.RootIno {
 		dir, dirErr := loadInode(c.r, parent)
 		crossed, err := loadNumber(c.r, crossingKey(n.ino))
-		if err != nil || dirErr != nil {
+		dissolved, splitErr := loadNumber(c.r, splitKey(n.ino)) // while it was a top, it could be moved anywhere
+		if err != nil || dirErr != nil || splitErr != nil {
 			return neverThere
 		}
-		named := c.namedBeforeTrash(place{dir, name, n})
-		a.atPath = max(a.atPath, named)
-		if named > n.stamps.born {
-			a.renamed = max(a.renamed, named)
+		arrived := arrivedAt(c.r, place{dir, name, n})
+		a.atPath = max(a.atPath, arrived)
+		if n.stamps.named != n.stamps.born {
+			a.renamed = max(a.renamed, arrived)
 		}
 		if covered = covered && !n.isTop(); covered {
-			named = min(named, int64(crossed))
+			arrived = min(arrived, int64(max(crossed, split, dissolved)))
 		}
-		a.inProject = max(a.inProject, named)
+		a.inProject = max(a.inProject, arrived)
 		n, parent, name = dir, dir.parent, dir.name
 	}
 	return a
@@ -77,29 +78,9 @@ func (c *call) arrivalBy(n *inode, parent uint64, name []byte) arrival {
 
 func (c *call) readsProject(top uint64) bool { return c.reachOfInode(top).at&auth.Read != 0 }
 
-// namedBeforeTrash is namedAt, but overlooks the stays in the trash that ended where they began.
-func (c *call) namedBeforeTrash(p place) int64 {
-	named := namedAt(c.r, p)
-	if named != p.file.stamps.born || !p.file.mayHavePast() {
-		return named
-	}
-	since, prefix := named, formerPrefix(p.dir.ino, p.name)
-	c.r.Scan(prefix, kv.PrefixEnd(prefix), func(key, value []byte) bool {
-		switch e, err := decodeFormer(key, value); {
-		case err != nil || e.ino != p.file.ino:
-		case e.why == removed:
-			since = min(since, e.from)
-		default:
-			since = named
-		}
-		return true
-	})
-	return since
-}
-
 // endedInScope reports whether something that a project has kept of an inode ended after that one's arrival.
 func (c *call) endedInScope(a arrival, until int64, keeper uint64) bool {
-	// A keeper that is out of scope shows that the project has since been split off from a larger one.
+	// A keeper that is out of scope shows that the project has since been split off from a larger one, which 0.3.0 did not date.
 	return until >= a.atPath || until >= a.inProject && (quota.IsSafetyNet(keeper) || c.readsProject(keeper))
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
@@ -147,7 +148,6 @@ func TestA23EveryNameOfAFileCounts(t *testing.T) {
 }
 
 func TestX3617AClockThatIsSetBackShowsATokenNoPast(t *testing.T) {
-	knownbug.Open(t, "X3617")
 	c, _ := studyGrid(t)
 	c.env.Now -= int64(10 * time.Minute)
 	c.ok(c.renameOf("p/private/study", "p/public/study"))
@@ -155,8 +155,33 @@ func TestX3617AClockThatIsSetBackShowsATokenNoPast(t *testing.T) {
 	equal(t, "its versions", c.versionsFor(token, "p/public/study/table"), "")
 }
 
+func TestX3617NorOfAFileThatIsMovedOrLinked(t *testing.T) {
+	const table = "p/private/study/table"
+	for dir, bringIn := range map[string]func(c *client){
+		"p/public": func(c *client) { c.ok(c.linkOf(table, "p/public/table")) },
+		"q":        func(c *client) { c.ok(c.renameOf(table, "q/table")) },
+	} {
+		c, _ := studyGrid(t)
+		c.project("q", 0, 0)
+		c.keepVersions("q", time.Hour)
+		c.env.Now += int64(20 * time.Minute)
+		c.overwriteSlowly(table, "open")
+		c.env.Now -= int64(10 * time.Minute)
+		bringIn(c)
+		c.overwrite(dir+"/table", "final")
+		equal(t, "the versions in "+dir, c.versionsFor(c.withScopes(scopes{"/" + dir: auth.Read | auth.Modify}), dir+"/table"), "open")
+	}
+}
+
+func TestX3617NorASnapshot(t *testing.T) {
+	c, _ := studyGrid(t)
+	c.snap("s")
+	c.env.Now -= int64(10 * time.Minute)
+	c.ok(c.renameOf("p", "q"))
+	c.withScopes(scopes{"/q": auth.Read}).refused(wire.AccessDenied, lookupOf("q/.twinfs-snapshots/s"))
+}
+
 func TestX3618ATokenSeesNothingOfAnAbsenceThroughTheTrash(t *testing.T) {
-	knownbug.Open(t, "X3618")
 	const public, private = "p/public/f", "p/private/f"
 	c, _ := studyGrid(t)
 	file := c.write(public, "open")
@@ -173,11 +198,45 @@ func TestX3618ATokenSeesNothingOfAnAbsenceThroughTheTrash(t *testing.T) {
 }
 
 func TestX3619ATokenSeesNoPastThatItsProjectInherits(t *testing.T) {
-	knownbug.Open(t, "X3619")
 	c, _ := studyGrid(t)
 	c.ok(c.renameOf("p/private/study", "p/public/study"))
 	c.keepVersions("p/public", 5*time.Hour)
 	c.expireAfter(2 * time.Hour)
 	token := c.withScopes(scopes{"/p/public": auth.Read | auth.Modify})
 	equal(t, "its versions", c.versionsFor(token, "p/public/study/table"), "")
+}
+
+func TestX3619NorThatOfAProjectWhichIsMovedInAndDissolved(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	for _, project := range []string{"open", "closed"} {
+		g.project(project, 0, 0)
+		g.keepVersions(project, time.Hour)
+	}
+	c.write("closed/f", "secret")
+	c.overwriteSlowly("closed/f", "clean")
+	c.ok(c.renameOf("closed", "open/part"))
+	c.ok(&wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: c.ref("open/part"), Dissolve: true})
+	equal(t, "its versions", c.versionsFor(c.withScopes(scopes{"/open": auth.Read | auth.Modify}), "open/part/f"), "")
+}
+
+// afterOldSplit returns what a token sees of a past that is inherited before or after an upgrade from 0.3.0, which dated no split.
+func afterOldSplit(t *testing.T, upgradeAfter time.Duration) string {
+	c, _ := studyGrid(t)
+	c.ok(c.renameOf("p/private/study", "p/public/study"))
+	c.keepVersions("p/public", 5*time.Hour)
+	c.expireAfter(upgradeAfter)
+	split := splitKey(c.stat("p/public").Ino)
+	c.update(func(tx kv.Txn) error { tx.Delete(split); return nil })
+	c.expireAfter(2 * time.Hour)
+	return c.versionsFor(c.withScopes(scopes{"/p/public": auth.Read | auth.Modify}), "p/public/study/table")
+}
+
+func TestX3619NorIfTheLastReleaseMadeTheProject(t *testing.T) {
+	equal(t, "its versions", afterOldSplit(t, 0), "")
+}
+
+func TestX3760NorIfThatPassedThePastOnToo(t *testing.T) {
+	knownbug.Open(t, "X3760")
+	equal(t, "its versions", afterOldSplit(t, 2*time.Hour), "")
 }

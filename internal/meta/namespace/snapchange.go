@@ -94,7 +94,11 @@ func (c *call) takeSnapshot(top *inode, p *snapshots.Policy, op *wire.SnapshotCh
 		return err
 	}
 	c.vouchForProject(s)
-	return nil
+	return noteTaken(c.tx, s)
+}
+
+func noteTaken(tx kv.Txn, s *snapshots.Snapshot) error {
+	return cmp.Or(noteEnd(tx, s.Taken), noteCounted(tx, s.Number))
 }
 
 // hurriedAdoptions is how many steps of adoption a snapshot takes itself, so that a small new project can have one at once.
@@ -333,7 +337,7 @@ func TakeScheduled(tx kv.Txn, env catalog.Env, project uint64, today int64) erro
 	if err := p.TakeScheduled(tx, snapshots.Actor{Earlier: today, Later: max(today, env.Now)}, s); err != nil {
 		return err
 	}
-	return p.Store(tx)
+	return cmp.Or(noteTaken(tx, s), p.Store(tx))
 }
 
 // ExpireSnapshots ends some of a project's scheduled snapshots whose time is up by every server's clock, and returns them.

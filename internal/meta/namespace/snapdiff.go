@@ -35,8 +35,10 @@ type diff struct {
 	*call
 	walk
 	older, newer *snapshotReader
-	steady       map[uint64]*pair // nil for a directory that is not
-	goesOn       bool             // as in the request
+	steady       map[uint64]*pair  // nil for a directory that is not
+	newerDirs    map[uint64]*pair  // by their paths in the newer snapshot; nil for one that has none
+	firstNewPath map[uint64]string // of files that have several names; see bringsLinks
+	goesOn       bool              // as in the request
 }
 
 func (c *call) snapshotDiff(op *wire.SnapshotDiff) error {
@@ -61,6 +63,7 @@ func (c *call) snapshotDiff(op *wire.SnapshotDiff) error {
 	was, _ := d.older.inode(top.ino)
 	is, _ := d.newer.inode(top.ino)
 	d.steady[top.ino] = &pair{".", was, is, true, true}
+	d.newerDirs, d.firstNewPath = map[uint64]*pair{top.ino: d.steady[top.ino]}, map[uint64]string{}
 	c.reply.Differences = new(wire.DifferencePage)
 	from := op.From
 	if len(op.Newer) == 0 && len(from) <= recallCursorSize { // the present includes what has been written behind
@@ -249,6 +252,9 @@ func (d *diff) compareTrees(p *pair) error {
 	if d.newer.hasEntriesOf(p.is) {
 		sides = append(sides, d.newer.names(entryTable, p.is.ino, 0))
 	}
+	if d.bringsLinks(p) {
+		sides = append(sides, d.links(p.is))
+	}
 	switch err := d.compare(p); {
 	case err != nil || len(sides) == 0:
 		return err
@@ -261,7 +267,12 @@ func (d *diff) compareTrees(p *pair) error {
 		if _, err := d.arrive(); err != nil {
 			return err
 		}
-		return d.compareTrees(d.below(p, name))
+		if !bytes.HasPrefix(name, []byte(linkMark)) {
+			return d.compareTrees(d.below(p, name))
+		} else if kept := d.keptLink(p.is, name); kept != nil {
+			return d.report(wire.Difference_MODIFIED, kept, kept.is)
+		}
+		return nil
 	})
 }
 
@@ -286,11 +297,16 @@ func (d *diff) compare(p *pair) error {
 		return nil
 	case p.was == nil || p.is == nil || p.was.kind() != p.is.kind():
 		return cmp.Or(d.report(wire.Difference_REMOVED, p, p.was), d.report(wire.Difference_ADDED, p, p.is))
-	case !p.was.isDir() && !p.isOneInode(), p.was.contents != p.is.contents, !sameAttrs(p.was, p.is),
-		!bytes.Equal(d.older.xattrsOf(p.was).encode(), d.newer.xattrsOf(p.is).encode()):
+	case !p.was.isDir() && !p.isOneInode(), d.differs(p.was, p.is):
 		return d.report(wire.Difference_MODIFIED, p, p.is)
 	}
 	return nil
+}
+
+func (d *diff) differs(was, is *inode) bool {
+	return was.contents != is.contents || !sameAttrs(was, is) ||
+		is.links > 1 && was.ctime != is.ctime || // it may have a new name, which tar can link only to one that it has seen
+		!bytes.Equal(d.older.xattrsOf(was).encode(), d.newer.xattrsOf(is).encode())
 }
 
 // reportUnknown is for a directory below which nothing can be compared.

@@ -44,6 +44,8 @@ type seenFile struct {
 	ino, generation uint64
 	lasting, rest   string
 	nested          bool
+	linked          int64 // its ctime, if it has several names
+	mode, gid       uint32
 }
 
 // A plantedFault breaks one rule, by hiding keys from it or losing its writes.
@@ -150,7 +152,10 @@ func (m *snapModel) walk(c *client, tree map[string]seenFile, path string, ref *
 	got := m.read(c, &wire.GetAttr{File: ref})
 	m.must(got.Failure.Err())
 	a, xattr := got.Attr, m.read(c, &wire.GetXattr{File: ref, Name: []byte("user.a")})
-	seen := seenFile{a.Mode & typeMask, a.Ino, a.Generation, fmt.Sprint(a.Mode, a.Uid, a.Gid, xattr.Data), fmt.Sprint(a.Nlink, a.Mtime, a.Ctime), false}
+	seen := seenFile{a.Mode & typeMask, a.Ino, a.Generation, fmt.Sprint(a.Mode, a.Uid, a.Gid, xattr.Data), fmt.Sprint(a.Nlink, a.Mtime, a.Ctime), false, 0, a.Mode, a.Gid}
+	if seen.kind != typeDir && a.Nlink > 1 {
+		seen.linked = a.Ctime
+	}
 	if seen.kind == typeFile {
 		opened := m.read(c, &wire.Open{File: ref, Read: true})
 		seen.lasting += fmt.Sprintf("%d %v %q", a.Mtime, opened.Failure.Err(), inlineContents(opened))
@@ -219,6 +224,12 @@ func (m *snapModel) verify() {
 
 func (m *snapModel) verifyDiff(older, newer *treeCopy) {
 	var got, want, unknown []string
+	hasNewPath := map[uint64]bool{}
+	for path, is := range newer.trees[0] {
+		if is.kind != typeDir && older.trees[0][path].ino != is.ino {
+			hasNewPath[is.ino] = true
+		}
+	}
 	for path, was := range older.trees[0] {
 		if was.kind == typeDir && !was.nested && newer.trees[0][path].nested {
 			unknown = append(unknown, path+"/")
@@ -229,7 +240,7 @@ func (m *snapModel) verifyDiff(older, newer *treeCopy) {
 		case slices.ContainsFunc(unknown, func(top string) bool { return strings.HasPrefix(path, top) }):
 		case is.kind != was.kind:
 			want = append(want, "REMOVED "+path)
-		case is.lasting != was.lasting, is.kind != typeDir && (is.ino != was.ino || is.generation != was.generation):
+		case is.lasting != was.lasting, is.kind != typeDir && (is.ino != was.ino || is.generation != was.generation), is.linked != 0 && is.linked != was.linked, hasNewPath[is.ino]:
 			want = append(want, "MODIFIED "+path)
 		}
 	}
@@ -351,10 +362,25 @@ func (m *snapModel) restore(c *client) {
 		left := slices.ContainsFunc(reply.Restored.GetFirstLeft(), func(l *wire.Restored_LeftOut) bool { return isBelow(string(l.Path)) })
 		left = left || slices.ContainsFunc(reply.Restored.GetCopies(), func(c *wire.SnapshotCopy) bool { return isBelow(string(c.Path)) })
 		inside := path != "." && isBelow(root) && !left
-		if is := now[path]; inside && (is.kind != was.kind || was.kind != typeDir && (textIn(is) != textIn(was) || c == m.root && is.lasting != was.lasting)) {
+		is := now[path]
+		asItWas := is.lasting == was.lasting || is.lasting == was.closedToNewcomers(s.trees[0]["."], before["."])
+		if inside && (is.kind != was.kind || was.kind != typeDir && (textIn(is) != textIn(was) || c == m.root && !asItWas)) {
 			m.Fatalf("%s has been restored from %s as %v, and was %v", path, s.name, is, was)
 		}
 	}
+}
+
+// closedToNewcomers returns f.lasting without the rights of those whom the project's top kept out, if it has let any of them in since.
+func (f seenFile) closedToNewcomers(topThen, topNow seenFile) string {
+	var withheld uint32
+	switch {
+	case topNow.mode&^topThen.mode&0o011 == 0:
+	case topThen.mode&0o010 != 0 && f.gid == topThen.gid:
+		withheld = 0o007
+	default:
+		withheld = 0o077
+	}
+	return fmt.Sprint(f.mode&^withheld) + strings.TrimPrefix(f.lasting, fmt.Sprint(f.mode))
 }
 
 func textIn(f seenFile) string { _, text, _ := strings.Cut(f.lasting, `"`); return text }
@@ -443,6 +469,16 @@ func (g *grid) requireNothingKept() {
 
 func TestSnapshotsStayAsTheyWereTaken(t *testing.T) {
 	for seed := range *snapshotSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runSnapModel(t, seed, plantedFault{})
+		})
+	}
+}
+
+// In these histories root restores a file after its project's top has been opened.
+func TestSnapshotsStayAsTheyWereTakenUnderAnOpenedTop(t *testing.T) {
+	for _, seed := range []uint64{89, 120, 127, 131, 170} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runSnapModel(t, seed, plantedFault{})

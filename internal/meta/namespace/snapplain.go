@@ -72,13 +72,14 @@ func (r *restoration) whereIs(ino uint64, height int) whereabouts {
 	if dir, err := loadAnyInode(r.r, ino); ino == r.from.project {
 		w.path = "."
 		w.then, _ = r.from.inode(ino)
-		w.ajar = w.then == nil || w.then.exposures != r.top.exposures || !r.top.givesNoMore(w.then, mayExec)
+		w.ajar = r.topWasExposed() || !r.counted && w.then.revision != r.top.revision
 	} else if err == nil && !dir.isTop() && ino != wire.RootIno && height > 0 {
 		if above := r.whereIs(dir.parent, height-1); above.path != "" {
 			was, _ := r.from.inode(ino) // if it is new, what came into it has counted that itself
 			w = whereabouts{
 				path: joinPath(above.path, dir.name), then: r.from.child(above.then, dir.name), private: above.private || !r.top.guardsLike(dir),
-				exposed: above.exposed || was != nil && was.exposures != dir.exposures, ajar: above.ajar && (was == nil || r.admitsNewcomers(was)),
+				exposed: above.exposed || was != nil && (was.exposures != dir.exposures || !r.counted && r.hidFromMembers(was, mayExec)),
+				ajar:    above.ajar && (was == nil || r.admitsNewcomers(was)),
 			}
 		}
 		if w.then != nil && !dir.guardsLike(w.then) {

@@ -32,7 +32,9 @@ var (
 	errNotOwn    = wire.Errorf(wire.NotPermitted, "only its owner or the project's may restore it; copy it from the snapshot")
 	errNoCopy    = wire.Errorf(wire.NotPermitted, "it has been moved, linked or given other permissions, and you may not put a copy there; ask its owner to restore it")
 	errUnguarded = wire.Errorf(wire.NotPermitted, "a directory on the way is more open than it was; restore that directory, or copy from the snapshot")
+	errNewcomers = wire.Errorf(wire.NotPermitted, "the project was closed to its owner then, and is not now; close the project's top again, or copy it from the snapshot")
 	errIsProject = wire.Errorf(wire.NotSupported, "it is or was a project of its own, which a restore of this one leaves alone; copy it from the snapshot")
+	errTaken     = wire.Errorf(wire.Exists, "something has that name now")
 	errOldClient = wire.Errorf(wire.NotSupported, "it must be made again, which takes a newer twinfs; upgrade this program and its mount")
 
 	// These are no failures: the caller is to bring the file's bytes.
@@ -45,6 +47,8 @@ func (r *restoration) restoreOne(at site, name []byte, then *inode) error {
 	p, err := r.placeNow(at, name)
 	if err != nil {
 		return err
+	} else if p.file != nil && r.op.GetOnlyAdds() {
+		return errTaken
 	}
 	n, err := loadAnyInode(r.r, then.ino)
 	inPlace := p.file != nil && p.file.ino == then.ino
@@ -69,6 +73,8 @@ func (r *restoration) restoreOne(at site, name []byte, then *inode) error {
 	case inPlace && sameBytes && r.looksRestored(at, p, then):
 		r.vouchIfChanged(n, then)
 		return nil
+	case r.isNewcomers(at, then) && !(inPlace && sameBytes):
+		return errNewcomers
 	case fits && r.isPlain(at, p, n, then) && (sameBytes || !r.wasExposed(n, then)):
 		return r.reuse(at, p, n, then, sameBytes)
 	case then.hasBytes() && r.mayCopyFor(at, p, then):
@@ -267,6 +273,8 @@ func (r *restoration) makeCopy(at site, name []byte, then *inode, op *wire.Creat
 		return nil, wire.Errorf(wire.Changed, "its directory has just been moved; try again")
 	case !then.hasBytes() || op.Save == nil:
 		return nil, wire.Errorf(wire.Invalid, "only a file that has contents is restored by a copy")
+	case p.file != nil && op.Restores.OnlyAdds:
+		return nil, errTaken
 	case p.file != nil && p.file.isTop():
 		return nil, errIsProject
 	}

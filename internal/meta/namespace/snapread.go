@@ -76,8 +76,6 @@ func (s *snapshotReader) Get(key []byte) ([]byte, bool) {
 		x, err := lastingXattrs(stored())
 		s.Err = cmp.Or(s.Err, err)
 		return x.encode(), true
-	case !n.isDir():
-		n.mode &^= setuid | setgid
 	}
 	n.heldBy, n.delegation = 0, 0
 	return n.encode(), true

@@ -35,6 +35,7 @@ type restoration struct {
 	short  *wire.Attr // the last file whose old contents were short of a copy
 	before uint64     // how many paths the earlier steps have changed or left
 
+	counted  bool                   // see isCounted
 	numbered int                    // how many of the request's inode numbers have been used
 	places   map[uint64]whereabouts // see whereIs
 	confined map[uint64]bool        // see hasOnlyOldNames
@@ -43,7 +44,7 @@ type restoration struct {
 func (c *call) newRestoration(top *inode, s *snapshots.Snapshot) *restoration {
 	return &restoration{
 		call: c, top: top, walk: walk{budget: visitsPerRestore}, from: readSnapshot(c.r, top.ino, s.Number), forAll: c.owns(top),
-		totals: new(wire.Restored), places: map[uint64]whereabouts{}, confined: map[uint64]bool{},
+		totals: new(wire.Restored), places: map[uint64]whereabouts{}, confined: map[uint64]bool{}, counted: isCounted(c.r, s.Number),
 	}
 }
 
@@ -113,8 +114,8 @@ func (c *call) snapshotRestore(op *wire.SnapshotRestore) error {
 		if err := cmp.Or(r.from.Err, err); err != nil && !errors.Is(err, errPaused) {
 			return err
 		}
-		// A reply may be lost, so word of what was left is kept for one more step.
-		c.reply.More = err != nil || r.passedOver() > 0
+		// A reply may be lost, so word of what was changed or left is kept for one more step.
+		c.reply.More = err != nil || r.totals.Changed+r.passedOver() > 0
 	}
 	if c.reply.Restored = r.totals; c.reply.More {
 		totals, _ := r.totals.MarshalVT() // it has nothing that could fail
@@ -305,7 +306,7 @@ func (r *restoration) attemptAt(path string, mayName bool, change func() error) 
 	case !r.op.Copies:
 		err = errOldClient
 	default:
-		r.totals.Copies = append(r.totals.Copies, &wire.SnapshotCopy{Snapshot: r.from.Number, Path: []byte(path), Alike: errors.Is(err, errMayBeCopy)})
+		r.totals.Copies = append(r.totals.Copies, &wire.SnapshotCopy{Snapshot: r.from.Number, Path: []byte(path), Alike: errors.Is(err, errMayBeCopy), OnlyAdds: r.op.OnlyAdds})
 		r.budget -= len(path) / pathBytesPerVisit
 		return nil
 	}

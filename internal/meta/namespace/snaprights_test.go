@@ -153,10 +153,22 @@ func TestX3076AProvenCopyBelongsToItsOldOwner(t *testing.T) {
 }
 
 func TestX3621ARestoreShowsNothingToAnOwnerWhomTheTopKeptOut(t *testing.T) {
-	knownbug.Open(t, "X3621")
+	restoreToNewcomer(t, 0o777, false)
+	restoreToNewcomer(t, setgid|0o777, true)
+}
+
+func TestX3761NorToOneWithNoAccountWhoseFileHasTheProjectsGroup(t *testing.T) {
+	knownbug.Open(t, "X3761")
+	restoreToNewcomer(t, setgid|0o777, false)
+}
+
+func restoreToNewcomer(t *testing.T, firstMode uint32, hasAccount bool) {
 	root, owner, _ := snapProject(t)
+	if hasAccount {
+		root.ok(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: "kim", Uid: 1002}}})
+	}
 	newcomer := root.as(1002, 200)
-	owner.ok(owner.chmodOf("p", 0o777))
+	owner.ok(owner.chmodOf("p", firstMode))
 	newcomer.create("p/f", 0o666)
 	owner.ok(owner.chmodOf("p", 0o770))
 	owner.setText("p/f", "secret")
@@ -171,7 +183,69 @@ func TestX3621ARestoreShowsNothingToAnOwnerWhomTheTopKeptOut(t *testing.T) {
 }
 
 func TestX3620NoSecretIsRestoredIntoAFileThatWasOpenedBeforeAnUpgradeEnded(t *testing.T) {
-	knownbug.Open(t, "X3620")
 	retirement, _ := gate.Entry()
 	restoreUnderDescriptor(t, true, func(tx kv.Txn) error { tx.Delete(retirement); return nil })
+}
+
+func TestX3620WhatAllMembersCouldReadIsStillRestoredInPlace(t *testing.T) {
+	root, owner, member := snapProject(t)
+	retirement, _ := gate.Entry()
+	root.update(func(tx kv.Txn) error { tx.Delete(retirement); return nil })
+	member.create("p/d", typeDir|0o750)
+	member.setText("p/d/f", "good")
+	ino := member.ok(member.chmodOf("p/d/f", 0o640)).Attr.Ino
+	owner.snap("s")
+	member.setText("p/d/f", "bad")
+	owner.restoreFromS("")
+	member.wantText("p/d/f", "good")
+	equal(t, "its inode", root.stat("p/d/f").Ino, ino)
+}
+
+func TestX3762ARestoreThatIsRetriedStillCountsItsFiles(t *testing.T) {
+	_, owner, _ := snapProject(t)
+	owner.setText("p/f", "good")
+	owner.snap("s")
+	owner.setText("p/f", "bad")
+	step := owner.request(owner.restoreFromSOf("f"))
+	for range 2 {
+		reply, _ := owner.send(step)
+		equal(t, "the count", reply.GetRestored().GetChanged(), 1)
+	}
+}
+
+func TestX3925AMemberWhoHasFollowedTheProjectToAnotherGroupIsNoNewcomer(t *testing.T) {
+	root, owner, member := snapProject(t)
+	member.setText("p/f", "result")
+	owner.snap("s")
+	member.ok(member.removeOf("p/f", false))
+	root.ok(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: "bob", Uid: 1001}}})
+	root.ok(&wire.SetAttr{File: root.ref("p"), Change: &wire.AttrChange{Gid: new(uint32(1001))}})
+	equal(t, "what is left", root.restoreFromS("").Left, 0)
+}
+
+// restoreLinksFromOldSnapshot reports whether an overwritten file with two names is restored in its old inode.
+func restoreLinksFromOldSnapshot(t *testing.T, topsModes ...uint32) bool {
+	root, owner, _ := snapProject(t)
+	retirement, _ := gate.Entry()
+	root.update(func(tx kv.Txn) error { tx.Delete(retirement); return nil })
+	owner.setText("p/f", "good")
+	owner.ok(owner.chmodOf("p/f", 0o644))
+	owner.ok(owner.linkOf("p/f", "p/g"))
+	owner.snap("s")
+	owner.setText("p/f", "bad")
+	for _, mode := range topsModes {
+		owner.ok(owner.chmodOf("p", mode))
+	}
+	was := root.stat("p/f").Ino
+	owner.restoreFromS("")
+	return root.stat("p/f").Ino == was && root.stat("p/g").Ino == was
+}
+
+func TestX3929ATouchOfTheTopSplitsNoLinks(t *testing.T) {
+	equal(t, "that the inode is used again", restoreLinksFromOldSnapshot(t, 0o770), true)
+}
+
+func TestX3766NoLinkedFileIsFilledIfTheTopWasOpenBeforeAnUpgradeEnded(t *testing.T) {
+	knownbug.Open(t, "X3766")
+	equal(t, "that the inode is used again", restoreLinksFromOldSnapshot(t, 0o775, 0o770), false)
 }

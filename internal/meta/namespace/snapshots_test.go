@@ -200,7 +200,7 @@ func TestASnapshotHasTheModesOfThenAndTheMembersOfNow(t *testing.T) {
 	owner.ok(owner.chmodOf("p/open", setuid|0o755))
 	owner.ok(owner.chmodOf("p/private", 0o600))
 	owner.snap("s")
-	equal(t, "the old mode", member.stat(inS+"/open").Mode, typeFile|0o755)
+	equal(t, "the old mode", member.stat(inS+"/open").Mode, typeFile|setuid|0o755)
 	owner.ok(owner.chmodOf("p/open", 0o600))
 	owner.ok(owner.chmodOf("p/private", 0o644))
 

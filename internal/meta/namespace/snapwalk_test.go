@@ -238,3 +238,56 @@ func TestADiffReadsNoMoreOfALargeDirectoryThanOfASmallOne(t *testing.T) {
 	}
 	equal(t, "the keys read in the larger", costs[1], costs[0])
 }
+
+func TestX3871ASnapshotShowsSetIDBits(t *testing.T) {
+	_, owner, _ := snapProject(t)
+	owner.setText("p/f", "program")
+	owner.ok(owner.chmodOf("p/f", setgid|0o755))
+	owner.snap("s")
+	equal(t, "the old mode", owner.stat(inS+"/f").Mode&permMask, setgid|0o755)
+}
+
+func TestX3872ADiffListsEveryNameOfAFileThatHasANewOne(t *testing.T) {
+	_, owner, _ := snapProject(t)
+	owner.setText("p/one", "data")
+	owner.snap("s")
+	owner.ok(owner.linkOf("p/one", "p/two"))
+	owner.snap("t")
+	owner.ok(owner.renameOf("p/two", "p/three"))
+	equal(t, "after a link", owner.diffOf("s", "t"), "ADDED two, MODIFIED one")
+	equal(t, "after a rename", owner.diffOf("t", ""), "ADDED three, MODIFIED one, REMOVED two")
+}
+
+func TestX3765AndOfOneWhoseDirectoryHasMoved(t *testing.T) {
+	_, owner, _ := snapProject(t)
+	owner.setText("p/one", "data")
+	owner.create("p/d", typeDir|0o755)
+	owner.ok(owner.linkOf("p/one", "p/d/two"))
+	owner.snap("s")
+	owner.ok(owner.renameOf("p/d", "p/e"))
+	equal(t, "that the other name is listed", strings.Contains(owner.diffOf("s", ""), "MODIFIED one"), true)
+}
+
+func TestX3765EachKeptNameIsListedOnceOverManyPages(t *testing.T) {
+	root, owner, _ := snapProject(t)
+	root.adoptAll()
+	owner.setText("p/one", "data")
+	owner.create("p/d", typeDir|0o755)
+	owner.create("p/x", typeDir|0o755)
+	owner.create("p/x/a", typeDir|0o755)
+	owner.setText("p/x/a/-", "sorts before the links")
+	owner.setText("p/x/a/z", "and after them")
+	want := []string{"MODIFIED one", "ADDED x/a", "ADDED x/b", "REMOVED d", "REMOVED d/a", "REMOVED d/b", "REMOVED x/a", "REMOVED x/a/-", "REMOVED x/a/z",
+		"ADDED y", "ADDED y/a", "ADDED y/a/-", "ADDED y/a/z"}
+	for i := range 3 * visitsPerDiff / 2 {
+		owner.ok(owner.linkOf("p/one", fmt.Sprint("p/link", i)))
+		want = append(want, fmt.Sprint("MODIFIED link", i))
+	}
+	owner.ok(owner.linkOf("p/one", "p/d/a"))
+	owner.ok(owner.linkOf("p/one", "p/d/b"))
+	owner.snap("s")
+	owner.ok(owner.renameOf("p/x", "p/y"))
+	owner.ok(owner.renameOf("p/d", "p/x"))
+	slices.Sort(want)
+	equal(t, "the diff", owner.diffOf("s", ""), strings.Join(want, ", "))
+}

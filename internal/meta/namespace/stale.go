@@ -273,7 +273,7 @@ func isNoted(r kv.Reader, ino uint64) bool {
 
 // reattach is attach for an inode that has had a name before.
 func (c *call) reattach(n, dir *inode, name []byte) error {
-	if err := c.note(n, false); err != nil {
+	if err := cmp.Or(c.note(n, false), c.noteArrival(place{dir, name, n})); err != nil {
 		return err
 	}
 	return c.attach(n, dir, name)

@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -110,7 +111,7 @@ const (
 	briefName, tidiedBefore = int64(time.Minute), int64(2 * time.Second)
 )
 
-// lostLinkIn returns the last name that a deleted directory lost as one of several hard links, or nil.
+// lostLinkIn returns the last name that a directory has lost as one of several hard links, or nil.
 func (s *namesakes) lostLinkIn(dir *inode) (last *wire.Trashed) {
 	r := s.places.c.r
 	if !dir.isDir() {
@@ -130,13 +131,57 @@ func (s *namesakes) lostLinkIn(dir *inode) (last *wire.Trashed) {
 		return read < maxLinksSearched
 	})
 	s.places.work += read * MaxPage / maxLinksSearched
+	removals := []int64{dir.ctime}
+	if dir.links > 0 {
+		ends, removals = s.stillMissing(dir, ends)
+	}
 	for _, e := range ends {
-		tidied := e.until-e.from < briefName && dir.ctime-e.until > tidiedBefore
+		next, _ := slices.BinarySearch(removals, e.until-tidiedBefore)
+		tidied := e.until-e.from < briefName && (next == len(removals) && dir.links > 0 || next < len(removals) && removals[next]-e.until > tidiedBefore)
 		if e.why == superseding && e.until > dir.stamps.born && !tidied && e.until > last.GetDeleted() {
 			last = &wire.Trashed{Path: e.name, Deleted: e.until}
 		}
 	}
 	return last
+}
+
+// stillMissing narrows the last endings in a directory that stays to the caller's, whose names are free.
+// It also returns, in order, when those of them went that are in the trash.
+func (s *namesakes) stillMissing(dir *inode, ends []former) (missing []former, removals []int64) {
+	for _, e := range ends {
+		if _, taken := s.places.c.r.Get(entryKey(dir.ino, e.name)); taken || !s.places.c.concerns(e.record) {
+			continue
+		}
+		if missing = append(missing, e); e.why == removed {
+			removals = append(removals, e.until)
+		}
+	}
+	slices.Sort(removals)
+	return missing, removals
+}
+
+// lostLinksCursorSize tells a cursor of listLostLinks from the others. Release 0.3.0 takes one for the end of the trash.
+const lostLinksCursorSize = keyHead
+
+// listLostLinks adds to the page the lost links of directories that were not deleted, from one on.
+func (s *namesakes) listLostLinks(from uint64) {
+	c := s.places.c
+	page := c.reply.Trash
+	c.r.Scan(lostLinksKey(from), kv.PrefixEnd(kv.LostLinksTable.Key()), func(mark, _ []byte) bool {
+		ino := binary.BigEndian.Uint64(mark[kv.PrefixLen:])
+		if ino != from && s.places.spent() {
+			page.Next = key(0xff, ino, nil)
+			return false
+		}
+		at := s.places.find(ino)
+		if !at.inside || !at.reachable || at.dir == nil || at.dir.links == 0 || !c.permits(at.dir, mayWrite|mayExec) {
+			return true
+		}
+		if link := s.lostLinkIn(at.dir); link != nil {
+			page.LostLinks = append(page.LostLinks, &wire.Trashed{Parent: ino, Path: []byte(at.join(link.Path)), Deleted: link.Deleted})
+		}
+		return true
+	})
 }
 
 // eachFormer visits the former entries of a name that ended at a time or later.

@@ -72,10 +72,13 @@ func (c *call) dispose(n, before *inode, recoverable bool) error {
 			return err
 		}
 	}
+	if err := c.holdIfUnseen(before, before.stamps.born); err != nil {
+		return err
+	}
 	n.deleted, n.deletedBy = c.keptFrom(), c.who.UID
 	c.tx.Put(n.trashKey(), nil)
 	n.joinTrail(c.tx)
-	return nil
+	return noteEnd(c.tx, n.ctime)
 }
 
 // trashFor returns the project whose trash takes an inode, or zero. Versions end with their file, and only
@@ -152,6 +155,7 @@ func Expire(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 			n.discard(tx)
 		default:
 			tx.Delete(n.trashKey())
+			noteInherited(tx, n.project, heir, n.deleted)
 			n.project = heir
 			tx.Put(n.trashKey(), nil)
 			n.store(tx)
@@ -278,6 +282,10 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 	places := c.newPathCache(dir.ino)
 	places.includeNamesakes()
 	namesakes := newNamesakes(places)
+	if len(op.From) == lostLinksCursorSize {
+		namesakes.listLostLinks(idOf(op.From))
+		return nil
+	}
 	above, err := c.ancestors(dir)
 	if err != nil {
 		return err
@@ -305,6 +313,9 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 		} else {
 			err = c.listTrash(places, namesakes, project, first)
 		}
+	}
+	if err == nil && op.LostLinks && c.reply.Trash.Next == nil {
+		namesakes.listLostLinks(0)
 	}
 	return err
 }
@@ -381,7 +392,7 @@ func (c *call) listTrash(places *pathCache, namesakes *namesakes, project uint64
 					HasXattrs: n.access != nil,
 				},
 				Parent: n.parent, Path: []byte(at.join(n.name)), Superseded: namesakes.superseded(n), Partial: isPartial(c.r, n),
-				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + stay, LostLink: namesakes.lostLinkIn(n),
+				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + stay, LostLink: namesakes.lostLinkIn(n), Committed: n.committed,
 			})
 		}
 		return true

@@ -169,7 +169,8 @@ func TestAFormerEntryLeadsOnlyWhereALookUpWould(t *testing.T) {
 	if e := m.historyOf("shared/moved")[0]; e.Attr != nil || e.NowDir != nil {
 		t.Errorf("Mallory is shown %v", e)
 	}
-	if e := m.historyOf("shared/hers")[0]; e.Attr != nil || e.Name != nil || e.By != 0 || e.Versions != nil {
+	equal(t, "the entries for a right guess", len(m.historyOf("shared/hers")), 0)
+	if e := m.ok(&wire.HistoryQuery{Dir: m.ref("shared")}).History.Entries[0]; e.Attr != nil || e.Name != nil || e.By != 0 || e.Versions != nil {
 		t.Errorf("Mallory is shown %v", e)
 	}
 	equal(t, "where Ada's is", string(ada.historyOf("shared/moved")[0].NowName), "moved")

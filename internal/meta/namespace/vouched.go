@@ -96,10 +96,10 @@ func (c *call) vouchFor(n *inode) {
 	v.short = v.short || catalog.Confirm(c.r, c.env.Env, n.ino, n.contents) != nil
 }
 
-// vouchForProject is for a new snapshot. In an outage it adds nothing to what was promised for its files.
+// vouchForProject is for a new snapshot. In an outage nothing counts the older files that are on one machine.
 func (c *call) vouchForProject(s *snapshots.Snapshot) {
 	v := &c.claims.vouched
-	v.Project, v.snapshot, v.short = s.Project, s.Number, c.env.Sites == wire.BothSites && catalog.AnySingleSite(c.r)
+	v.Project, v.snapshot, v.short = s.Project, s.Number, c.env.Sites != wire.BothSites || catalog.AnySingleSite(c.r)
 }
 
 // rememberVouched lets a retry vouch for the same.
@@ -144,4 +144,37 @@ func (v *Vouched) InSnapshot(r kv.Reader, ino uint64) bool {
 	n, _ := then.inode(ino)
 	shown := n != nil && n.links > 0 && (n.project == v.Project || slices.ContainsFunc((&call{r: then}).dirsOf(n), inProject))
 	return shown || then.Err != nil
+}
+
+// SnapshotFiles returns a page of the files with contents in the snapshot that the change took, and where the next begins, or nil.
+// That is a stack of the directories that are left, each as the key of its next entry. So no tree is too deep.
+func (v *Vouched) SnapshotFiles(r kv.Reader, from [][]byte) (inos []uint64, left [][]byte, err error) {
+	then := readSnapshot(r, v.Project, v.snapshot)
+	if left = slices.Clone(from); from == nil {
+		left = [][]byte{entryKey(v.Project, nil)}
+	}
+	for read := 0; read < namesAtOnce && len(left) > 0; read++ {
+		at := left[len(left)-1]
+		left = left[:len(left)-1]
+		dir, _ := then.inode(idOf(at))
+		if !then.hasEntriesOf(dir) {
+			continue
+		}
+		names, next := then.names(entryTable, dir.ino, 0)(at[keyHead:])
+		if read += len(names); next != nil {
+			left = append(left, entryKey(dir.ino, next))
+		}
+		for _, name := range names {
+			switch n := then.child(dir, name); {
+			case then.hasEntriesOf(n):
+				left = append(left, entryKey(n.ino, nil))
+			case n != nil && n.kind() == typeFile && n.contents.Stored > 0:
+				inos = append(inos, n.ino)
+			}
+		}
+	}
+	if len(left) == 0 {
+		left = nil
+	}
+	return inos, left, then.Err
 }

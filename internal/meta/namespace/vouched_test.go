@@ -1,13 +1,14 @@
 package namespace
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
-	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // vouchedBy makes a change, which must succeed.
@@ -84,13 +85,31 @@ func TestY27ASnapshotWaitsForItsProject(t *testing.T) {
 }
 
 func TestX3511ASnapshotInAnOutageWaitsForSecondCopies(t *testing.T) {
-	knownbug.Open(t, "X3511")
 	g := newReturning(t)
 	g.project("p", 1<<30, 100)
 	g.create("p/older", 0o644)
 	g.add("p/older", 100)
 	g.leave()
 	g.wantWaitFor(g.snapOf(wire.SnapshotChange_CREATE, "s", 0), wire.SiteSet(0))
+}
+
+func TestX3511TheWalkOfASnapshotFindsEachFileOfItsProject(t *testing.T) {
+	g := newReturning(t)
+	g.project("p", 1<<30, 1000)
+	var want []uint64
+	for _, dir := range []string{"p/a", "p/a/b", "p/c"} {
+		g.create(dir, typeDir|0o777)
+		for i := range 150 {
+			p := fmt.Sprint(dir, "/f", i)
+			g.create(p, 0o644)
+			g.add(p, 100)
+			want = append(want, g.stat(p).Ino)
+		}
+	}
+	g.leave()
+	got := g.filesOfNewSnapshot(func() { g.ok(g.removeOf("p/c/f7", false)) })
+	slices.Sort(want)
+	equal(t, "the files", fmt.Sprint(got), fmt.Sprint(want))
 }
 
 // twoProjects has files that were saved in an outage, which has ended. Links from before there were projects span both.
@@ -202,7 +221,6 @@ func TestX3111TheMarkFollowsTheNamesOfDirectoriesAbove(t *testing.T) {
 }
 
 func TestX3633AFlaggedMarkFollowsTheNamesOfDirectoriesAbove(t *testing.T) {
-	knownbug.Open(t, "X3633")
 	g := newReturning(t)
 	g.leave()
 	g.env.Parted = 1000
@@ -210,4 +228,54 @@ func TestX3633AFlaggedMarkFollowsTheNamesOfDirectoriesAbove(t *testing.T) {
 	reply := ReadStale([]kv.Reader{g.keys}, 0, Env{Env: g.env, Peer: g.peer}, g.request(&wire.GetAttr{File: g.ref("e/f"), Sites: true}))
 	g.must(reply.Failure.Err())
 	equal(t, "the mark of e/f", wire.Sites(reply.Layout.Sites), wire.SiteSet(0))
+	layout := ReadStale([]kv.Reader{g.keys}, 1, Env{Env: g.env, Peer: g.peer}, g.request(&wire.Open{File: g.ref("e/f"), Read: true})).Layout
+	equal(t, "the mark in its layout", wire.Sites(layout.Sites), wire.SiteSet(0))
+	equal(t, "the sites that have only its contents", wire.Sites(layout.Pathless), wire.SiteSet(1))
+}
+
+func TestX4022TheWalkOfASnapshotHasNoLimitOnDepth(t *testing.T) {
+	g := newReturning(t)
+	g.project("p", 1<<30, 10000)
+	g.create("p/bottom", 0o644)
+	g.add("p/bottom", 100)
+	g.create("p/later", 0o644)
+	g.add("p/later", 100)
+	want := []uint64{g.stat("p/bottom").Ino, g.stat("p/later").Ino}
+	dir := g.ref("p")
+	for range maxWalked + 10 {
+		dir = g.ok(&wire.Create{Dir: dir, Name: []byte("d"), Mode: typeDir | 0o755}).Attr.Ref()
+	}
+	move := g.renameOf("p/bottom", "p/f")
+	move.ToDir = dir
+	g.ok(move)
+	g.leave()
+	equal(t, "the files", fmt.Sprint(g.filesOfNewSnapshot(func() {})), fmt.Sprint(want))
+}
+
+func (g *returning) filesOfNewSnapshot(meanwhile func()) (files []uint64) {
+	v := g.vouchedBy(g.request(g.snapOf(wire.SnapshotChange_CREATE, "s", 0)))
+	meanwhile()
+	for at, more := [][]byte(nil), true; more; more = at != nil {
+		page, next, err := v.SnapshotFiles(g.keys, at)
+		g.must(err)
+		files, at = append(files, page...), next
+	}
+	slices.Sort(files)
+	return files
+}
+
+func TestX4320ARestoreConfirmsAFileThatItsUserMayNotRead(t *testing.T) {
+	g := newReturning(t)
+	g.leave()
+	made := g.create("d/private", 0o600)
+	g.add("d/private", 100)
+	g.rejoin()
+	req := g.request(&wire.Save{File: made.Attr.Ref(), Brief: true, Restores: true})
+	req.Caller = &wire.Caller{Uid: 4320, Gid: 4320}
+	g.update(func(tx kv.Txn) error {
+		if err := Change(tx, Env{Env: g.env, Peer: g.peer}, req).Failure.Err(); !errors.Is(err, wire.NeedsRepair) {
+			t.Errorf("confirming a file that is at one site gave %v", err)
+		}
+		return nil
+	})
 }

@@ -91,6 +91,12 @@ func (c *Client) LeaveLeases() {
 	}
 }
 
+// HasLeaseReply reports, without waiting for a lock, whether LeaseReply has anything to return.
+func (c *Client) HasLeaseReply() bool {
+	h := c.holder()
+	return h != nil && h.HasMail()
+}
+
 // LeaseReply takes the grants and recalls that are to be sent, or returns nil.
 func (c *Client) LeaseReply() *wire.LeaseReply {
 	if h := c.leaseholder.Load(); h != nil {

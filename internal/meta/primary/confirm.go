@@ -28,14 +28,24 @@ const (
 
 // mayConfirm reports whether a change that has succeeded can be answered at once, given the sites in sync.
 func (c *change) mayConfirm(now wire.Sites) bool {
-	return c.vouched.Safe(now) && !c.vouched.MarksAreBehind(now) && !c.save.GetAskStores()
+	return c.vouched.Safe(now) && !c.vouched.MarksAreBehind(now) && !c.asksStores()
+}
+
+// asksStores reports whether the change vouches for copies that no store has just answered for.
+func (c *change) asksStores() bool {
+	return c.save.GetAskStores() || c.concernsPast() && (len(c.vouched.Files) > 0 || c.vouched.Project != 0)
+}
+
+func (c *change) concernsPast() bool {
+	return c.GetSnapshotRestore() != nil || c.GetSnapshotChange() != nil || c.GetTrashChange() != nil || c.GetVersionChange() != nil ||
+		c.GetSave().GetRestores()
 }
 
 // whileCopying returns the context for the copies that a change waits for. A restore or a snapshot loses
 // nothing by giving one file up, and has others to go on to.
 func (c *change) whileCopying() (context.Context, context.CancelFunc) {
 	ctx, cancel := c.primary.during(c.From.Ctx)
-	if c.GetSnapshotRestore() != nil || c.GetSnapshotChange() != nil || c.GetTrashChange() != nil || c.GetVersionChange() != nil {
+	if c.concernsPast() {
 		ctx = repair.WithoutAwaitingStores(ctx)
 	}
 	return ctx, cancel
@@ -49,11 +59,12 @@ func (c *change) copyFirst() {
 	p.spawn(func() { c.tellOfCopy(ctx, p.repairer.Fetched) })
 	var err error
 	var sites wire.Sites
+	var hasRoom bool // for a snapshot's copies, which only the first attempt adds up
 	for patience := copyPatience; ; ranWith |= sites {
 		sites = p.lease.sites()
 		reply.Narrow(ranWith, sites)
 		began := time.Now()
-		err = c.makeSafe(ctx, sites)
+		err = c.makeSafe(ctx, sites, &hasRoom)
 		if sites != p.lease.sites() {
 			if err = ctx.Err(); err == nil {
 				continue
@@ -84,18 +95,29 @@ func mayPass(err error) bool {
 	return err != nil && kind != wire.NoSpace && kind != wire.Damaged && kind != wire.Internal
 }
 
-func (c *change) makeSafe(ctx context.Context, sites wire.Sites) error {
+func (c *change) makeSafe(ctx context.Context, sites wire.Sites, hasRoom *bool) error {
 	p, v := c.primary, &c.vouched
 	if v.MarksAreBehind(sites) {
 		if err := p.own.Update(ctx, v.NoteAltered); err != nil {
 			return err
 		}
 	}
+	if v.Project != 0 {
+		if err := p.repairer.AskAllStores(ctx); err != nil {
+			return err
+		}
+	}
+	if v.Project != 0 && sites != wire.BothSites && !*hasRoom {
+		if err := p.repairer.CheckRoom(ctx, v.SnapshotFiles); err != nil {
+			return err
+		}
+		*hasRoom = true
+	}
 	files, ctx := errgroup.WithContext(ctx)
 	files.SetLimit(filesAtOnce)
 	for _, ino := range v.Files {
 		files.Go(func() error {
-			if c.save.GetAskStores() {
+			if c.asksStores() {
 				if err := p.repairer.AskStores(ctx, ino); err != nil {
 					return err
 				}
@@ -103,10 +125,16 @@ func (c *change) makeSafe(ctx context.Context, sites wire.Sites) error {
 			return p.repairer.Expedite(ctx, ino)
 		})
 	}
-	if v.Project != 0 && sites == wire.BothSites {
-		err := p.repairer.EachSingleSite(ctx, v.InSnapshot, func(ino uint64) {
+	if v.Project != 0 {
+		expedite := func(ino uint64) {
 			files.Go(func() error { return p.repairer.ExpediteVersion(ctx, ino, repair.AllVersions) })
-		})
+		}
+		var err error
+		if sites == wire.BothSites {
+			err = p.repairer.EachSingleSite(ctx, v.InSnapshot, expedite)
+		} else { // no queue has the files from before the outage
+			err = p.repairer.EachListed(ctx, v.SnapshotFiles, expedite)
+		}
 		files.Go(func() error { return err })
 	}
 	return files.Wait()

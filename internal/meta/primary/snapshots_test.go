@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/namespace/snapshots"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -26,7 +27,12 @@ func newProjectCrowd(t testing.TB) *crowd {
 
 func (c *crowd) snapshot(name string) {
 	create := &wire.SnapshotChange{Dir: c.top, Action: wire.SnapshotChange_CREATE, Name: []byte(name)}
-	c.must(c.streams[0].do(&wire.Request{Op: &wire.Request_SnapshotChange{SnapshotChange: create}}).Failure.Err())
+	c.streams[0].send(&wire.Request{Op: &wire.Request_SnapshotChange{SnapshotChange: create}})
+	c.sequence() // its answer waits for stores, and the rig has none that run
+	view := c.database.View(metadb.Latest)
+	_, err := snapshots.ByName(view, c.top.Ino, create.Name)
+	c.must(view.Close())
+	c.must(err)
 }
 
 // The first save in each directory after a snapshot also keeps the directory's old state, and that is counted here.

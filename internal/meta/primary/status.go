@@ -38,6 +38,9 @@ const rollCall = 300 * time.Millisecond
 // AwaitStores returns once the primary can tell how the stores are.
 func (p *Primary) AwaitStores() { time.Sleep(rollCall - time.Since(p.began)) }
 
+// Age returns for how long this server has been the primary.
+func (p *Primary) Age() time.Duration { return time.Since(p.began) }
+
 // AddStatus adds what only a primary knows.
 func (p *Primary) AddStatus(ctx context.Context, peer auth.Identity, status *wire.Status) {
 	status.LinkUse, status.LostChanges = p.link.uses(), p.lost.shownTo(peer)

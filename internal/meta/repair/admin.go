@@ -57,9 +57,6 @@ func reportOf(s *catalog.Store) *wire.StoreReport {
 }
 
 func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.StoreReport, error) {
-	if req.GetAction() == wire.ChangeStore_REMOVE_SAFELY {
-		req = &wire.ChangeStore{Name: req.Name, Action: wire.ChangeStore_REMOVE}
-	}
 	before, err := view(ctx, r, func(rd kv.Reader) (*wire.StoreReport, error) { return inspect(rd, req.GetName()) })
 	if errors.Is(err, wire.NotFound) && req.GetAction() == wire.ChangeStore_REMOVE && !req.Force {
 		err = cmp.Or(r.checkStranger(ctx, req.Name), err)
@@ -105,11 +102,16 @@ func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) e
 	if inService := !store.Draining && store.Info.State != wire.StoreInfo_GONE; store.Copies > 0 || inService {
 		return wire.Errorf(wire.NotPermitted, "store %s has not been drained", name)
 	}
+	asked := r.primary.Sites()
+	if err := r.AskAllStores(ctx); err != nil { // one that has just died still counts as up
+		return err
+	}
+	asked &= r.primary.Sites() // no store is asked at a site that is out of sync
 	backlog, err := view(ctx, r, catalog.Backlog)
 	if err != nil {
 		return err
 	}
-	spare, err := view(ctx, r, func(rd kv.Reader) (bool, error) { return othersSuffice(rd, name) })
+	spare, err := view(ctx, r, func(rd kv.Reader) (bool, error) { return othersSuffice(rd, name, asked) })
 	switch {
 	case err != nil:
 		return err
@@ -169,13 +171,12 @@ func (r *Repairer) checkUnread(ctx context.Context, store *wire.StoreInfo) error
 
 // othersSuffice reports whether every file has a copy on a store that answers, or else the
 // named store's index is known to list all that its disk has. Totals are kept by site, so
-// only a site whose stores all answer can vouch for its copies.
-func othersSuffice(rd kv.Reader, name string) (bool, error) {
+// only one of the answering sites can vouch for its copies, and only if its stores all answer.
+func othersSuffice(rd kv.Reader, name string, answering wire.Sites) (bool, error) {
 	table, err := catalog.Table(rd)
 	if err != nil {
 		return false, err
 	}
-	answering := wire.BothSites
 	for _, s := range table {
 		sure := s.State == catalog.Up && !s.InDoubt()
 		if s.Name == name {

@@ -42,13 +42,27 @@ func (r *Repairer) askAgain(ctx context.Context, sc *clusterState, stores map[ui
 // What the catalog then says of the file's copies is no older than the call.
 func (r *Repairer) AskStores(ctx context.Context, ino uint64) error {
 	stores, err := view(ctx, r, func(rd kv.Reader) ([]uint32, error) { return catalog.Holders(rd, ino) })
+	return cmp.Or(r.hearFromAll(ctx, stores), err)
+}
+
+// AskAllStores is AskStores for every file.
+func (r *Repairer) AskAllStores(ctx context.Context) error {
+	stores, err := view(ctx, r, catalog.Stores)
+	var ids []uint32
+	for _, s := range stores {
+		ids = append(ids, s.Id)
+	}
+	return cmp.Or(r.hearFromAll(ctx, ids), err)
+}
+
+func (r *Repairer) hearFromAll(ctx context.Context, stores []uint32) error {
 	errs := make([]error, len(stores))
 	var group sync.WaitGroup
 	for i, id := range stores {
 		group.Go(func() { errs[i] = r.contain(func() error { return r.hearFrom(ctx, id) }) })
 	}
 	group.Wait()
-	return cmp.Or(append(errs, err)...)
+	return cmp.Or(errs...)
 }
 
 // hearFrom settles for a heartbeat if its request fails, or takes longer than one would.

@@ -130,7 +130,7 @@ func (k *storeWorker) delete(ctx context.Context, s *catalog.Store, candidates [
 	if err != nil || len(doomed) == 0 {
 		return nil, err
 	}
-	if err := k.othersStillAnswer(ctx, before, candidates); err != nil {
+	if err := k.othersStillAnswer(ctx, before, s.Site, candidates); err != nil {
 		return nil, err
 	}
 	names := make([]*wire.CopyName, len(doomed))
@@ -183,14 +183,18 @@ func (k *storeWorker) askOthers(ctx context.Context, candidates []catalog.Candid
 // othersStillAnswer fails unless each store whose copy was read through answers again, in
 // the incarnation that it had before. The reading and the commit can each take many
 // seconds, and a disk that has gone meanwhile must stop the order to delete.
+// Those at the candidates' site are asked last, since an answer can take as long to cross the link.
 // See journal/098-deterministic-simulation.md.
-func (k *storeWorker) othersStillAnswer(ctx context.Context, before *clusterState, candidates []catalog.Candidate) error {
-	others := make(map[uint32]bool)
+func (k *storeWorker) othersStillAnswer(ctx context.Context, before *clusterState, site int, candidates []catalog.Candidate) error {
+	others := [2]map[uint32]bool{{}, {}}
 	for _, c := range candidates {
 		for _, other := range c.Others {
-			others[other.Store] = true
+			others[other.Site][other.Store] = true
 		}
 	}
-	_, err := k.askAgain(ctx, before, others)
+	if _, err := k.askAgain(ctx, before, others[1-site]); err != nil {
+		return err
+	}
+	_, err := k.askAgain(ctx, before, others[site])
 	return err
 }

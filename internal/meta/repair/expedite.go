@@ -25,6 +25,7 @@ type expeditedFiles struct {
 // A target is a file's newest generation, or one of its earlier versions.
 type target struct {
 	ino, version uint64
+	patient      bool // see WithoutAwaitingStores. One who is not must not share the wait of one who is
 }
 
 // AllVersions stands for a file's newest generation and all its earlier versions.
@@ -72,7 +73,7 @@ func (r *Repairer) Fetched() uint64 { return r.fetched.Load() }
 
 // ExpediteVersion is Expedite for an earlier version that is to be put back, or with zero for the newest generation.
 func (r *Repairer) ExpediteVersion(ctx context.Context, ino, version uint64) error {
-	t := target{ino, version}
+	t := target{ino, version, awaitsStores(ctx)}
 	// Work that was under way may have looked at the file before the caller's change.
 	for fresh := false; ; fresh = true {
 		u, first := r.expeditedFiles.join(t)
@@ -338,6 +339,23 @@ func cannotRepair(ino uint64, cause error) error {
 		return wire.Errorf(wire.Unreachable, "inode %d is short of a copy, and new ones do not count", ino)
 	}
 	return wire.Errorf(wire.KindOf(cause), "inode %d is short of a copy that cannot be made: %v", ino, cause)
+}
+
+// EachListed visits the files that list returns, a page to each view of the keys. visit may wait.
+func (r *Repairer) EachListed(ctx context.Context, list func(r kv.Reader, from [][]byte) ([]uint64, [][]byte, error), visit func(ino uint64)) (err error) {
+	for at, more := [][]byte(nil), true; more && err == nil; more = at != nil {
+		var page []uint64
+		var next [][]byte
+		page, err = view(ctx, r, func(rd kv.Reader) (inos []uint64, err error) {
+			inos, next, err = list(rd, at)
+			return inos, err
+		})
+		for _, ino := range page {
+			visit(ino)
+		}
+		at, err = next, cmp.Or(err, ctx.Err())
+	}
+	return err
 }
 
 // EachSingleSite visits the chosen files that lack a copy at one site, some perhaps twice. visit may wait.

@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // withoutBackground runs a test with a file whose copy only a save would ask for: its store at Southmere has just died.
@@ -108,6 +109,22 @@ func TestX3451ASnapshotFindsTheFilesOfAStoreThatIsDown(t *testing.T) {
 	})
 }
 
+func TestX3791ARestoreDoesNotWaitWithASaveForAStore(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "base", north1, south1)
+		g.power(false, north1, south1, south2, south3)
+		g.setSites(northOnly)
+		saved := make(chan error, 1)
+		go func() { saved <- g.repairer.Expedite(g.Context(), file) }()
+		defer time.AfterFunc(time.Minute, func() { g.power(true, north1) }).Stop()
+		time.Sleep(time.Second)
+		if err := g.repairer.Expedite(WithoutAwaitingStores(g.Context()), file); err == nil {
+			g.Error("the restore waited until the store was back")
+		}
+		g.must(<-saved)
+	})
+}
+
 func TestX3452ASaveWaitsForTheStoreThatHasItsFilesStart(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.write(file, "base", north1, south1)
@@ -116,5 +133,17 @@ func TestX3452ASaveWaitsForTheStoreThatHasItsFilesStart(t *testing.T) {
 		defer time.AfterFunc(time.Minute, func() { g.power(true, north1) }).Stop()
 		g.must(g.repairer.Expedite(g.Context(), file))
 		g.wantCopies(2, 0)
+	})
+}
+
+func TestX3850ASaveWaitsForTheSiteThatHasItsFilesStart(t *testing.T) {
+	knownbug.Open(t, "X3850")
+	withRig(t, func(g *rig) {
+		g.setSites(wire.BothSites &^ northOnly)
+		g.write(file, "base", south1, south2)
+		g.power(false, south1, south2, south3)
+		g.setSites(northOnly)
+		defer time.AfterFunc(time.Minute, func() { g.power(true, south1) }).Stop()
+		g.must(g.repairer.Expedite(g.Context(), file))
 	})
 }

@@ -1,23 +1,17 @@
 package repair
 
 import (
-	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // plantCopy writes a file, and leaves other bytes with its blob's name, size and checksum on another store.
 func (g *rig) plantCopy(store uint32) (genuine string) { return g.plantBeside(store, north1, south1) }
 
 func (g *rig) plantBeside(store uint32, real ...uint32) (genuine string) {
-	// All texts that end with their own checksum have the same one.
-	sealed := func(text string) []byte {
-		return binary.LittleEndian.AppendUint32([]byte(text), wire.Checksum(0, []byte(text)))
-	}
 	u := g.write(file, string(sealed("genuine")), real...)
 	g.locked(func() {
 		g.put(store, catalog.BlobName{Ino: file, ID: catalog.IDOf(u.Id)}, sealed("planted"))

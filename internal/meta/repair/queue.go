@@ -24,12 +24,29 @@ const (
 
 // A queueCursor is one queue of missing copies and the walk through it.
 type queueCursor struct {
-	need catalog.Need
+	need    catalog.Need
+	proving bool // it makes no copies
 	walk
 }
 
 func newQueueCursor(need catalog.Need) *queueCursor {
-	return &queueCursor{need, walk{longestPause: 10 * time.Second}}
+	return &queueCursor{need: need, walk: walk{longestPause: 10 * time.Second}}
+}
+
+// newProvingCursor returns a second walk through OneSite, for outages, in which the first
+// rests. A copy that was taken back may then be the only one that readers can reach.
+func newProvingCursor() *queueCursor {
+	q := newQueueCursor(catalog.OneSite)
+	q.proving = true
+	return q
+}
+
+// rests reports whether the queue is to be left alone for now.
+func (q *queueCursor) rests(sc *clusterState) bool {
+	if q.proving {
+		return sc.sites == wire.BothSites
+	}
+	return q.need == catalog.OneSite && sc.sites != wire.BothSites && !sc.anyDrain()
 }
 
 // filledBy reports whether a batch is as large as this queue's may be.
@@ -48,7 +65,7 @@ func bytesOf(backlog []catalog.QueueEntry) (bytes uint64) {
 }
 
 func (r *Repairer) workOffBacklog(ctx context.Context) {
-	r.dispatch(ctx, 100*time.Millisecond, new(throttle), newQueueCursor(catalog.Endangered), newQueueCursor(catalog.OneSite), newQueueCursor(catalog.Untidy))
+	r.dispatch(ctx, 100*time.Millisecond, new(throttle), newQueueCursor(catalog.Endangered), newQueueCursor(catalog.OneSite), newQueueCursor(catalog.Untidy), newProvingCursor())
 }
 
 // destage has workers of its own, since inline bytes weigh on the metadata
@@ -80,6 +97,10 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *throttle
 			inFlight, blobs = inFlight-1, blobs-len(o.batch)
 			continue
 		}
+		if b.resting() {
+			wait.Sleep(ctx, throttleEvery/4)
+			continue
+		}
 		q, batch, err := r.nextBatch(ctx, queues)
 		r.note(ctx, "reading the list of missing copies", err)
 		if q == nil || err != nil {
@@ -106,7 +127,7 @@ func (r *Repairer) nextBatch(ctx context.Context, queues []*queueCursor) (from *
 		return nil, nil, err
 	}
 	for _, q := range queues {
-		if sc.sites == 0 || q.need == catalog.OneSite && sc.sites != wire.BothSites && !sc.anyDrain() {
+		if sc.sites == 0 || q.rests(sc) {
 			continue
 		}
 		if span, ok := q.next(last, sc.news); ok {
@@ -123,10 +144,15 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 	var bytes uint64
 	err = r.primary.View(ctx, func(rd kv.Reader) error {
 		return catalog.EachQueued(rd, q.need, span, func(d catalog.QueueEntry) bool {
-			// A blob that is only untidy can wait to learn whether it still has a copy.
-			if sc.canReplicate(d) && !(q.need == catalog.Untidy && d.Comparing) {
+			switch {
+			case q.proving && !sc.awaitsProof(d):
+				// It is not visited again, unless it takes back a copy and so gets a new place.
+			case q.proving && sc.canProve(d):
 				batch, bytes = append(batch, d), bytes+d.Size
-			} else {
+			// A blob that is only untidy can wait to learn whether it still has a copy.
+			case !q.proving && sc.canReplicate(d) && !(q.need == catalog.Untidy && d.Comparing):
+				batch, bytes = append(batch, d), bytes+d.Size
+			default:
 				q.skip(d.Place)
 			}
 			seen++
@@ -162,6 +188,16 @@ func (sc *clusterState) anyDrain() bool {
 	return false
 }
 
+// awaitsProof reports whether a site in sync has a copy that readers are denied until it is proven.
+func (sc *clusterState) awaitsProof(d catalog.QueueEntry) bool {
+	return d.Withheld && slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return c.Unproven && sc.sites.Has(c.Site) })
+}
+
+// canProve reports whether such a copy can be read just now.
+func (sc *clusterState) canProve(d catalog.QueueEntry) bool {
+	return slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return c.Unproven && sc.sites.Has(c.Site) && sc.up(c.Store) })
+}
+
 // canReplicate reports whether anything can be done about an entry just now.
 func (sc *clusterState) canReplicate(d catalog.QueueEntry) bool {
 	// What lacks only the site that is away can wait for it, but a drain cannot.
@@ -177,8 +213,23 @@ func (sc *clusterState) canReplicate(d catalog.QueueEntry) bool {
 	})
 }
 
+// proveBatch proves what some claimed blobs have taken back, and gives up the claims.
+func (r *Repairer) proveBatch(ctx context.Context, batch []catalog.QueueEntry) error {
+	defer func() {
+		for _, d := range batch {
+			r.busy.drop(d.BlobName)
+		}
+	}()
+	_, err := r.proveTakenBack(ctx, batch, false)
+	return err
+}
+
 func (r *Repairer) replicateBatch(ctx context.Context, q *queueCursor, batch []catalog.QueueEntry) {
-	r.note(ctx, "making missing copies", r.contain(func() error { return r.replicate(ctx, batch, nil) }))
+	if q.proving {
+		r.note(ctx, "reading copies that were taken back", r.contain(func() error { return r.proveBatch(ctx, batch) }))
+	} else {
+		r.note(ctx, "making missing copies", r.contain(func() error { return r.replicate(ctx, batch, nil) }))
+	}
 
 	first, last := batch[0].Place, batch[len(batch)-1].Place
 	err := r.primary.View(ctx, func(rd kv.Reader) error {

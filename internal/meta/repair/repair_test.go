@@ -407,6 +407,29 @@ func TestAStoreThatMayHaveALastCopyIsRemovedOnlyByForce(t *testing.T) {
 	})
 }
 
+func TestX4202AStoreIsNotRemovedOnTheStrengthOfOneThatHasJustDied(t *testing.T) {
+	removeBesideADeath(t, wire.BothSites)
+}
+
+func TestX4340NorIfThatOnesSiteHasBeenDropped(t *testing.T) { removeBesideADeath(t, wire.SiteSet(0)) }
+
+func removeBesideADeath(t *testing.T, inSync wire.Sites) {
+	withRig(t, func(g *rig) {
+		g.write(file, "data", north1, south1)
+		g.power(false, north1)
+		time.Sleep(goneAfter - time.Second)
+		g.power(false, south1)
+		g.setSites(inSync)
+		err := g.remove(north1, false)
+		for ; errors.Is(err, wire.NotPermitted); err = g.remove(north1, false) { // until it has been given up
+			time.Sleep(10 * time.Millisecond)
+		}
+		if !errors.Is(err, wire.Invalid) {
+			g.Fatalf("removing a store with one of the last copies: %v", err)
+		}
+	})
+}
+
 func TestAStoreWhoseOrphansAreKeptIsRemovedOnlyByForce(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { catalog.KeepOrphans(tx, 1); return nil }))

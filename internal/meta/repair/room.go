@@ -87,6 +87,33 @@ func (r *Repairer) roomForCopies(sc *clusterState) map[uint32]uint64 {
 	return room
 }
 
+// CheckRoom fails with NoSpace if the copies that the listed files lack would take over half of the room that the sites in sync have.
+// A snapshot in an outage asks before it copies any, since those copies stay until the outage ends, and saves need the room too.
+func (r *Repairer) CheckRoom(ctx context.Context, list func(r kv.Reader, from [][]byte) ([]uint64, [][]byte, error)) error {
+	sites, counted := r.primary.Sites(), map[uint64]bool{}
+	var lacking, room uint64
+	err := r.EachListed(ctx, func(rd kv.Reader, from [][]byte) ([]uint64, [][]byte, error) {
+		inos, next, err := list(rd, from)
+		for i := 0; err == nil && i < len(inos); i++ {
+			var short []catalog.QueueEntry
+			if short, err = catalog.AllShortfalls(rd, inos[i], sites, maxBooked); len(short) > 0 && !counted[inos[i]] {
+				lacking, counted[inos[i]] = lacking+bytesOf(short), true
+			}
+		}
+		return nil, next, err
+	}, nil)
+	sc, anyUp := r.clusterState.Load(), false
+	for id, free := range r.roomForCopies(sc) {
+		if sites.Has(sc.stores[id].Site) {
+			room, anyUp = min(room+free, 1<<62), true
+		}
+	}
+	if err == nil && anyUp && lacking > room/2 {
+		return wire.Errorf(wire.NoSpace, "second copies of %d bytes would take over half of the room that is left for saves", lacking)
+	}
+	return err
+}
+
 func (all *bookings) add(p *planner, short []catalog.QueueEntry, room map[uint32]uint64) (*booking, error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()

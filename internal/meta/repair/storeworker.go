@@ -7,9 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/gate"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -43,11 +45,16 @@ type audit struct {
 	findings atomic.Uint64
 	covered  uint64
 	hurry    bool
+	bookmark uint64 // the place that is on record
+	resumed  bool   // it has read where the last primary stopped
+	pages    int    // since it last recorded its place
 }
 
 const (
 	// pagesPerRound bounds each kind of work, so that the others have their turn.
 	pagesPerRound = 64
+	// pagesPerBookmark is how much of an audit a new primary may have to repeat.
+	pagesPerBookmark = 4
 	// answerTime bounds the wait for a store to list or delete one page.
 	answerTime = time.Minute
 
@@ -190,6 +197,9 @@ func (k *storeWorker) auditSome(ctx context.Context) error {
 		}
 		a.at = now + max(k.tuning.Grace/8, k.spread(auditPerStore))
 		s, err := k.row(ctx)
+		if err == nil {
+			err = k.keepBookmark(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -200,14 +210,41 @@ func (k *storeWorker) auditSome(ctx context.Context) error {
 		if a.hurry && c.Differences() == 0 {
 			k.hurries.spend(time.Since(began))
 		}
-		a.after = c.Through
+		a.after, a.pages = c.Through, a.pages+1
 		if c.Through >= s.Compared {
-			a.after, a.hurry = 0, false
+			a.after, a.pages, a.hurry = 0, 0, false
 		} else if c.Missing() > 0 {
 			a.hurry = true // where there is one there are more
 		}
 	}
 	return nil
+}
+
+// keepBookmark lets an audit outlast its primary. A round of a large store can take longer than the time between failovers.
+func (k *storeWorker) keepBookmark(ctx context.Context) (err error) {
+	a, key := &k.audit, kv.AuditTable.Key(uint64(k.id))
+	switch {
+	case !a.resumed:
+		a.bookmark, err = view(ctx, k.Repairer, func(rd kv.Reader) (uint64, error) {
+			value, _ := rd.Get(key)
+			fields := codec.NewReader(value)
+			return fields.Uint(), nil
+		})
+		if a.resumed = err == nil; !a.hurry {
+			a.after = a.bookmark
+		}
+	case a.after != a.bookmark && !a.hurry && (a.pages >= pagesPerBookmark || a.after == 0):
+		after := a.after
+		err = k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
+			if gate.Retired(tx) {
+				tx.Put(key, codec.NewWriter(10).Uint(after))
+			}
+			return nil
+		})
+		k.note(ctx, "recording an audit's place", err)
+		a.bookmark, a.pages, err = after, 0, nil
+	}
+	return err
 }
 
 // compareOnly compares one page, from the start of the span.

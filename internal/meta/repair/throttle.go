@@ -13,14 +13,19 @@ const (
 	// a third longer if that is more.
 	slowBy = 8 * time.Millisecond
 	// throttleMemory is how long the best time is remembered, at least.
-	throttleMemory = time.Minute
+	throttleMemory = 20 * time.Second
+	// Repair rests for learnPeriods to find that time, which it would otherwise be part of.
+	learnPeriods = 5
+	// mostRests is how many periods in a row it rests if even one batch is too much.
+	mostRests = 3
 	// A batch is slow if it takes slowTimes as long as the quickest, and slowBatch at least.
 	slowTimes, slowBatch = 4, time.Second
 )
 
 // A throttle limits the blobs that are being copied at once while clients' changes, or most of its own
 // batches, are slow. Pacing keeps repair from filling the link, but small blobs fill processors and
-// disks first. It always allows one batch, and so hardly holds back large blobs.
+// disks first. It always allows one batch between rests, and so hardly holds back large blobs.
+// See journal/417-repair-rests.md.
 type throttle struct {
 	allowed       int // blobs
 	busiest       int // the most blobs being copied, since the last adjustment
@@ -29,6 +34,8 @@ type throttle struct {
 	changes       uint64
 	took          time.Duration
 	best, earlier time.Duration // means, in this memory and the last; zero for none
+	toLearn       int           // periods, with this one
+	rests         int           // in a row, with this period, to spare changes that are slow
 
 	quickest time.Duration // of the batches; zero for none
 	slow     int           // how many more batches were slow than not, since the last adjustment
@@ -36,6 +43,9 @@ type throttle struct {
 
 // holds reports whether another batch must wait.
 func (b *throttle) holds(copying int) bool { return b != nil && copying >= max(b.allowed, batchBlobs) }
+
+// resting reports whether no batch may begin in this period.
+func (b *throttle) resting() bool { return b != nil && b.toLearn+b.rests > 0 }
 
 // finished is told of each batch. Stores that are choking delay saves before the primary hears of them, so only this shows it.
 func (b *throttle) finished(took time.Duration, bytes uint64) {
@@ -59,7 +69,8 @@ func (b *throttle) adjust(now time.Duration, sites wire.Sites, copying int, chan
 	}
 	room := 2*b.busiest + batchBlobs // an allowance that is not used proves nothing
 	less, choking := max(min(b.allowed, room)*3/4, batchBlobs), b.slow > 0
-	b.busiest, b.slow = 0, 0
+	rested, rests, atLeast := b.resting(), b.rests, b.allowed <= batchBlobs && b.busiest >= batchBlobs
+	b.busiest, b.slow, b.toLearn, b.rests = 0, 0, max(b.toLearn-1, 0), 0
 	count, total := changes-b.changes, took-b.took
 	b.at, b.changes, b.took = now, changes, took
 	if sites != b.sites { // changes now wait for other servers
@@ -78,10 +89,17 @@ func (b *throttle) adjust(now time.Duration, sites wire.Sites, copying int, chan
 		return
 	}
 	mean := total / time.Duration(count)
-	b.best = min(cmp.Or(b.best, mean), mean)
+	if b.best == 0 {
+		b.best, b.toLearn = mean, learnPeriods
+	} else if rested {
+		b.best = min(b.best, mean)
+	}
 	if best := min(b.best, cmp.Or(b.earlier, b.best)); mean > best+max(slowBy, best/3) {
 		b.allowed = less
-	} else {
+		if (atLeast || rests > 0) && rests < mostRests {
+			b.rests = rests + 1
+		}
+	} else if !rested {
 		b.allowed = max(b.allowed, min(b.allowed+max(b.allowed/16, batchBlobs/4), room))
 	}
 }

@@ -1,10 +1,12 @@
 package repair
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
 
 // A drive is a throttle whose allowance is always used.
@@ -12,14 +14,19 @@ type drive struct {
 	throttle
 	now, took time.Duration
 	changes   uint64
+	copied    int // the blobs of each period, added up
 }
 
 // run returns the blobs allowed after 20 s of changes that each take a given time.
 func (d *drive) run(sites wire.Sites, changes uint64, each func(blobs int) time.Duration) int {
 	for range 200 {
 		d.now, d.changes = d.now+throttleEvery, d.changes+changes
-		d.took += time.Duration(changes) * each(d.allowed)
-		d.adjust(d.now, sites, d.allowed, d.changes, d.took)
+		copying := d.allowed
+		if d.resting() {
+			copying = 0
+		}
+		d.took, d.copied = d.took+time.Duration(changes)*each(copying), d.copied+copying
+		d.adjust(d.now, sites, copying, d.changes, d.took)
 		d.allowed = min(d.allowed, 1<<16)
 	}
 	return d.allowed
@@ -45,9 +52,10 @@ func TestRepairGivesWayWhenItSlowsChanges(t *testing.T) {
 func TestRepairGoesOnHoweverSlowChangesAre(t *testing.T) {
 	var d drive
 	d.run(wire.BothSites, 50, always(11*time.Millisecond))
+	d.allowed, d.copied = batchBlobs, 0
 	d.run(wire.BothSites, 50, always(time.Second))
-	if d.holds(0) {
-		t.Error("not even one batch is allowed")
+	if d.holds(0) || d.copied < 40*batchBlobs {
+		t.Errorf("only %d batches were allowed in 200 periods", d.copied/batchBlobs)
 	}
 }
 
@@ -91,5 +99,40 @@ func TestRepairGivesWayWhenItChokesTheStores(t *testing.T) {
 		if allowed < c.least || allowed > c.most {
 			t.Errorf("%s: %d blobs are allowed", name, allowed)
 		}
+	}
+}
+
+// The times are those of a grid whose processors were nearly full.
+func TestKJ49RepairGivesWayThoughOneBatchIsTooMuchFromTheStart(t *testing.T) {
+	const quiet = 14 * time.Millisecond
+	var d drive
+	d.run(wire.BothSites, 50, func(blobs int) time.Duration { return quiet + time.Duration(blobs)*12*time.Millisecond/batchBlobs })
+	if mean := d.took / time.Duration(d.changes); mean > quiet+slowBy {
+		t.Errorf("changes took %v, and %v without repair", mean, quiet)
+	}
+}
+
+func TestKJ49ARareQuickMomentDoesNotHoldRepairBack(t *testing.T) {
+	var d drive
+	dice := rand.New(rand.NewPCG(1, 2))
+	allowed := d.run(wire.BothSites, 50, func(int) time.Duration {
+		if d.now == 3*time.Second {
+			return 11 * time.Millisecond
+		}
+		return time.Duration(25+dice.IntN(8)) * time.Millisecond
+	})
+	if allowed < 1<<16 {
+		t.Errorf("only %d blobs are allowed, which slow nothing", allowed)
+	}
+}
+
+// On full processors each change's time is all work, so whatever repair adds to it comes out of the saves' rate.
+func TestX3956RepairGivesWayToSavesThatFillTheProcessors(t *testing.T) {
+	knownbug.Open(t, "X3956")
+	const quiet = 40 * time.Millisecond
+	var d drive
+	d.run(wire.BothSites, 50, func(blobs int) time.Duration { return quiet + time.Duration(blobs)*quiet/4/batchBlobs })
+	if mean := d.took / time.Duration(d.changes); mean > quiet+quiet/10 {
+		t.Errorf("changes took %v, and %v without repair", mean, quiet)
 	}
 }

@@ -114,6 +114,7 @@ func (c *Coordinator) handOut() time.Duration {
 	c.tally.pass(now - c.filled)
 	c.tokens, c.filled = min(c.tokens+rate*earned.Seconds(), rate*(burst+c.governor.starved()).Seconds()), now
 	c.queue.large.bounded = now < c.governor.waryUntil && !c.blind
+	c.queue.weigh(rate)
 	for c.tokens > 0 && c.queue.root.wants(c.window.room(now)) {
 		claim, bytes := c.queue.take(quantum, c.window.room(now))
 		c.tokens -= float64(bytes)

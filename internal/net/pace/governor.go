@@ -59,7 +59,9 @@ type governor struct {
 	queue      time.Duration
 	least      time.Duration // delay, since the last adjustment
 	base       [2]time.Duration
-	roundTrip  time.Duration
+	roundTrip  time.Duration // the least, over the same periods as the base
+	latestTrip time.Duration // the least in this period
+	excuse     excuse
 	back       time.Duration // the last probe's delay on its return
 	jitter     time.Duration // of that
 	lateness   time.Duration // of this machine's timers
@@ -102,6 +104,7 @@ func (g *governor) startAt(rate float64) {
 // forget is for when delays start to come from another clock.
 func (g *governor) forget() {
 	g.least, g.base, g.roundTrip, g.queue = never, [2]time.Duration{never, never}, never, 0
+	g.latestTrip, g.excuse = never, excuse{}
 }
 
 // observe takes one probe. The delay includes the offset between the clocks.
@@ -114,8 +117,11 @@ func (g *governor) observe(delay, roundTrip time.Duration) {
 	} else {
 		g.back, g.jitter = back, g.jitter+(min((back-g.back).Abs(), mostAllowance/2)-g.jitter)/128
 	}
-	g.roundTrip = min(g.roundTrip, roundTrip)
+	g.roundTrip, g.latestTrip = min(g.roundTrip, roundTrip), min(g.latestTrip, roundTrip)
 }
+
+// emptyTrip is the round trip with no queue of ours.
+func (g *governor) emptyTrip() time.Duration { return g.roundTrip + g.excuse.delay }
 
 // woke takes how late a timer was. One long pause counts for little.
 func (g *governor) woke(late time.Duration) {
@@ -144,15 +150,20 @@ func (g *governor) adjust(now time.Duration, d demand) bool {
 	if g.least == never {
 		return false
 	}
-	g.queue = max(g.least-min(g.base[0], g.base[1]), 0)
-	elapsed, lag := max(now-g.adjusted, time.Millisecond), g.roundTrip+sampleLag+g.starved()/2
+	delay := max(g.least-min(g.base[0], g.base[1]), 0)
+	g.queue = g.excuseDelay(now, delay)
+	elapsed, lag := max(now-g.adjusted, time.Millisecond), g.emptyTrip()+sampleLag+g.starved()/2
 	g.least, g.adjusted = never, now
 	g.used += (float64(d.bytes)/elapsed.Seconds() - g.used) * min(ratio(elapsed, 3*lag), 1)
 	g.peak = max(g.used, g.peak*math.Exp(-ratio(elapsed, time.Minute)))
 	if now >= g.nextPeriod {
 		// Our own queue would pass for part of the base, so let it drain.
 		g.base, g.nextPeriod = [2]time.Duration{never, g.base[0]}, now+basePeriod
-		g.drainUntil = now + min(g.queue, g.target())*3
+		if now >= g.waryUntil && g.latestTrip <= mostExcused { // or it may be a queue that never drains
+			g.roundTrip = g.latestTrip
+		}
+		g.latestTrip = never
+		g.drainUntil = max(g.drainUntil, now+min(g.queue, g.target())*3)
 	}
 	g.noteRepair(now, d)
 	if d.bytes == 0 && !d.limited {
@@ -166,8 +177,11 @@ func (g *governor) adjust(now time.Duration, d demand) bool {
 	// slowly, is about as fast as can be without oscillation.
 	correction := max(ratio(g.target()-g.queue, lag*5/2), -0.5)
 	g.guess(min(elapsed, lag), lag, correction, limited)
-	g.rate = max(g.capacity*(1+correction), g.peak/floorDivisor, leastRate)
+	g.capacity = min(g.capacity, g.excuse.ceiling(g.used, elapsed))
+	floor := max(g.peak/floorDivisor, leastRate)
+	g.rate = max(g.capacity*(1+correction), floor)
 	g.yieldToFlood(now)
+	g.tryPausing(now, min(elapsed, lag), delay, d.limited && g.rate <= floor)
 	return true
 }
 

@@ -187,8 +187,16 @@ func TestX1941ABusyServerAtTheFarEndIsNotAFullLink(t *testing.T) {
 
 // Something between the servers is starved of processors, as a virtual router may be. The link has room, and neither server's timers are late.
 func TestX1745ADelayThatIsNoQueueDoesNotStopTransfers(t *testing.T) {
-	knownbug.Open(t, "X1745")
-	for _, wait := range []time.Duration{15 * time.Millisecond, 400 * time.Millisecond} {
+	wantTransfersDespite(t, 15*time.Millisecond, 400*time.Millisecond)
+}
+
+func TestX3828NorDoesOneOfOverHalfASecond(t *testing.T) {
+	knownbug.Open(t, "X3828")
+	wantTransfersDespite(t, 700*time.Millisecond)
+}
+
+func wantTransfersDespite(t *testing.T, waits ...time.Duration) {
+	for _, wait := range waits {
 		p := newPipe(1000, 9*time.Millisecond)
 		p.run(5 * time.Second)
 		p.farWait = wait
@@ -197,4 +205,28 @@ func TestX1745ADelayThatIsNoQueueDoesNotStopTransfers(t *testing.T) {
 			t.Errorf("with a delay of %v, it used %.2f%% of an empty link", wait, 100*share)
 		}
 	}
+}
+
+func TestX1745OurOwnQueueDoesNotTakeAnExcusedDelaysPlace(t *testing.T) {
+	p := newPipe(50, 9*time.Millisecond) // which is under the ceiling
+	p.depth = time.Second
+	p.run(5 * time.Second)
+	p.farWait = 40 * time.Millisecond
+	p.run(30 * time.Second)
+	p.farWait = 0
+	p.run(2 * basePeriod)
+	p.expect(t, time.Minute, 0.95)
+}
+
+func TestKJ47ALongerRouteIsSoonUsedInFull(t *testing.T) {
+	p := newPipe(1000, 9*time.Millisecond)
+	p.run(20 * time.Millisecond)
+	p.delay = 120 * time.Millisecond
+	p.run(time.Second)
+	p.peak, p.used = 0, 0 // as after light traffic, which earns no floor
+	if share, _ := p.run(4 * time.Second); share*p.capacity*4 < 4<<20 {
+		t.Errorf("%.1f MB crossed in 4 s", share*p.capacity*4/1e6)
+	}
+	p.run(time.Minute)
+	p.expect(t, time.Minute, 0.95)
 }

@@ -97,7 +97,7 @@ func (c *Coordinator) probeVia(ctx context.Context, conn *grpc.ClientConn) (hear
 		if c.window.room(now) <= 0 {
 			c.asked.Notify()
 		}
-		c.window.echo(now, sent, c.governor.roundTrip)
+		c.window.echo(now, sent, c.governor.emptyTrip())
 		c.mu.Unlock()
 	}
 }

@@ -8,6 +8,11 @@ import (
 // Among saves, each class gets its weight's share when all want the link.
 var weights = [classes]float64{Small: 8, Awaited: 3, Large: 1}
 
+// narrowRate, in bytes a second, is that below which the classes of saves share alike. A small request then
+// takes a good part of a second anyway, and a twelfth of the link would keep a file of under a MiB waiting for minutes.
+// See journal/438-large-saves-on-a-narrow-link.md.
+const narrowRate = 1e6
+
 // A claim is the bytes that one sender's flow has asked for and not been permitted.
 type claim struct {
 	Flow
@@ -55,6 +60,17 @@ func newQueue() *queue {
 
 func (q *queue) setRepairPercent(percent uint32) {
 	q.repair.weight, q.saves.weight = float64(percent), float64(100-percent)
+}
+
+// weigh suits the classes' shares to the link's rate.
+func (q *queue) weigh(rate float64) {
+	for class := range Repair {
+		weight := weights[class]
+		if rate < narrowRate {
+			weight = weights[Awaited]
+		}
+		q.saves.group(int64(class), weight).weight = weight
+	}
 }
 
 func (s *share) group(key int64, weight float64) *share {

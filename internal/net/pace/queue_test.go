@@ -3,6 +3,7 @@ package pace
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 const plenty = 1 << 40
@@ -70,4 +71,21 @@ func TestANewcomerIsServedAtOnceAndHasSavedNothingUp(t *testing.T) {
 		t.Error("the newcomer had to wait")
 	}
 	expectShare(t, q, 0.5, func(f Flow) bool { return f.User == 2 })
+}
+
+func TestX4111NoClassOfSavesIsStarvedOnANarrowLink(t *testing.T) {
+	for rate, want := range map[float64][Repair]float64{
+		floodRate:  {1. / 3, 1. / 3, 1. / 3},
+		leastRate:  {1. / 3, 1. / 3, 1. / 3},
+		narrowRate: {8. / 12, 3. / 12, 1. / 12},
+	} {
+		for class := range Repair {
+			c := &Coordinator{born: time.Now(), queue: queueOf(Flow{Class: Small}, Flow{Class: Awaited}, Flow{Class: Large}), governor: newGovernor()}
+			c.tokens = -plenty // so that it only looks at the rate
+			for _, c.governor.rate = range []float64{firstRate, leastRate, rate} {
+				c.handOut()
+			}
+			expectShare(t, c.queue, want[class], func(f Flow) bool { return f.Class == class })
+		}
+	}
 }

@@ -72,16 +72,6 @@ func (d *Detours) Close() { d.workers.Stop() }
 // Dialer returns the usual one, with the detours.
 func (d *Detours) Dialer() *transport.Dialer { return d.usual.Over(d.connect).Telling(d.noteHandshake) }
 
-// Scout returns the usual dialer for another user. Its failures to reach some nodes have a way to those kept ready.
-func (d *Detours) Scout(matters func(config.Node) bool) *transport.Dialer {
-	return d.usual.Over(func(ctx context.Context, to config.Node) (net.Conn, error) {
-		if matters(to) {
-			return d.connectAsUsual(ctx, to)
-		}
-		return d.usual.Connect(ctx, to)
-	})
-}
-
 func (d *Detours) connect(ctx context.Context, to config.Node) (net.Conn, error) {
 	if n := d.lostNode(to); n != nil {
 		n.wanted.Store(true)
@@ -93,10 +83,6 @@ func (d *Detours) connect(ctx context.Context, to config.Node) (net.Conn, error)
 			}
 		}
 	}
-	return d.connectAsUsual(ctx, to)
-}
-
-func (d *Detours) connectAsUsual(ctx context.Context, to config.Node) (net.Conn, error) {
 	c, err := d.usual.Connect(ctx, to)
 	if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
 		d.lose(to)

@@ -1,9 +1,7 @@
 package relay_test
 
 import (
-	"bufio"
 	"context"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -57,22 +55,5 @@ func TestX3006StoresAndServersAreForwardedToOneAnother(t *testing.T) {
 		if err := transport.Ping(t.Context(), r.dial(r.through(c.from.Name), c.to)); (err == nil) != c.forwarded {
 			t.Errorf("%s pinged %s, and got %v", c.from.Name, c.to.Name, err)
 		}
-	}
-}
-
-func TestX3594AScoutsFailureHasADetourReadyForTheFirstConnection(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	cut := r.dialer(config.Admin).Over(func(context.Context, config.Node) (net.Conn, error) { return nil, os.ErrDeadlineExceeded })
-	ways := []relay.Way{{Name: r.via.Name, Connect: r.through(config.Admin).Connect}}
-	logged, log := io.Pipe()
-	detours := relay.NewDetours(cut, func(config.Node) []relay.Way { return ways }, slog.New(slog.NewTextHandler(log, nil)))
-	defer detours.Close()
-	defer logged.Close()
-	defer time.AfterFunc(time.Minute, func() { log.Close() }).Stop()
-	_, _ = detours.Scout(func(config.Node) bool { return true }).Connect(t.Context(), r.target)
-	_, _ = bufio.NewReader(logged).ReadString('\n') // that it goes another way
-	if err := transport.Ping(t.Context(), r.dial(detours.Dialer(), r.target)); err != nil {
-		t.Error(err)
 	}
 }

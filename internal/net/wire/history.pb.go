@@ -201,6 +201,7 @@ type HistoryEntry struct {
 	NowFrom       int64  `protobuf:"varint,14,opt,name=now_from,json=nowFrom,proto3" json:"now_from,omitempty"`
 	LacksCopy     bool   `protobuf:"varint,17,opt,name=lacks_copy,json=lacksCopy,proto3" json:"lacks_copy,omitempty"`         // the entry is a former one, and part of the file's present contents has no sound copy
 	InSafetyNet   bool   `protobuf:"varint,16,opt,name=in_safety_net,json=inSafetyNet,proto3" json:"in_safety_net,omitempty"` // the file is in its owner's safety net, and so will be whatever its restoration replaces
+	Committed     bool   `protobuf:"varint,18,opt,name=committed,proto3" json:"committed,omitempty"`                          // as in Trashed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +351,13 @@ func (x *HistoryEntry) GetLacksCopy() bool {
 func (x *HistoryEntry) GetInSafetyNet() bool {
 	if x != nil {
 		return x.InSafetyNet
+	}
+	return false
+}
+
+func (x *HistoryEntry) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
 	}
 	return false
 }
@@ -572,7 +580,7 @@ const file_history_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05trash\x18\x04 \x01(\bR\x05trash\x12\x18\n" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12'\n" +
-	"\x0fbounds_discards\x18\x06 \x01(\bR\x0eboundsDiscards\"\xe3\x03\n" +
+	"\x0fbounds_discards\x18\x06 \x01(\bR\x0eboundsDiscards\"\x81\x04\n" +
 	"\fHistoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -592,7 +600,8 @@ const file_history_proto_rawDesc = "" +
 	"\bnow_from\x18\x0e \x01(\x03R\anowFrom\x12\x1d\n" +
 	"\n" +
 	"lacks_copy\x18\x11 \x01(\bR\tlacksCopy\x12\"\n" +
-	"\rin_safety_net\x18\x10 \x01(\bR\vinSafetyNet\"h\n" +
+	"\rin_safety_net\x18\x10 \x01(\bR\vinSafetyNet\x12\x1c\n" +
+	"\tcommitted\x18\x12 \x01(\bR\tcommitted\"h\n" +
 	"\aVersion\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x0e\n" +

@@ -97,6 +97,7 @@ func (m *HistoryEntry) CloneVT() *HistoryEntry {
 	r.NowFrom = m.NowFrom
 	r.LacksCopy = m.LacksCopy
 	r.InSafetyNet = m.InSafetyNet
+	r.Committed = m.Committed
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -334,6 +335,9 @@ func (this *HistoryEntry) EqualVT(that *HistoryEntry) bool {
 		return false
 	}
 	if this.LacksCopy != that.LacksCopy {
+		return false
+	}
+	if this.Committed != that.Committed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -605,6 +609,18 @@ func (m *HistoryEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Committed {
+		i--
+		if m.Committed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.LacksCopy {
 		i--
@@ -1035,6 +1051,9 @@ func (m *HistoryEntry) SizeVT() (n int) {
 		n += 3
 	}
 	if m.LacksCopy {
+		n += 3
+	}
+	if m.Committed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1929,6 +1948,26 @@ func (m *HistoryEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksCopy = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Committed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

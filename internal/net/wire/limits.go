@@ -29,6 +29,8 @@ const (
 	// StateXattrs starts the names of the extended attributes that show a file's state.
 	// A mount answers them itself, and the namespace refuses to store them.
 	StateXattrs = "user.twinfs."
+	// OpenStateXattrs starts their second names on a mount, for which the kernel demands no right to read.
+	OpenStateXattrs = "system.twinfs."
 	// ContentsXattrs starts the names of those that describe a file's contents. They are set as the file
 	// is made, or on condition of its generation. They go when it is written to, and are not listed, so no copy inherits them.
 	ContentsXattrs = StateXattrs + "contents."
@@ -56,3 +58,7 @@ const MaxFollowed = 64
 // ForcedEpochs is the least by which a forced promotion moves the epoch on, to stay clear of
 // epochs that only the lost site knows of. Like a restore, it also moves it on to the time in milliseconds.
 const ForcedEpochs = 1000
+
+// EpochLeapt reports whether a forced promotion or a restore lies between two primaries' epochs. One that
+// knew nothing of the earlier primary goes by the clock, and so leaps back if that has been set back.
+func EpochLeapt(from, to uint64) bool { return max(from, to)-min(from, to) >= ForcedEpochs }

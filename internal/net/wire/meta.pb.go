@@ -725,6 +725,7 @@ type Request struct {
 	// led through them. Zero stands for more than MaxFollowed.
 	Followed []uint64  `protobuf:"varint,279,rep,packed,name=followed,proto3" json:"followed,omitempty"`
 	Watching *Watching `protobuf:"bytes,223,opt,name=watching,proto3" json:"watching,omitempty"` // for a change that IsTracked
+	Misled   bool      `protobuf:"varint,413,opt,name=misled,proto3" json:"misled,omitempty"`    // for a change: the client has had a flagged answer within a day
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Lookup
@@ -926,6 +927,13 @@ func (x *Request) GetWatching() *Watching {
 		return x.Watching
 	}
 	return nil
+}
+
+func (x *Request) GetMisled() bool {
+	if x != nil {
+		return x.Misled
+	}
+	return false
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -3534,14 +3542,13 @@ type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"`                                  // as in a Ref; it proves the hold until protocol 5 is retired
+	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"`                                  // as in a Ref
 	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`                                               // as in a Caller: whom the old generations and uncommitted uploads count against
 	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`                                           // the first version that the client has not seen; zero is no limit
 	OnlyReads     bool                   `protobuf:"varint,60,opt,name=only_reads,json=onlyReads,proto3" json:"only_reads,omitempty"`                 // no upload counts against this user; a file has a hold for each who has it open
 	Pinned        bool                   `protobuf:"varint,61,opt,name=pinned,proto3" json:"pinned,omitempty"`                                        // a handle stays at its generation, and once that is replaced cannot ask where it has moved
 	UploadStores  []uint32               `protobuf:"varint,62,rep,packed,name=upload_stores,json=uploadStores,proto3" json:"upload_stores,omitempty"` // those that have unsaved bytes of the file, which the client no longer has itself
 	OpenProof     uint64                 `protobuf:"fixed64,131,opt,name=open_proof,json=openProof,proto3" json:"open_proof,omitempty"`               // from a grant for the file. A hold that nothing proves is ignored
-	Grant         *Grant                 `protobuf:"bytes,130,opt,name=grant,proto3" json:"grant,omitempty"`                                          // in its place, the whole of a grant that has none, being from a server of protocol 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3637,13 +3644,6 @@ func (x *Hold) GetOpenProof() uint64 {
 		return x.OpenProof
 	}
 	return 0
-}
-
-func (x *Hold) GetGrant() *Grant {
-	if x != nil {
-		return x.Grant
-	}
-	return nil
 }
 
 // Create makes an inode of any type. Reply: attr, created, and for a regular
@@ -4128,6 +4128,7 @@ type Remove struct {
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Directory     bool                   `protobuf:"varint,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	Recoverable   bool                   `protobuf:"varint,4,opt,name=recoverable,proto3" json:"recoverable,omitempty"` // if no trash takes the file, its owner's safety net does
+	Commits       uint64                 `protobuf:"varint,5,opt,name=commits,proto3" json:"commits,omitempty"`         // the inode of a journal that the same thread has just written and closed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4188,6 +4189,13 @@ func (x *Remove) GetRecoverable() bool {
 		return x.Recoverable
 	}
 	return false
+}
+
+func (x *Remove) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
 }
 
 type Rename struct {
@@ -4717,7 +4725,9 @@ type Save struct {
 	ShownCtime int64 `protobuf:"varint,173,opt,name=shown_ctime,json=shownCtime,proto3" json:"shown_ctime,omitempty"`
 	// The caller vouches for bytes that were saved some time ago, at nobody's request. So the file's stores
 	// must first answer, or be missed: the primary counts on a store for seconds after its death.
-	AskStores     bool `protobuf:"varint,330,opt,name=ask_stores,json=askStores,proto3" json:"ask_stores,omitempty"`
+	AskStores bool `protobuf:"varint,330,opt,name=ask_stores,json=askStores,proto3" json:"ask_stores,omitempty"`
+	// With nothing to save: it confirms a file for a restore. It waits as one does, and needs no right to the contents.
+	Restores      bool `protobuf:"varint,331,opt,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4846,6 +4856,13 @@ func (x *Save) GetShownCtime() int64 {
 func (x *Save) GetAskStores() bool {
 	if x != nil {
 		return x.AskStores
+	}
+	return false
+}
+
+func (x *Save) GetRestores() bool {
+	if x != nil {
+		return x.Restores
 	}
 	return false
 }
@@ -5940,7 +5957,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05Saves\x12\t\n" +
 	"\x05TAKEN\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\v\n" +
-	"\aREFUSED\x10\x02J\x04\b3\x104\"\x95\x1c\n" +
+	"\aREFUSED\x10\x02J\x04\b3\x104\"\xae\x1c\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -5959,7 +5976,8 @@ const file_meta_proto_rawDesc = "" +
 	"\fignore_holds\x18e \x01(\bR\vignoreHolds\x123\n" +
 	"\tdelegated\x18\xa0\x01 \x01(\v2\x14.twinfs.v1.DelegatedR\tdelegated\x12\x1b\n" +
 	"\bfollowed\x18\x97\x02 \x03(\x04R\bfollowed\x120\n" +
-	"\bwatching\x18\xdf\x01 \x01(\v2\x13.twinfs.v1.WatchingR\bwatching\x12+\n" +
+	"\bwatching\x18\xdf\x01 \x01(\v2\x13.twinfs.v1.WatchingR\bwatching\x12\x17\n" +
+	"\x06misled\x18\x9d\x03 \x01(\bR\x06misled\x12+\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x11.twinfs.v1.LookupH\x00R\x06lookup\x12/\n" +
 	"\bget_attr\x18\v \x01(\v2\x12.twinfs.v1.GetAttrH\x00R\agetAttr\x12+\n" +
@@ -6180,7 +6198,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05holds\x18\x03 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\x12\x1f\n" +
 	"\vgoing_round\x18\x04 \x01(\bR\n" +
 	"goingRound\"\r\n" +
-	"\vReportTaken\"\x9d\x02\n" +
+	"\vReportTaken\"\xfc\x01\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -6192,8 +6210,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06pinned\x18= \x01(\bR\x06pinned\x12#\n" +
 	"\rupload_stores\x18> \x03(\rR\fuploadStores\x12\x1e\n" +
 	"\n" +
-	"open_proof\x18\x83\x01 \x01(\x06R\topenProof\x12'\n" +
-	"\x05grant\x18\x82\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"\xf7\x05\n" +
+	"open_proof\x18\x83\x01 \x01(\x06R\topenProofJ\x06\b\x82\x01\x10\x83\x01\"\xf7\x05\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -6245,12 +6262,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x02as\x18\x03 \x01(\v2\x11.twinfs.v1.CreateR\x02as\x1a7\n" +
 	"\x05Range\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"~\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\x98\x01\n" +
 	"\x06Remove\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\bR\tdirectory\x12 \n" +
-	"\vrecoverable\x18\x04 \x01(\bR\vrecoverable\"\xcb\x02\n" +
+	"\vrecoverable\x18\x04 \x01(\bR\vrecoverable\x12\x18\n" +
+	"\acommits\x18\x05 \x01(\x04R\acommits\"\xcb\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\bfrom_dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\afromDir\x12\x1b\n" +
 	"\tfrom_name\x18\x02 \x01(\fR\bfromName\x12%\n" +
@@ -6304,7 +6322,7 @@ const file_meta_proto_rawDesc = "" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
 	"\x06remove\x18\x06 \x01(\bR\x06remove\x12\x18\n" +
 	"\aby_name\x18\xac\x02 \x01(\bR\x06byName\x121\n" +
-	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\"\x8a\x04\n" +
+	"\tlast_name\x18\xf2\x02 \x01(\v2\x13.twinfs.v1.LastNameR\blastName\"\xa7\x04\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
@@ -6325,7 +6343,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vshown_ctime\x18\xad\x01 \x01(\x03R\n" +
 	"shownCtime\x12\x1e\n" +
 	"\n" +
-	"ask_stores\x18\xca\x02 \x01(\bR\taskStoresB\v\n" +
+	"ask_stores\x18\xca\x02 \x01(\bR\taskStores\x12\x1b\n" +
+	"\brestores\x18\xcb\x02 \x01(\bR\brestoresB\v\n" +
 	"\t_if_ctime\"\xcd\x01\n" +
 	"\n" +
 	"TakeRanges\x12\"\n" +
@@ -6665,64 +6684,63 @@ var file_meta_proto_depIdxs = []int32{
 	33,  // 114: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
 	111, // 115: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
 	33,  // 116: twinfs.v1.PassedReport.holds:type_name -> twinfs.v1.Hold
-	94,  // 117: twinfs.v1.Hold.grant:type_name -> twinfs.v1.Grant
-	90,  // 118: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	46,  // 119: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	2,   // 120: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	112, // 121: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
-	41,  // 122: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	45,  // 123: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	113, // 124: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	90,  // 125: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	90,  // 126: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	90,  // 127: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	90,  // 128: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	38,  // 129: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	62,  // 130: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	34,  // 131: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	90,  // 132: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	90,  // 133: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	90,  // 134: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	63,  // 135: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
-	90,  // 136: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	41,  // 137: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	44,  // 138: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	42,  // 139: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
-	113, // 140: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	90,  // 141: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	42,  // 142: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
-	90,  // 143: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	94,  // 144: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	49,  // 145: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	50,  // 146: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	41,  // 147: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	114, // 148: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	90,  // 149: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	94,  // 150: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	114, // 151: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	115, // 152: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	116, // 153: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	66,  // 154: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	3,   // 155: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	4,   // 156: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	90,  // 157: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	51,  // 158: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	90,  // 159: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	51,  // 160: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	94,  // 161: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	94,  // 162: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
-	55,  // 163: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
-	5,   // 164: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	31,  // 165: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
-	29,  // 166: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
-	6,   // 167: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	32,  // 168: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
-	30,  // 169: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
-	167, // [167:170] is the sub-list for method output_type
-	164, // [164:167] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	90,  // 117: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	46,  // 118: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	2,   // 119: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	112, // 120: twinfs.v1.Create.restores:type_name -> twinfs.v1.SnapshotCopy
+	41,  // 121: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	45,  // 122: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	113, // 123: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	90,  // 124: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	90,  // 125: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	90,  // 126: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	90,  // 127: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	38,  // 128: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	62,  // 129: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	34,  // 130: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	90,  // 131: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	90,  // 132: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	90,  // 133: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	63,  // 134: twinfs.v1.Rename.aside:type_name -> twinfs.v1.Rename.Aside
+	90,  // 135: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	41,  // 136: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	44,  // 137: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	42,  // 138: twinfs.v1.SetAttr.last_name:type_name -> twinfs.v1.LastName
+	113, // 139: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	90,  // 140: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	42,  // 141: twinfs.v1.SetXattr.last_name:type_name -> twinfs.v1.LastName
+	90,  // 142: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	94,  // 143: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	49,  // 144: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	50,  // 145: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	41,  // 146: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	114, // 147: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	90,  // 148: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	94,  // 149: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	114, // 150: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	115, // 151: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	116, // 152: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	66,  // 153: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	3,   // 154: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	4,   // 155: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	90,  // 156: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	51,  // 157: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	90,  // 158: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	51,  // 159: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	94,  // 160: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	94,  // 161: twinfs.v1.AskHolder.opened:type_name -> twinfs.v1.Grant
+	55,  // 162: twinfs.v1.AskHolder.wait:type_name -> twinfs.v1.LockWait
+	5,   // 163: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	31,  // 164: twinfs.v1.Reports.Pass:input_type -> twinfs.v1.PassedReport
+	29,  // 165: twinfs.v1.Reports.ReadClock:input_type -> twinfs.v1.VoterClockQuery
+	6,   // 166: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	32,  // 167: twinfs.v1.Reports.Pass:output_type -> twinfs.v1.ReportTaken
+	30,  // 168: twinfs.v1.Reports.ReadClock:output_type -> twinfs.v1.VoterClock
+	166, // [166:169] is the sub-list for method output_type
+	163, // [163:166] is the sub-list for method input_type
+	163, // [163:163] is the sub-list for extension type_name
+	163, // [163:163] is the sub-list for extension extendee
+	0,   // [0:163] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

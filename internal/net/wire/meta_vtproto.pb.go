@@ -174,6 +174,7 @@ func (m *Request) CloneVT() *Request {
 	r.IgnoreHolds = m.IgnoreHolds
 	r.Delegated = m.Delegated.CloneVT()
 	r.Watching = m.Watching.CloneVT()
+	r.Misled = m.Misled
 	if rhs := m.SetAside; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1313,7 +1314,6 @@ func (m *Hold) CloneVT() *Hold {
 	r.OnlyReads = m.OnlyReads
 	r.Pinned = m.Pinned
 	r.OpenProof = m.OpenProof
-	r.Grant = m.Grant.CloneVT()
 	if rhs := m.UploadStores; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1508,6 +1508,7 @@ func (m *Remove) CloneVT() *Remove {
 	r.Dir = m.Dir.CloneVT()
 	r.Directory = m.Directory
 	r.Recoverable = m.Recoverable
+	r.Commits = m.Commits
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1733,6 +1734,7 @@ func (m *Save) CloneVT() *Save {
 	r.ShownMtime = m.ShownMtime
 	r.ShownCtime = m.ShownCtime
 	r.AskStores = m.AskStores
+	r.Restores = m.Restores
 	if rhs := m.Uploads; rhs != nil {
 		tmpContainer := make([]*Upload, len(rhs))
 		for k, v := range rhs {
@@ -2402,6 +2404,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Misled != that.Misled {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4677,9 +4682,6 @@ func (this *Hold) EqualVT(that *Hold) bool {
 			return false
 		}
 	}
-	if !this.Grant.EqualVT(that.Grant) {
-		return false
-	}
 	if this.OpenProof != that.OpenProof {
 		return false
 	}
@@ -4955,6 +4957,9 @@ func (this *Remove) EqualVT(that *Remove) bool {
 		return false
 	}
 	if this.Recoverable != that.Recoverable {
+		return false
+	}
+	if this.Commits != that.Commits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5275,6 +5280,9 @@ func (this *Save) EqualVT(that *Save) bool {
 		return false
 	}
 	if this.AskStores != that.AskStores {
+		return false
+	}
+	if this.Restores != that.Restores {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6199,6 +6207,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Misled {
+		i--
+		if m.Misled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.SetAside) > 0 {
 		var pksize2 int
@@ -9711,18 +9731,6 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x99
 	}
-	if m.Grant != nil {
-		size, err := m.Grant.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x92
-	}
 	if len(m.UploadStores) > 0 {
 		var pksize2 int
 		for _, num := range m.UploadStores {
@@ -10352,6 +10360,11 @@ func (m *Remove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Commits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commits))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Recoverable {
 		i--
 		if m.Recoverable {
@@ -10967,6 +10980,18 @@ func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Restores {
+		i--
+		if m.Restores {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.AskStores {
 		i--
@@ -12201,6 +12226,9 @@ func (m *Request) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Misled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13653,10 +13681,6 @@ func (m *Hold) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.Grant != nil {
-		l = m.Grant.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.OpenProof != 0 {
 		n += 10
 	}
@@ -13875,6 +13899,9 @@ func (m *Remove) SizeVT() (n int) {
 	}
 	if m.Recoverable {
 		n += 2
+	}
+	if m.Commits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14132,6 +14159,9 @@ func (m *Save) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownCtime))
 	}
 	if m.AskStores {
+		n += 3
+	}
+	if m.Restores {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18393,6 +18423,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetAside", wireType)
 			}
+		case 413:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Misled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22976,42 +23026,6 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadStores", wireType)
 			}
-		case 130:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Grant", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Grant == nil {
-				m.Grant = &Grant{}
-			}
-			if err := m.Grant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 131:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenProof", wireType)
@@ -24462,6 +24476,25 @@ func (m *Remove) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recoverable = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commits", wireType)
+			}
+			m.Commits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Commits |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26198,6 +26231,26 @@ func (m *Save) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AskStores = bool(v != 0)
+		case 331:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restores", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Restores = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,18 +39,11 @@ func (g *Grant) MayRead(b *Blob, offset, length uint64) bool {
 	if g.GetWrite() && g.Session != 0 && g.Session == b.Id.GetSession() { // a writer may read back its own uploads
 		return true
 	}
-	if g.GetNeedsPass() {
-		return b.PassFor(offset, length) != nil
-	}
-	return !g.Hides(b.Id, offset, length)
+	return b.PassFor(offset, length) != nil
 }
 
 // MovedTo returns the blob with the copies that a later layout lists for it. Its passes stay, since
 // the later layout may no longer use the same parts.
 func (b *Blob) MovedTo(later *Blob) *Blob {
-	moved := &Blob{Id: b.Id, Size: b.Size, Checksum: b.Checksum, Inline: b.Inline, Passes: b.Passes, Copies: slices.Clip(later.Copies)}
-	if len(b.Passes) == 0 { // it was shown by a server of protocol 5
-		moved.Passes = later.Passes
-	}
-	return moved
+	return &Blob{Id: b.Id, Size: b.Size, Checksum: b.Checksum, Inline: b.Inline, Passes: b.Passes, Copies: slices.Clip(later.Copies)}
 }

@@ -384,9 +384,11 @@ func (m *JournalState) CloneVT() *JournalState {
 	r.Hung = m.Hung
 	r.Overloaded = m.Overloaded
 	r.Pausing = m.Pausing
+	r.Halting = m.Halting
 	r.Limping = m.Limping
 	r.Limps = m.Limps
 	r.Backup = m.Backup.CloneVT()
+	r.MisledMinutes = m.MisledMinutes
 	r.Committed = m.Committed
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
@@ -1112,6 +1114,12 @@ func (this *JournalState) EqualVT(that *JournalState) bool {
 		return false
 	}
 	if !this.Backup.EqualVT(that.Backup) {
+		return false
+	}
+	if this.MisledMinutes != that.MisledMinutes {
+		return false
+	}
+	if this.Halting != that.Halting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2384,6 +2392,25 @@ func (m *JournalState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Halting {
+		i--
+		if m.Halting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.MisledMinutes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MisledMinutes))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Backup != nil {
 		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3330,6 +3357,12 @@ func (m *JournalState) SizeVT() (n int) {
 	if m.Backup != nil {
 		l = m.Backup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MisledMinutes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MisledMinutes))
+	}
+	if m.Halting {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6403,6 +6436,45 @@ func (m *JournalState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 408:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MisledMinutes", wireType)
+			}
+			m.MisledMinutes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MisledMinutes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 437:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Halting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Halting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -654,6 +654,7 @@ type TrashQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
 	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	LostLinks     bool                   `protobuf:"varint,3,opt,name=lost_links,json=lostLinks,proto3" json:"lost_links,omitempty"` // list those too, after the files
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,12 +703,21 @@ func (x *TrashQuery) GetFrom() []byte {
 	return nil
 }
 
+func (x *TrashQuery) GetLostLinks() bool {
+	if x != nil {
+		return x.LostLinks
+	}
+	return false
+}
+
 type TrashPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []*Trashed             `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	Next  []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"` // if not empty, ask again from here, even if this page has no files
 	// Files that are not the caller's to restore, from deleted directories that are. Each has only parent and deleted.
-	Withheld      []*Trashed `protobuf:"bytes,3,rep,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld []*Trashed `protobuf:"bytes,3,rep,name=withheld,proto3" json:"withheld,omitempty"`
+	// As lost_link in Trashed, for the directories that were not deleted. Each has its whole path, parent and deleted.
+	LostLinks     []*Trashed `protobuf:"bytes,4,rep,name=lost_links,json=lostLinks,proto3" json:"lost_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +773,13 @@ func (x *TrashPage) GetWithheld() []*Trashed {
 	return nil
 }
 
+func (x *TrashPage) GetLostLinks() []*Trashed {
+	if x != nil {
+		return x.LostLinks
+	}
+	return nil
+}
+
 // Trashed is an inode of any type in the trash.
 type Trashed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -775,6 +792,7 @@ type Trashed struct {
 	Superseded    bool                   `protobuf:"varint,7,opt,name=superseded,proto3" json:"superseded,omitempty"`            // its name has since been removed from a file that had another, and so is not in the trash under this one
 	Partial       bool                   `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`                  // it is a directory, and some of its files may not have been kept
 	LostLink      *Trashed               `protobuf:"bytes,9,opt,name=lost_link,json=lostLink,proto3" json:"lost_link,omitempty"` // of a directory: the last of its names that was removed as one of several hard links. It has only the name, as path, and deleted
+	Committed     bool                   `protobuf:"varint,10,opt,name=committed,proto3" json:"committed,omitempty"`             // its Remove said that it commits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +888,13 @@ func (x *Trashed) GetLostLink() *Trashed {
 		return x.LostLink
 	}
 	return nil
+}
+
+func (x *Trashed) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
 }
 
 // TrashChange gives an inode in the trash a free name, or with discard deletes it
@@ -1097,15 +1122,19 @@ const file_quota_proto_rawDesc = "" +
 	"\v_soft_filesB\x0e\n" +
 	"\f_grace_nanosB\x0e\n" +
 	"\f_trash_nanosB\v\n" +
-	"\t_versions\"B\n" +
+	"\t_versions\"a\n" +
 	"\n" +
 	"TrashQuery\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\"y\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1d\n" +
+	"\n" +
+	"lost_links\x18\x03 \x01(\bR\tlostLinks\"\xac\x01\n" +
 	"\tTrashPage\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.twinfs.v1.TrashedR\x05files\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12.\n" +
-	"\bwithheld\x18\x03 \x03(\v2\x12.twinfs.v1.TrashedR\bwithheld\"\x98\x02\n" +
+	"\bwithheld\x18\x03 \x03(\v2\x12.twinfs.v1.TrashedR\bwithheld\x121\n" +
+	"\n" +
+	"lost_links\x18\x04 \x03(\v2\x12.twinfs.v1.TrashedR\tlostLinks\"\xb6\x02\n" +
 	"\aTrashed\x12#\n" +
 	"\x04attr\x18\x01 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
@@ -1118,7 +1147,9 @@ const file_quota_proto_rawDesc = "" +
 	"superseded\x18\a \x01(\bR\n" +
 	"superseded\x12\x18\n" +
 	"\apartial\x18\b \x01(\bR\apartial\x12/\n" +
-	"\tlost_link\x18\t \x01(\v2\x12.twinfs.v1.TrashedR\blostLink\"\xfc\x01\n" +
+	"\tlost_link\x18\t \x01(\v2\x12.twinfs.v1.TrashedR\blostLink\x12\x1c\n" +
+	"\tcommitted\x18\n" +
+	" \x01(\bR\tcommitted\"\xfc\x01\n" +
 	"\vTrashChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
@@ -1169,15 +1200,16 @@ var file_quota_proto_depIdxs = []int32{
 	11, // 6: twinfs.v1.TrashQuery.dir:type_name -> twinfs.v1.Ref
 	8,  // 7: twinfs.v1.TrashPage.files:type_name -> twinfs.v1.Trashed
 	8,  // 8: twinfs.v1.TrashPage.withheld:type_name -> twinfs.v1.Trashed
-	12, // 9: twinfs.v1.Trashed.attr:type_name -> twinfs.v1.Attr
-	8,  // 10: twinfs.v1.Trashed.lost_link:type_name -> twinfs.v1.Trashed
-	11, // 11: twinfs.v1.TrashChange.dir:type_name -> twinfs.v1.Ref
-	10, // 12: twinfs.v1.TrashChange.restore:type_name -> twinfs.v1.TrashChange.Restore
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 9: twinfs.v1.TrashPage.lost_links:type_name -> twinfs.v1.Trashed
+	12, // 10: twinfs.v1.Trashed.attr:type_name -> twinfs.v1.Attr
+	8,  // 11: twinfs.v1.Trashed.lost_link:type_name -> twinfs.v1.Trashed
+	11, // 12: twinfs.v1.TrashChange.dir:type_name -> twinfs.v1.Ref
+	10, // 13: twinfs.v1.TrashChange.restore:type_name -> twinfs.v1.TrashChange.Restore
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_quota_proto_init() }

@@ -166,6 +166,7 @@ func (m *TrashQuery) CloneVT() *TrashQuery {
 	}
 	r := new(TrashQuery)
 	r.Dir = m.Dir.CloneVT()
+	r.LostLinks = m.LostLinks
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -206,6 +207,13 @@ func (m *TrashPage) CloneVT() *TrashPage {
 		}
 		r.Withheld = tmpContainer
 	}
+	if rhs := m.LostLinks; rhs != nil {
+		tmpContainer := make([]*Trashed, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LostLinks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -230,6 +238,7 @@ func (m *Trashed) CloneVT() *Trashed {
 	r.Superseded = m.Superseded
 	r.Partial = m.Partial
 	r.LostLink = m.LostLink.CloneVT()
+	r.Committed = m.Committed
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -518,6 +527,9 @@ func (this *TrashQuery) EqualVT(that *TrashQuery) bool {
 	if string(this.From) != string(that.From) {
 		return false
 	}
+	if this.LostLinks != that.LostLinks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -571,6 +583,23 @@ func (this *TrashPage) EqualVT(that *TrashPage) bool {
 			}
 		}
 	}
+	if len(this.LostLinks) != len(that.LostLinks) {
+		return false
+	}
+	for i, vx := range this.LostLinks {
+		vy := that.LostLinks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Trashed{}
+			}
+			if q == nil {
+				q = &Trashed{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -612,6 +641,9 @@ func (this *Trashed) EqualVT(that *Trashed) bool {
 		return false
 	}
 	if !this.LostLink.EqualVT(that.LostLink) {
+		return false
+	}
+	if this.Committed != that.Committed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1195,6 +1227,16 @@ func (m *TrashQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostLinks {
+		i--
+		if m.LostLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.From) > 0 {
 		i -= len(m.From)
 		copy(dAtA[i:], m.From)
@@ -1244,6 +1286,18 @@ func (m *TrashPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LostLinks) > 0 {
+		for iNdEx := len(m.LostLinks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostLinks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.Withheld) > 0 {
 		for iNdEx := len(m.Withheld) - 1; iNdEx >= 0; iNdEx-- {
@@ -1308,6 +1362,16 @@ func (m *Trashed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Committed {
+		i--
+		if m.Committed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.LostLink != nil {
 		size, err := m.LostLink.MarshalToSizedBufferVT(dAtA[:i])
@@ -1700,6 +1764,9 @@ func (m *TrashQuery) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LostLinks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1722,6 +1789,12 @@ func (m *TrashPage) SizeVT() (n int) {
 	}
 	if len(m.Withheld) > 0 {
 		for _, e := range m.Withheld {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LostLinks) > 0 {
+		for _, e := range m.LostLinks {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1765,6 +1838,9 @@ func (m *Trashed) SizeVT() (n int) {
 	if m.LostLink != nil {
 		l = m.LostLink.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Committed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3077,6 +3153,26 @@ func (m *TrashQuery) UnmarshalVT(dAtA []byte) error {
 				m.From = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostLinks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3227,6 +3323,40 @@ func (m *TrashPage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Withheld = append(m.Withheld, &Trashed{})
 			if err := m.Withheld[len(m.Withheld)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostLinks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostLinks = append(m.LostLinks, &Trashed{})
+			if err := m.LostLinks[len(m.LostLinks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3503,6 +3633,26 @@ func (m *Trashed) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Committed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -755,10 +755,11 @@ type DivergedFile struct {
 	Attr   *Attr                  `protobuf:"bytes,3,opt,name=attr,proto3" json:"attr,omitempty"`
 	Target []byte                 `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"` // of a symbolic link
 	// Whose it was, as a name or else a number, if the grid does not have that account. The attributes then give it to root.
-	FormerOwner   string   `protobuf:"bytes,5,opt,name=former_owner,json=formerOwner,proto3" json:"former_owner,omitempty"`
-	FormerGroup   string   `protobuf:"bytes,6,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
-	GridPath      []byte   `protobuf:"bytes,7,opt,name=grid_path,json=gridPath,proto3" json:"grid_path,omitempty"` // where the grid has the file, if that is under another name
-	Differs       []string `protobuf:"bytes,8,rep,name=differs,proto3" json:"differs,omitempty"`                   // the attributes that the grid has otherwise
+	FormerOwner   string          `protobuf:"bytes,5,opt,name=former_owner,json=formerOwner,proto3" json:"former_owner,omitempty"`
+	FormerGroup   string          `protobuf:"bytes,6,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
+	GridPath      []byte          `protobuf:"bytes,7,opt,name=grid_path,json=gridPath,proto3" json:"grid_path,omitempty"` // where the grid has the file, if that is under another name
+	Differs       []string        `protobuf:"bytes,8,rep,name=differs,proto3" json:"differs,omitempty"`                   // the attributes that the grid has otherwise
+	Dirs          []*DivergedFile `protobuf:"bytes,9,rep,name=dirs,proto3" json:"dirs,omitempty"`                         // those on its path that have not been sent before, upwards, each with attr; only the first has a path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +846,13 @@ func (x *DivergedFile) GetGridPath() []byte {
 func (x *DivergedFile) GetDiffers() []string {
 	if x != nil {
 		return x.Differs
+	}
+	return nil
+}
+
+func (x *DivergedFile) GetDirs() []*DivergedFile {
+	if x != nil {
+		return x.Dirs
 	}
 	return nil
 }
@@ -1005,7 +1013,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12&\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\bR\x03end\x12,\n" +
-	"\afailure\x18\x05 \x01(\v2\x12.twinfs.v1.FailureR\afailure\"\xcc\x02\n" +
+	"\afailure\x18\x05 \x01(\v2\x12.twinfs.v1.FailureR\afailure\"\xf9\x02\n" +
 	"\fDivergedFile\x126\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x1e.twinfs.v1.DivergedFile.ChangeR\x06change\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12#\n" +
@@ -1014,7 +1022,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\fformer_owner\x18\x05 \x01(\tR\vformerOwner\x12!\n" +
 	"\fformer_group\x18\x06 \x01(\tR\vformerGroup\x12\x1b\n" +
 	"\tgrid_path\x18\a \x01(\fR\bgridPath\x12\x18\n" +
-	"\adiffers\x18\b \x03(\tR\adiffers\"6\n" +
+	"\adiffers\x18\b \x03(\tR\adiffers\x12+\n" +
+	"\x04dirs\x18\t \x03(\v2\x17.twinfs.v1.DivergedFileR\x04dirs\"6\n" +
 	"\x06Change\x12\a\n" +
 	"\x03NEW\x10\x00\x12\v\n" +
 	"\aCHANGED\x10\x01\x12\t\n" +
@@ -1085,19 +1094,20 @@ var file_recovery_proto_depIdxs = []int32{
 	16, // 11: twinfs.v1.Salvaged.failure:type_name -> twinfs.v1.Failure
 	1,  // 12: twinfs.v1.DivergedFile.change:type_name -> twinfs.v1.DivergedFile.Change
 	18, // 13: twinfs.v1.DivergedFile.attr:type_name -> twinfs.v1.Attr
-	2,  // 14: twinfs.v1.Fsck.Examine:input_type -> twinfs.v1.ExamineStep
-	6,  // 15: twinfs.v1.Salvage.List:input_type -> twinfs.v1.ListDiverged
-	9,  // 16: twinfs.v1.Salvage.Read:input_type -> twinfs.v1.ReadDiverged
-	12, // 17: twinfs.v1.Backup.Take:input_type -> twinfs.v1.TakeBackup
-	3,  // 18: twinfs.v1.Fsck.Examine:output_type -> twinfs.v1.Examination
-	7,  // 19: twinfs.v1.Salvage.List:output_type -> twinfs.v1.DivergedList
-	10, // 20: twinfs.v1.Salvage.Read:output_type -> twinfs.v1.Salvaged
-	19, // 21: twinfs.v1.Backup.Take:output_type -> twinfs.v1.StateChunk
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 14: twinfs.v1.DivergedFile.dirs:type_name -> twinfs.v1.DivergedFile
+	2,  // 15: twinfs.v1.Fsck.Examine:input_type -> twinfs.v1.ExamineStep
+	6,  // 16: twinfs.v1.Salvage.List:input_type -> twinfs.v1.ListDiverged
+	9,  // 17: twinfs.v1.Salvage.Read:input_type -> twinfs.v1.ReadDiverged
+	12, // 18: twinfs.v1.Backup.Take:input_type -> twinfs.v1.TakeBackup
+	3,  // 19: twinfs.v1.Fsck.Examine:output_type -> twinfs.v1.Examination
+	7,  // 20: twinfs.v1.Salvage.List:output_type -> twinfs.v1.DivergedList
+	10, // 21: twinfs.v1.Salvage.Read:output_type -> twinfs.v1.Salvaged
+	19, // 22: twinfs.v1.Backup.Take:output_type -> twinfs.v1.StateChunk
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

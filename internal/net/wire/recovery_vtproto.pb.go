@@ -275,6 +275,13 @@ func (m *DivergedFile) CloneVT() *DivergedFile {
 		copy(tmpContainer, rhs)
 		r.Differs = tmpContainer
 	}
+	if rhs := m.Dirs; rhs != nil {
+		tmpContainer := make([]*DivergedFile, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Dirs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -681,6 +688,23 @@ func (this *DivergedFile) EqualVT(that *DivergedFile) bool {
 		vy := that.Differs[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Dirs) != len(that.Dirs) {
+		return false
+	}
+	for i, vx := range this.Dirs {
+		vy := that.Dirs[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DivergedFile{}
+			}
+			if q == nil {
+				q = &DivergedFile{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1372,6 +1396,18 @@ func (m *DivergedFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Dirs) > 0 {
+		for iNdEx := len(m.Dirs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Dirs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if len(m.Differs) > 0 {
 		for iNdEx := len(m.Differs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Differs[iNdEx])
@@ -1788,6 +1824,12 @@ func (m *DivergedFile) SizeVT() (n int) {
 	if len(m.Differs) > 0 {
 		for _, s := range m.Differs {
 			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Dirs) > 0 {
+		for _, e := range m.Dirs {
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3630,6 +3672,40 @@ func (m *DivergedFile) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Differs = append(m.Differs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dirs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Dirs = append(m.Dirs, &DivergedFile{})
+			if err := m.Dirs[len(m.Dirs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

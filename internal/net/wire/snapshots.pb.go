@@ -799,8 +799,9 @@ type SnapshotRestore struct {
 	Snapshot      []byte                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Names         [][]byte               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"` // the path from the top, in the snapshot; missing directories on the way come back too
 	Continues     bool                   `protobuf:"varint,4,opt,name=continues,proto3" json:"continues,omitempty"`
-	Copies        bool                   `protobuf:"varint,5,opt,name=copies,proto3" json:"copies,omitempty"`    // the caller makes the copies that the replies list; otherwise those files are left
-	Inos          []uint64               `protobuf:"varint,6,rep,packed,name=inos,proto3" json:"inos,omitempty"` // unused numbers of the session's, for the inodes that the step may make
+	Copies        bool                   `protobuf:"varint,5,opt,name=copies,proto3" json:"copies,omitempty"`                     // the caller makes the copies that the replies list; otherwise those files are left
+	Inos          []uint64               `protobuf:"varint,6,rep,packed,name=inos,proto3" json:"inos,omitempty"`                  // unused numbers of the session's, for the inodes that the step may make
+	OnlyAdds      bool                   `protobuf:"varint,7,opt,name=only_adds,json=onlyAdds,proto3" json:"only_adds,omitempty"` // a name that is taken is left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,13 +878,21 @@ func (x *SnapshotRestore) GetInos() []uint64 {
 	return nil
 }
 
+func (x *SnapshotRestore) GetOnlyAdds() bool {
+	if x != nil {
+		return x.OnlyAdds
+	}
+	return false
+}
+
 // SnapshotCopy is a regular file that can come back only in a new inode. The caller reads it from the snapshot, and sends
 // this in a Create, which then clears the way and gives the file its attributes as a SnapshotRestore would.
 type SnapshotCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`    // from the project's top
-	Alike         bool                   `protobuf:"varint,3,opt,name=alike,proto3" json:"alike,omitempty"` // the file that has the name may be such a copy already: only its bytes could differ
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`                          // from the project's top
+	Alike         bool                   `protobuf:"varint,3,opt,name=alike,proto3" json:"alike,omitempty"`                       // the file that has the name may be such a copy already: only its bytes could differ
+	OnlyAdds      bool                   `protobuf:"varint,4,opt,name=only_adds,json=onlyAdds,proto3" json:"only_adds,omitempty"` // as in SnapshotRestore
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +944,13 @@ func (x *SnapshotCopy) GetPath() []byte {
 func (x *SnapshotCopy) GetAlike() bool {
 	if x != nil {
 		return x.Alike
+	}
+	return false
+}
+
+func (x *SnapshotCopy) GetOnlyAdds() bool {
+	if x != nil {
+		return x.OnlyAdds
 	}
 	return false
 }
@@ -1141,18 +1157,20 @@ const file_snapshots_proto_rawDesc = "" +
 	"\x04Kind\x12\f\n" +
 	"\bMODIFIED\x10\x00\x12\t\n" +
 	"\x05ADDED\x10\x01\x12\v\n" +
-	"\aREMOVED\x10\x02\"\xaf\x01\n" +
+	"\aREMOVED\x10\x02\"\xcc\x01\n" +
 	"\x0fSnapshotRestore\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\fR\x05names\x12\x1c\n" +
 	"\tcontinues\x18\x04 \x01(\bR\tcontinues\x12\x16\n" +
 	"\x06copies\x18\x05 \x01(\bR\x06copies\x12\x12\n" +
-	"\x04inos\x18\x06 \x03(\x04R\x04inos\"T\n" +
+	"\x04inos\x18\x06 \x03(\x04R\x04inos\x12\x1b\n" +
+	"\tonly_adds\x18\a \x01(\bR\bonlyAdds\"q\n" +
 	"\fSnapshotCopy\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x14\n" +
-	"\x05alike\x18\x03 \x01(\bR\x05alike\"\x80\x02\n" +
+	"\x05alike\x18\x03 \x01(\bR\x05alike\x12\x1b\n" +
+	"\tonly_adds\x18\x04 \x01(\bR\bonlyAdds\"\x80\x02\n" +
 	"\bRestored\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\x04R\achanged\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x04R\x04left\x12:\n" +

@@ -274,6 +274,7 @@ func (m *SnapshotRestore) CloneVT() *SnapshotRestore {
 	r.Dir = m.Dir.CloneVT()
 	r.Continues = m.Continues
 	r.Copies = m.Copies
+	r.OnlyAdds = m.OnlyAdds
 	if rhs := m.Snapshot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -311,6 +312,7 @@ func (m *SnapshotCopy) CloneVT() *SnapshotCopy {
 	r := new(SnapshotCopy)
 	r.Snapshot = m.Snapshot
 	r.Alike = m.Alike
+	r.OnlyAdds = m.OnlyAdds
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -763,6 +765,9 @@ func (this *SnapshotRestore) EqualVT(that *SnapshotRestore) bool {
 			return false
 		}
 	}
+	if this.OnlyAdds != that.OnlyAdds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -786,6 +791,9 @@ func (this *SnapshotCopy) EqualVT(that *SnapshotCopy) bool {
 		return false
 	}
 	if this.Alike != that.Alike {
+		return false
+	}
+	if this.OnlyAdds != that.OnlyAdds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1498,6 +1506,16 @@ func (m *SnapshotRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyAdds {
+		i--
+		if m.OnlyAdds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Inos) > 0 {
 		var pksize2 int
 		for _, num := range m.Inos {
@@ -1596,6 +1614,16 @@ func (m *SnapshotCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyAdds {
+		i--
+		if m.OnlyAdds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Alike {
 		i--
@@ -2020,6 +2048,9 @@ func (m *SnapshotRestore) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.OnlyAdds {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2038,6 +2069,9 @@ func (m *SnapshotCopy) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Alike {
+		n += 2
+	}
+	if m.OnlyAdds {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3830,6 +3864,26 @@ func (m *SnapshotRestore) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Inos", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyAdds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyAdds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3954,6 +4008,26 @@ func (m *SnapshotCopy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Alike = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyAdds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyAdds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -775,10 +775,9 @@ type ReadCopy struct {
 	Copy          *CopyName              `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length        uint64                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	Repair        bool                   `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`       // between stores: nobody's save or read waits for it
-	Far           bool                   `protobuf:"varint,6,opt,name=far,proto3" json:"far,omitempty"`             // the reply crosses the link
-	Checksum      uint32                 `protobuf:"fixed32,20,opt,name=checksum,proto3" json:"checksum,omitempty"` // the whole blob's; see Grant.versioned
-	Pass          *Pass                  `protobuf:"bytes,130,opt,name=pass,proto3" json:"pass,omitempty"`          // one that covers the range; see Grant.needs_pass
+	Repair        bool                   `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"` // between stores: nobody's save or read waits for it
+	Far           bool                   `protobuf:"varint,6,opt,name=far,proto3" json:"far,omitempty"`       // the reply crosses the link
+	Pass          *Pass                  `protobuf:"bytes,130,opt,name=pass,proto3" json:"pass,omitempty"`    // one that covers the range
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,13 +854,6 @@ func (x *ReadCopy) GetFar() bool {
 	return false
 }
 
-func (x *ReadCopy) GetChecksum() uint32 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
 func (x *ReadCopy) GetPass() *Pass {
 	if x != nil {
 		return x.Pass
@@ -873,7 +865,7 @@ type TopUpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Grant *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	From  *Receipt               `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	// The store that is to make the copy, if the client has no path to it. Sent only once protocol 5 is retired.
+	// The store that is to make the copy, if the client has no path to it.
 	Forward       *uint32 `protobuf:"varint,3,opt,name=forward,proto3,oneof" json:"forward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1519,16 +1511,15 @@ const file_store_proto_rawDesc = "" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +
-	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\xf7\x01\n" +
+	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\xe1\x01\n" +
 	"\bReadCopy\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12'\n" +
 	"\x04copy\x18\x02 \x01(\v2\x13.twinfs.v1.CopyNameR\x04copy\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x10\n" +
-	"\x03far\x18\x06 \x01(\bR\x03far\x12\x1a\n" +
-	"\bchecksum\x18\x14 \x01(\aR\bchecksum\x12$\n" +
-	"\x04pass\x18\x82\x01 \x01(\v2\x0f.twinfs.v1.PassR\x04pass\"\x89\x01\n" +
+	"\x03far\x18\x06 \x01(\bR\x03far\x12$\n" +
+	"\x04pass\x18\x82\x01 \x01(\v2\x0f.twinfs.v1.PassR\x04passJ\x04\b\x14\x10\x15\"\x89\x01\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
 	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\x12\x1d\n" +

@@ -288,7 +288,6 @@ func (m *ReadCopy) CloneVT() *ReadCopy {
 	r.Length = m.Length
 	r.Repair = m.Repair
 	r.Far = m.Far
-	r.Checksum = m.Checksum
 	r.Pass = m.Pass.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -872,9 +871,6 @@ func (this *ReadCopy) EqualVT(that *ReadCopy) bool {
 		return false
 	}
 	if this.Far != that.Far {
-		return false
-	}
-	if this.Checksum != that.Checksum {
 		return false
 	}
 	if !this.Pass.EqualVT(that.Pass) {
@@ -1990,14 +1986,6 @@ func (m *ReadCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Checksum != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa5
-	}
 	if m.Far {
 		i--
 		if m.Far {
@@ -2926,9 +2914,6 @@ func (m *ReadCopy) SizeVT() (n int) {
 	}
 	if m.Far {
 		n += 2
-	}
-	if m.Checksum != 0 {
-		n += 6
 	}
 	if m.Pass != nil {
 		l = m.Pass.SizeVT()
@@ -5009,16 +4994,6 @@ func (m *ReadCopy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Far = bool(v != 0)
-		case 20:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
-			}
-			m.Checksum = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pass", wireType)

@@ -978,8 +978,8 @@ type Layout struct {
 	MoreFrom uint64                 `protobuf:"varint,4,opt,name=more_from,json=moreFrom,proto3" json:"more_from,omitempty"` // if not zero, ask again from this offset for the rest
 	Sites    uint32                 `protobuf:"varint,5,opt,name=sites,proto3" json:"sites,omitempty"`                       // the Sites that hold the whole generation
 	Withheld bool                   `protobuf:"varint,6,opt,name=withheld,proto3" json:"withheld,omitempty"`                 // the extents or the inline bytes are left out, so it cannot be read by
-	// Nothing is left out after all, for a client that takes the amended grant in the same reply.
-	WithGrant     bool `protobuf:"varint,380,opt,name=with_grant,json=withGrant,proto3" json:"with_grant,omitempty"`
+	// In a stale answer, the Sites that hold the generation but are left out of sites, as they lack a path to the file.
+	Pathless      uint32 `protobuf:"varint,7,opt,name=pathless,proto3" json:"pathless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,11 +1056,11 @@ func (x *Layout) GetWithheld() bool {
 	return false
 }
 
-func (x *Layout) GetWithGrant() bool {
+func (x *Layout) GetPathless() uint32 {
 	if x != nil {
-		return x.WithGrant
+		return x.Pathless
 	}
-	return false
+	return 0
 }
 
 // Receipt is a store's sealed word that a copy is on its disk.
@@ -1179,18 +1179,11 @@ type Grant struct {
 	Expires int64                  `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"` // on its clock
 	Seal    []byte                 `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	Clock   uint64                 `protobuf:"fixed64,9,opt,name=clock,proto3" json:"clock,omitempty"` // the steady clock that it ends by
-	// A read also needs a Pass. Every grant to read says so once protocol 5 is retired, and then has none of the next three fields.
-	NeedsPass bool   `protobuf:"varint,130,opt,name=needs_pass,json=needsPass,proto3" json:"needs_pass,omitempty"`
-	OpenProof uint64 `protobuf:"fixed64,131,opt,name=open_proof,json=openProof,proto3" json:"open_proof,omitempty"` // for a Hold on the inode or, with ino zero, on any that the session numbers
-	// The file has had earlier generations, whose blobs are its own too. So a reader must give a blob's
-	// checksum, which only a layout tells, as well as its name, which could be guessed.
-	Versioned bool `protobuf:"varint,20,opt,name=versioned,proto3" json:"versioned,omitempty"`
-	// Parts of the inode's blobs that were gone from the file when it was opened, and so may not be read.
-	// Each is a BlobRange, as four differences: see Grant.Hide. They have a seal of their own.
-	Hidden        []byte `protobuf:"bytes,210,opt,name=hidden,proto3" json:"hidden,omitempty"`
-	HiddenSeal    []byte `protobuf:"bytes,211,opt,name=hidden_seal,json=hiddenSeal,proto3" json:"hidden_seal,omitempty"`
-	Dated         int64  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"`       // when it was made, in seconds since 1970 by its server's time of day
-	Snapshot      uint64 `protobuf:"varint,11,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // as in the file's Attr. A grant stands in for a permission only in its own snapshot
+	// Set in every grant to read: without it, a store of protocol 6 asks for no Pass.
+	NeedsPass     bool   `protobuf:"varint,130,opt,name=needs_pass,json=needsPass,proto3" json:"needs_pass,omitempty"`
+	OpenProof     uint64 `protobuf:"fixed64,131,opt,name=open_proof,json=openProof,proto3" json:"open_proof,omitempty"` // for a Hold on the inode or, with ino zero, on any that the session numbers
+	Dated         int64  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"`                            // when it was made, in seconds since 1970 by its server's time of day
+	Snapshot      uint64 `protobuf:"varint,11,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                      // as in the file's Attr. A grant stands in for a permission only in its own snapshot
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,27 +1293,6 @@ func (x *Grant) GetOpenProof() uint64 {
 		return x.OpenProof
 	}
 	return 0
-}
-
-func (x *Grant) GetVersioned() bool {
-	if x != nil {
-		return x.Versioned
-	}
-	return false
-}
-
-func (x *Grant) GetHidden() []byte {
-	if x != nil {
-		return x.Hidden
-	}
-	return nil
-}
-
-func (x *Grant) GetHiddenSeal() []byte {
-	if x != nil {
-		return x.HiddenSeal
-	}
-	return nil
 }
 
 func (x *Grant) GetDated() int64 {
@@ -1823,16 +1795,15 @@ const file_types_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04blob\x18\x03 \x01(\rR\x04blob\x12\x1f\n" +
 	"\vblob_offset\x18\x04 \x01(\x04R\n" +
-	"blobOffset\"\xe5\x01\n" +
+	"blobOffset\"\xe9\x01\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aextents\x18\x02 \x03(\v2\x11.twinfs.v1.ExtentR\aextents\x12%\n" +
 	"\x05blobs\x18\x03 \x03(\v2\x0f.twinfs.v1.BlobR\x05blobs\x12\x1b\n" +
 	"\tmore_from\x18\x04 \x01(\x04R\bmoreFrom\x12\x14\n" +
 	"\x05sites\x18\x05 \x01(\rR\x05sites\x12\x1a\n" +
-	"\bwithheld\x18\x06 \x01(\bR\bwithheld\x12\x1e\n" +
-	"\n" +
-	"with_grant\x18\xfc\x02 \x01(\bR\twithGrant\"\xe4\x01\n" +
+	"\bwithheld\x18\x06 \x01(\bR\bwithheld\x12\x1a\n" +
+	"\bpathless\x18\a \x01(\rR\bpathlessJ\x06\b\xfc\x02\x10\xfd\x02\"\xe4\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x12\n" +
@@ -1842,7 +1813,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x16\n" +
 	"\x06digest\x18< \x01(\fR\x06digest\x12\x1f\n" +
 	"\vdigest_seal\x18= \x01(\fR\n" +
-	"digestSeal\"\x96\x03\n" +
+	"digestSeal\"\xd3\x02\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1856,14 +1827,10 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"needs_pass\x18\x82\x01 \x01(\bR\tneedsPass\x12\x1e\n" +
 	"\n" +
-	"open_proof\x18\x83\x01 \x01(\x06R\topenProof\x12\x1c\n" +
-	"\tversioned\x18\x14 \x01(\bR\tversioned\x12\x17\n" +
-	"\x06hidden\x18\xd2\x01 \x01(\fR\x06hidden\x12 \n" +
-	"\vhidden_seal\x18\xd3\x01 \x01(\fR\n" +
-	"hiddenSeal\x12\x14\n" +
+	"open_proof\x18\x83\x01 \x01(\x06R\topenProof\x12\x14\n" +
 	"\x05dated\x18\n" +
 	" \x01(\x03R\x05dated\x12\x1a\n" +
-	"\bsnapshot\x18\v \x01(\x04R\bsnapshot\"\x86\x02\n" +
+	"\bsnapshot\x18\v \x01(\x04R\bsnapshotJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd3\x01J\x06\b\xd3\x01\x10\xd4\x01\"\x86\x02\n" +
 	"\tStoreInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

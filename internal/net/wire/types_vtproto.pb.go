@@ -275,7 +275,7 @@ func (m *Layout) CloneVT() *Layout {
 	r.MoreFrom = m.MoreFrom
 	r.Sites = m.Sites
 	r.Withheld = m.Withheld
-	r.WithGrant = m.WithGrant
+	r.Pathless = m.Pathless
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -352,23 +352,12 @@ func (m *Grant) CloneVT() *Grant {
 	r.Clock = m.Clock
 	r.NeedsPass = m.NeedsPass
 	r.OpenProof = m.OpenProof
-	r.Versioned = m.Versioned
 	r.Dated = m.Dated
 	r.Snapshot = m.Snapshot
 	if rhs := m.Seal; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Seal = tmpBytes
-	}
-	if rhs := m.Hidden; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Hidden = tmpBytes
-	}
-	if rhs := m.HiddenSeal; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.HiddenSeal = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -920,7 +909,7 @@ func (this *Layout) EqualVT(that *Layout) bool {
 	if this.Withheld != that.Withheld {
 		return false
 	}
-	if this.WithGrant != that.WithGrant {
+	if this.Pathless != that.Pathless {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1012,19 +1001,10 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	if this.Snapshot != that.Snapshot {
 		return false
 	}
-	if this.Versioned != that.Versioned {
-		return false
-	}
 	if this.NeedsPass != that.NeedsPass {
 		return false
 	}
 	if this.OpenProof != that.OpenProof {
-		return false
-	}
-	if string(this.Hidden) != string(that.Hidden) {
-		return false
-	}
-	if string(this.HiddenSeal) != string(that.HiddenSeal) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1913,17 +1893,10 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WithGrant {
+	if m.Pathless != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pathless))
 		i--
-		if m.WithGrant {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x17
-		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0x38
 	}
 	if m.Withheld {
 		i--
@@ -2101,24 +2074,6 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.HiddenSeal) > 0 {
-		i -= len(m.HiddenSeal)
-		copy(dAtA[i:], m.HiddenSeal)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HiddenSeal)))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0x9a
-	}
-	if len(m.Hidden) > 0 {
-		i -= len(m.Hidden)
-		copy(dAtA[i:], m.Hidden)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hidden)))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0x92
-	}
 	if m.OpenProof != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OpenProof))
@@ -2138,18 +2093,6 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
-	}
-	if m.Versioned {
-		i--
-		if m.Versioned {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
 	}
 	if m.Snapshot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Snapshot))
@@ -2865,8 +2808,8 @@ func (m *Layout) SizeVT() (n int) {
 	if m.Withheld {
 		n += 2
 	}
-	if m.WithGrant {
-		n += 3
+	if m.Pathless != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pathless))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2952,22 +2895,11 @@ func (m *Grant) SizeVT() (n int) {
 	if m.Snapshot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Snapshot))
 	}
-	if m.Versioned {
-		n += 3
-	}
 	if m.NeedsPass {
 		n += 3
 	}
 	if m.OpenProof != 0 {
 		n += 10
-	}
-	l = len(m.Hidden)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.HiddenSeal)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4933,11 +4865,11 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Withheld = bool(v != 0)
-		case 380:
+		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WithGrant", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Pathless", wireType)
 			}
-			var v int
+			m.Pathless = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4947,12 +4879,11 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Pathless |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.WithGrant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5507,26 +5438,6 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Versioned", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Versioned = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPass", wireType)
@@ -5557,74 +5468,6 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OpenProof = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 210:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hidden", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Hidden = append(m.Hidden[:0], dAtA[iNdEx:postIndex]...)
-			if m.Hidden == nil {
-				m.Hidden = []byte{}
-			}
-			iNdEx = postIndex
-		case 211:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HiddenSeal", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HiddenSeal = append(m.HiddenSeal[:0], dAtA[iNdEx:postIndex]...)
-			if m.HiddenSeal == nil {
-				m.HiddenSeal = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

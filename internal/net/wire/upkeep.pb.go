@@ -24,12 +24,11 @@ const (
 type ChangeStore_Action int32
 
 const (
-	ChangeStore_SHOW          ChangeStore_Action = 0
-	ChangeStore_DRAIN         ChangeStore_Action = 1
-	ChangeStore_REMOVE        ChangeStore_Action = 2 // refused while it has copies that files use, unless forced
-	ChangeStore_RESTORE       ChangeStore_Action = 3 // undoes DRAIN and REMOVE
-	ChangeStore_REMOVE_SAFELY ChangeStore_Action = 4 // protocol 5's other name for REMOVE
-	ChangeStore_SERVICE       ChangeStore_Action = 5 // its silence is not to have it given up, for a time
+	ChangeStore_SHOW    ChangeStore_Action = 0
+	ChangeStore_DRAIN   ChangeStore_Action = 1
+	ChangeStore_REMOVE  ChangeStore_Action = 2 // refused while it has copies that files use, unless forced
+	ChangeStore_RESTORE ChangeStore_Action = 3 // undoes DRAIN and REMOVE
+	ChangeStore_SERVICE ChangeStore_Action = 5 // its silence is not to have it given up, for a time
 )
 
 // Enum value maps for ChangeStore_Action.
@@ -39,16 +38,14 @@ var (
 		1: "DRAIN",
 		2: "REMOVE",
 		3: "RESTORE",
-		4: "REMOVE_SAFELY",
 		5: "SERVICE",
 	}
 	ChangeStore_Action_value = map[string]int32{
-		"SHOW":          0,
-		"DRAIN":         1,
-		"REMOVE":        2,
-		"RESTORE":       3,
-		"REMOVE_SAFELY": 4,
-		"SERVICE":       5,
+		"SHOW":    0,
+		"DRAIN":   1,
+		"REMOVE":  2,
+		"RESTORE": 3,
+		"SERVICE": 5,
 	}
 )
 
@@ -1321,20 +1318,19 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12#\n" +
 	"\x04copy\x18\x03 \x01(\v2\x0f.twinfs.v1.CopyR\x04copy\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xdc\x01\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xcf\x01\n" +
 	"\vChangeStore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1d.twinfs.v1.ChangeStore.ActionR\x06action\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
-	"\x05lasts\x18\x04 \x01(\x03R\x05lasts\"V\n" +
+	"\x05lasts\x18\x04 \x01(\x03R\x05lasts\"I\n" +
 	"\x06Action\x12\b\n" +
 	"\x04SHOW\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\v\n" +
-	"\aRESTORE\x10\x03\x12\x11\n" +
-	"\rREMOVE_SAFELY\x10\x04\x12\v\n" +
-	"\aSERVICE\x10\x05\"\x0e\n" +
+	"\aRESTORE\x10\x03\x12\v\n" +
+	"\aSERVICE\x10\x05\"\x04\b\x04\x10\x04\"\x0e\n" +
 	"\fSurveyStores\"\f\n" +
 	"\n" +
 	"NoteBackup\"$\n" +

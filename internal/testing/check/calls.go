@@ -209,10 +209,24 @@ func (k caller) unlessUnseen(c *Call, change func() error) error {
 	return err
 }
 
+// flagged makes a call by name, and returns its flag. The whole of a mount's time without a current server can
+// fall between two questions about its top folder. It then tells only a thread whose next question is about the name's directory.
+func (k caller) flagged(name string, call func() error) (stale bool, err error) {
+	var told string
+	stale, err = k.Files.Flagged(func() error {
+		err := call()
+		if k.isMount() && err != nil {
+			told, _ = k.Syscalls.Getxattr(path.Dir(name), "user.twinfs.stale") // an error is no flag
+		}
+		return err
+	})
+	return stale || told == "1", err
+}
+
 // byName records a call that may be declined with the given error.
 func (k caller) byName(op Op, name string, declined error, call func() error) *Call {
 	return k.do(Call{Op: op, Path: name}, func(c *Call) error {
-		stale, err := k.Files.Flagged(call)
+		stale, err := k.flagged(name, call)
 		if errors.Is(err, declined) {
 			c.Negative, c.Stale = true, stale
 			return nil
@@ -282,7 +296,7 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 	}
 	f, err := k.Files.Open(name, os.O_RDONLY)
 	if isAbsent(err) {
-		c.Stale, err = k.Files.Flagged(func() (err error) {
+		c.Stale, err = k.flagged(name, func() (err error) {
 			f, err = k.Files.Open(name, os.O_RDONLY)
 			return err
 		})

@@ -65,7 +65,7 @@ func (g *gatekeeper) run(ctx context.Context) {
 
 func (k caller) pass(gate string) {
 	k.do(Call{Op: Pass, Path: gate}, func(c *Call) (err error) {
-		switch c.Stale, err = k.lookAndAsk(gate); {
+		switch c.Stale, err = k.flagged(gate+beyondGate, func() error { return k.lookBeyond(gate) }); {
 		case errors.Is(err, unix.EACCES):
 			c.Value = gateShut
 		case !isAbsent(err):
@@ -73,22 +73,6 @@ func (k caller) pass(gate string) {
 		}
 		return nil
 	})
-}
-
-// lookAndAsk is lookBeyond with its flag. A slow look can take in the whole of a mount's time without
-// a current server. The mount then tells only those who ask about the directory that was looked in.
-func (k caller) lookAndAsk(gate string) (stale bool, err error) {
-	const slow = 500 * time.Millisecond
-	var told string
-	stale, err = k.Files.Flagged(func() error {
-		began := time.Now()
-		err := k.lookBeyond(gate)
-		if time.Since(began) > slow {
-			told, _ = k.Syscalls.Getxattr(gate+"/inner", "user.twinfs.stale") // an error is no flag
-		}
-		return err
-	})
-	return stale || told == "1", err
 }
 
 // lookBeyond acts as someone who is not root, since no gate stops root.

@@ -57,6 +57,8 @@ const (
 
 func (o Op) changes() bool { return o != Read && o != Mark && o != Probe && o != ReadLog && o != Pass }
 
+func (o Op) saves() bool { return o == Save || o == Append || o == Count }
+
 // Call is one thing that a client did. Times are Unix nanoseconds.
 type Call struct {
 	Client string `json:"client"`
@@ -141,14 +143,17 @@ func (c *Call) String() string {
 
 func clock(t int64) string { return time.Unix(0, t).Format("15:04:05.000") }
 
-// A Span is a stretch of time.
-type Span struct{ Start, End int64 }
+// A Span is a stretch of one file's time.
+type Span struct {
+	File       string
+	Start, End int64
+}
 
 // History is all that was recorded.
 type History struct {
 	// SearchSteps, unless zero, bounds the search for each file's order. In virtual time no time-out would.
 	SearchSteps int
-	// Sourceless has the times, none overlapping, in which all of a blob's copies at the sites in sync may be on stores that are down.
+	// Sourceless has each file's times, none overlapping, in which a part of it had copies at the sites in sync only on stores that were down.
 	Sourceless []Span
 
 	Calls    []*Call
@@ -246,6 +251,7 @@ type Recorder struct {
 	mu      sync.Mutex
 	out     *bufio.Writer
 	history History
+	saving  []*Call // begun and not ended
 }
 
 // NewRecorder starts a record. Flush reports any error in writing it.
@@ -267,6 +273,7 @@ func (r *Recorder) add(e entry) {
 		r.out.Flush() // the writer keeps any error for the last Flush
 	}
 	r.history.add(e)
+	r.saving = slices.DeleteFunc(r.saving, func(c *Call) bool { return c == e.Call })
 }
 
 // begin dates a call.
@@ -275,6 +282,23 @@ func (r *Recorder) begin(c *Call) {
 	if r.Eager && c.Op.changes() {
 		r.add(entry{Begun: c})
 	}
+	if c.Op.saves() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.saving = append(r.saving, c)
+	}
+}
+
+// SlowSaves returns the files with a save that has been under way for longer than a time.
+func (r *Recorder) SlowSaves(slow time.Duration) (files []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.saving {
+		if file, _ := slotOf(c.Path); time.Duration(r.now()-c.Start) > slow && !slices.Contains(files, file) {
+			files = append(files, file)
+		}
+	}
+	return files
 }
 
 func (r *Recorder) failf(format string, args ...any) {

@@ -175,11 +175,14 @@ func (j *judge) call(c *Call) {
 // has it. A mark's time takes in that of its save.
 func (j *judge) waitForSource(c *Call) (waited time.Duration) {
 	const longest = 10 * time.Minute
-	if c.Op != Save && c.Op != Append && c.Op != Count && c.Op != Mark {
+	if !c.Op.saves() && c.Op != Mark {
 		return 0
 	}
+	file, _ := slotOf(c.Path)
 	for _, s := range j.Sourceless {
-		waited += time.Duration(max(min(s.End, c.End)-max(s.Start, c.Start), 0))
+		if s.File == file {
+			waited += time.Duration(max(min(s.End, c.End)-max(s.Start, c.Start), 0))
+		}
 	}
 	return min(waited, longest)
 }

@@ -51,6 +51,7 @@ var Simulated = []Fault{
 	{"store-loses-index", singleSite, storeLosesIndex},
 	{"store-drained", aPause, storeDrained},
 	{"sole-site-drains", Outage, soleSiteDrains},
+	{"sole-site-store-reboots", Allowance{SingleSite: true, Refusals: true, NoReads: true}, soleSiteStoreReboots},
 	{"site-returns-briefly", Allowance{SingleSite: true, Refusals: true, NoReads: true, NoSpace: true}, siteReturnsBriefly},
 	{"spare-disks-in-turn", Allowance{SingleSite: true, Refusals: true, NoReads: true}, spareDisksInTurn},
 	{"node-replaced", Allowance{SingleSite: true, OldDisks: true}, nodeReplaced},
@@ -238,6 +239,15 @@ func soleSiteDrains(n *Injector) {
 	n.simulate("check that nothing needs "+store, func(s Simulator) error { s.Emptied(store); return nil })
 	n.undrain(store)
 	n.loseStoreWithout(lost)
+}
+
+// soleSiteStoreReboots keeps a store away for longer than any call may take, but a save that needs its copy.
+func soleSiteStoreReboots(n *Injector) {
+	lost := n.anySite()
+	n.Do(lab.Kill, n.pick(n.nodes(config.RoleStore, n.other(lost))...))
+	n.Do(lab.Kill, lost)
+	n.awaitMode(status.SingleSite) // and not saves, since every worker of a small load may be in such a one
+	n.sleep(Patience + 15*time.Second)
 }
 
 // siteReturnsBriefly brings a site back with no room, so that it is lost again with only a part of some files.

@@ -21,16 +21,17 @@ import (
 
 // canaries are files that are never changed or removed, and whose bytes can be found by searching
 // a disk. They hold what the grid says and does against what has really been synced:
-//   - When a close or fsync returns, the whole file is on two machines that are up, and at both
-//     sites unless a fault excuses that.
+//   - When a close, an fsync, a restore or an upload returns, the whole file is on two machines that are up,
+//     and at both sites unless a fault excuses that.
 //   - What is confirmed in an outage stays on two machines until the other site is back, and has all of it.
 //   - A file is at each site that its mark names.
 //   - The grid never deletes a site's last copy.
 //   - While status says that all is safe, both sites have each file on a disk that works.
 type canaries struct {
 	*run
-	all     []*canary
-	oneSite bool // at most, was in sync at the last look
+	all       []*canary
+	oneSite   bool   // at most, was in sync at the last look
+	leaseSite string // then
 }
 
 type canary struct {
@@ -127,10 +128,14 @@ type brood struct {
 	keptOpen time.Duration
 	// padding follows each piece. It can keep that out of the journal, where it would pass for a copy ever after.
 	padding []byte
+	// revival, if any, confirms them in place of a close.
+	revival *revival
 }
 
 func (c *canaries) lay(ctx context.Context, b brood) {
-	for i, laid := 0, 0; laid < b.count && wait.Sleep(ctx, rand.N(6*time.Second)); i++ {
+	laid := 0
+	defer func() { c.trace.printf("%d of %s* were confirmed", laid, b.prefix) }()
+	for i := 0; laid < b.count && wait.Sleep(ctx, rand.N(6*time.Second)); i++ {
 		k := &canary{brood: &b, name: fmt.Sprint(b.prefix, i), pieces: [][]byte{newPiece()}}
 		client, began := oneOf(c.clients...), time.Now()
 		if c.save(ctx, client, k) != nil {
@@ -150,6 +155,9 @@ func containsAll(set, wanted []string) bool {
 
 // save at times writes a second piece long after the first is safe. The close vouches for both.
 func (c *canaries) save(ctx context.Context, client *adapter.Client, k *canary) error {
+	if k.revival != nil {
+		return c.revive(ctx, k)
+	}
 	began := time.Now()
 	f, err := client.Files.Open(k.name, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if err != nil {
@@ -251,7 +259,7 @@ func (c *canaries) watch(ctx context.Context) {
 		known, asked := slices.Clone(c.all), time.Now()
 		r := c.status(ctx)
 		s := c.checkKept()
-		c.oneSite = r.Mode != status.TwoSite
+		c.oneSite, c.leaseSite = r.Mode != status.TwoSite, r.LeaseSite
 		// Rot counts from when it happens, but cannot be known until the copy is read.
 		if !r.Healthy() || r.SingleSiteFiles > 0 || asked.Sub(c.lastFault) < noticeTime || c.rotted {
 			continue

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"path"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -82,13 +83,15 @@ const checkDir, sideDir = "check", "side"
 // A run is one seed's grid, and the work on it.
 type run struct {
 	*cluster
-	router   *metaclient.Router // is never cut off
-	mounts   []*machine         // the strict ones
-	behind   *machine           // a mount that writes behind
-	library  *client.Client
-	clients  []*adapter.Client // of sideDir
-	centre   *adapter.Client   // likewise; nil unless the world has one
-	canaries *canaries
+	router    *metaclient.Router // is never cut off
+	mounts    []*machine         // the strict ones
+	behind    *machine           // a mount that writes behind
+	library   *client.Client
+	libraries []*client.Client  // that one, and one at the other site
+	clients   []*adapter.Client // of sideDir
+	centre    *adapter.Client   // likewise; nil unless the world has one
+	canaries  *canaries
+	recorder  *check.Recorder
 
 	side     sync.WaitGroup
 	stopSide context.CancelFunc
@@ -111,7 +114,7 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 	}
 	w := drawWorld(slices.Concat(options.Deck, options.Faults))
 	t.printf("seed %d: %+v", o.Seed, w)
-	r := &run{firstSaved: map[string]time.Time{}}
+	r := &run{firstSaved: map[string]time.Time{}, recorder: check.NewRecorder(io.Discard)}
 	if r.cluster, err = newCluster(o.Dir, w, t); err != nil {
 		return 0, err
 	}
@@ -120,11 +123,10 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	recorder := check.NewRecorder(io.Discard)
-	if err := check.Run(ctx, target, options, recorder); err != nil {
+	if err := check.Run(ctx, target, options, r.recorder); err != nil {
 		return 0, err
 	}
-	history, err := recorder.Flush()
+	history, err := r.recorder.Flush()
 	if r.judge(history); len(t.failures) > 0 {
 		t.printf("fsck: %v", r.examine(ctx))
 	}
@@ -163,6 +165,7 @@ func (r *run) boot(ctx context.Context) (check.Target, error) {
 			library, err := r.dialLibrary(name, site)
 			r.library = cmp.Or(r.library, library)
 			if len(r.clients) < 2*len(r.grid.Sites) {
+				r.libraries = append(r.libraries, library)
 				r.clients = append(r.clients, adapter.Library(ctx, name, site, library, "/"+sideDir))
 			}
 			return adapter.Library(ctx, name, site, library, "/"+checkDir), err
@@ -208,15 +211,22 @@ func (r *run) startSideWork(ctx context.Context) error {
 	err = errors.Join(err, r.library.Mkdir(ctx, sideDir, 0o755), r.library.Mkdir(ctx, wanderDir, 0o777),
 		r.library.Chmod(ctx, checkDir, 0o777), // some faults have every client make something there, behindUID too
 		// The project's count begins while its files are changing.
-		r.library.LimitProject(ctx, checkDir, client.Limits{Files: new(int64(math.MaxInt32))}), r.keepVersions(ctx), r.prepareSnapshots(ctx))
+		r.library.LimitProject(ctx, checkDir, client.Limits{Files: new(int64(math.MaxInt32))}), r.keepVersions(ctx), r.prepareSnapshots(ctx),
+		r.prepareRevivals(ctx))
 	if err != nil {
 		return err
 	}
 	ctx, r.stopSide = context.WithCancel(ctx)
 	r.side.Go(func() { r.canaries.lay(ctx, brood{prefix: "canary-", count: 40}) })
+	layAcrossFaults := func(prefix string, by *revival) {
+		b := brood{prefix: prefix, count: 10, keptOpen: 30 * time.Second, padding: make([]byte, r.world.Tuning.InlineBytes), revival: by}
+		r.side.Go(func() { r.canaries.lay(ctx, b) })
+	}
 	for i := range 4 {
-		open := brood{fmt.Sprintf("open-canary-%d-", i), 10, 30 * time.Second, make([]byte, r.world.Tuning.InlineBytes)}
-		r.side.Go(func() { r.canaries.lay(ctx, open) })
+		layAcrossFaults(fmt.Sprintf("open-canary-%d-", i), nil)
+	}
+	for _, by := range revivals {
+		layAcrossFaults(path.Join(revivedDir, by.name+"-"), &by)
 	}
 	r.side.Go(func() { r.canaries.watch(ctx) })
 	r.side.Go(func() { r.watchSources(ctx) })

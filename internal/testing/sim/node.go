@@ -247,4 +247,4 @@ func (p *process) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	return tx.Changes(), nil
 }
 
-func (p *process) WallTime() time.Time { return time.Unix(0, int64(p.world.now)) }
+func (p *process) WallTime() time.Time { return time.Unix(0, int64(p.world.now-p.world.setBack)) }

@@ -28,6 +28,35 @@ func TestX1770AWipedSiteCannotVouchForRestartedVoters(t *testing.T) {
 	}
 }
 
+// Southmere has two stores. Only one records that Northgate may return, and then loses its disk.
+func TestKJ6AnEmptyStoreDoesNotVouchForASoleSitesOldDisks(t *testing.T) {
+	tell(t, func(s story) {
+		s.ListStores(false, 5)
+		s.keepersAre(storeCount - 1)
+		s.KillStores(5)
+		s.Kill(N1, N2)
+		s.saves(south, site, southOnly)
+		s.Run(time.Second)
+		s.Backup(S1, S2, W)
+		s.KillStores(4)
+		s.Start(N1, N2)
+		s.recovers()
+		s.Kill(S1, S2)
+		s.saves(north, site, northOnly)
+
+		s.RollBack(S1, S2, W)
+		s.WipeStores(3)
+		s.Cut(Northgate, Southmere|Witness)
+		s.StartStores(3, 4)
+		s.Start(S1, S2, W)
+		s.Run(2 * site)
+		s.expect(s.nodes[S1].recovering() && s.nodes[S2].recovering() && s.nodes[W].recovering(), "none of the three to vote")
+		s.statusSays("store4")
+		s.Heal()
+		s.recovers()
+	})
+}
+
 // A witness that has run throughout could vouch for the others, if it were told of every membership.
 func TestX3554AWitnessThatNeverStoppedStandsInForAWipedSite(t *testing.T) {
 	knownbug.Open(t, "X3554")
@@ -57,5 +86,18 @@ func TestX1770AStaleSiteDoesNotTakeOverFromAWipedOne(t *testing.T) {
 		s.Start(all...)
 		s.staysReadOnly()
 		s.statusSays("store4, store5 and store6")
+	})
+}
+
+func TestX3792ASiteOfTwoStoresRestartsWithoutOneThatHasJustDied(t *testing.T) {
+	knownbug.Open(t, "X3792")
+	tell(t, func(s story) {
+		s.ListStores(false, 2)
+		s.keepersAre(storeCount - 1)
+		s.KillStores(0)
+		s.Kill(all...)
+		s.powerCutAtTheStores()
+		s.Start(all...)
+		s.expect(s.writesWithin(time.Minute), "a primary")
 	})
 }

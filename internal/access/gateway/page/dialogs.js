@@ -136,14 +136,19 @@ function whatIsKept({ trash, keepsVersions }) {
     : `This project keeps deleted and replaced files for ${time}, but not what a program overwrites in place.`;
 }
 
+// putBackIfFree reports whether it did. A HEAD sees neither a link that leads nowhere, nor what is saved after it.
+const putBackIfFree = putBack => putBack({ replace: "no" }).then(() => true, error => { if (error.status !== 412) throw error; });
+
+const somethingUnseen = () => el("p", "Something has this name now: a symbolic link, or what has just been saved.");
+
 // restore asks first if something has the name now.
 async function restore(dir, version) {
-  const putBack = () => post(join(dir, version.label), "restore").finally(refresh); // part of a folder may be back even so
+  const putBack = query => post(join(dir, version.label), "restore", query).finally(refresh); // part of a folder may be back even so
   const now = await send("HEAD", join(dir, version.name)).catch(error => { if (error.status !== 404) throw error; });
-  if (!now) return putBack();
-  if (version.dir || !now.headers.get("ETag")) throw new Error("Something else has that name now. Rename it first.");
+  if (!now && await putBackIfFree(putBack)) return;
+  if (version.dir || now && !now.headers.get("ETag")) throw new Error("Something else has that name now. Rename it first.");
   const dialog = new Dialog("Replace ", shownName(version.name), "?");
   dialog.show(
-    el("p", "A file has this name now. It was last changed ", dateOf(now.headers.get("Last-Modified")), ", and will become an earlier version."),
-    dialog.choices(".primary", "Replace", putBack));
+    now ? el("p", "A file has this name now. It was last changed ", dateOf(now.headers.get("Last-Modified")), ", and will become an earlier version.") : somethingUnseen(),
+    dialog.choices(".primary", "Replace", () => putBack()));
 }

@@ -54,20 +54,20 @@ function showSnapshots(path) {
 // restoreSnapshot takes a path in a snapshot. It asks first if anything is at that place now.
 async function restoreSnapshot(path, row) {
   const { name, now } = splitAtSnapshot(path);
-  const putBack = async () => {
-    const { restored, left, why } = await (await post(path, "restore-snapshot").finally(refresh)).json();
+  const putBack = async query => {
+    const { restored, left, why } = await (await post(path, "restore-snapshot", query).finally(refresh)).json();
     if (left > 0) throw new Error(`Of the files and folders, ${restored.toLocaleString()} came back, but ${left.toLocaleString()} could not, nor anything in them. ${why[0] ?? ""}`);
     if (here().includes(snapshotsDir)) go(row.dir ? now : parentOf(now));
   };
   const present = await send("HEAD", now).catch(error => { if (error.status !== 404) throw error; });
-  if (!present) return putBack();
+  if (!present && await putBackIfFree(putBack)) return;
   const dialog = new Dialog("Replace ", shownName(now.split("/").at(-1) || "/"), "?");
   dialog.show(
-    present.headers.get("ETag")
+    !present ? somethingUnseen() : present.headers.get("ETag")
       ? el("p", "A file has this name now. It was last changed ", dateOf(present.headers.get("Last-Modified")), ".")
       : el("p", "This folder may have newer files. All that ", shownName(name), " has will be put back over them. Those that it lacks will stay."),
     el("p.hint", "What is replaced can be brought back, usually for seven days."),
-    dialog.choices(".primary", "Replace", putBack));
+    dialog.choices(".primary", "Replace", () => putBack()));
 }
 
 // restoreAtOnce is restoreSnapshot for where no dialog is open to show a failure.

@@ -123,8 +123,26 @@ func (p *Proc) RoleOf(pid uint32) Role {
 	return Program
 }
 
+// Anyone stands for all the machine's processes, in a call of Among. That is slow.
+const Anyone = 1<<32 - 1
+
+func (p *Proc) amongAll(wanted Wanted) Inode {
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.ParseUint(entry.Name(), 10, 31); err == nil {
+			if found := p.Among(uint32(pid), wanted); found != nil {
+				return found
+			}
+		}
+	}
+	return nil
+}
+
 // Among implements Inodes.
 func (p *Proc) Among(tid uint32, wanted Wanted) Inode {
+	if tid == Anyone {
+		return p.amongAll(wanted)
+	}
 	for _, dir := range []string{pathOf(tid, "fd/"), pathOf(tid, "map_files/")} {
 		entries, _ := os.ReadDir(dir)
 		for _, entry := range entries {

@@ -132,6 +132,28 @@ func (f *syscallFile) close() {
 // Exited implements Threads.
 func (*Proc) Exited(tid uint32) bool { return tid != 0 && unix.Kill(int(tid), 0) == unix.ESRCH }
 
+// Job implements Threads. It adds one, since a session that began outside the PID namespace has the number zero.
+func (*Proc) Job(tid uint32) uint32 {
+	session, err := unix.Getsid(int(tid))
+	if tid == 0 || err != nil || CheckProc() != nil {
+		return 0
+	}
+	return uint32(session) + 1
+}
+
+// MemberOf implements Threads. It looks twice, since a process can start another and exit between a listing and its turn.
+func (p *Proc) MemberOf(job uint32) uint32 {
+	for range 2 {
+		entries, _ := os.ReadDir("/proc")
+		for _, entry := range entries {
+			if pid, err := strconv.ParseUint(entry.Name(), 10, 31); err == nil && p.Job(uint32(pid)) == job {
+				return uint32(pid)
+			}
+		}
+	}
+	return 0
+}
+
 // Memory implements Threads.
 func (*Proc) Memory(tid uint32, into []byte, from ...ranges.Range) bool {
 	remote := make([]unix.RemoteIovec, len(from))
@@ -191,14 +213,30 @@ func (p *Proc) IsInPlace() bool {
 // Device returns the mount's.
 func (p *Proc) Device() string { return p.device }
 
+// Incarnation tells apart the mounts that have had a device. It changes once nothing of a mount is in use, in any namespace.
+// Without /sys, it changes only at a reboot.
+func Incarnation(device string) string {
+	major, minor, _ := strings.Cut(device, ":")
+	var entry unix.Stat_t
+	_ = unix.Lstat(fmt.Sprintf("/sys/class/bdi/%d:%d", hex(major), hex(minor)), &entry) // there is none for a device that is free
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return fmt.Sprintf("%.8s-%d", boot, entry.Ino)
+}
+
 // A File is one of any mount's, even one that has died.
 type File struct {
 	Device string
 	Ino    uint64
 }
 
+// AnyFile, as a File's Ino, stands for all of its device's.
+const AnyFile = 0
+
 // IsOpenIn reports whether a process has a descriptor for the file.
-func (f File) IsOpenIn(pid uint32) bool { return openInodes(f.Device, pid)[f.Ino] }
+func (f File) IsOpenIn(pid uint32) bool {
+	open := openInodes(f.Device, pid)
+	return open[f.Ino] || f.Ino == AnyFile && len(open) > 0
+}
 
 // Openers returns all processes that have.
 func (f File) Openers() (pids []uint32) {

@@ -38,7 +38,7 @@ func parseCall(text []byte, is32Bit func() bool) Call {
 		return Unknown
 	}
 	call := Call{Number: int(words[0]), Args: [6]uint64(words[1:stack])}
-	if max(words[stack], words[counter]) <= math.MaxUint32 && is32Bit() {
+	if max(words[stack], words[counter]) <= math.MaxUint32 && is32Bit() || call.isOnlyNarrow() {
 		call = call.widened()
 	}
 	return call.modern()
@@ -148,6 +148,16 @@ func (c Call) Reads() bool {
 	return false
 }
 
+// HasNoPath reports whether the call is about a descriptor alone. Some calls by int 0x80 have the same numbers, and do have paths.
+func (c Call) HasNoPath() bool {
+	switch c.Number {
+	case unix.SYS_FSTAT, unix.SYS_FCHDIR, unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_IOCTL,
+		unix.SYS_FGETXATTR, unix.SYS_FLISTXATTR, unix.SYS_FSETXATTR, unix.SYS_FREMOVEXATTR:
+		return true
+	}
+	return c.Number == unix.SYS_UTIMENSAT && c.Args[1] == 0
+}
+
 // ReadsLink reports whether the call is readlink.
 func (c Call) ReadsLink() bool { return c.Number == unix.SYS_READLINKAT }
 
@@ -210,11 +220,16 @@ func (c Call) Paths() []Path {
 		return []Path{at(0), at(2)}
 	case unix.SYS_SYMLINKAT:
 		return []Path{at(1)}
+	case unix.SYS_INOTIFY_ADD_WATCH:
+		return []Path{{unix.AT_FDCWD, c.Args[1]}}
+	case unix.SYS_BIND, unix.SYS_CONNECT:
+		const family = 2 // the bytes before an address's path
+		return []Path{{unix.AT_FDCWD, c.Args[1] + family}}
 	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_EXECVEAT, unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
 		unix.SYS_READLINKAT, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT,
 		unix.SYS_UTIMENSAT, unix.SYS_GETXATTRAT, unix.SYS_LISTXATTRAT, unix.SYS_SETXATTRAT, unix.SYS_REMOVEXATTRAT:
 		return []Path{at(0)}
-	case unix.SYS_CHDIR, unix.SYS_EXECVE, unix.SYS_TRUNCATE, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
+	case unix.SYS_CHDIR, unix.SYS_STATFS, unix.SYS_EXECVE, unix.SYS_TRUNCATE, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
 		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR:
 		return []Path{{unix.AT_FDCWD, c.Args[0]}}
 	}

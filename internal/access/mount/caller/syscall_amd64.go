@@ -35,6 +35,17 @@ var replacedBy = map[int]int{
 	unix.SYS_CHOWN: unix.SYS_FCHOWNAT, unix.SYS_LCHOWN: unix.SYS_FCHOWNAT,
 }
 
+// isOnlyNarrow is for a 64-bit program, which can make a 32-bit call with int 0x80. It reports a rename or a symlink. The
+// 64-bit calls with a rename's numbers send no request, and no mode for mkdir is as large as an address. Any other
+// such call is either taken to have the paths that it has, or to have none that are known.
+func (c Call) isOnlyNarrow() bool {
+	switch c.Number {
+	case 38, 302, 353:
+		return true
+	}
+	return c.Number == unix.SYS_MKDIR && uint32(c.Args[1]) > math.MaxUint16 && c.Args[0] <= math.MaxUint32
+}
+
 // widened turns a 32-bit program's call into the 64-bit call that does the same.
 func (c Call) widened() Call {
 	number, known := i386[c.Number]

@@ -75,3 +75,12 @@ func TestD6A32BitGetxattrIsSeen(t *testing.T) {
 		t.Errorf("it is taken for %+v", call)
 	}
 }
+
+func TestX3613A64BitProgramsRenameOrSymlinkByInt80ShowsItsLastPath(t *testing.T) {
+	for number, last := range map[string]uint64{"38": 0x20000, "302": 0x40000, "353": 0x40000, "83": 0x20000} {
+		paths := parseCall([]byte(number+" 0x10000 0x20000 0x30000 0x40000 0x0 0x0 0x7ffd0000c0a0 0x401000\n"), nil).Paths()
+		if len(paths) == 0 || paths[len(paths)-1].Address != last {
+			t.Errorf("call %s has the paths %v", number, paths)
+		}
+	}
+}

@@ -7,3 +7,5 @@ func (c Call) modern() Call { return c }
 
 // widened has no table of the 32-bit calls here.
 func (Call) widened() Call { return Unknown }
+
+func (Call) isOnlyNarrow() bool { return false }

@@ -29,6 +29,10 @@ type Threads interface {
 	Syscall(tid uint32, into []byte) []byte
 	// Exited reports whether there is surely no such thread.
 	Exited(tid uint32) bool
+	// Job returns a number for the thread's session, as in setsid(2).
+	Job(tid uint32) uint32
+	// MemberOf returns some process of a Job.
+	MemberOf(job uint32) (pid uint32)
 	// Memory fills a buffer from some of a thread's memory, and reports whether it could.
 	Memory(tid uint32, into []byte, from ...ranges.Range) bool
 	// Mappings returns those that begin below an address.
@@ -97,6 +101,12 @@ func (t Thread) IsInProcessOf(other uint32) bool {
 func (t Thread) stat() [][]byte {
 	stat := t.Of.Read(t.ID, fmt.Sprint("task/", t.ID, "/stat"))
 	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+}
+
+// Ended reports whether the thread has exited, even if it is still shown because nobody has waited for it.
+func (t Thread) Ended() bool {
+	state := field(t.Of.Read(t.ID, "status"), "State") // unlike stat, that never waits for an exec
+	return state == "" || state[0] == 'Z'
 }
 
 // Started returns when the thread did, or nothing. A thread's number may be used again.
@@ -253,6 +263,12 @@ func (t Thread) ReadsFrom(c Call, ino uint64) (offset uint64, ok bool) {
 	}
 	offset, err := strconv.ParseUint(field(info, "pos"), 10, 64) // which moves only when the call returns
 	return offset, err == nil
+}
+
+// HasOpened reports whether a descriptor is surely of an open that reached the file system, which one with O_PATH does not.
+func (t Thread) HasOpened(fd int32) bool {
+	flags, err := strconv.ParseUint(field(t.Of.Read(t.ID, fmt.Sprint("fdinfo/", fd)), "flags"), 8, 64)
+	return err == nil && flags&unix.O_PATH == 0
 }
 
 // Signals are those that await a thread, as bit masks.

@@ -90,7 +90,8 @@ type Device struct {
 	replies   sync.Map // of channels, by request; see Replied
 
 	background background
-	inProgress atomic.Int32
+	inProgress atomic.Int32 // of the requests that came before Shut
+	shut       atomic.Bool
 
 	// These are the first turn's.
 	mayPoll bool

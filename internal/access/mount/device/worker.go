@@ -128,8 +128,10 @@ func (d *Device) read(buffer []byte) (int, error) {
 
 // answer runs a request's handler, and sends the reply if there is one.
 func (w *worker) answer(request []byte) {
-	w.inProgress.Add(1)
-	defer w.inProgress.Add(-1)
+	if !w.shut.Load() {
+		w.inProgress.Add(1)
+		defer w.inProgress.Add(-1)
+	}
 	reply := w.out[:]
 	if payloadWanted(request) > len(reply)-headroom {
 		buffer := w.buffers.Get().(*[]byte)
@@ -138,8 +140,8 @@ func (w *worker) answer(request []byte) {
 	}
 	unique, write := header(request).Unique, writerOfReply(header(request).Opcode)
 	w.vectors = [2][]byte{request, reply}
-	n, status := 0, fuse.EACCES
-	if w.admits == nil || !isProgramsCall(request) || w.admits(header(request).Caller) {
+	n, status := 0, w.judge(request)
+	if status.Ok() {
 		n, status = w.protocol.HandleRequest(w.vectors[:1], w.vectors[1:])
 	}
 	w.vectors = [2][]byte{}

@@ -40,7 +40,18 @@ func (s Sighting) isAt(dir *Node, name string) bool {
 
 // A trail is a thread's last two sightings. The kernel asks twice about a name that it knew for
 // another node, so either may be of a rename's first name.
-type trail struct{ earlier, last Sighting }
+type trail struct {
+	earlier, last Sighting
+	visited       uint64   // see Visit
+	held          []uint64 // see Hold
+	paths         []string // of the call that read the links
+	links         []linkRead
+}
+
+type linkRead struct {
+	dir    *Node
+	target string
+}
 
 // Sightings holds each thread's.
 type Sightings struct {
@@ -73,12 +84,78 @@ func (all *Sightings) Add(thread uint32, next Sighting, found *Node, a *wire.Att
 	if found != nil {
 		next.Node, next.Ino, next.Ctime = found.ID, a.Ino, a.Ctime
 	}
+	all.update(thread, func(t trail) trail {
+		t.earlier, t.last = t.last, next
+		return t
+	})
+}
+
+// Hold notes the id of a directory that a thread has opened by name, with O_PATH. Only its last few are kept.
+func (all *Sightings) Hold(thread uint32, dir uint64) {
+	const kept = 32
+	all.update(thread, func(t trail) trail {
+		if !slices.Contains(t.held, dir) {
+			t.held = append(t.held[max(len(t.held)-kept, 0):], dir)
+		}
+		return t
+	})
+}
+
+// LetGo forgets some of those.
+func (all *Sightings) LetGo(thread uint32, which func(dir uint64) bool) {
+	all.update(thread, func(t trail) trail {
+		t.held = slices.DeleteFunc(slices.Clone(t.held), which)
+		return t
+	})
+}
+
+// Holds reports whether a directory is among those.
+func (all *Sightings) Holds(thread uint32, dir uint64) bool {
+	return slices.Contains(all.of(thread).held, dir)
+}
+
+// maxLinks is how many the kernel follows for a call's two paths.
+const maxLinks = 80
+
+// AddLink notes a symbolic link that a thread has read, in a call with some paths.
+func (all *Sightings) AddLink(thread uint32, paths []string, link *Node, target string) {
+	all.update(thread, func(t trail) trail {
+		if !slices.Equal(t.paths, paths) {
+			t.paths, t.links = paths, nil
+		}
+		if read := (linkRead{link.Parent.Load(), target}); !slices.Contains(t.links, read) {
+			t.links = append(t.links[max(len(t.links)-maxLinks, 0):], read)
+		}
+		return t
+	})
+}
+
+// Links returns the targets of those.
+func (all *Sightings) Links(thread uint32, paths []string) (targets []string) {
+	if t := all.of(thread); slices.Equal(t.paths, paths) {
+		for _, read := range t.links {
+			targets = append(targets, read.target)
+		}
+	}
+	return targets
+}
+
+// Visit notes the id of a directory that a thread has come to, and returns that of the one before, or zero.
+func (all *Sightings) Visit(thread uint32, dir uint64) (before uint64) {
+	all.update(thread, func(t trail) trail {
+		before, t.visited = t.visited, dir
+		return t
+	})
+	return before
+}
+
+func (all *Sightings) update(thread uint32, next func(trail) trail) {
 	s := all.lock(thread)
 	defer s.mu.Unlock()
 	if s.byThread == nil {
 		s.byThread = map[uint32]trail{}
 	}
-	s.byThread[thread] = trail{s.byThread[thread].last, next}
+	s.byThread[thread] = next(s.byThread[thread])
 	if len(s.byThread) > 2*s.pruned+16 {
 		maps.DeleteFunc(s.byThread, func(t uint32, _ trail) bool { return all.Ended(t) })
 		s.pruned = len(s.byThread)

@@ -233,6 +233,7 @@ func (l *Login) refresh(ctx context.Context, path string) error {
 	if *l = *newest; renewed || ctx.Err() != nil {
 		return ctx.Err()
 	}
+	defer holdHangUp()()
 	const spare = 4096
 	var refusal error
 	err = durable.WriteLater(path, 2*(len(l.Token)+len(l.Refresh))+spare, 0o600, func() ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"os/signal"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -163,4 +164,30 @@ func TestX3535ATurnWaitsForTheLockThatAnotherMachineWouldSee(t *testing.T) {
 	if err := errors.Join(other.Close(), inTurn(t.Context(), path, func() error { return nil })); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestX3763AHangUpWaitsForARenewalToBeSaved(t *testing.T) {
+	if os.Getenv("TWINFS_TEST_ALONE") != "" {
+		DelayHangUps()
+		_, _ = savedToken(t.Context(), &config.Grid{ID: "grid"})
+		time.Sleep(time.Minute)
+		return
+	}
+	if signal.Ignored(syscall.SIGHUP) { // or the command would ignore it too
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
+	next, started := tokenFor(time.Hour), make(chan *os.Process, 1)
+	d := newDueLogin(t, func() string {
+		_ = (<-started).Signal(syscall.SIGHUP)
+		time.Sleep(200 * time.Millisecond)
+		return next
+	})
+	command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), "TWINFS_TEST_ALONE=1")
+	d.must(command.Start())
+	started <- command.Process
+	if err := command.Wait(); fmt.Sprint(err) != "signal: hangup" {
+		t.Errorf("the command ended with %v", err)
+	}
+	d.keeps(next, "second")
 }

@@ -35,7 +35,11 @@ func NewReader(router *metaclient.Router, blobs *storeclient.Client, cache *bloc
 }
 
 // MostAhead returns how far ahead of one reader the cache can afford to fetch.
-func (r *Reader) MostAhead() int64 { return max(r.cache.Limit()/16, UsualAhead) }
+// A window as large as the cache would evict the very blocks that a slow reader needs next.
+func (r *Reader) MostAhead() int64 {
+	limit := r.cache.Limit()
+	return min(max(limit/16, UsualAhead), limit/2)
+}
 
 // Source returns one of a file's blobs. The function gives a grant for the file.
 func (r *Reader) Source(ino uint64, blob *wire.Blob, grant func(context.Context) *wire.Grant) *Source {

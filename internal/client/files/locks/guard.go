@@ -15,12 +15,15 @@ type Guard struct {
 	epoch    metaclient.LockEpoch
 	released atomic.Bool
 	dropped  atomic.Pointer[error] // why some bytes that were written under it never will be saved
+	// OfPart is set for a lock on part of a file. Its unlock saves other files too, but leaves a failure
+	// to their writers: a database would take it for that of its commit, and keep the lock.
+	OfPart bool
 	// Writers has, as keys, the open files that have been written to under it.
 	Writers sync.Map
 }
 
 // Guard returns one for the lock that an owner has just been given, or nil if it has none.
-func (h *Holder) Guard(owner uint64, flock bool) *Guard {
+func (h *Holder) Guard(owner uint64, flock, ofPart bool) *Guard {
 	t := h.current()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -28,7 +31,7 @@ func (h *Holder) Guard(owner uint64, flock bool) *Guard {
 	if held == nil {
 		return nil
 	}
-	guard := &Guard{epoch: held.epoch}
+	guard := &Guard{epoch: held.epoch, OfPart: ofPart}
 	held.guards = slices.Clone(held.guards).With(Guards{guard})
 	return guard
 }
@@ -71,7 +74,7 @@ func (gs Guards) NoteDropped(cause error) {
 
 func (gs Guards) checkSaved() error {
 	for _, g := range gs {
-		if cause := g.dropped.Load(); cause != nil {
+		if cause := g.dropped.Load(); cause != nil && !g.OfPart {
 			return wire.Errorf(wire.Unknown, "what was written under the lock has been lost: %v", *cause)
 		}
 	}

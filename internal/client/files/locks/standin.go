@@ -84,7 +84,8 @@ func spanOf(l *wire.Lock) ranges.Range {
 	return ranges.Of(l.Start, l.End-l.Start+1)
 }
 
-func rangeOf(l *wire.Lock) ranges.Set { return ranges.New(spanOf(l)) }
+// RangeOf returns the bytes that a lock covers.
+func RangeOf(l *wire.Lock) ranges.Set { return ranges.New(spanOf(l)) }
 
 // standIn grants a shared lock on this client alone, if the handle only reads, answers are flagged,
 // and the file was not locked against it when the site last heard. It flags the handle.
@@ -100,9 +101,9 @@ func (h *Holder) standIn(ctx context.Context, l *wire.Lock) bool {
 	h.standIns.update(h.ino, func(all []standIn) []standIn {
 		i := slices.IndexFunc(all, func(given standIn) bool { return given.holder == h && given.owner == ownerOf(l) })
 		if i < 0 {
-			return append(all, standIn{h, ownerOf(l), l.Pid, rangeOf(l), now})
+			return append(all, standIn{h, ownerOf(l), l.Pid, RangeOf(l), now})
 		}
-		all[i].over = all[i].over.Union(rangeOf(l))
+		all[i].over = all[i].over.Union(RangeOf(l))
 		return all
 	})
 	if h.file.SharedTable().excludes(l) { // the site may not have heard of this client's own lock
@@ -119,7 +120,7 @@ func (h *Holder) standInAgainst(l *wire.Lock) *wire.Lock {
 			continue
 		}
 		for _, r := range given.over {
-			if rangeOf(l).Overlaps(ranges.Set{r}) {
+			if RangeOf(l).Overlaps(ranges.Set{r}) {
 				return &wire.Lock{Kind: wire.Lock_SHARED, Flock: l.Flock, Owner: given.owner.id, Pid: given.pid, Start: r.From, End: min(r.To-1, math.MaxInt64)}
 			}
 		}
@@ -129,7 +130,7 @@ func (h *Holder) standInAgainst(l *wire.Lock) *wire.Lock {
 
 // dropStandIns follows a lock or an unlock, which takes its range out of its owner's stand-ins, whichever opening they came through.
 func (h *Holder) dropStandIns(l *wire.Lock) {
-	h.trimStandIns(rangeOf(l), func(given standIn) bool { return given.owner == ownerOf(l) })
+	h.trimStandIns(RangeOf(l), func(given standIn) bool { return given.owner == ownerOf(l) })
 }
 
 // closeStandIns follows the end of the opening.

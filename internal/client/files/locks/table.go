@@ -115,7 +115,7 @@ func (t *Table) excludes(l *wire.Lock) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for owner, held := range t.byOwner {
-		if held.exclusive && owner.contendsWith(ownerOf(l)) && rangeOf(l).Overlaps(ranges.Set{held.barred}) {
+		if held.exclusive && owner.contendsWith(ownerOf(l)) && RangeOf(l).Overlaps(ranges.Set{held.barred}) {
 			return true
 		}
 	}

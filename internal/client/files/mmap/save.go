@@ -180,6 +180,16 @@ func (p *Pages) keep(failure error) {
 	})
 }
 
+// WatchStores returns a function that reports whether any stores have awaited a save, from now until then. A nil Pages has none.
+func (p *Pages) WatchStores() (some func() bool) {
+	if p == nil {
+		return func() bool { return false }
+	}
+	before := p.writtenBack.Load()
+	pending := p.pending.Load()
+	return func() bool { return pending || p.pending.Load() || p.writtenBack.Load() != before }
+}
+
 // KeepsStores reports whether some stores could not be saved, and are to be tried again. A nil Pages has none.
 func (p *Pages) KeepsStores() bool {
 	if p == nil || !p.pending.Load() {

@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -145,7 +146,7 @@ func (e editor) addUser(op *wire.AccountChange_AddUser) error {
 		// Nor may the group have a number that another has had, here or in a history that was given up.
 		gid := uid
 		_, taken := e.tx.Get(numberKey(groupTable, gid))
-		if _, removed := e.tx.Get(numberKey(removedGroupTable, gid)); taken || removed || gid >= firstNumber && gid < next {
+		if _, removed := e.tx.Get(numberKey(removedGroupTable, gid)); taken || removed || gid >= firstNumber && gid < next || isOthersGroup(e.tx, uid) {
 			gid = 0
 		}
 		if err := e.addGroup(groupName, gid); err != nil {
@@ -157,6 +158,14 @@ func (e editor) addUser(op *wire.AccountChange_AddUser) error {
 		return err
 	}
 	return e.putUser(&wire.User{Name: op.Name, Uid: uid, Gid: group.Gid, Added: e.now})
+}
+
+// isOthersGroup reports whether other users' files surely have a user's number as their group.
+// That is the only trace of a group that release 0.2.0 removed, or that is a machine's own.
+func isOthersGroup(r kv.Reader, uid uint32) bool {
+	user, userErr := quota.Load(r.Get, quota.Subject{Kind: wire.Quota_USER, ID: uint64(uid)})
+	group, groupErr := quota.Load(r.Get, quota.Subject{Kind: wire.Quota_GROUP, ID: uint64(uid)})
+	return userErr != nil || groupErr != nil || group.Files-group.DeletedFiles > user.Files-user.DeletedFiles
 }
 
 // putUser stores a user, and keeps the index of members.

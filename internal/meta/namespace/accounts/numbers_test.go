@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/knownbug"
 )
@@ -15,8 +16,14 @@ func TestX1620AUsersOwnGroupNeverGetsARemovedGroupsNumber(t *testing.T) {
 	}
 }
 
-func addUserAfterGroup(t *testing.T, number uint32, recorded bool) {
+func addUserAfterGroup(t *testing.T, number uint32, recorded bool, files ...quota.Charge) {
 	var keys kv.Memory
+	for _, file := range files {
+		count := func(tx *quota.Txn) error { tx.Move(quota.Charge{}, file); return nil }
+		if err := keys.Update(func(tx kv.Txn) error { return quota.Transact(tx, count) }); err != nil {
+			t.Fatal(err)
+		}
+	}
 	addUser := &wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: "eve", Uid: number}}}
 	for _, change := range []*wire.AccountChange{
 		{Op: &wire.AccountChange_AddGroup_{AddGroup: &wire.AccountChange_AddGroup{Name: "secret", Gid: number}}},
@@ -37,6 +44,10 @@ func addUserAfterGroup(t *testing.T, number uint32, recorded bool) {
 
 // Release 0.2.0 kept none.
 func TestX3626NorTheNumberOfOneThatWasRemovedWithoutARecord(t *testing.T) {
-	knownbug.Open(t, "X3626")
+	addUserAfterGroup(t, 5000, false, quota.Charge{UID: 1001, GID: 5000, Usage: quota.Usage{Files: 1}})
+}
+
+func TestX3764NorIfOnlyACLsStillNameIt(t *testing.T) {
+	knownbug.Open(t, "X3764")
 	addUserAfterGroup(t, 5000, false)
 }

@@ -30,3 +30,10 @@ func ResolveAsOf(standing []byte, now Principal, claim *wire.Caller) (Principal,
 	}
 	return principalOf(&user, claim), nil
 }
+
+// Numbered returns the user who has a number, if there is a sound record of one.
+func Numbered(r kv.Reader, uid uint32) (who Principal, known bool) {
+	var user wire.User
+	found, err := get(r, numberKey(userTable, uid), &user)
+	return principalOf(&user, nil), found && err == nil
+}

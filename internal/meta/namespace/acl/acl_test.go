@@ -65,3 +65,21 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestX4222TheLongestListOfAnEarlierReleaseCanBeCopied(t *testing.T) {
+	list := slices.Clone(example)
+	for len(list) < 512 {
+		list = slices.Insert(list, len(list)-2, Entry{Group, 4, uint32(100 + len(list))})
+	}
+	if parsed, err := Parse(list.Xattr()); err != nil || !slices.Equal(parsed, list) {
+		t.Errorf("%d of 512 entries were read: %v", len(parsed), err)
+	}
+	r := codec.NewReader(list.Append(codec.NewWriter(0)))
+	if stored := Read(&r); r.Close("ACL") != nil || !slices.Equal(stored, list) {
+		t.Errorf("%d stored entries were not read back", len(list))
+	}
+	list = slices.Insert(list, len(list)-2, Entry{Group, 4, uint32(100 + len(list))})
+	if _, err := Parse(list.Xattr()); err == nil {
+		t.Errorf("%d entries were accepted", len(list))
+	}
+}

@@ -38,6 +38,12 @@ func (k *Kernel) Syscall(tid uint32, into []byte) []byte {
 // Exited implements caller.Threads.
 func (k *Kernel) Exited(tid uint32) bool { return tid != 0 && k.threads[tid] == nil }
 
+// Job implements caller.Threads. There are no sessions here.
+func (k *Kernel) Job(uint32) uint32 { return 0 }
+
+// MemberOf implements caller.Threads.
+func (k *Kernel) MemberOf(uint32) uint32 { return 0 }
+
 // Memory implements caller.Threads.
 func (k *Kernel) Memory(uint32, []byte, ...ranges.Range) bool { return false }
 

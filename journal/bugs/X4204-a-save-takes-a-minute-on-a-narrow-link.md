@@ -1,0 +1,8 @@
+# X4204. A save takes over a minute on a narrow link
+
+- **Found by:** the whole-grid simulation in CI, on seed 179955210097048 at bc5afdc8. It was one of 60 new seeds.
+- **Showed:** the link had 2 Mbit/s and a round trip of 99 ms, and a store at each site was read-only. A mount's save took 77 s, where the judge allows 60.
+  Servers kept seeming silent across the link, and a site was dropped and rejoined meanwhile. It succeeded, with the file at both sites.
+- **Cause:** not traced. Stacks show saves waiting for uploads and for a missing copy. It resembles what [438](../438-large-saves-on-a-narrow-link.md#what-remains) left of [X4111](X4111-a-close-waits-on-a-choked-link.md): such a link still floods.
+- **Open.** No fix was tried, and the judge is unchanged. So a new seed can fail CI.
+- **Test:** none but that seed, which holds only for that code.

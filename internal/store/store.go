@@ -63,9 +63,9 @@ type Options struct {
 	Meta   Meta
 	// TellPrimary, if set, passes on a receipt that a save waits for. It must not block.
 	TellPrimary func(*wire.Receipt)
-	// SitesChanged, if set, brings the next heartbeat forward. A site that goes on alone may be lost at any
-	// moment, and its stores should have that milestone as soon as its clients can save.
-	SitesChanged <-chan struct{}
+	// PrimaryChanged, if set, brings the next heartbeat forward. A new primary vouches for no store that it has not heard. And a site
+	// that goes on alone may be lost at any moment, so its stores should have that milestone as soon as its clients can save.
+	PrimaryChanged <-chan struct{}
 	// FS is the real file system if nil.
 	FS  vfs.FS
 	Dir string
@@ -91,14 +91,14 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	if err != nil {
 		return err
 	}
-	sitesChanged := wait.NewNotifier()
-	router := metaclient.New(metaclient.Options{Dialer: dialer, OnSites: sitesChanged.Notify, Log: log})
+	primaryChanged := wait.NewNotifier()
+	router := metaclient.New(metaclient.Options{Dialer: dialer, OnPrimary: primaryChanged.Notify, Log: log})
 	defer router.Close()
 	pacer, stopPacing := pace.Start(dialer, log)
 	defer stopPacing()
 	return Serve(ctx, l, Options{
 		Dialer: dialer, Meta: router, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
-		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, SitesChanged: sitesChanged, Log: log,
+		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, PrimaryChanged: primaryChanged, Log: log,
 		Claim: func() (io.Closer, error) {
 			return grid.ClaimForNode(dialer.Cred.Gate(), fs, node)
 		},

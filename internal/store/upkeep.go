@@ -77,7 +77,7 @@ func (s *server) stayRegistered(ctx context.Context) {
 func (s *server) awaitHeartbeat(ctx context.Context) bool {
 	select {
 	case <-time.After(wait.Coarse(about(heartbeatEvery))):
-	case <-s.SitesChanged:
+	case <-s.PrimaryChanged:
 	case <-s.revocations.wanted:
 	case <-ctx.Done():
 		return false

@@ -69,7 +69,7 @@ const (
 //
 // One mutex guards it, its connections and its calls. That is never held across I/O.
 type dispatcher struct {
-	onSites     func()
+	onPrimary   func()
 	refuseStale bool
 	reissueTime time.Duration // see Options
 	changeLimit time.Duration // likewise
@@ -113,7 +113,7 @@ func newDispatcher(o Options, conns []*conn, leases *leaseChannel) *dispatcher {
 		refuseStale: o.RefuseStale,
 		reissueTime: o.reissueTime,
 		changeLimit: cmp.Or(o.ChangeLimit, changeLimit),
-		onSites:     o.OnSites,
+		onPrimary:   o.OnPrimary,
 		log:         o.Log,
 		leases:      leases,
 		window:      limits.NewPool(wire.ChangeWindow, limits.ForAll(limits.Limit{Person: callerWindow})),

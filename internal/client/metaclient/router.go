@@ -73,7 +73,7 @@ type Options struct {
 	// WriteBehind lets changes be answered before they are committed, until the next Barrier. It needs a cache.
 	WriteBehind bool
 	ChangeLimit time.Duration // how long a change may go without news; the default is ten minutes
-	OnSites     func()        // if set, is called when Sites changes. It must not block
+	OnPrimary   func()        // if set, is called when the primary or its Sites change. It must not block
 	Mount       string        // a mount's host and directory, for `twinfs top`
 	Log         *slog.Logger
 

@@ -13,10 +13,10 @@ func (d *dispatcher) reconsider(now time.Time) {
 	d.retireRefusing(now)
 	primary := d.servers.primary()
 	if primary != nil && primary.availability.Sites != 0 {
-		if was := d.sites.Swap(primary.availability.Sites); was != primary.availability.Sites && d.onSites != nil {
-			d.onSites()
+		sites, epoch := primary.availability.Sites, primary.availability.Epoch
+		if oldSites, oldEpoch := d.sites.Swap(sites), d.epoch.Swap(epoch); (oldSites != sites || oldEpoch != epoch) && d.onPrimary != nil {
+			d.onPrimary()
 		}
-		d.epoch.Store(primary.availability.Epoch)
 		d.inlineLimit.Store(primary.availability.InlineLimit)
 	}
 	d.servers.noteOutages(now)

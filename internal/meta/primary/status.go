@@ -31,11 +31,11 @@ var (
 	receiptsCame, receiptsLate = receiptWaits.WithLabelValues("ok"), receiptWaits.WithLabelValues("late")
 )
 
-// rollCall is how long stores that restarted during a failover take to tell the new
-// primary. Until then it would count the copies on their disks, though they be empty.
+// rollCall is how long stores usually take to report to a new primary. A status that came
+// sooner would call them all unknown.
 const rollCall = 300 * time.Millisecond
 
-// AwaitStores returns once the primary can tell how the stores are.
+// AwaitStores returns once the stores have had time to report.
 func (p *Primary) AwaitStores() { time.Sleep(rollCall - time.Since(p.began)) }
 
 // Age returns for how long this server has been the primary.
@@ -45,9 +45,9 @@ func (p *Primary) Age() time.Duration { return time.Since(p.began) }
 func (p *Primary) AddStatus(ctx context.Context, peer auth.Identity, status *wire.Status) {
 	status.LinkUse, status.LostChanges = p.link.uses(), p.lost.shownTo(peer)
 	// Before the backlog, which a store's return can add to.
-	for name, stream := range p.storeStreams.Range {
-		if stream.(context.Context).Err() != nil {
-			status.HungUpStores = append(status.HungUpStores, name.(string))
+	for _, store := range status.Stores {
+		if stream, heard := p.storeStreams.Load(store.Name); !heard || stream.(context.Context).Err() != nil {
+			status.HungUpStores = append(status.HungUpStores, store.Name)
 		}
 	}
 	if backlog, err := p.repairer.Backlog(ctx); err == nil { // with the rates, which the catalog lacks

@@ -166,7 +166,7 @@ func TestRandomFaults(t *testing.T) {
 	gridtest.Long(t)
 	gridtest.NeedFUSE(t)
 	t.Parallel()
-	cmd := gridtest.New(t).Command("check", "--for", (2 * time.Minute).String())
+	cmd := gridtest.New(t).Command("check", "--for", (2 * time.Minute).String(), "--seed", fmt.Sprint(gridtest.Seed(t)))
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
 	if err := cmd.Run(); err != nil {
 		t.Fatal(err)

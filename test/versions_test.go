@@ -63,7 +63,7 @@ func TestEarlierVersions(t *testing.T) {
 	})
 	t.Run("rollback", func(t *testing.T) {
 		for i := range 2 {
-			rollBackAtRandom(t, c, p, fmt.Sprint("tree", i))
+			rollBackAtRandom(t, c, p, fmt.Sprint("tree", i), gridtest.Seed(t)+uint64(i))
 		}
 	})
 	g.WaitHealthy()
@@ -191,8 +191,8 @@ func churn(t *testing.T, random *rand.Rand, top string, changes int) {
 	}
 }
 
-func rollBackAtRandom(t *testing.T, c *client.Client, project, name string) {
-	seed, top := rand.Uint64(), project+"/"+name
+func rollBackAtRandom(t *testing.T, c *client.Client, project, name string, seed uint64) {
+	top := project + "/" + name
 	random := rand.New(rand.NewPCG(seed, 0))
 	want := func(what string, tree map[string]string, at string) {
 		t.Helper()

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -145,6 +146,12 @@ func Long(t testing.TB) {
 	if os.Getenv("TWINFS_TEST_LONG") != "1" {
 		t.Skip("it is long; TWINFS_TEST_LONG=1 runs it")
 	}
+}
+
+// Seed returns a seed for a test's faults or work, which is never 0. It depends only on the test's
+// name, and on TWINFS_TEST_SEED, by which a search draws new ones.
+func Seed(t testing.TB) uint64 {
+	return 1 + uint64(crc32.ChecksumIEEE([]byte(os.Getenv("TWINFS_TEST_SEED")+" "+t.Name())))
 }
 
 // Skip skips the test for want of something, or fails it if TWINFS_TEST_NO_SKIP=1.

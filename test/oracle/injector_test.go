@@ -3,7 +3,6 @@ package oracle
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/faults"
+	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // anchor is a file that never changes, to be read when nothing can be made.
@@ -28,7 +28,7 @@ func (c *checker) inflict(name string, s faults.Strike) {
 		c.t.Cleanup(func() { router.Close() })
 		grid := faults.Grid{Config: dialer.Grid, Cluster: faults.Lab(dialer.Grid), Router: router, Clients: c.clients}
 		var err error
-		c.injector, err = faults.NewInjector(c.t.Context(), grid, workload{c}, rand.Uint64(), c.t.Output())
+		c.injector, err = faults.NewInjector(c.t.Context(), grid, workload{c}, gridtest.Seed(c.t), c.t.Output())
 		c.must(err)
 	}
 	named, err := faults.Named(name)

@@ -75,7 +75,7 @@ func build(name string) (string, error) {
 	path := filepath.Join(scratch, name)
 	source := "github.com/twinfs/twinfs/cmd/" + name
 	if programs := os.Getenv("TWINFS_TEST_PROGRAMS"); programs != "" {
-		_ = os.Link(filepath.Join(programs, name), path) // which spares go build the linking, if it is up to date
+		return path, os.Link(filepath.Join(programs, name), path) // twinfs-lanes has just built it
 	}
 	args := []string{"build", "-buildvcs=false", "-ldflags=-w", "-o", path}
 	if RaceDetector() {

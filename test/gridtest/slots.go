@@ -41,6 +41,10 @@ type slots struct {
 }
 
 var machineSlots = sync.OnceValue(func() *slots {
+	if cores, err := strconv.Atoi(os.Getenv("TWINFS_TEST_LANE")); err == nil {
+		// twinfs-lanes has given this process those cores to itself. Each grid gets two.
+		return &slots{folder: filepath.Join(scratch, "slots"), count: max(1, cores/2), patience: longestWait}
+	}
 	// A grid mostly waits, but has 16 processes.
 	count, err := strconv.Atoi(os.Getenv("TWINFS_TEST_GRIDS"))
 	if err != nil || count < 1 {

@@ -13,6 +13,6 @@ import (
 func Open(t testing.TB, id string) {
 	t.Helper()
 	if os.Getenv("TWINFS_TEST_KNOWN_BUGS") != "1" {
-		t.Skipf("known bug %s; TWINFS_TEST_KNOWN_BUGS=1 runs its test", id)
+		t.Skipf("known bug %s; TWINFS_TEST_KNOWN_BUGS=1 runs %s", id, t.Name())
 	}
 }

@@ -9,6 +9,11 @@ import (
 	"testing"
 )
 
+func knownIssues(t *testing.T) string {
+	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	return issues
+}
+
 // Each of the README's known issues starts with the IDs of its bugs, in bold.
 func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	marked, listed := map[string]bool{}, map[string]bool{}
@@ -23,8 +28,7 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 			marked[found[1]] = true
 		}
 	}
-	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	for _, head := range regexp.MustCompile(`(?m)^- \*\*[^*]*\*\*`).FindAllString(issues, -1) {
+	for _, head := range regexp.MustCompile(`(?m)^- \*\*[^*]*\*\*`).FindAllString(knownIssues(t), -1) {
 		for _, id := range regexp.MustCompile(`\b[A-Z]\d+\b`).FindAllString(head, -1) {
 			listed[id] = true
 		}

@@ -38,7 +38,8 @@ func (l *live) stat(c *call, kernelAsks bool) (stat, error) {
 	}
 	a, err := l.describe(c, n, kernelAsks)
 	switch {
-	case errors.Is(err, errRemoved): // a working directory or an open FIFO outlives its inode on the servers
+	// A working directory or an open FIFO outlives its inode on the servers. Of a file that could not be made, the OPEN is to say why.
+	case errors.Is(err, errRemoved), err != nil && c.failedToMake(n):
 		s := l.fs.statOf(n, c.inKernel(n).show(n.Attr.Load()))
 		s.links = 0
 		return s, nil

@@ -84,6 +84,16 @@ func (c *call) persistIfMaking(n *node) {
 	}
 }
 
+// failedToMake reports whether a call comes between its thread's MKNOD and OPEN, and the creation has failed. It waits for the outcome.
+func (c *call) failedToMake(n *node) bool {
+	made := n.made.Load()
+	if made == nil || made.thread != c.from.Pid || made.Deferred() {
+		return false
+	}
+	_, err := made.Wait(c)
+	return err != nil
+}
+
 // takeMade returns the node's MKNOD, once, to the thread that sent it. A look-up by that
 // thread takes it too: it has gone on to another call, so there was no OPEN to come.
 func (n *node) takeMade(thread uint32) *newFile {

@@ -135,8 +135,16 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		if l.accepted++; l.accepted%acceptsInTurn == 0 {
 			runtime.Gosched()
 		}
-		if c, err := l.Listener.Accept(); err != nil || l.acceptor.enter(c) {
-			return c, err
+		c, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.acceptor.enter(c) {
+			return accepted{c}, nil
 		}
 	}
 }
+
+// accepted hides a TCP socket from gRPC, which would give it the keep-alive's time-out as TCP_USER_TIMEOUT.
+// The kernel would then end a connection whose peer is merely not reading. See journal/074-pauses-after-a-heal.md.
+type accepted struct{ net.Conn }

@@ -80,3 +80,28 @@ func TestAServerDropsAConnectionOnWhichTCPHasBackedOff(t *testing.T) {
 		t.Error("the server has kept the connection")
 	}
 }
+
+// With that option, the kernel ends a connection whose peer is alive and merely not reading.
+func TestX4403AnAcceptedSocketHasNoUserTimeout(t *testing.T) {
+	t.Parallel()
+	g := testgrid.New(t)
+	node := g.Metas()[0]
+	server := transport.NewServer(g.Dialer(node.Name).Cred)
+	wire.RegisterMetaServer(server, echo{})
+	listener := tap{must(transport.Listen(node)), make(chan *net.TCPConn, 100)}
+	go func() { _ = server.Serve(listener) }() // until Stop
+	defer server.Stop()
+
+	must(call(open(t, dial(t, g.Dialer(config.Admin), node)), nil))
+	for len(listener.accepted) > 1 { // a dialer that was starved has tried again
+		<-listener.accepted
+	}
+	err := must((<-listener.accepted).SyscallConn()).Control(func(fd uintptr) {
+		if ms := must(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)); ms != 0 {
+			t.Errorf("TCP_USER_TIMEOUT is %d ms", ms)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -95,6 +95,9 @@ func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept 
 }
 
 func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.AuthInfo, err error) {
+	if hidden, ok := raw.(accepted); ok {
+		raw = hidden.Conn
+	}
 	stop := context.AfterFunc(h.serving, func() { raw.Close() })
 	forget := func() {
 		stop()

@@ -25,14 +25,24 @@ type collapsedHolder struct {
 }
 
 func collapseAHolder(t *testing.T, g *gridtest.Grid, changes int) *collapsedHolder {
+	return collapseAHolderTo(t, g, changes, 10<<10, 8<<10)
+}
+
+// trickleAHolder makes a backlog that lasts four seconds a change. The mount has room for 20 of them whatever
+// its path has lately carried, so a slow machine can make a long backlog too.
+func trickleAHolder(t *testing.T, g *gridtest.Grid, changes int) *collapsedHolder {
+	return collapseAHolderTo(t, g, changes, 1<<10, 256)
+}
+
+func collapseAHolderTo(t *testing.T, g *gridtest.Grid, changes int, bytesASecond float64, piece int) *collapsedHolder {
 	h := &collapsedHolder{near: filepath.Join(g.Mount(gridtest.South), "job")}
 	rate := func() float64 {
 		if h.collapsed.Load() {
-			return 10 << 10
+			return bytesASecond
 		}
 		return 1 << 30
 	}
-	h.dir = filepath.Join(pacedMount(t, g, rate, "--write-behind"), "job")
+	h.dir = filepath.Join(mountPacedInPieces(t, g, piece, rate, "--write-behind"), "job")
 	t.Cleanup(func() { h.collapsed.Store(false) })
 	succeed(t, os.Mkdir(h.dir, 0o755))
 	target := strings.Repeat("x", 4000)
@@ -137,7 +147,7 @@ func TestX162AWaiterIsRefusedAfterAMinuteAndTheHolderLosesNothing(t *testing.T) 
 	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2")
-	h := collapseAHolder(t, g, 200)
+	h := trickleAHolder(t, g, 20)
 	if entries, err := os.ReadDir(h.near); !errors.Is(err, unix.EBUSY) {
 		t.Errorf("the other mount saw %d of %d answered changes, and got %v", len(entries), h.answered, err)
 	}
@@ -146,6 +156,19 @@ func TestX162AWaiterIsRefusedAfterAMinuteAndTheHolderLosesNothing(t *testing.T) 
 	if n := <-h.look(t); n != h.answered {
 		t.Errorf("afterwards it saw %d of %d answered changes", n, h.answered)
 	}
+}
+
+// No change arrives within a lease of the one before, and no read at the primary brings as much as a full packet.
+func TestX4401AHolderWhoseBytesTrickleInLosesNothing(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--stores=2")
+	h := trickleAHolder(t, g, 4)
+	if n := <-h.look(t); n != h.answered {
+		t.Errorf("the other mount saw %d of %d answered changes", n, h.answered)
+	}
+	h.collapsed.Store(false)
+	succeed(t, h.sync())
 }
 
 // With no failover, the path carries this backlog in about ten seconds.

@@ -57,6 +57,7 @@ func (c *conn) isRetired() bool { return c.gate != nil && c.gate.Retired() }
 
 // Read is where a client learns of a refusal, since in TLS 1.3 the server judges last.
 func (c *conn) Read(p []byte) (int, error) {
+	c.socket.pieces = 0
 	n, err := c.Conn.Read(p)
 	if c.isRetired() {
 		return 0, errRetired

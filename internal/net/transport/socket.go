@@ -39,6 +39,7 @@ type socket struct {
 	leave  func()        // ends a handshake's turn; nil unless it has one
 
 	onFlow atomic.Pointer[func()] // see OnFlow
+	pieces int                    // reads that have brought bytes since TLS last gave any out; only the reader uses it
 
 	writing  sync.Mutex // TLS's reader may write too, to send an alert
 	gathered *[]byte    // nil unless writes are being held for sendGathered
@@ -67,6 +68,9 @@ func (s *socket) endTurn() {
 
 func (s *socket) Read(p []byte) (int, error) {
 	s.endTurn()
+	if s.pieces > 0 { // TLS wants more, so what came was part of a record, however small
+		s.noteFlow()
+	}
 	n, err := s.reader.Read(p)
 	if n >= bufferFrom && s.reader == s.Conn {
 		s.reader = bufio.NewReaderSize(s.Conn, readBuffer)
@@ -74,14 +78,20 @@ func (s *socket) Read(p []byte) (int, error) {
 	if n > 0 {
 		s.reads.Add(1)
 		s.pulse.noteRead(n)
-		if flowed := s.onFlow.Load(); flowed != nil && n >= flowBytes {
-			(*flowed)()
+		if s.pieces++; s.pieces > 1 || n >= flowBytes {
+			s.noteFlow()
 		}
 		if s.meter != nil {
 			s.meter.received.Add(uint64(n))
 		}
 	}
 	return n, err
+}
+
+func (s *socket) noteFlow() {
+	if flowed := s.onFlow.Load(); flowed != nil {
+		(*flowed)()
+	}
 }
 
 func (s *socket) Write(p []byte) (int, error) {

@@ -45,6 +45,7 @@ The test needs a backlog that lasts over a minute. It made 200 changes of 4 KB, 
 
 The backlog still lasts 80 s, and the assertions are the same. Twenty changes fit the room that a mount always has, and need 80 calls a second in one of the tries. So the need for speed is a tenth of what it was, and is not gone.
 The new set-up asks more of the primary, which gets no whole change for 4 s or more. It has fewer changes to lose. A stall of the machine for over 1.25 s, while the other mount waits, would still count as a cut, by reading.
+A primary that was made to drop a live holder after 50 s failed the new test, as it should. No change had been committed by then, so the backlog can travel as one batch.
 
 ## The three on a full disk
 431 showed its cause with a build that was told of less room. Here the programs were unchanged, and ran on a real ext4 of 252 GiB that a file had nearly filled. There was one run of each.

@@ -293,7 +293,7 @@ func (s *survey) stores(r *Report) (nodes []Node) {
 			n.State = Unknown
 		case n.State == Down && cut[n.Site]:
 			n.State = CutOff
-		case n.State == Up && slices.Contains(s.best.HungUpStores, n.Name):
+		case (n.State == Up || n.State == Draining) && slices.Contains(s.best.HungUpStores, n.Name):
 			n.State = Unknown // it may be back in a moment, on an empty disk
 		}
 		nodes = append(nodes, s.withDisk(n))

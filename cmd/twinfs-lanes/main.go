@@ -27,15 +27,17 @@ const (
 )
 
 type options struct {
-	only, changed, logs, programs string
-	count, starve                 int
-	within, overload              time.Duration
-	build, update                 bool
+	only, first             *regexp.Regexp
+	changed, logs, programs string
+	count, starve           int
+	within, overload        time.Duration
+	build, update           bool
 }
 
 func main() {
-	var o options
-	flag.StringVar(&o.only, "run", "", "run only the jobs that match this `pattern`; a job is named as in \"long ./test/posix TestMounts\"")
+	o := options{only: new(regexp.Regexp), first: new(regexp.Regexp)}
+	flag.TextVar(o.only, "run", regexp.MustCompile(""), "run only the jobs that match this `pattern`; a job is named as in \"long ./test/posix TestMounts\"")
+	flag.TextVar(o.first, "first", regexp.MustCompile("^$"), "start the jobs that match this `pattern` before the others")
 	flag.StringVar(&o.changed, "changed", "", "run only the tests that are new or changed since this `commit`")
 	flag.DurationVar(&o.within, "within", 0, "run only as many of the cheapest jobs as should take this long")
 	flag.IntVar(&o.count, "count", 1, "run each job this many times")
@@ -121,15 +123,11 @@ func run(ctx context.Context, o options) error {
 
 // whole reports whether every job is run.
 func (o options) whole() bool {
-	return o.only == "" && o.changed == "" && o.within == 0 && o.overload == 0
+	return o.only.String() == "" && o.changed == "" && o.within == 0 && o.overload == 0
 }
 
 // prepare chooses the jobs, builds them, and returns them in the order in which they are to start.
 func prepare(ctx context.Context, o options, plan lanes.Plan, times lanes.Times) ([]lanes.Job, error) {
-	only, err := regexp.Compile(o.only)
-	if err != nil {
-		return nil, fmt.Errorf("-run: %w", err)
-	}
 	programs, commands := lanes.Programs(o.programs), []string{"./cmd/twinfs", "./cmd/twinfs-test"}
 	packages, err := lanes.Packages(ctx)
 	if err != nil {
@@ -142,8 +140,11 @@ func prepare(ctx context.Context, o options, plan lanes.Plan, times lanes.Times)
 	if err != nil {
 		return nil, err
 	}
-	jobs := slices.DeleteFunc(plan.Jobs(tests), func(job lanes.Job) bool { return !only.MatchString(job.String()) })
-	if len(jobs) == 0 {
+	jobs, err := plan.Jobs(tests)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", planFile, err)
+	}
+	if jobs = slices.DeleteFunc(jobs, func(job lanes.Job) bool { return !o.only.MatchString(job.String()) }); len(jobs) == 0 {
 		return nil, fmt.Errorf("no job matches %q", o.only)
 	}
 	if o.changed != "" {
@@ -175,5 +176,7 @@ func prepare(ctx context.Context, o options, plan lanes.Plan, times lanes.Times)
 	} else {
 		lanes.Order(jobs, plan, times)
 	}
-	return jobs, nil
+	isFirst := func(job lanes.Job) bool { return o.first.MatchString(job.String()) }
+	first := slices.DeleteFunc(slices.Clone(jobs), func(job lanes.Job) bool { return !isFirst(job) })
+	return append(first, slices.DeleteFunc(jobs, isFirst)...), nil
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -74,6 +75,8 @@ func (p Programs) Build(ctx context.Context, mode Mode, packages []string, comma
 	return builds.Wait()
 }
 
+var testName = regexp.MustCompile(`^(Test|Fuzz|Example)`)
+
 // Tests asks the built packages for their tests.
 func (p Programs) Tests(ctx context.Context, packages []string) ([]Test, error) {
 	var (
@@ -84,7 +87,7 @@ func (p Programs) Tests(ctx context.Context, packages []string) ([]Test, error) 
 	lists.SetLimit(runtime.NumCPU())
 	for _, pkg := range packages {
 		lists.Go(func() error {
-			listed, err := output(ctx, pkg, p.of(Long, pkg), "-test.list=^(Test|Fuzz|Example)")
+			listed, err := output(ctx, pkg, p.of(Long, pkg), "-test.list="+testName.String())
 			mu.Lock()
 			defer mu.Unlock()
 			names[pkg] = listed

@@ -9,11 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 )
 
-// Changed returns the functions of test files whose text in the working tree is not what it was at a commit.
-// One that has only moved has not changed.
+// Changed returns the tests whose text in the working tree is not what it was at a commit, and those that
+// share a file with a helper or a table that has changed. What has only moved has not changed.
 func Changed(ctx context.Context, base string) (map[Test]bool, error) {
 	edited, err := output(ctx, "", "git", "diff", "-z", "--name-status", "--no-renames", base, "--", "*_test.go")
 	if err != nil {
@@ -34,8 +35,12 @@ func Changed(ctx context.Context, base string) (map[Test]bool, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := eachFunction(file, source, func(_, text string) { before[text] = true }); err != nil {
+		parts, err := declarations(file, source)
+		if err != nil {
 			return nil, err
+		}
+		for _, part := range parts {
+			before[part.text] = true
 		}
 	}
 	changed := map[Test]bool{}
@@ -46,27 +51,37 @@ func Changed(ctx context.Context, base string) (map[Test]bool, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		err = eachFunction(file, string(source), func(name, text string) {
-			if !before[text] {
-				changed[Test{strings.TrimSuffix("./"+path.Dir(file), "/."), name}] = true
-			}
-		})
+		parts, err := declarations(file, string(source))
 		if err != nil {
 			return nil, err
+		}
+		helperChanged := slices.ContainsFunc(parts, func(d declaration) bool { return d.test == "" && !before[d.text] })
+		for _, part := range parts {
+			if part.test != "" && (helperChanged || !before[part.text]) {
+				changed[Test{strings.TrimSuffix("./"+path.Dir(file), "/."), part.test}] = true
+			}
 		}
 	}
 	return changed, nil
 }
 
-func eachFunction(name, source string, use func(name, text string)) error {
+// A declaration is a test, or something that tests use.
+type declaration struct{ test, text string }
+
+func declarations(name, source string) (all []declaration, err error) {
 	file, err := parser.ParseFile(token.NewFileSet(), name, source, parser.SkipObjectResolution)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, declaration := range file.Decls {
-		if function, ok := declaration.(*ast.FuncDecl); ok && function.Recv == nil {
-			use(function.Name.Name, source[function.Pos()-file.FileStart:function.End()-file.FileStart])
+	for _, d := range file.Decls {
+		if general, ok := d.(*ast.GenDecl); ok && general.Tok == token.IMPORT {
+			continue
 		}
+		found := declaration{text: source[d.Pos()-file.FileStart : d.End()-file.FileStart]}
+		if function, ok := d.(*ast.FuncDecl); ok && function.Recv == nil && testName.MatchString(function.Name.Name) {
+			found.test = function.Name.Name
+		}
+		all = append(all, found)
 	}
-	return nil
+	return all, nil
 }

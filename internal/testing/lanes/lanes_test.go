@@ -28,12 +28,17 @@ func long(name string) Job { return Job{Long, Test{"./p", name}} }
 func TestThePlansFirstMatchDecides(t *testing.T) {
 	plan := must(ParsePlan("# a comment\n\nlong 8 ./p TestWide|TestBroad\nlong 2 .* .*\nrace 0 ./p TestWide\nrace 4 ./p .*\n"))
 	var got []string
-	for _, job := range plan.Jobs([]Test{{"./p", "TestWide"}, {"./p", "TestWider"}, {"./p/q", "TestBroad"}}) {
+	for _, job := range must(plan.Jobs([]Test{{"./p", "TestWide"}, {"./p", "TestWider"}, {"./p/q", "TestBroad"}})) {
 		got = append(got, fmt.Sprint(job, " ", plan.Cores(job)))
 	}
 	want := []string{"long ./p TestWide 8", "long ./p TestWider 2", "race ./p TestWider 4", "long ./p/q TestBroad 2"}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
+	}
+	for _, partial := range []string{"long 2 ./q .*", "long 0 ./p TestA\nlong 2 .* .*"} {
+		if jobs, err := must(ParsePlan(partial)).Jobs([]Test{{"./p", "TestA"}}); err == nil {
+			t.Errorf("%q dropped a test, and left %v", partial, jobs)
+		}
 	}
 	for _, bad := range []string{"long 2 .*", "short 2 .* .*", "long two .* .*", "long -1 .* .*", "long 2 ( .*"} {
 		if _, err := ParsePlan("\n" + bad); err == nil || !strings.Contains(err.Error(), "line 2") {
@@ -208,7 +213,7 @@ func BenchmarkLeftOut(*testing.B) {}
 	if err := runner.Programs.Build(t.Context(), Long, packages); err != nil {
 		t.Fatal(err)
 	}
-	if err := runner.Run(t.Context(), runner.Plan.Jobs(must(runner.Programs.Tests(t.Context(), packages))), time.Time{}); err != nil {
+	if err := runner.Run(t.Context(), must(runner.Plan.Jobs(must(runner.Programs.Tests(t.Context(), packages)))), time.Time{}); err != nil {
 		t.Fatal(err)
 	}
 	want := map[string]Outcome{
@@ -224,6 +229,7 @@ func BenchmarkLeftOut(*testing.B) {}
 func TestATestThatMovedHasNotChanged(t *testing.T) {
 	inModule(t, map[string]string{
 		"a/a_test.go":    "package a\nfunc TestSame() {}\nfunc TestEdited() {}\n",
+		"a/help_test.go": "package a\nconst limit = 1\nfunc TestHelped() {}\n",
 		"a/gone_test.go": "package a\nfunc TestMoved() { work() }\nfunc TestDeleted() {}\n",
 	})
 	git := func(args ...string) {
@@ -235,11 +241,12 @@ func TestATestThatMovedHasNotChanged(t *testing.T) {
 	git("rm", "a/gone_test.go")
 	write(t, map[string]string{
 		"a/a_test.go":     "package a\nfunc TestEdited() { work() }\nfunc TestSame() {}\n",
+		"a/help_test.go":  "package a\nconst limit = 2\nfunc TestHelped() {}\n",
 		"b/added_test.go": "package b\nfunc TestMoved() { work() }\nfunc TestAdded() {}\n",
 	})
 	git("add", ".")
 	write(t, map[string]string{"b/untracked_test.go": "package b\nfunc TestUntracked() {}\n"})
-	want := map[Test]bool{{"./a", "TestEdited"}: true, {"./b", "TestAdded"}: true, {"./b", "TestUntracked"}: true}
+	want := map[Test]bool{{"./a", "TestEdited"}: true, {"./a", "TestHelped"}: true, {"./b", "TestAdded"}: true, {"./b", "TestUntracked"}: true}
 	if got := must(Changed(t.Context(), "HEAD")); !maps.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}

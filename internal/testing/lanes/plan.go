@@ -101,8 +101,11 @@ func (p Plan) splitOff(job Job) []string {
 }
 
 // Jobs returns the tests' jobs. Those of known bugs are not among them: a test names its bug when it is run.
-func (p Plan) Jobs(tests []Test) (jobs []Job) {
+func (p Plan) Jobs(tests []Test) (jobs []Job, err error) {
 	for _, test := range tests {
+		if job := (Job{Long, test}); p.Cores(job) == 0 {
+			return nil, fmt.Errorf("the plan leaves out %v, and may leave out no test in that mode", job)
+		}
 		for _, mode := range []Mode{Long, Race, LongRace} {
 			if job := (Job{mode, test}); p.Cores(job) > 0 {
 				jobs = append(jobs, job)
@@ -112,7 +115,7 @@ func (p Plan) Jobs(tests []Test) (jobs []Job) {
 			}
 		}
 	}
-	return jobs
+	return jobs, nil
 }
 
 // eachRow gives use the words of each line that is neither empty nor a comment.

@@ -9,10 +9,9 @@ import (
 	"strings"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/testing/scrape"
 )
 
 // watched are the metrics that would show a leak, or a cost that grows with age.
@@ -95,34 +94,17 @@ func (a *app) nodesToWatch(ctx context.Context, mounts []string) (nodes []watche
 func (n watchedNode) read(ctx context.Context) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.address+"/metrics", nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
+	metrics, err := scrape.Metrics(ctx, http.DefaultClient, n.address)
 	if err != nil {
 		return nil, err
 	}
 	line := []string{time.Now().UTC().Format("2006-01-02T15:04:05.000Z"), n.name}
 	for _, name := range watched {
-		line = append(line, sumOf(families[name]))
+		field := ""
+		if sum, ok := metrics[name]; ok {
+			field = strconv.FormatFloat(sum, 'f', -1, 64)
+		}
+		line = append(line, field)
 	}
 	return line, nil
-}
-
-func sumOf(family *dto.MetricFamily) string {
-	if family == nil {
-		return ""
-	}
-	var sum float64
-	for _, m := range family.Metric {
-		sum += m.GetGauge().GetValue() + m.GetCounter().GetValue()
-	}
-	return strconv.FormatFloat(sum, 'f', -1, 64)
 }

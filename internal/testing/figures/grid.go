@@ -11,14 +11,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/testing/bench"
 	"github.com/twinfs/twinfs/internal/testing/lab"
+	"github.com/twinfs/twinfs/internal/testing/scrape"
 )
 
 // The places of a new grid. The primary starts at the near site.
@@ -123,20 +122,10 @@ func (g grid) primary() string {
 func (g grid) epoch() float64 { return g.metric("witness", "twinfs_epoch") }
 
 // metric returns the sum of a process's counters or gauges that have the name.
-func (g grid) metric(process, name string) (sum float64) {
-	client := http.Client{Timeout: time.Minute}
-	response, err := client.Get(g.process(process).Metrics + "/metrics")
-	if g.check(err); err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
+func (g grid) metric(process, name string) float64 {
+	metrics, err := scrape.Metrics(g.ctx, &http.Client{Timeout: time.Minute}, g.process(process).Metrics)
 	g.check(err)
-	for _, m := range families[name].GetMetric() {
-		sum += cmp.Or(m.GetCounter().GetValue(), m.GetGauge().GetValue())
-	}
-	return sum
+	return metrics[name]
 }
 
 // peakMemory returns the most that a process has had resident, in bytes.

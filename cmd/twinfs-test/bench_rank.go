@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/procs"
@@ -27,17 +28,10 @@ The log of a rank that was killed will do too.`,
 		Example: "  twinfs-test bench rank /grid/trial n1.log --at $start --census --size 64KiB --rate 15",
 		Args:    cobra.ExactArgs(2),
 	}
-	k := bench.Rank{Options: bench.Options{Size: 4 << 10}}
+	var k bench.Rank
 	flags := cmd.Flags()
 	at := flags.Int64("at", 0, "when to start, in `seconds` since 1970 (default: at once)")
-	flags.IntVar(&k.Files, "files", math.MaxInt32, "the most files to save")
-	flags.DurationVar(&k.Limit, "limit", 30*time.Second, "no file falls due after this long")
-	flags.Var((*config.SizeFlag)(&k.Size), "size", "the size of the largest file")
-	flags.Var((*config.SizeFlag)(&k.LeastSize), "least-size", "the smallest file, if that is below --size")
-	flags.BoolVar(&k.Census, "census", false, "draw sizes up to --size from a real file system's census")
-	flags.IntVar(&k.Dirs, "dirs", 1, "directories that share the files")
-	flags.IntVar(&k.Workers, "workers", 8, "parallel callers")
-	flags.Float64Var(&k.Rate, "rate", 0, "files offered a second, each timed from when it is due (default: flat out)")
+	loadFlags(flags, &k.Options)
 	flags.Uint64Var(&k.Seed, "seed", 0, "the seed of names, sizes and contents, which no other rank may have (default: a new one)")
 	flags.Uint64Var(&k.Revision, "revision", 0, "if above zero, overwrite the files of the same --seed with other contents")
 	flags.StringSliceVar(&k.Metrics, "metrics", nil, "the mount's metrics `address`, to log where the time of saves went")
@@ -56,6 +50,22 @@ The log of a rank that was killed will do too.`,
 		return errors.Join(k.Run(cmd.Context(), log), log.Close())
 	}
 	return cmd
+}
+
+// loadFlags adds the flags that say what one rank saves.
+func loadFlags(flags *pflag.FlagSet, o *bench.Options) {
+	o.Size = 4 << 10
+	flags.IntVar(&o.Files, "files", math.MaxInt32, "the most files to save")
+	flags.DurationVar(&o.Limit, "limit", 30*time.Second, "no file falls due after this long")
+	flags.Var((*config.SizeFlag)(&o.Size), "size", "the size of the largest file")
+	flags.Var((*config.SizeFlag)(&o.LeastSize), "least-size", "the smallest file, if that is below --size")
+	flags.BoolVar(&o.Census, "census", false, "draw sizes up to --size from a real file system's census")
+	flags.IntVar(&o.Dirs, "dirs", 1, "directories that share the files")
+	flags.IntVar(&o.Workers, "workers", 8, "parallel callers")
+	flags.Float64Var(&o.Rate, "rate", 0, "files offered a second, each timed from when it is due (default: flat out)")
+	flags.DurationVar(&o.Pause, "pause", 0, "each caller rests this long before each file, untimed, as a job that computes does")
+	flags.BoolVar(&o.Shared, "shared", false, "all ranks fill the same directories")
+	flags.BoolVar(&o.Publish, "publish", false, "create with O_EXCL under another name, close, and rename")
 }
 
 func verifyCommand() *cobra.Command {

@@ -35,6 +35,11 @@ type Options struct {
 	Fsync     bool // each file is synced before it is closed, for systems whose close does not wait for the disks
 	Workers   int  // parallel callers
 
+	// These are for a Rank.
+	Tree   *Tree         `json:",omitempty"` // real files, in place of made-up ones; all ranks put theirs in one tree
+	Shared bool          // all ranks fill the same directories
+	Pause  time.Duration // each worker rests this long before each file, untimed
+
 	Rate   float64       // for save, files offered a second; 0 is flat out
 	Limit  time.Duration // start no new work in a phase after this long; reading back is never cut short
 	Settle time.Duration // wait before reading back, for systems that finish a close after it returns
@@ -96,7 +101,14 @@ func newRun(o Options) (*run, error) {
 }
 
 // Folder returns the name of the run's folder, at the top of each mount.
-func (o *Options) Folder() string { return fmt.Sprintf("bench-%016x", o.Seed) }
+func (o *Options) Folder() string {
+	if o.sharesFolder() {
+		return "shared"
+	}
+	return fmt.Sprintf("bench-%016x", o.Seed)
+}
+
+func (o *Options) sharesFolder() bool { return o.Shared || o.Tree != nil }
 
 func (o *Options) validate() error {
 	switch {
@@ -106,6 +118,8 @@ func (o *Options) validate() error {
 		return errors.New("no mounts to measure; name one to write through and one to read from")
 	case min(o.Files, o.Size, o.Workers, o.Dirs) < 1 || o.Limit <= 0 || o.Rate < 0:
 		return errors.New("files, size, workers, dirs and limit must be above zero, and rate not below")
+	case o.Pause < 0 || o.Pause > 0 && o.Rate > 0:
+		return errors.New("a pause must be above zero, and cannot go with a rate")
 	case o.Rate > 0 && o.Workload != "save":
 		return fmt.Errorf("only save takes a rate; run %s without one", o.Workload)
 	}
@@ -113,11 +127,15 @@ func (o *Options) validate() error {
 }
 
 func (r *run) makeDirs() error {
-	if err := os.Mkdir(r.result.Folder, 0o755); err != nil {
+	mkdir := os.Mkdir
+	if r.sharesFolder() {
+		mkdir = os.MkdirAll // another rank may be first
+	}
+	if err := mkdir(r.result.Folder, 0o755); err != nil || r.Tree != nil {
 		return err
 	}
 	for d := range r.Dirs {
-		if err := os.Mkdir(filepath.Join(r.owner(d, r.result.Folder), dirName(d)), 0o755); err != nil {
+		if err := mkdir(filepath.Join(r.owner(d, r.result.Folder), dirName(d)), 0o755); err != nil {
 			return err
 		}
 	}

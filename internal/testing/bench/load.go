@@ -91,24 +91,30 @@ func (l *load) saveOne(w *worker, n int, due time.Time) error {
 	return err
 }
 
-// verify reads back every confirmed file. One that was not confirmed may be absent
-// or empty, and otherwise must be whole too.
+// verify reads back every file that was saved, or failed to be.
 func (l *load) verify(ctx context.Context) error {
 	_, _, err := each(ctx, l.workers, len(l.saves)+len(l.failed), noLimit, func(w *worker, i int) error {
 		if i < len(l.saves) {
-			n := l.saves[i].n
-			return w.check(l.path(w.from, n), n, l.sizeOf(n))
+			return w.verify(l.saves[i].n, true)
 		}
-		n := l.failed[i-len(l.saves)]
-		if size, err := fileSize(l.path(w.from, n)); errors.Is(err, syscall.ENOENT) || err == nil && size == 0 {
-			return nil
-		}
-		if err := w.check(l.path(w.from, n), n, l.sizeOf(n)); err != nil {
-			return fmt.Errorf("a file that was not confirmed: %w", err)
-		}
-		return nil
+		return w.verify(l.failed[i-len(l.saves)], false)
 	})
 	return err
+}
+
+// verify reads back file number n. One that was not confirmed may be absent or empty, and otherwise must be whole too.
+func (w *worker) verify(n int, confirmed bool) error {
+	path := w.path(w.from, n)
+	if confirmed {
+		return w.check(path, n, w.sizeOf(n))
+	}
+	if size, err := fileSize(path); errors.Is(err, syscall.ENOENT) || err == nil && size == 0 {
+		return nil
+	}
+	if err := w.check(path, n, w.sizeOf(n)); err != nil {
+		return fmt.Errorf("a file that was not confirmed: %w", err)
+	}
+	return nil
 }
 
 // between sums up the saves that were confirmed in a span of time.

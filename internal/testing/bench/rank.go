@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,10 @@ import (
 type Rank struct {
 	Options
 	Start time.Time // zero is at once
+	// Meet, if set, is called when the rank is ready, and gives Start. A rank that then wakes late goes on.
+	Meet func(context.Context) (time.Time, error) `json:"-"`
+	// Before, if set, is called by the worker that is about to save file number n.
+	Before func(n int) `json:"-"`
 }
 
 // A rankEntry is a line of a rank's log. The first has the rank, and the last may have the stages.
@@ -51,7 +56,11 @@ func (k Rank) Run(ctx context.Context, log io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if k.Start.IsZero() {
+	if k.Meet != nil {
+		if k.Start, err = k.Meet(ctx); err != nil {
+			return err
+		}
+	} else if k.Start.IsZero() {
 		k.Start = time.Now()
 	} else if late := time.Since(k.Start); late > 0 {
 		return fmt.Errorf("this rank was ready %v after the start; give a later one", late.Round(time.Millisecond))
@@ -68,6 +77,12 @@ func (k Rank) Run(ctx context.Context, log io.Writer) error {
 		files, limit = int(min(float64(files), math.Ceil(k.Rate*limit.Seconds()))), noLimit
 	}
 	_, _, err = each(ctx, r.workers, files, limit, func(w *worker, n int) error {
+		if k.Before != nil {
+			k.Before(n)
+		}
+		if err := sleep(ctx, k.Pause); err != nil {
+			return err
+		}
 		due := time.Now()
 		if k.Rate > 0 {
 			// The offset keeps ranks from saving in step.
@@ -76,7 +91,7 @@ func (k Rank) Run(ctx context.Context, log io.Writer) error {
 				return err
 			}
 		}
-		err := w.write(k.path(w.on, n), n)
+		err := w.save(w.on, n)
 		save := loggedSave{File: n, Due: due.Sub(start).Microseconds(), Took: time.Since(due).Microseconds()}
 		mu.Lock()
 		defer mu.Unlock()
@@ -98,6 +113,9 @@ func (k Rank) Run(ctx context.Context, log io.Writer) error {
 
 func (k *Rank) prepare() (*run, error) {
 	k.Workload, k.From = "save", k.On
+	if k.Tree != nil {
+		k.Files, k.Size = len(k.Tree.Files), max(k.Tree.Largest(), 1)
+	}
 	r, err := newRun(k.Options)
 	if k.Revision > 0 && errors.Is(err, os.ErrExist) {
 		return r, nil // the folder is that of the files to be overwritten
@@ -109,7 +127,7 @@ func (k *Rank) prepare() (*run, error) {
 type RankLog struct {
 	Rank
 	saves  []loggedSave
-	stages *stages.Report
+	Stages *stages.Report // nil unless the rank had the mount's metrics, and every save succeeded
 }
 
 // ReadRankLog reads a log, which need not have been finished.
@@ -119,7 +137,12 @@ func ReadRankLog(path string) (*RankLog, error) {
 		return nil, err
 	}
 	defer f.Close()
-	decoder := json.NewDecoder(bufio.NewReader(f))
+	return ParseRankLog(path, f)
+}
+
+// ParseRankLog is ReadRankLog for a log that is open. The path is for errors.
+func ParseRankLog(path string, log io.Reader) (*RankLog, error) {
+	decoder := json.NewDecoder(bufio.NewReader(log))
 	var first rankEntry
 	if err := decoder.Decode(&first); err != nil || first.Rank == nil {
 		return nil, fmt.Errorf("%s is not a rank's log", path)
@@ -135,30 +158,69 @@ func ReadRankLog(path string) (*RankLog, error) {
 		case e.Save != nil:
 			l.saves = append(l.saves, *e.Save)
 		case e.Stages != nil:
-			l.stages = e.Stages
+			l.Stages = e.Stages
 		}
 	}
 }
 
-// Verify reads back, under a mount, every file that the rank saved or failed to, and returns how many were confirmed.
-func (l *RankLog) Verify(ctx context.Context, mount string, workers int) (confirmed int, err error) {
+// A Call is the saving or the reading of one file.
+type Call struct {
+	Began   time.Time // or when it was due
+	Took    time.Duration
+	Opening time.Duration // the part of a read that its open took
+	Bytes   int
+	Err     error
+}
+
+// Saves returns the rank's saves, in the order in which they ended.
+func (l *RankLog) Saves() (calls []Call) {
+	for _, s := range l.saves {
+		call := Call{Began: l.Start.Add(time.Duration(s.Due) * time.Microsecond), Took: time.Duration(s.Took) * time.Microsecond, Bytes: l.sizeOf(s.File)}
+		if s.Error != "" {
+			call.Err = errors.New(s.Error)
+		}
+		calls = append(calls, call)
+	}
+	return calls
+}
+
+// ReadBack reads, under a mount, every file that the rank saved or failed to, and goes on after one that is wrong.
+// It returns a call for each file that was confirmed, and for any other that is wrong.
+func (l *RankLog) ReadBack(ctx context.Context, mount string, workers int, pause time.Duration) (calls []Call, err error) {
 	o := l.Options
 	o.On, o.From = []string{mount}, []string{mount}
-	saved := &load{run: &run{Options: o}}
+	var readers []*worker
 	for i := range workers {
-		saved.workers = append(saved.workers, newWorker(&o, i))
+		readers = append(readers, newWorker(&o, i))
 	}
-	for _, s := range l.saves {
-		if s.Error == "" {
-			saved.saves = append(saved.saves, save{n: s.File})
-		} else {
-			saved.failed = append(saved.failed, s.File)
+	var mu sync.Mutex
+	_, _, err = each(ctx, readers, len(l.saves), noLimit, func(w *worker, i int) error {
+		if err := sleep(ctx, pause); err != nil {
+			return err
 		}
+		n, confirmed, began := l.saves[i].File, l.saves[i].Error == "", time.Now()
+		err := w.verify(n, confirmed)
+		call := Call{Began: began, Took: time.Since(began), Opening: w.opening, Bytes: o.sizeOf(n), Err: err}
+		mu.Lock()
+		defer mu.Unlock()
+		if confirmed || err != nil {
+			calls = append(calls, call)
+		}
+		return nil
+	})
+	return calls, err
+}
+
+// Verify is ReadBack for a caller that wants only the first fault, or else how many files were confirmed.
+func (l *RankLog) Verify(ctx context.Context, mount string, workers int) (confirmed int, err error) {
+	calls, err := l.ReadBack(ctx, mount, workers, 0)
+	for _, call := range calls {
+		err = cmp.Or(err, call.Err)
 	}
-	if err := saved.verify(ctx); err != nil {
-		return 0, fmt.Errorf("%s: %w", filepath.Join(mount, o.Folder()), err)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", filepath.Join(mount, l.Folder()), err)
 	}
-	return len(saved.saves), nil
+	return len(calls), nil
 }
 
 // A Job sums up the saves of many ranks.
@@ -187,11 +249,11 @@ func SumRanks(logs []*RankLog, from, to time.Duration) *Job {
 				took, bytes, last = append(took, wait), bytes+int64(l.sizeOf(s.File)), max(last, due+wait)
 			}
 		}
-		if job.Stages == nil && l.stages != nil {
-			job.Stages = &stages.Report{Stages: l.stages.Stages}
+		if job.Stages == nil && l.Stages != nil {
+			job.Stages = &stages.Report{Stages: l.Stages.Stages}
 		}
-		if l.stages != nil {
-			job.Stages.Add(l.stages)
+		if l.Stages != nil {
+			job.Stages.Add(l.Stages)
 		}
 	}
 	if len(took) > 0 {

@@ -15,6 +15,9 @@ var census = []struct{ share, bytes float64 }{
 // sizeOf returns the size of file number n. A draw from the census that is too
 // large is drawn again, which keeps the shape of what lies below Size.
 func (o *Options) sizeOf(n int) int {
+	if o.Tree != nil {
+		return o.Tree.Files[n].Size
+	}
 	if o.LeastSize > 0 && o.LeastSize < o.Size {
 		return int(float64(o.LeastSize) * math.Pow(float64(o.Size)/float64(o.LeastSize), fraction(scramble(^o.Seed+uint64(n)))))
 	}
@@ -53,6 +56,12 @@ func (o *Options) dirOf(n int) int {
 func dirName(d int) string { return fmt.Sprintf("d%04d", d) }
 
 func (o *Options) path(folder string, n int) string {
+	switch {
+	case o.Tree != nil:
+		return folder + "/" + string(o.Tree.Files[n].Path)
+	case o.Shared:
+		return fmt.Sprintf("%s/%s/f%08d-%016x", folder, dirName(o.dirOf(n)), n, o.Seed)
+	}
 	return fmt.Sprintf("%s/%s/f%08d", folder, dirName(o.dirOf(n)), n)
 }
 

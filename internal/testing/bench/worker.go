@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ type worker struct {
 	on, from  string // the run's folder under the worker's two mounts
 	want, got []byte
 	took      map[string][]time.Duration // by kind of call
+	opening   time.Duration              // how long the latest check took to open its file
 }
 
 func newWorker(o *Options, i int) *worker {
@@ -52,8 +54,22 @@ func (w *worker) writeAndRename(path string, n int) error {
 	return os.Rename(path+".tmp", path)
 }
 
+// save saves file number n under a folder, in the way that the options ask for.
+func (w *worker) save(folder string, n int) error {
+	if w.Publish {
+		return w.writeAndRename(w.path(folder, n), n)
+	}
+	return w.write(w.path(folder, n), n)
+}
+
 func (w *worker) create(path string, n, flag int) error {
-	fd, err := open(path, syscall.O_WRONLY|syscall.O_CREAT|flag)
+	flag |= syscall.O_WRONLY | syscall.O_CREAT
+	fd, err := open(path, flag)
+	if w.Tree != nil && errors.Is(err, syscall.ENOENT) { // the first file of its directory
+		if err = os.MkdirAll(filepath.Dir(path), 0o755); err == nil {
+			fd, err = open(path, flag)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -71,7 +87,10 @@ func (w *worker) create(path string, n, flag int) error {
 // fill writes bytes from..to of file number n.
 func (w *worker) fill(fd, n, from, to int) error {
 	for from < to {
-		data := w.generate(w.want, n, from, min(to-from, len(w.got)))
+		data, err := w.contents(n, from, min(to-from, len(w.got)))
+		if err != nil {
+			return err
+		}
 		wrote, err := uninterrupted(func() (int, error) { return syscall.Write(fd, data) })
 		if err != nil {
 			return err
@@ -81,10 +100,19 @@ func (w *worker) fill(fd, n, from, to int) error {
 	return nil
 }
 
+// contents returns length bytes of file number n from offset at, in the worker's buffer.
+func (w *worker) contents(n, at, length int) ([]byte, error) {
+	if w.Tree != nil {
+		return w.want[:length], w.Tree.read(w.want[:length], n, at)
+	}
+	return w.generate(w.want, n, at, length), nil
+}
+
 // check fails unless path holds exactly the first size bytes of file number n.
 func (w *worker) check(path string, n, size int) error {
+	began := time.Now()
 	fd, err := open(path, syscall.O_RDONLY)
-	if err != nil {
+	if w.opening = time.Since(began); err != nil {
 		return err
 	}
 	defer syscall.Close(fd)
@@ -97,7 +125,12 @@ func (w *worker) check(path string, n, size int) error {
 			return nil
 		case got == 0:
 			return fmt.Errorf("%w: %s ends at %d, not %d", ErrWrongAnswer, path, at, size)
-		case !bytes.Equal(w.got[:got], w.generate(w.want, n, at, got)):
+		case at+got > size:
+			return fmt.Errorf("%w: %s goes on after %d bytes", ErrWrongAnswer, path, size)
+		}
+		if want, err := w.contents(n, at, got); err != nil {
+			return err
+		} else if !bytes.Equal(w.got[:got], want) {
 			return fmt.Errorf("%w: %s differs in bytes %d to %d", ErrWrongAnswer, path, at, at+got)
 		}
 		at += got

@@ -65,11 +65,7 @@ func (r *run) save(ctx context.Context) error {
 			}
 		}
 		defer w.since("save", due)
-		path := r.path(r.owner(r.dirOf(n), w.on), n)
-		if r.Publish {
-			return w.writeAndRename(path, n)
-		}
-		return w.write(path, n)
+		return w.save(r.owner(r.dirOf(n), w.on), n)
 	})
 	if err != nil {
 		return err

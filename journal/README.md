@@ -317,3 +317,6 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [441. Five attempts at the mount](441-five-attempts-at-the-mount.md). Each cured its own test, and broke another promise or only moved the bug.
 - [442. A check of changed tests](442-a-check-of-changed-tests.md). Two changes eased their tests.
 - [443. What the last fixes cost](443-what-the-last-fixes-cost.md).
+- [450. Where the time goes in 0.4.0](450-where-the-time-goes-in-0.4.0.md). The main job on 41 machines.
+- [451. The tool for the main job](451-the-tool-for-the-main-job.md).
+- [452. What users meet](452-what-users-meet.md). Permission checks, default TCP and pauses.

@@ -46,7 +46,7 @@ func rootCommand(a *app) *cobra.Command {
 	flags.StringVar(&a.site, "site", os.Getenv("TWINFS_SITE"), "the site that this client is at or prefers (or set TWINFS_SITE)")
 	flags.StringVar(&a.credential, "credential", os.Getenv("TWINFS_CREDENTIAL"), "a client's credential, by name or path (or set TWINFS_CREDENTIAL)")
 	flags.StringVar(&a.twinfs, "twinfs", "", "the `program` that runs new grids (otherwise the twinfs beside this, or one built from the source here)")
-	root.AddCommand(checkCommand(a), benchCommand(a), figuresCommand(a), loadCommand(a), watchCommand(a), isolationCommand(a), issuerCommand(a))
+	root.AddCommand(checkCommand(a), jobCommand(a), benchCommand(a), figuresCommand(a), loadCommand(a), watchCommand(a), isolationCommand(a), issuerCommand(a))
 	return root
 }
 

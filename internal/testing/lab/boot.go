@@ -116,7 +116,7 @@ func (l *lab) answers(ctx context.Context, p *process) error {
 		return conn.Close()
 	}
 	if p.mountPoint != "" {
-		if !mounted(p.mountPoint) {
+		if !Mounted(p.mountPoint) {
 			return errors.New("it has not mounted yet")
 		}
 		return nil

@@ -56,7 +56,8 @@ func mountPoints() []string {
 	return points
 }
 
-func mounted(point string) bool { return slices.Contains(mountPoints(), point) }
+// Mounted reports whether a FUSE file system is mounted at a path, as the kernel spells that.
+func Mounted(point string) bool { return slices.Contains(mountPoints(), point) }
 
 // detach removes a mount even if it is dead or in use.
 func detach(point string) error {
@@ -67,7 +68,7 @@ func detach(point string) error {
 			err = errors.New(string(bytes.TrimSpace(output)))
 		}
 	}
-	if err != nil && mounted(point) {
+	if err != nil && Mounted(point) {
 		return fmt.Errorf("cannot unmount %s: %w", point, err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -56,6 +57,8 @@ func openFolder(t *testing.T) string {
 
 // run runs `twinfs-test job`, and returns what it printed and what it said on the side.
 func run(t *testing.T, args ...string) (output []byte, said string, err error) {
+	runtime.LockOSThread() // Pdeathsig follows the thread
+	defer runtime.UnlockOSThread()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(t.Context(), gridtest.Tools(t), append([]string{"job"}, args...)...)
 	cmd.Stderr, cmd.SysProcAttr = &stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
@@ -80,6 +83,8 @@ func runWhole(t *testing.T, args ...string) (rows []job.Row, said string) {
 }
 
 func TestATreeAndLargeFilesOutliveEachSite(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
 	tree, treeBytes := makeTree(t)
 	rows, said := runWhole(t, tree, "--mounts=2", "--large=2MiB")
 	if !strings.Contains(said, "with the credential harwell") || strings.Contains(said, "as uid 0 ") {
@@ -104,6 +109,8 @@ func TestATreeAndLargeFilesOutliveEachSite(t *testing.T) {
 
 // The bounds are from below, so a slow machine cannot break them.
 func TestRealPacketsAreDelayedAndStartSlowlyAfterAPause(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
 	gridtest.Need(t, "ip")
 	if tun, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0); err != nil || tun.Close() != nil || os.Geteuid() != 0 {
 		gridtest.Skip(t, "it needs root and /dev/net/tun: %v", err)
@@ -117,6 +124,7 @@ func TestRealPacketsAreDelayedAndStartSlowlyAfterAPause(t *testing.T) {
 }
 
 func TestAWrongOrMissingFileIsCaught(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t)
 	tree, _ := makeTree(t)
 	results := t.TempDir()
@@ -159,6 +167,7 @@ func flipLastBit(t *testing.T, path string) {
 }
 
 func TestBadInputStartsNothing(t *testing.T) {
+	t.Parallel()
 	tree, _ := makeTree(t)
 	dir := t.TempDir()
 	for want, args := range map[string][]string{

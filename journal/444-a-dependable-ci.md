@@ -1,0 +1,1 @@
+# 444. A dependable CI

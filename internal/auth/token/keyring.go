@@ -45,6 +45,7 @@ type keyring struct {
 type discovered struct {
 	keys  oidc.KeySet // which fetches them when a token first needs them
 	until time.Time
+	anew  func() oidc.KeySet
 }
 
 // errSpared is why the issuer was not asked.
@@ -138,8 +139,11 @@ func (c *signatureCheck) VerifySignature(ctx context.Context, raw string) ([]byt
 		c.fetched.CompareAndSwap(last, newest)
 		return payload, err
 	}
-	if last != nil && last.keys != newest.keys {
-		c.discovered.CompareAndSwap(newest, &discovered{last.keys, time.Now().Add(time.Minute)})
+	if last == nil {
+		// go-oidc reports a fetch before it forgets it, so this set could give the next token the same failure.
+		c.discovered.CompareAndSwap(newest, &discovered{newest.anew(), newest.until, newest.anew})
+	} else if last.keys != newest.keys {
+		c.discovered.CompareAndSwap(newest, &discovered{last.keys, time.Now().Add(time.Minute), last.anew})
 		payload, err = last.keys.VerifySignature(ctx, raw)
 	}
 	if errors.Unwrap(err) != nil && (last == nil || !errors.Is(err, errSpared)) {
@@ -159,9 +163,10 @@ func (k *keyring) discover() (any, error) {
 		err = provider.Claims(&places)
 	}
 	if err == nil {
-		k.discovered.Store(&discovered{oidc.NewRemoteKeySet(ctx, places.Keys), time.Now().Add(keyLife)})
+		anew := func() oidc.KeySet { return oidc.NewRemoteKeySet(ctx, places.Keys) }
+		k.discovered.Store(&discovered{anew(), time.Now().Add(keyLife), anew})
 	} else if old := k.discovered.Load(); old != nil {
-		k.discovered.Store(&discovered{old.keys, time.Now().Add(time.Minute)})
+		k.discovered.Store(&discovered{old.keys, time.Now().Add(time.Minute), old.anew})
 		err = nil
 	}
 	return nil, err

@@ -26,3 +26,20 @@ func TestD8KeysThatCannotBeFetchedRefuseNoToken(t *testing.T) {
 		t.Errorf("when they are due to be fetched again: %v", err)
 	}
 }
+
+// The window is a few microseconds wide, so it takes many tries to meet it.
+func TestX4482AFetchThatHasFailedDecidesNoLaterToken(t *testing.T) {
+	issuer := testissuer.Start(t, time.Hour)
+	good := issuer.Token(nil)
+	for try := range 3000 {
+		k := newKeyring(issuer.URL, nil)
+		issuer.OnlyDiscovery.Store(true)
+		if _, err := k.verify(t.Context(), good); !errors.Is(err, wire.Unreachable) {
+			t.Fatalf("with no keys yet: %v", err)
+		}
+		issuer.OnlyDiscovery.Store(false)
+		if _, err := k.verify(t.Context(), good); err != nil {
+			t.Fatalf("try %d, once they are back: %v", try, err)
+		}
+	}
+}

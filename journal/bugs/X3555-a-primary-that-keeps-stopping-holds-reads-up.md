@@ -6,3 +6,5 @@
 - **Cause:** not traced. That entry says that a server which is dropped for silence before its limp is known rejoins, and must be found slow again.
 - **Open.** No fix was tried. On four cores with little else to do, the test passed once: the longest read took 2.5 s, and none was flagged.
 - **Test:** `TestX3555...` in `test`.
+- **Seen again** in the fault `meta-stutters`, on overloaded cores: stops of 2.0 and 2.2 s, 0.7 s apart, had five reads flagged. It was guessed that the woken server wins its office back and stops again.
+  The simulation of the protocols says not: over 121 pairs of stop and gap, the standby won every election, and served within 3.2 s.

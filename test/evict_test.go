@@ -52,6 +52,7 @@ func collapseAHolderTo(t *testing.T, g *gridtest.Grid, changes int, bytesASecond
 		for began := time.Now(); time.Since(began) < time.Second; { // which makes room for a backlog
 			succeed(t, errors.Join(os.Symlink(target, h.dir+"/first"), unix.Unlink(h.dir+"/first")))
 		}
+		succeed(t, h.sync()) // or what is left of those would lengthen the backlog, by any amount
 		h.collapsed.Store(true)
 		mend := time.AfterFunc(5*time.Second, func() { h.collapsed.Store(false) })
 		for h.answered = 0; h.answered < changes; h.answered++ {

@@ -33,3 +33,27 @@ No bug was found in the three scripts. The search's `findings` was tried on made
 ## The product
 These were only read, also for what 0.3.0 would make of them. No format changes, and an old index's count is merely too high.
 X4480 leaves one case: `status/report.go` makes only a store that is up unknown, so an unheard one that is draining still shows as draining.
+
+## A second check: 18e2bee4, 50d54d62 and b4f79618
+Again by a model that had not written them, through build overlays, on four shared cores. Nothing was fixed.
+
+**The `EBUSY` in `TestX4401...` was the test's fault.** The bytes that the relay still had to carry after the set-up were counted. Four changes are 17 kB.
+Without the new sync, seven runs of ten left that, and three left 21, 25 and 46 kB. None left a minute's worth, so the warm-up was slowed to 1 MiB/s, which the mount outruns.
+The waiter then got `EBUSY` after 60 s, and all four changes arrived once the path was mended. The path carried 102 kB, with that minute's other traffic. With the sync, the waiter saw all four after 19 s.
+A mount may always answer 96 KiB, which takes 96 s on this path. So it kept its bound and its promise, and the refusal is the runbook's.
+
+| test, run once each way | changes | unsent after the set-up | as it is | with its bug |
+|---|--:|--:|---|---|
+| `TestX4401...` | 4 | 17 kB | passed | failed: 0 of 4, and `EIO` |
+| `TestX162AWaiter...` | 20 | 83 kB | passed | failed: 0 of 20, and `EIO` |
+| `TestX1780...` | 24 | 99 kB | passed | failed: not drained in a minute |
+| `TestX162AHolder...`, `TestX164...` | 40 | 165 kB | passed | not run |
+
+The sizes are from a separate run of the set-up. 18e2bee4 cites X4484, which has no file yet.
+
+**50d54d62 opens no way in, by reading, but adds a passing refusal.** go-oidc reports a caller that gives up as a failed fetch. So until keys have first arrived, such a caller now discards a fetch that succeeds, and spends one of the issuer's ten requests.
+After 12 cancelled calls a good token got "out of reach" from a healthy issuer, three times of three, and before the commit never. A second later it was accepted.
+By reading, callers that keep hanging up could prolong that, and X4482's "costs no request" does not hold for them. Replacing the set only if the caller's context is live should mend it.
+
+**b4f79618 vouches for nothing new, but forgets that the store drains.** `saves.go` counts an unknown store as one that might take saves.
+In a made-up status with one site's stores all draining and unheard, saves went from `wait` to `unknown`, and the advice to undrain or go on alone was gone. That lasts until they are heard or counted as down. The commit has no test.

@@ -139,10 +139,10 @@ func (c *signatureCheck) VerifySignature(ctx context.Context, raw string) ([]byt
 		c.fetched.CompareAndSwap(last, newest)
 		return payload, err
 	}
-	if last == nil {
+	if last == nil && ctx.Err() == nil {
 		// go-oidc reports a fetch before it forgets it, so this set could give the next token the same failure.
 		c.discovered.CompareAndSwap(newest, &discovered{newest.anew(), newest.until, newest.anew})
-	} else if last.keys != newest.keys {
+	} else if last != nil && last.keys != newest.keys {
 		c.discovered.CompareAndSwap(newest, &discovered{last.keys, time.Now().Add(time.Minute), last.anew})
 		payload, err = last.keys.VerifySignature(ctx, raw)
 	}

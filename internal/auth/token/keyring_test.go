@@ -1,6 +1,7 @@
 package token
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -41,5 +42,18 @@ func TestX4482AFetchThatHasFailedDecidesNoLaterToken(t *testing.T) {
 		if _, err := k.verify(t.Context(), good); err != nil {
 			t.Fatalf("try %d, once they are back: %v", try, err)
 		}
+	}
+}
+
+func TestX4482CallersThatHangUpDoNotUseUpTheFetches(t *testing.T) {
+	issuer := testissuer.Start(t, time.Hour)
+	k, good := newKeyring(issuer.URL, nil), issuer.Token(nil)
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	for range 3 * k.limiter.Burst() {
+		_, _ = k.verify(gone, good) // it fails unless the keys have arrived
+	}
+	if _, err := k.verify(t.Context(), good); err != nil {
+		t.Error(err)
 	}
 }

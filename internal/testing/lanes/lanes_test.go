@@ -59,7 +59,7 @@ func TestLongJobsStartFirstAndCheapOnesAreChosenFirst(t *testing.T) {
 	times := Times{long("WideLong"): 100 * time.Second, long("Longest"): 300 * time.Second, long("WideBrief"): 5 * time.Second, long("Brief"): 10 * time.Second}
 	jobs := []Job{long("New"), long("Brief"), long("WideBrief"), long("Longest"), long("WideLong")}
 	for budget, want := range map[time.Duration][]Job{
-		time.Second:      {},
+		time.Millisecond: {},
 		22 * time.Second: {long("New"), long("Brief")},
 		time.Hour:        {long("New"), long("Brief"), long("WideBrief")},
 	} {

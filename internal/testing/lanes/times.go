@@ -13,8 +13,10 @@ import (
 // Times has how long jobs took in an earlier run. It only orders and chooses them, so it may be out of date.
 type Times map[Job]time.Duration
 
-// A job that Times lacks is taken to be this quick, and one that is quicker than twice this is left out of it.
-const usualTime = time.Second
+const (
+	leastListed = 2 * time.Second        // quicker jobs are left out
+	usualTime   = 150 * time.Millisecond // the mean of those
+)
 
 // ParseTimes reads what String writes.
 func ParseTimes(text string) (Times, error) {
@@ -34,7 +36,7 @@ func (t Times) String() string {
 	var text strings.Builder
 	text.WriteString("# The seconds that each job took, unless it was quick. Written by twinfs-lanes -update.\n")
 	for _, job := range slices.SortedFunc(maps.Keys(t), func(a, b Job) int { return strings.Compare(a.String(), b.String()) }) {
-		if t[job] >= 2*usualTime {
+		if t[job] >= leastListed {
 			fmt.Fprintln(&text, job, int(t[job].Round(time.Second).Seconds()))
 		}
 	}

@@ -47,3 +47,8 @@ So did the new command through an old mount. With no mount, it restored all four
 | six tests of upgrades from 0.3.0, on 3600ea48 | all pass, and none skips |
 
 These ran on four cores of a machine whose load average reached 300, so the times say little. One matters: `internal/client/files` took 437 s of the 600 that `go test` allows a package.
+
+## The release as it landed
+*2027-01-10.* The commit described above did not pass CI. The release is that work, with X4400 to X4403, X4480 and X4482 fixed, behind [the new CI](444-a-dependable-ci.md).
+With their commits added to the table of releases for one run, the disks of 39cf0818 and 672658a4 also opened whole. A running grid of 672658a4 was not upgraded node by node.
+`twinfs-test job` ran as the README has it: a source tree and 1 GiB of large files were saved while a site was killed, no save failed, and every byte read back right.

@@ -48,6 +48,15 @@ Of 4,721 jobs, 4,426 passed and one failed: [X4484](bugs/X4484-a-test-leaves-a-l
 Jobs held 96% of the cores' time, so a better order can gain under two minutes. What is left is narrower lanes, since jobs used 42%: four cores for the differential test would save about a minute, and so would one for tests with no clock.
 That trades against the margin that lanes are for, and one run is too few to judge it. `go test ./...` waits four of its five minutes for `client/files`, whose tests are not parallel.
 
+After that run, X4484's test and a slip in X4482's fix were mended. The linters, the 32 seeds and the 409 jobs that those touch then passed.
+
+The other two scripts were each run once, on eight cores:
+
+| script | took | outcome |
+|---|--:|---|
+| `.ci/check`, after X4484's change | 12 minutes | 943 cheap tests, five changed ones ten times each and once starved: all passed. It then counted a quick test as a second, and so used one of its four minutes for them. |
+| `.ci/hunt` | 26 minutes, for 15 of starting new work | 42 new seeds, the protocols' seeds, every fuzzer and 350 overloaded jobs: no finding. Building, and waiting for the last long tests, took the rest. |
+
 ## What the first runs in lanes found
 They ran while builds and simulations kept 24 of the same cores full, at loads of up to 210. So they were a search, and not a gate. Of 4,400 jobs, eleven failed.
 

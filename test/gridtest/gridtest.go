@@ -175,3 +175,22 @@ func Eventually(t testing.TB, what string, check func() error) {
 		time.Sleep(50 * time.Millisecond)
 	}
 }
+
+// LocalDisk returns a folder that any user can reach, on the file system that a mount is compared with.
+// TMPDIR will not do. It may be a tmpfs, which differs from ext4: removing an ACL can clear its setgid bit.
+func LocalDisk(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("/var/tmp", "twinfs-local-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := os.Chmod(dir, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}

@@ -151,7 +151,7 @@ func compareWithALocalDisk(t *testing.T, wide bool) {
 	if gridtest.Long(t); os.Geteuid() != 0 {
 		gridtest.Skip(t, "only root can change owners")
 	}
-	c, local := newChecker(t), t.TempDir()
+	c, local := newChecker(t), gridtest.LocalDisk(t)
 	if wide {
 		c.widen()
 	}

@@ -128,12 +128,12 @@ func TestRightsAreAsOnALocalDisk(t *testing.T) {
 		gridtest.Skip(t, "only root can act as several users")
 	}
 	shareTheMachine(t)
-	local := t.TempDir()
+	local := gridtest.LocalDisk(t)
 	if err := unix.Setxattr(local, accessACL, anyACL(), 0); err != nil {
-		gridtest.Skip(t, "it needs ACLs in TMPDIR: %v", err)
+		gridtest.Skip(t, "it needs ACLs on the local disk: %v", err)
 	}
 	c := newChecker(t)
-	c.must(errors.Join(unix.Removexattr(local, accessACL), os.Chmod(local, 0o755), os.Chmod(filepath.Dir(local), 0o755)))
+	c.must(errors.Join(unix.Removexattr(local, accessACL), os.Chmod(local, 0o755), os.Chmod(filepath.Dir(c.Dir), 0o755)))
 	for range 32 {
 		c.load.Go(func() {
 			runtime.LockOSThread() // and the thread ends with the goroutine
@@ -192,6 +192,30 @@ func TestWritePermissionAloneAllowsADirectorysAttributesToChange(t *testing.T) {
 		defer person{}.become()
 		if err := errors.Join(unix.Setxattr(dir, "user.a", []byte("x"), 0), unix.Removexattr(dir, "user.a")); err != nil {
 			t.Error(err)
+		}
+	})
+	c.load.Wait()
+}
+
+// ext4 keeps the bit, and tmpfs clears it. The random acts meet this about once in 30,000.
+func TestX4530AnOwnerOutsideTheGroupWhoRemovesAnACLKeepsTheSetgidBit(t *testing.T) {
+	if gridtest.Long(t); os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can act as several users")
+	}
+	c := newChecker(t)
+	c.must(os.Chmod(filepath.Dir(c.Dir), 0o755))
+	c.load.Go(func() {
+		runtime.LockOSThread() // and the thread ends with the goroutine
+		for _, top := range []string{gridtest.LocalDisk(t), c.Mount(south)} {
+			dir := top + "/d"
+			err := errors.Join(os.Mkdir(dir, 0), os.Chown(dir, 3001, 0), unix.Setxattr(dir, accessACL, anyACL(), 0), unix.Chmod(dir, 0o2775))
+			person{3001, 3001}.become()
+			err = errors.Join(err, unix.Removexattr(dir, accessACL))
+			person{}.become()
+			var got unix.Stat_t
+			if err = errors.Join(err, unix.Stat(dir, &got)); err != nil || got.Mode&0o7777 != 0o2775 {
+				t.Errorf("%s has mode %o, not 2775: %v", dir, got.Mode&0o7777, err)
+			}
 		}
 	})
 	c.load.Wait()

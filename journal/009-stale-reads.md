@@ -24,10 +24,10 @@ records.
 updates from that. A lock taken on a descriptor that had seen the cut save read it again, as current. And `If-Match` with its ETag replaced the
 different save of the same number. Now a view drops what a stale server showed at its next current answer, and a flagged version matches nothing.
 The same review found that `twinfs cp` could remove a tree that a flagged listing had called a link, and that a listing lost its flag when the cut healed.
-[test/staleanswers_test.go](../test/staleanswers_test.go) holds all four.
+[test/partitions/staleanswers_test.go](../test/partitions/staleanswers_test.go) holds all four.
 
 A forced promotion or a restore used numbers again too, and there nothing was flagged. A mount that held such a file open
-[gave the lost save](../test/forced_promotion_test.go) to every later open, and a lost version matched a new save. A first fix had the view notice a lower layout
+[gave the lost save](../test/recovery/forced_promotion_test.go) to every later open, and a lost version matched a new save. A first fix had the view notice a lower layout
 version, which left the versions wrong. Instead, the generations of older files now jump, as sessions and inodes already did. It costs one key's
 look-up for each save that is not a creation.
 

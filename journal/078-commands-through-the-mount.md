@@ -4,7 +4,7 @@
 
 A centre's users have no credential; the mount has one for them all. `twinfs quota` told them to copy the administrator's. The same review found
 that root's mount with Ada's credential made every local user Ada, that all unmapped users shared the files of `nobody` in a root directory of mode
-1777, and that any local user could fetch a mount's profiles. The choices below were reasoned, not measured; `test/closed_test.go` holds them.
+1777, and that any local user could fetch a mount's profiles. The choices below were reasoned, not measured; `test/commands/through_the_mount_test.go` holds them.
 
 ## How a command reaches the grid
 

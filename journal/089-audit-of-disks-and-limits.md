@@ -43,7 +43,7 @@ Each was compared with what it replaced.
 | the simulation's import keeps the receiver's own full disk | as strict: the model was wrong |
 | the pattern for crashes in logs | as strict: every caught panic is logged in words that it matches |
 | the sessions' manager | had lost its look at an unreported session after `session_timeout`; restored |
-| `test/longcut`, `test/damage_test.go` | new, and unchanged since |
+| `test/longcut`, `test/disks/damage_test.go` | new, and unchanged since |
 | the database's harm to any file | stricter. It must now really compare a checkpoint, and no longer trips over a table that has just been begun |
 | a minute for each of an attacker's exchanges | weaker, and it hid a real stall. It had already been put back |
 | a truncation as a change of its own | allows only what a local disk does |

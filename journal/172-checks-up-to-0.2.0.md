@@ -13,7 +13,7 @@ Tests are in [test/](../test), or in [internal/testing/sim](../internal/testing/
 | 4. Single-site saves need the witness, and are marked | `TestEitherSiteDies`, `TestASiteIsDownAndAStoreAtTheOtherIsWiped`, `TestSingleSiteFilesAreCopiedWhenTheSiteReturns`, `TestASaveThatStraddlesASitesDropIsMarkedSingleSite`, and *sim* `TestASiteCanTakeOverFromTheMomentThatItCountsAsUp` |
 | 5. Closed files can be read from any site that is up | `TestASiteAndTheWitnessAreBothDown`, `TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas`, `TestCommandsFlagOrRefuseAnswersAtACutOffSite`, `TestAChangeThatOutlastsACutGoesToTheFileThatNowHasTheName`, `TestAStaleLinkOrDescriptorLeadsNoChangeAstray` |
 
-Each row of [the table of faults](../docs/promises.md#what-happens-when) is a test in [test/faults_test.go](../test/faults_test.go), on real processes and mounts under load.
+Each row of [the table of faults](../docs/promises.md#what-happens-when) is a test in [test/failover/faults_test.go](../test/failover/faults_test.go), on real processes and mounts under load.
 No test asserts its times.
 
 | fault | `twinfs-test check --faults` |

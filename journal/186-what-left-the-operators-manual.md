@@ -28,7 +28,7 @@ These run on `twinfs up`, with `twinfs lab` before each command.
 - **The lease holder dies before the other site has all contents.** `kill southmere`, save 30 MB, `link --mbit 5`, `start southmere`, wait for `two-site`, `kill northgate`.
 - **Every machine loses power.** `kill northgate southmere witness`, and `start` them. A kill keeps unsynced writes, so it is the milder case.
 - **Loss, a full link, busy processors or a stepped clock.** `link --loss 1 --mbit 50`, and save a large file.
-- **Upgrading or restarting every server.** `install PROGRAM NAME`, `stop NAME`, `start NAME`. [A test](../test/upgrade_test.go) does so for every node, from the last release and under load.
+- **Upgrading or restarting every server.** `install PROGRAM NAME`, `stop NAME`, `start NAME`. [A test](../test/upgrades/upgrade_test.go) does so for every node, from the last release and under load.
 
 ## Past measurements
 
@@ -109,7 +109,7 @@ The code is `stores.go`, `inventory.go` and `deletion.go` in `internal/meta/cata
 ### Twelve ways to lose data (repair.md)
 
 These are drawn from bugs that Gfarm's release notes record. Each has a whole-grid test named `TestScenarioN...` in
-[test/scenarios_test.go](../test/scenarios_test.go): `TWINFS_TEST_LONG=1 go test ./test -run Scenario`.
+[test/failover/scenarios_test.go](../test/failover/scenarios_test.go): `TWINFS_TEST_LONG=1 go test ./test/failover -run Scenario`.
 
 | N | what is done | what must hold | see also |
 |--:|---|---|---|

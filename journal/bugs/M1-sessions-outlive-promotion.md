@@ -8,6 +8,6 @@
 
 **Fix.** The first record after a forced promotion ends every session, as a restore does (`namespace.RecoverFromForce`).
 
-**Tests.** `TestM1...` in `test/promotion_sessions_test.go`.
+**Tests.** `TestM1...` in `test/recovery/promotion_sessions_test.go`.
 
 **Cost.** At a forced promotion every client loses its locks, its deleted open files and its large unsaved writes, as after ten minutes of silence.

@@ -9,6 +9,6 @@
 **Fix.** A primary whose commits are stuck is no longer current to clients, and grants no read leases (`Availability.Stuck`). The ordinary flagged path then serves.
 It does not resign: that would turn a few seconds of a busy disk into an election on that same disk.
 
-**Tests.** `TestM2...` in `test/stalled_commit_test.go`.
+**Tests.** `TestM2...` in `test/failover/stalled_commit_test.go`.
 
 **Cost.** While commits are stuck, all reads are flagged, and not only those that depend on the pending change.

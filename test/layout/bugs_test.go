@@ -40,14 +40,16 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 }
 
 // CI runs each bug's test in a process of its own, so only `go test ./...` would notice
-// if together they passed Go's time limit for a package.
+// if together they passed Go's time limit for a package. The limit is for the sum over
+// packages, because each one's clock runs while it waits for the others' grids.
 func TestX880FewOfTheBugsWholeGridTestsAreShort(t *testing.T) {
 	const most = 12
+	uncounted := []string{"test/access", "test/attack", "test/s3"}
 	var short []string
 	ofBug := regexp.MustCompile(`(?ms)^func (Test[A-Z][0-9]+[A-Z]\w*)\(.*?^}`)
 	marked := regexp.MustCompile(`gridtest\.Long\(|knownbug\.Open\(`)
 	for name, text := range files(t, "_test.go") {
-		if dir := path.Dir(name); dir != "test" && dir != "test/posix" {
+		if !strings.HasPrefix(name, "test/") || slices.Contains(uncounted, path.Dir(name)) {
 			continue
 		}
 		for _, test := range ofBug.FindAllStringSubmatch(text, -1) {

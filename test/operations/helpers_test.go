@@ -1,0 +1,10 @@
+package operations
+
+import "github.com/twinfs/twinfs/test/gridtest"
+
+var (
+	inMode       = gridtest.InMode
+	noise        = gridtest.Noise
+	succeed      = gridtest.Succeed
+	writeInPlace = gridtest.WriteInPlace
+)

@@ -1,0 +1,11 @@
+package saves
+
+import "github.com/twinfs/twinfs/test/gridtest"
+
+var (
+	inMode       = gridtest.InMode
+	noise        = gridtest.Noise
+	succeed      = gridtest.Succeed
+	wantRefusal  = gridtest.WantRefusal
+	writeInPlace = gridtest.WriteInPlace
+)

@@ -1,0 +1,9 @@
+package slow
+
+import "github.com/twinfs/twinfs/test/gridtest"
+
+var (
+	inMode  = gridtest.InMode
+	noise   = gridtest.Noise
+	succeed = gridtest.Succeed
+)

@@ -324,3 +324,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [451. The tool for the main job](451-the-tool-for-the-main-job.md).
 - [452. What users meet](452-what-users-meet.md). Permission checks, default TCP and pauses.
 - [500. Six series of patches that wait](500-six-series-that-wait.md). The next round's first steps, their order, and what must be judged.
+- [495. Tests by subject](495-tests-by-subject.md). Fourteen packages in place of one, and how to apply other patches on top.

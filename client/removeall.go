@@ -39,6 +39,14 @@ func (d *Dir) RemoveTree(ctx context.Context, name string, top *Info) error {
 	return d.removeAll(ctx, name, top)
 }
 
+// CheckWritable fails with syscall.EACCES unless the caller may make and remove names in d.
+func (d *Dir) CheckWritable(ctx context.Context) (err error) {
+	const writeAndSearch = 3
+	defer d.describe(ctx, &err, "access", ".")
+	_, err = d.toChange().read(ctx, &wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: d.ref, Mask: writeAndSearch}}})
+	return err
+}
+
 func (d *Dir) removeAll(ctx context.Context, name string, only *Info) error {
 	dir, last, err := d.entry(ctx, name)
 	var top *place

@@ -224,23 +224,6 @@ func (x *exchange) pinEntry(entry *client.Info) (precondition, error) {
 	return precondition{version: entry.Version()}, err
 }
 
-// refuseIfSnapshots keeps a tree whole if its removal would stop at a project that has snapshots.
-func (x *exchange) refuseIfSnapshots(top string) error {
-	return x.eachBelow(top, func(in *client.Dir, entry *client.Info) error {
-		if !entry.IsDir() {
-			return nil
-		}
-		project, err := in.Snapshots(x.ctx, entry.Name())
-		switch {
-		case project != nil && len(project.Snapshots) > 0 && project.Path == path.Join(in.Path(), entry.Name()):
-			return refuse(http.StatusConflict, fmt.Sprintf("nothing was deleted: %q is a project with snapshots, which need its folder. You can delete what is in it", project.Path))
-		case err == nil && entry.Links() == 2: // it has no subdirectory
-			return fs.SkipDir
-		}
-		return err
-	})
-}
-
 // eachBelow visits what is at a path, and all below it that the user could be shown, down to the depth that a COPY takes.
 func (x *exchange) eachBelow(top string, visit func(in *client.Dir, entry *client.Info) error) error {
 	at, err := x.tree.Locate(x.ctx, top)
@@ -288,7 +271,7 @@ func (x *exchange) remove() error {
 	case info.IsDir() && version == (client.Version{}) && x.staleReads.WasFile(x.account.name, x.path):
 		return stalereads.ErrUnseen
 	case info.IsDir():
-		if err := cmp.Or(x.refuseIfFalselyEmpty(), x.refuseIfSnapshots(x.path), x.refuseIfUnseen()); err != nil {
+		if err := cmp.Or(x.refuseIfFalselyEmpty(), x.refuseIfSnapshots(x.path), x.refuseIfForbidden(x.path), x.refuseIfUnseen()); err != nil {
 			return err
 		}
 		if err = x.onTree(func() error { return x.grid.Recoverable().RemoveTree(x.ctx, x.path, info) }); errors.Is(err, client.ErrChanged) {

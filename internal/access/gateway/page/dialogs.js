@@ -62,8 +62,11 @@ function askToDelete(path, row) {
       try {
         await send("DELETE", path);
         if (path === here()) go(parentOf(path));
+      } catch (error) {
+        if (!row.dir || row.link || /nothing was deleted/i.test(error.message)) throw error;
+        throw new Error(error.message + " Part of what it had may be gone. Open the folder, or one in it, and “Deleted files” there lists what that has lost.", { cause: error });
       } finally {
-        refresh(); // part of a folder may be gone even so
+        refresh();
       }
     }));
 }

@@ -1,0 +1,53 @@
+package access
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"testing"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// What the file browser says of a change must be what the change does.
+
+func TestX4500AFolderStaysWholeIfPartOfItMayNotBeDeleted(t *testing.T) {
+	w, ada, _ := adasWorld(t)
+	ctx, bob := t.Context(), w.ClientOf("bob", gridtest.North)
+	const open = 0o777
+	for top, modes := range map[string][2]fs.FileMode{ // of mixed's parent, and of a directory in it
+		"/unwritable": {open, 0o755}, "/unreadable": {open, 0o733}, "/sticky": {open, open | fs.ModeSticky},
+		"/in-unwritable": {0o755, open}, "/in-sticky": {open | fs.ModeSticky, open},
+	} {
+		succeed(t, bob.MkdirAll(ctx, top+"/mixed/inner", open))
+		files := []string{top + "/mixed/a", top + "/mixed/inner/l", top + "/mixed/z"}
+		for _, name := range files {
+			succeed(t, bob.WriteFile(ctx, name, []byte(name), 0o644))
+		}
+		succeed(t, errors.Join(bob.Chmod(ctx, top+"/mixed/inner", modes[1]), bob.Chmod(ctx, top+"/mixed", open), bob.Chmod(ctx, top, modes[0])))
+		ada.want(403, "DELETE "+top+"/mixed", "")
+		for _, name := range files {
+			ada.holds(name, name)
+		}
+	}
+	if said := ada.want(403, "DELETE /unwritable/mixed", "").body; !strings.Contains(said, `nothing was deleted: you may not delete "/unwritable/mixed/inner"`) {
+		t.Errorf("it said %q", said)
+	}
+
+	succeed(t, errors.Join(bob.Remove(ctx, "/unwritable/mixed/inner/l"), bob.Remove(ctx, "/sticky/mixed/inner/l")))
+	ada.makes("/sticky/mixed/inner/own")
+	ada.want(204, "DELETE /unwritable/mixed", "")
+	job := w.bearer(t, w.issuer.Token(claims{"scope": "storage.read:/sticky/mixed storage.modify:/sticky/mixed"}))
+	job.want(204, "DELETE /sticky/mixed", "")
+}
+
+func TestX4500AFolderWhoseDeletionFailsSaysWhereItsFilesAre(t *testing.T) {
+	s := newSitting(t, "/ada/run/", "/ada/run/f")
+	s.opens("/ada")
+	s.click("Actions for run")
+	s.click("Delete")
+	s.sees("will be deleted")
+	s.w.Kill("northgate-gateway")
+	s.click("Delete")
+	s.sees("Part of what it had may be gone")
+}

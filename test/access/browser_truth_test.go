@@ -3,9 +3,12 @@ package access
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -50,4 +53,24 @@ func TestX4500AFolderWhoseDeletionFailsSaysWhereItsFilesAre(t *testing.T) {
 	s.w.Kill("northgate-gateway")
 	s.click("Delete")
 	s.sees("Part of what it had may be gone")
+}
+
+func TestX4501TheTopRestoreGivesTheFileThatWasDeletedLast(t *testing.T) {
+	s := newSitting(t, "/ada/f")
+	ctx, admin := t.Context(), s.w.Client(gridtest.North)
+	succeed(t, errors.Join(admin.SetTrash(ctx, "/ada", time.Hour), admin.CreateSnapshot(ctx, "/ada", "s", 0)))
+	s.web.want(204, "DELETE /ada/f", "")
+	s.web.want(201, "PUT /ada/f", "another")
+	s.web.want(204, "DELETE /ada/f", "")
+	s.web.want(200, "POST /ada/"+client.SnapshotsDir+"/s/f?do=restore-snapshot", "")
+	f, err := s.files.OpenFile(ctx, "/ada/f", os.O_WRONLY|os.O_APPEND, 0)
+	succeed(t, err)
+	_, err = f.Write([]byte(", and more"))
+	succeed(t, errors.Join(err, f.Close()))
+	s.web.want(204, "DELETE /ada/f", "")
+	s.opens("/ada")
+	s.click("Deleted files")
+	s.click("Restore")
+	s.sees("1 file")
+	s.web.holds("/ada/f", "/ada/f, and more")
 }

@@ -147,7 +147,9 @@ func (d *Directory) Earlier() []Earlier {
 			listed[contents{string(e.Name), e.Attr.GetIno(), e.Attr.GetGeneration()}] = true
 		}
 	}
-	return slices.DeleteFunc(d.labelled(), func(e Earlier) bool {
+	all := d.labelled()
+	slices.Reverse(all) // what a name has had twice is listed by the last time
+	all = slices.DeleteFunc(all, func(e Earlier) bool {
 		// What was overwritten under a name may be listed under no other.
 		if overwritten := e.Version == e.Until && e.Until > e.Entry.From; !lasting[e.Name()] && !overwritten {
 			return true
@@ -157,6 +159,8 @@ func (d *Directory) Earlier() []Earlier {
 		listed[same] = true
 		return twice || e.Version != 0 && e.Attr.Size == 0
 	})
+	slices.Reverse(all)
+	return all
 }
 
 // labelled returns all that has a label. Of those that ended in the same millisecond, that is the one which lasted.
@@ -183,7 +187,8 @@ func (d *Directory) labelled() (all []Earlier) {
 				all = append(all, earlier)
 			}
 		}
-		if e.Until != 0 && (e.Saved <= e.Until || e.Removed && e.Attr.Nlink == 0) {
+		// A deleted file may be written through a descriptor. But what it got after a restore belongs to a later entry.
+		if e.Until != 0 && (e.Saved <= e.Until || e.Removed && e.Attr.Nlink == 0 && e.Born <= e.Until) {
 			all = append(all, Earlier{File{e, e.Attr, 0}, max(e.From, e.Saved), e.Until, e.By})
 		}
 	}

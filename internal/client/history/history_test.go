@@ -39,3 +39,27 @@ func TestZ12ATimeThatWasSkippedShowsNoOtherContents(t *testing.T) {
 		}
 	}
 }
+
+func TestX4501AFileThatIsDeletedAgainIsListedByItsLastDeletion(t *testing.T) {
+	const s = int64(time.Second)
+	// File 1 is deleted at 2, and file 2 at 4. File 1 is restored at 5, and deleted again at 7.
+	for saved, want := range map[int64]string{s: "f@2=1 f@4=2 f@7=1 ", 6 * s: "f@4=2 f@7=1 "} {
+		entry := func(ino uint64, born, saved, from, until int64) *wire.HistoryEntry {
+			file := &wire.Attr{Ino: ino, Generation: 1, Mode: syscall.S_IFREG, Size: 1}
+			return &wire.HistoryEntry{Name: []byte("f"), From: from, Until: until, Born: born, Saved: saved, Attr: file, Removed: true}
+		}
+		d := &Directory{Entries: []*wire.HistoryEntry{entry(1, 5*s, saved, s, 2*s), entry(2, 3*s, 3*s, 3*s, 4*s), entry(1, 5*s, saved, 5*s, 7*s)}}
+		show := func(all []Earlier) (text string) {
+			for _, e := range all {
+				text += fmt.Sprintf("%s@%d=%d ", e.Name(), e.Until/s, e.Attr.Ino)
+			}
+			return text
+		}
+		if got := show(d.Earlier()); got != "f@4=2 f@7=1 " {
+			t.Errorf("saved at %d: the list is %s", saved/s, got)
+		}
+		if got := show(d.labelled()); got != want {
+			t.Errorf("saved at %d: the labels are %s, want %s", saved/s, got, want)
+		}
+	}
+}

@@ -74,3 +74,24 @@ func TestX4501TheTopRestoreGivesTheFileThatWasDeletedLast(t *testing.T) {
 	s.sees("1 file")
 	s.web.holds("/ada/f", "/ada/f, and more")
 }
+
+func TestX4503AQuestionAboutALinkSaysWhatWillBeReplaced(t *testing.T) {
+	s := newSitting(t, "/ada/latest", "/ada/runs/", "/ada/runs/seven")
+	s.web.want(204, "DELETE /ada/latest", "")
+	succeed(t, s.files.Symlink(t.Context(), "runs/seven", "/ada/latest"))
+	s.opens("/ada")
+	s.sees("latest")
+	s.uploads("latest", "new")
+	s.sees("symbolic link to /ada/runs/seven")
+	s.click("Replace")
+	s.sees("1 done")
+	s.web.holds("/ada/runs/seven", "new")
+
+	s.click("Deleted files")
+	s.click("Restore")
+	s.sees("A symbolic link has this name now")
+	s.click("Replace")
+	s.seesNo("name now")
+	s.web.holds("/ada/latest", "/ada/latest")
+	s.web.holds("/ada/runs/seven", "new")
+}

@@ -35,6 +35,7 @@ const (
 var actions = map[string]action{
 	"whoami":   {http.MethodGet, (*exchange).whoami, linksToo},
 	"list":     {http.MethodGet, (*exchange).listRows, linksToo},
+	"name":     {http.MethodGet, (*exchange).describeName, linksToo},
 	"describe": {http.MethodPost, (*exchange).describeRows, linksToo}, // only reads, but its names need a body
 	"download": {http.MethodGet, (*exchange).download, linksToo},
 	"versions": {http.MethodGet, (*exchange).listVersions, usersOnly},
@@ -95,7 +96,8 @@ type row struct {
 	// Name is escaped as in an address, since JSON cannot carry one that is not UTF-8.
 	Name     string   `json:"name"`
 	Dir      bool     `json:"dir,omitempty"`
-	Link     bool     `json:"link,omitempty"` // the name is a symbolic link
+	Link     bool     `json:"link,omitempty"`    // the name is a symbolic link
+	LeadsTo  string   `json:"leadsTo,omitempty"` // that link's end, escaped; only describeName says
 	Size     int64    `json:"size"`
 	Modified int64    `json:"modified"` // in milliseconds
 	ETag     string   `json:"etag,omitempty"`
@@ -121,6 +123,32 @@ func (x *exchange) listRows() error {
 		}
 		return x.reply(map[string]any{"self": rowOf(path.Base(x.path), l.self), "rows": rows, "stale": x.w.Header().Get(staleHeader) == "1"})
 	})
+}
+
+// describeName gives the row of one name, and lists nothing. Unlike a HEAD, it tells a symbolic link from what that leads to.
+func (x *exchange) describeName() error {
+	info, err := x.subject.Stat(x.ctx)
+	r := row{Name: url.PathEscape(path.Base(x.path))}
+	if err == nil {
+		r = rowOf(path.Base(x.path), info)
+	}
+	if x.link == nil { // or else no symbolic link is followed
+		entry, entryErr := x.grid.Lstat(x.ctx, x.path)
+		if entryErr != nil {
+			return entryErr
+		}
+		r.Link = entry.Type() == fs.ModeSymlink
+	}
+	if r.Link && err == nil {
+		var end string
+		end, err = x.follow(x.path)
+		r.LeadsTo = escapedPath(end)
+	}
+	if err != nil && (!r.Link || !leadsNowhere(err)) {
+		return err
+	}
+	r.Stale = r.Stale || x.sawStale()
+	return x.reply(r)
 }
 
 const (

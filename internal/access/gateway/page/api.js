@@ -90,6 +90,9 @@ const ask = async (path, action, query) => (await send("GET", addressFor(path, a
 
 const post = (path, action, query, body) => send("POST", addressFor(path, action, query), { body });
 
+// whatHas gives the row of what has a name now, or nothing.
+const whatHas = path => ask(path, "name").catch(error => { if (error.status !== 404) throw error; });
+
 const join = (dir, name) => (dir === "/" ? "" : dir) + "/" + name;
 
 const parentOf = path => path.slice(0, path.lastIndexOf("/")) || "/";

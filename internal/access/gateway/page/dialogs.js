@@ -139,19 +139,26 @@ function whatIsKept({ trash, keepsVersions }) {
     : `This project keeps deleted and replaced files for ${time}, but not what a program overwrites in place.`;
 }
 
-// putBackIfFree reports whether it did. A HEAD sees neither a link that leads nowhere, nor what is saved after it.
+// putBackIfFree reports whether it did. Something may have been saved since the name was seen to be free.
 const putBackIfFree = putBack => putBack({ replace: "no" }).then(() => true, error => { if (error.status !== 412) throw error; });
 
-const somethingUnseen = () => el("p", "Something has this name now: a symbolic link, or what has just been saved.");
+// whatIsReplaced is for anything but a folder. It takes the answer of whatHas.
+function whatIsReplaced(now) {
+  if (!now) return el("p", "Something has this name now. It has only just been saved.");
+  if (now.link) return el("p", "A symbolic link has this name now. It will be replaced, but not what it leads to.");
+  return el("p", "A file has this name now. It was last changed ", dateOf(now.modified), ", and will become an earlier version.");
+}
+
+const isFolder = now => now?.dir && !now.link;
 
 // restore asks first if something has the name now.
 async function restore(dir, version) {
   const putBack = query => post(join(dir, version.label), "restore", query).finally(refresh); // part of a folder may be back even so
-  const now = await send("HEAD", join(dir, version.name)).catch(error => { if (error.status !== 404) throw error; });
+  const now = await whatHas(join(dir, version.name));
   if (!now && await putBackIfFree(putBack)) return;
-  if (version.dir || now && !now.headers.get("ETag")) throw new Error("Something else has that name now. Rename it first.");
+  if (version.dir || isFolder(now)) throw new Error("Something else has that name now. Rename it first.");
   const dialog = new Dialog("Replace ", shownName(version.name), "?");
   dialog.show(
-    now ? el("p", "A file has this name now. It was last changed ", dateOf(now.headers.get("Last-Modified")), ", and will become an earlier version.") : somethingUnseen(),
+    whatIsReplaced(now),
     dialog.choices(".primary", "Replace", () => putBack()));
 }

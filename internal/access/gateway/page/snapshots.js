@@ -59,12 +59,11 @@ async function restoreSnapshot(path, row) {
     if (left > 0) throw new Error(`Of the files and folders, ${restored.toLocaleString()} came back, but ${left.toLocaleString()} could not, nor anything in them. ${why[0] ?? ""}`);
     if (here().includes(snapshotsDir)) go(row.dir ? now : parentOf(now));
   };
-  const present = await send("HEAD", now).catch(error => { if (error.status !== 404) throw error; });
+  const present = await whatHas(now);
   if (!present && await putBackIfFree(putBack)) return;
   const dialog = new Dialog("Replace ", shownName(now.split("/").at(-1) || "/"), "?");
   dialog.show(
-    !present ? somethingUnseen() : present.headers.get("ETag")
-      ? el("p", "A file has this name now. It was last changed ", dateOf(present.headers.get("Last-Modified")), ".")
+    !isFolder(present) ? whatIsReplaced(present)
       : el("p", "This folder may have newer files. All that ", shownName(name), " has will be put back over them. Those that it lacks will stay."),
     el("p.hint", "What is replaced can be brought back, usually for seven days."),
     dialog.choices(".primary", "Replace", () => putBack()));

@@ -101,7 +101,11 @@ function upload(file, path, whenSaved) {
     const etag = old?.headers.get("ETag");
     if (old && !etag) throw new Error("A folder has that name.");
     if (etag && etag !== replacing) {
-      return transfer.set("failed", "warn", "A file with this name is already there. If replaced, it becomes an earlier version.", transfer.again("Replace", () => { replacing = etag; }));
+      const { leadsTo } = await whatHas(path) ?? {};
+      const question = leadsTo
+        ? `This name is a symbolic link to ${nameOf(leadsTo)}. That file would be replaced, and be among the earlier versions there.`
+        : "A file with this name is already there. If replaced, it becomes an earlier version.";
+      return transfer.set("failed", "warn", question, transfer.again("Replace", () => { replacing = etag; }));
     }
     const condition = etag ? { "If-Match": etag } : { "If-None-Match": "*" };
     const sites = await withLogin(() => put(transfer, file, path, { ...condition, "X-OC-Mtime": Math.floor(file.lastModified / 1000) })).catch(error => {

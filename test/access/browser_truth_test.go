@@ -95,3 +95,18 @@ func TestX4503AQuestionAboutALinkSaysWhatWillBeReplaced(t *testing.T) {
 	s.web.holds("/ada/latest", "/ada/latest")
 	s.web.holds("/ada/runs/seven", "new")
 }
+
+func TestX4504ARestoreSaysThatItWillMoveAFolderAside(t *testing.T) {
+	s := newSitting(t, "/ada/f")
+	ctx, admin := t.Context(), s.w.Client(gridtest.North)
+	succeed(t, errors.Join(admin.SetTrash(ctx, "/ada", time.Hour), admin.CreateSnapshot(ctx, "/ada", "s", 0)))
+	s.web.want(204, "DELETE /ada/f", "")
+	s.web.makes("/ada/f/", "/ada/f/inner")
+	s.opens("/ada/" + client.SnapshotsDir + "/s/f")
+	s.click("Restore")
+	s.sees("It will be moved aside")
+	s.seesNo("will stay")
+	s.click("Replace")
+	s.sees("f.before-restore-")
+	s.web.holds("/ada/f", "/ada/f")
+}

@@ -110,3 +110,28 @@ func TestX4504ARestoreSaysThatItWillMoveAFolderAside(t *testing.T) {
 	s.sees("f.before-restore-")
 	s.web.holds("/ada/f", "/ada/f")
 }
+
+func TestX4502ARestoreWarnsThatItMayEndALink(t *testing.T) {
+	s := newSitting(t, "/ada/f")
+	ctx, admin := t.Context(), s.w.Client(gridtest.North)
+	succeed(t, errors.Join(admin.SetTrash(ctx, "/ada", time.Hour), admin.CreateSnapshot(ctx, "/ada", "s", 0)))
+	s.web.want(204, "PUT /ada/f", "second")
+	asks := func(page string, clicks ...string) string {
+		s.opens(page)
+		for _, label := range clicks {
+			s.click(label)
+		}
+		s.sees("A file has this name now")
+		return s.ask("document.body.innerText")
+	}
+	for _, shared := range []bool{false, true} {
+		if shared {
+			s.web.want(200, "POST /ada/f?do=share&for=1h", "")
+		}
+		for _, page := range []string{asks("/ada/f", "Earlier versions", "Restore"), asks("/ada/"+client.SnapshotsDir+"/s/f", "Restore")} {
+			if strings.Contains(page, "shared by 1 link, which may stop working") != shared {
+				t.Errorf("that the file is shared is %v, and the page says %q", shared, page)
+			}
+		}
+	}
+}

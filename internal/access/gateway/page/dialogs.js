@@ -99,7 +99,7 @@ function askToShare(path, row) {
     await list();
   };
   dialog.show(
-    el("p.soft", `Anyone who has the link can read ${row.dir ? "all that you can in this folder, now or later" : "this file"}, without signing in. It stops working if you lose access, or if it is renamed.`),
+    el("p.soft", `Anyone who has the link can read ${row.dir ? "all that you can in this folder, now or later" : "this file"}, without signing in. It stops working if you lose access, or if it is renamed. A restore can end it too.`),
     el("p.buttons", lifetime, dialog.button(".primary", "Create link", create)), made, existing);
   dialog.run(list);
 }
@@ -149,6 +149,14 @@ function whatIsReplaced(now) {
   return el("p", "A file has this name now. It was last changed ", dateOf(now.modified), ", and will become an earlier version.");
 }
 
+// linksAtStake warns that a link belongs to the file that is replaced. A folder's files are not asked about.
+async function linksAtStake(path, now) {
+  if (!(login.me.linkDays > 0) || now?.link) return null;
+  const links = now && !now.dir && await ask(path, "links").then(answer => answer.links, () => null);
+  if (!links) return el("p.hint", "A link that shares what is replaced may stop working.");
+  return links.length > 0 && el("p.notice.warn", `It is shared by ${count(links.length, "link")}, which may stop working. If so, share it again afterwards.`);
+}
+
 const isFolder = now => now?.dir && !now.link;
 
 // restore asks first if something has the name now.
@@ -157,8 +165,8 @@ async function restore(dir, version) {
   const now = await whatHas(join(dir, version.name));
   if (!now && await putBackIfFree(putBack)) return;
   if (version.dir || isFolder(now)) throw new Error("Something else has that name now. Rename it first.");
-  const dialog = new Dialog("Replace ", shownName(version.name), "?");
+  const warning = await linksAtStake(join(dir, version.name), now), dialog = new Dialog("Replace ", shownName(version.name), "?");
   dialog.show(
-    whatIsReplaced(now),
+    whatIsReplaced(now), warning,
     dialog.choices(".primary", "Replace", () => putBack()));
 }

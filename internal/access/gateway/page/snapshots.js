@@ -61,12 +61,13 @@ async function restoreSnapshot(path, row) {
   };
   const present = await whatHas(now);
   if (!present && await putBackIfFree(putBack)) return;
-  const dialog = new Dialog("Replace ", shownName(now.split("/").at(-1) || "/"), "?");
+  const warning = await linksAtStake(now, present), dialog = new Dialog("Replace ", shownName(now.split("/").at(-1) || "/"), "?");
   dialog.show(
     !isFolder(present) ? whatIsReplaced(present)
       : !row.dir ? el("p", "A folder has this name now. It will be moved aside with all that is in it, and have “.before-restore” added to its name.")
       : el("p", "This folder may have newer files. All that ", shownName(name), " has will be put back over them. Those that it lacks will stay. ",
         "A folder that has taken the name of a file, or of a folder with other permissions, may be moved aside, and have “.before-restore” added to its name."),
+    warning,
     el("p.hint", "What is replaced can be brought back, usually for seven days."),
     dialog.choices(".primary", "Replace", () => putBack()));
 }

@@ -135,3 +135,18 @@ func TestX4502ARestoreWarnsThatItMayEndALink(t *testing.T) {
 		}
 	}
 }
+
+func TestX4505CancelIsNotOfferedOnceAChangeHasBeenSent(t *testing.T) {
+	s := newSitting(t, "/ada/f")
+	s.opens("/ada/f")
+	s.click("Delete")
+	s.sees("Cancel")
+	s.w.Pause("northgate-gateway")
+	s.click("Delete")
+	s.sees("Still waiting for the gateway")
+	if dialog := s.ask(`document.querySelector("dialog").innerText`); strings.Contains(dialog, "Cancel") || !strings.Contains(dialog, "goes on") {
+		t.Errorf("the dialog says %q", dialog)
+	}
+	s.w.Resume("northgate-gateway")
+	s.sees("This folder is empty")
+}

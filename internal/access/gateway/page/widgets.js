@@ -114,8 +114,17 @@ class Dialog {
     return el("button" + kind, { onclick: event => { event.preventDefault(); this.run(work, event.currentTarget); } }, label);
   }
 
-  // choices offers to cancel, or to do the work and close.
+  // choices offers to cancel, or to do the work and close. A request cannot be called back, so the offer ends as the work begins.
   choices(kind, label, work) {
-    return el("p.buttons", button("", () => this.close(), "Cancel"), this.button(kind, label, async () => { await work(); this.close(); }));
+    const cancel = button("", () => this.close(), "Cancel"), begun = el("span.hint", { role: "status" }, "This goes on even if you close the box.");
+    return el("p.buttons", cancel, this.button(kind, label, async () => {
+      cancel.replaceWith(begun);
+      try {
+        await work();
+      } finally {
+        begun.replaceWith(cancel);
+      }
+      this.close();
+    }));
   }
 }

@@ -28,7 +28,9 @@ type Earlier struct {
 	Deleted bool      // its file is in the trash
 	// Overwritten says that its file went on to have other contents.
 	Overwritten bool
-	Stale       bool // the list possibly was
+	// Replaced says that another file took the name in one step, and that the name is still a file's.
+	Replaced bool
+	Stale    bool // the list possibly was
 }
 
 // KeepVersions is [Dir.SetTrash], and has the project keep earlier versions of its files for as long.
@@ -80,10 +82,12 @@ func (d *Dir) earlier(ctx context.Context, name string) (versions []Earlier, err
 	if err != nil {
 		return nil, err
 	}
+	replaced := past.Replaced()
 	for _, e := range past.Earlier() {
 		versions = append(versions, Earlier{
 			Name: e.Name(), Label: e.Label(), Size: int64(e.Attr.Size), Mode: fileMode(e.Attr.Mode), ModTime: time.Unix(0, e.Attr.Mtime),
-			Until: time.Unix(0, e.Until), By: int(e.By), Deleted: e.Deleted(), Overwritten: e.Version != 0, Stale: d.stale || past.Stale,
+			Until: time.Unix(0, e.Until), By: int(e.By), Deleted: e.Deleted(), Overwritten: e.Version != 0, Replaced: replaced[e.Entry],
+			Stale: d.stale || past.Stale,
 		})
 	}
 	return versions, nil

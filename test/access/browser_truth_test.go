@@ -150,3 +150,18 @@ func TestX4505CancelIsNotOfferedOnceAChangeHasBeenSent(t *testing.T) {
 	s.w.Resume("northgate-gateway")
 	s.sees("This folder is empty")
 }
+
+func TestX4506AReplacedFileIsNotListedAsDeleted(t *testing.T) {
+	_, ada, _ := adasWorld(t)
+	ada.makes("/d/", "/d/f")
+	listed := func(name string) int {
+		return strings.Count(ada.want(200, "GET "+name+"?do=versions", "").body, `"label"`)
+	}
+	ada.want(204, "PUT /d/f", "second")
+	equal(t, "the number of earlier versions", listed("/d/f"), 1)
+	equal(t, "the number of deleted files", listed("/d"), 0)
+	ada.want(204, "DELETE /d/f", "")
+	equal(t, "the number of deleted files, once no name leads to the versions", listed("/d"), 2)
+	ada.makes("/d/f")
+	equal(t, "the number of deleted files, once the name is used again", listed("/d"), 1)
+}

@@ -55,8 +55,12 @@ func (x *exchange) versionsOf(l *listing) (versions []client.Earlier, err error)
 		versions, err = x.grid.EarlierIn(x.ctx, x.path)
 		return err
 	})
+	hasVersions := map[string]bool{} // the names under which the page offers earlier versions
+	for _, e := range l.entries {
+		hasVersions[e.name] = !e.IsDir()
+	}
 	return slices.DeleteFunc(versions, func(v client.Earlier) bool {
-		return !v.Deleted || v.Overwritten || v.Mode.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0
+		return !v.Deleted || v.Overwritten || v.Replaced && hasVersions[v.Name] || v.Mode.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0
 	}), err
 }
 

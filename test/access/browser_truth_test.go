@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -164,4 +166,21 @@ func TestX4506AReplacedFileIsNotListedAsDeleted(t *testing.T) {
 	equal(t, "the number of deleted files, once no name leads to the versions", listed("/d"), 2)
 	ada.makes("/d/f")
 	equal(t, "the number of deleted files, once the name is used again", listed("/d"), 1)
+}
+
+func TestX4507APageStopsTellingOfACutThatHasHealed(t *testing.T) {
+	s := newSitting(t, "/ada/f")
+	south := newPerson(t)
+	south.signsIn(s.w, s.w.visit(t, gridtest.South, "ada").url+"/ada")
+	s.w.Cut(gridtest.South, gridtest.North)
+	s.w.Cut(gridtest.South, gridtest.Witness)
+	s.web.want(204, "PUT /ada/f", "newer")
+	s.opens("/ada/f")
+	s.sees("At Northgate only")
+	south.do(chromedp.Reload())
+	south.sees("This may be out of date", "May be stale")
+	s.w.Heal()
+	south.seesNo("out of date")
+	south.sees("1 file, 5 B")
+	s.sees("Safe at Northgate and Southmere")
 }

@@ -6,6 +6,9 @@ const rowsAtOnce = 200;
 // In milliseconds, for a file that is not yet at both sites.
 const describeAgainAfter = 15_000;
 
+// In milliseconds, for a page that tells of a fault.
+const askAgainAfter = 3000;
+
 const here = () => "/" + location.pathname.split("/").filter(Boolean).join("/");
 
 // A link's address is /.gateway/link/SECRET/NAME, and nothing above NAME can be seen.
@@ -44,6 +47,7 @@ async function load() {
     if (turn !== view.turn) return;
     view.folder = answer.self.dir ? new Folder(path, answer, view.folder) : null;
     shown = [answer.stale && staleNotice(), answer.self.frozen && snapshotNotice(path), view.folder?.nodes ?? fileCard(path, { ...answer.self, described: true })].flat();
+    watchFault(turn, path, faultOf({ ...answer.self, stale: answer.stale }));
   } catch (error) {
     shown = error.status === 401 ? await signInCard(error) : failureCard(error);
     await betweenClicks();
@@ -54,6 +58,18 @@ async function load() {
   const typing = document.activeElement === view.folder?.filter;
   fill($("view"), shown).ariaBusy = "false";
   if (typing) view.folder.filter.focus();
+}
+
+// faultOf sums up what the page says is amiss with what is at its address. A folder looks after its own rows.
+const faultOf = row => row.stale ? "stale" : !row.dir && !(row.sites?.length > 1) ? "at " + (row.sites ?? []) : "";
+
+// watchFault loads the page again once that has changed. It asks about the one name, as a listing may be large.
+function watchFault(turn, path, fault) {
+  if (fault) setTimeout(async () => {
+    if (turn !== view.turn) return;
+    const now = await ask(path, "name").then(faultOf, error => error.status === 0 || error.status >= 429 ? fault : "");
+    if (turn === view.turn) now === fault ? watchFault(turn, path, fault) : load();
+  }, askAgainAfter);
 }
 
 // No script can remove the cookies that have the tokens. So signing out first sets one for which the gateway ignores them.

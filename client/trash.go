@@ -271,6 +271,7 @@ type Restored struct {
 // rest is restored, and it fails. So it does if what was deleted last under a name was one of
 // a file's several links, which the trash does not keep: no older file is put in its place.
 // And it fails if a directory comes back without files that are other users' to restore.
+// If the path still exists, it reads the whole tree, so as to wait until an earlier call's files are safe too.
 func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done Restored, err error) {
 	defer d.describe(ctx, &err, "restore", name)
 	d = d.toChange()
@@ -319,6 +320,9 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 			r.noteLostLink(link.Parent, string(link.Path))
 		}
 	}
+	if err == nil && r.stayed != nil {
+		r.confirmEarlier(ctx, r.stayed.toChange().read, r.stayed.ref, whole)
+	}
 	if why := r.incomplete.Load(); why != nil {
 		fail(*why)
 	}
@@ -334,6 +338,8 @@ type restoration struct {
 	dirs     map[uint64]int64              // when each that was listed was deleted, even those that later ones have replaced
 	withheld map[uint64]int64              // by deleted directory, how many of its files are others' to restore
 	spent    int64                         // how many have been struck off inside
+	stayed   *Dir                          // the top, if it was in place already
+	takenOut sync.Map                      // by inode
 
 	files, left atomic.Int64
 	partial     atomic.Bool
@@ -423,7 +429,7 @@ func (r *restoration) outermost() map[uint64]string {
 // That one was removed from the deepest directory that still exists.
 func (r *restoration) around(ctx context.Context, top *Dir, parents map[uint64]string) {
 	var dirs sync.WaitGroup
-	r.postpone = true
+	r.stayed, r.postpone = top, true
 	for parent, where := range parents {
 		r.workers.Branch(&dirs, func() { r.inPlace(ctx, top, parent, where) })
 	}
@@ -505,6 +511,7 @@ func (r *restoration) tree(ctx context.Context, dir *Dir, name string, t Trashed
 		return err
 	}
 	r.files.Add(1)
+	r.takenOut.Store(t.Inode, nil)
 	if t.Mode.IsDir() {
 		r.noteMissing(t)
 		r.contents(ctx, &dir.Entry(&Info{name: name, attr: reply.Attr}).at.Dir, t.Inode)

@@ -317,7 +317,7 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	body.Background, body.Continues = s.demand == saveplan.Background, v.unfinished
 	s.asksStores = v.unasked != 0 && len(uploads) > 0 && d.demanded() == saveplan.Writer
 	body.AskStores = s.asksStores
-	body.ShownMtime, body.ShownCtime = d.shown.mtime, d.shown.ctime
+	body.ShownMtime, body.ShownCtime = cmp.Or(d.shown.mtime, v.timeOfWrite(d)), d.shown.ctime
 	s.term, s.asked = v.engine.router.BeginTerm(), v.engine.clock.Now()
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)

@@ -19,6 +19,7 @@ import (
 //  3. git finds other times than it recorded, and takes its own file for an edited one.
 //
 // So a stat dates the unsaved work by the primary's clock, and the save carries those times. See journal/150-shown-times.md.
+// The mtime is that of the last write, with or without a stat, as long as the primary will keep one so old.
 // Two things matter more. Bytes that overwrite others wait for their writer, so that a crash leaves the old contents,
 // even if the time is by then too old to be kept. And no work keeps a time from before a read that lacked it: see OpenedElsewhere.
 //
@@ -205,12 +206,24 @@ type shownTimes struct {
 	timer        Timer
 }
 
+// timeOfWrite returns that of a dirty set's last edit by the primary's clock, or zero if its save must take its own time.
+// Without a lease nobody tells of a reader that has missed the edit. The caller holds v.mu.
+func (v *vnode) timeOfWrite(d *dirtySet) int64 {
+	if written, known := v.engine.primaryClock.at(d.written); known && !d.written.IsZero() && d.lease != nil && !d.missed {
+		return written
+	}
+	return 0
+}
+
 // date gives the open dirty set times that its save can keep, unless it has them already.
 func (v *sharedFile) date(d *dirtySet, committed *wire.Attr, now int64) {
 	shown, now := &d.shown, max(now, committed.Ctime+1)
-	fresh := shown.mtime == 0 && shown.ctime == 0
-	if !d.written.IsZero() && shown.mtime <= max(min(committed.Mtime, committed.Ctime), 0) {
+	fresh, saveAfter := shown.mtime == 0 && shown.ctime == 0, saveShownAfter
+	if overtaken := max(min(committed.Mtime, committed.Ctime), 0); !d.written.IsZero() && shown.mtime <= overtaken {
 		shown.mtime = now
+		if written := v.timeOfWrite(d); written > overtaken && now-written < int64(saveShownAfter) {
+			shown.mtime, saveAfter = written, saveShownAfter-time.Duration(now-written)
+		}
 	}
 	if (!d.written.IsZero() || d.attrs != nil) && shown.ctime <= committed.Ctime {
 		shown.ctime = now
@@ -218,9 +231,9 @@ func (v *sharedFile) date(d *dirtySet, committed *wire.Attr, now int64) {
 	switch {
 	case !fresh:
 	case shown.timer != nil:
-		shown.timer.Reset(saveShownAfter)
+		shown.timer.Reset(saveAfter)
 	default:
-		shown.timer = v.engine.clock.AfterFunc(saveShownAfter, func() {
+		shown.timer = v.engine.clock.AfterFunc(saveAfter, func() {
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			if (shown.mtime != 0 || shown.ctime != 0) && !v.isRewriting() {

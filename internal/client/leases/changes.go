@@ -164,7 +164,7 @@ func (a *attempt) accept(d *delegation, trial *namespace.Trial) step {
 		d.dirs[reply.Attr.Ino] = c.made
 	case reply.Created && kind == syscall.S_IFREG:
 		reply.Grant, reply.Layout = d.session.Grant(), &wire.Layout{Sites: uint32(a.sites())}
-		reply.Leased = &wire.LeasedRanges{Bounds: ranges.Set{ranges.All}.Bounds(), Appends: true}
+		reply.Leased = &wire.LeasedRanges{Bounds: ranges.Set{ranges.All}.Bounds(), Appends: true, Now: d.stamp}
 	}
 	d.ordered, d.used = append(d.ordered, c), c.answered
 	trial.Commit(d.answered())

@@ -45,6 +45,7 @@ type fileSystem struct {
 
 	// Set before the first request.
 	kernel     Kernel
+	linux      release
 	direct     bool // the kernel keeps a write past the page cache in order with stores to its pages
 	seeSyscall bool // it is safe to ask which system call a caller is in
 	// unlocksWritten says that whole pages are not locked while they are written through the cache.
@@ -112,10 +113,7 @@ func (fs *fileSystem) adapt(kernel Kernel) {
 	fs.router.Leases().FindInodesWith(fs.nodes.IsBelow)
 	fs.router.Leases().WatchJobsWith(fs.jobHasEnded)
 	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
-	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
-	fs.seeSyscall = settings.SupportsVersion(7, 33)
-	fs.unlocksWritten = settings.SupportsVersion(7, 34)               // Linux 5.14
-	fs.awaitsWriteBack = fs.direct && settings.SupportsVersion(7, 44) // Linux 6.16
+	fs.learnLocking(settings)
 }
 
 // jobHasEnded is asked when another job's fsync would open the directories in which this one has lost a change.

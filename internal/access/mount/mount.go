@@ -130,6 +130,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 	fs := newFileSystem(o, machine)
+	if fs.linux, err = runningRelease(); err != nil {
+		return err
+	}
 	if err := caller.CheckProc(); err != nil {
 		fs.seesNobody = true
 		o.Log.Warn("no caller can be seen", "error", err)

@@ -35,7 +35,8 @@ type fileSystem struct {
 	agent   agent.Address
 	log     *slog.Logger
 
-	journals closedJournals
+	journals  closedJournals
+	submounts submounts
 
 	kernelJudges bool // it checks permissions too
 

@@ -74,7 +74,7 @@ func (h *handlers) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string
 	c, tree := h.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	s, err := tree.lookup(c, name)
-	return h.status(fillEntry(out, c, s, err))
+	return h.fs.submounts.spare(c, name, h.status(fillEntry(out, c, s, err)))
 }
 
 func (h *handlers) Forget(id, lookups uint64) { h.treeOf(0, id, 0).forget(id, lookups) }

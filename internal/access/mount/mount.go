@@ -106,7 +106,7 @@ type Options struct {
 	// Ino32 shows only the low 32 bits of inode numbers.
 	Ino32 bool
 	// OldKernel is for tests. It sends all writes but appends through the kernel's page cache, as they
-	// must go on kernels before 6.6.
+	// must go on kernels before 6.6, and spares what is mounted below as they need.
 	OldKernel bool
 	// Debug logs every request and reply.
 	Debug bool
@@ -153,6 +153,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		o.Log.Warn("cannot learn the mount's device, and so which mappings are of its files", "error", err)
 	}
 	fs.adapt(kernel)
+	fs.submounts.watch(dir, fs.linux, o.OldKernel)
 	if o.GuardAgent != nil {
 		o.GuardAgent(commandGuards{liveChanges{fs}})
 	}

@@ -323,3 +323,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [450. Where the time goes in 0.4.0](450-where-the-time-goes-in-0.4.0.md). The main job on 41 machines.
 - [451. The tool for the main job](451-the-tool-for-the-main-job.md).
 - [452. What users meet](452-what-users-meet.md). Permission checks, default TCP and pauses.
+- [497. Wrong answers of the file browser and the mount](497-wrong-answers-of-the-browser-and-the-mount.md). Twelve bugs, and one trade.

@@ -9,4 +9,4 @@
 - **Cost:** before 7.3, each such failure reads two links of every process.
 - **For users:** there, such a path gives "Cannot allocate memory" in place of its own error, in another user's `df` too.
 - **What is left:** `getcwd` still fails in a directory with no mount below it. `ESTALE` is passed on, since the mount uses it to have a path followed again. Mounts inside a snapshot or `.twinfs-versions`, and in namespaces with no visible process, are not found.
-- **Test:** `TestX4510...` in `test/posix`. On a new kernel it shows only the errors.
+- **Test:** `TestX4510...` in `test/posix`. On a new kernel it shows only the errors. On 6.1, under emulation, the story above lost the `tmpfs` before the fix, and kept it after.

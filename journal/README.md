@@ -325,3 +325,4 @@ Entries are numbered in the order in which they were begun. [Bugs](bugs/README.m
 - [452. What users meet](452-what-users-meet.md). Permission checks, default TCP and pauses.
 - [500. Six series of patches that wait](500-six-series-that-wait.md). The next round's first steps, their order, and what must be judged.
 - [495. Tests by subject](495-tests-by-subject.md). Fourteen packages in place of one, and how to apply other patches on top.
+- [497. Wrong answers of the file browser and the mount](497-wrong-answers-of-the-browser-and-the-mount.md). Twelve bugs, and one trade.

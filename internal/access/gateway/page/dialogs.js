@@ -62,8 +62,11 @@ function askToDelete(path, row) {
       try {
         await send("DELETE", path);
         if (path === here()) go(parentOf(path));
+      } catch (error) {
+        if (!row.dir || row.link || /nothing was deleted/i.test(error.message)) throw error;
+        throw new Error(error.message + " Part of what it had may be gone. Open the folder, or one in it, and “Deleted files” there lists what that has lost.", { cause: error });
       } finally {
-        refresh(); // part of a folder may be gone even so
+        refresh();
       }
     }));
 }
@@ -96,7 +99,7 @@ function askToShare(path, row) {
     await list();
   };
   dialog.show(
-    el("p.soft", `Anyone who has the link can read ${row.dir ? "all that you can in this folder, now or later" : "this file"}, without signing in. It stops working if you lose access, or if it is renamed.`),
+    el("p.soft", `Anyone who has the link can read ${row.dir ? "all that you can in this folder, now or later" : "this file"}, without signing in. It stops working if you lose access, or if it is renamed. A restore can end it too.`),
     el("p.buttons", lifetime, dialog.button(".primary", "Create link", create)), made, existing);
   dialog.run(list);
 }
@@ -136,19 +139,34 @@ function whatIsKept({ trash, keepsVersions }) {
     : `This project keeps deleted and replaced files for ${time}, but not what a program overwrites in place.`;
 }
 
-// putBackIfFree reports whether it did. A HEAD sees neither a link that leads nowhere, nor what is saved after it.
+// putBackIfFree reports whether it did. Something may have been saved since the name was seen to be free.
 const putBackIfFree = putBack => putBack({ replace: "no" }).then(() => true, error => { if (error.status !== 412) throw error; });
 
-const somethingUnseen = () => el("p", "Something has this name now: a symbolic link, or what has just been saved.");
+// whatIsReplaced is for anything but a folder. It takes the answer of whatHas.
+function whatIsReplaced(now) {
+  if (!now) return el("p", "Something has this name now. It has only just been saved.");
+  if (now.link) return el("p", "A symbolic link has this name now. It will be replaced, but not what it leads to.");
+  return el("p", "A file has this name now. It was last changed ", dateOf(now.modified), ", and will become an earlier version.");
+}
+
+// linksAtStake warns that a link belongs to the file that is replaced. A folder's files are not asked about.
+async function linksAtStake(path, now) {
+  if (!(login.me.linkDays > 0) || now?.link) return null;
+  const links = now && !now.dir && await ask(path, "links").then(answer => answer.links, () => null);
+  if (!links) return el("p.hint", "A link that shares what is replaced may stop working.");
+  return links.length > 0 && el("p.notice.warn", `It is shared by ${count(links.length, "link")}, which may stop working. If so, share it again afterwards.`);
+}
+
+const isFolder = now => now?.dir && !now.link;
 
 // restore asks first if something has the name now.
 async function restore(dir, version) {
   const putBack = query => post(join(dir, version.label), "restore", query).finally(refresh); // part of a folder may be back even so
-  const now = await send("HEAD", join(dir, version.name)).catch(error => { if (error.status !== 404) throw error; });
+  const now = await whatHas(join(dir, version.name));
   if (!now && await putBackIfFree(putBack)) return;
-  if (version.dir || now && !now.headers.get("ETag")) throw new Error("Something else has that name now. Rename it first.");
-  const dialog = new Dialog("Replace ", shownName(version.name), "?");
+  if (version.dir || isFolder(now)) throw new Error("Something else has that name now. Rename it first.");
+  const warning = await linksAtStake(join(dir, version.name), now), dialog = new Dialog("Replace ", shownName(version.name), "?");
   dialog.show(
-    now ? el("p", "A file has this name now. It was last changed ", dateOf(now.headers.get("Last-Modified")), ", and will become an earlier version.") : somethingUnseen(),
+    whatIsReplaced(now), warning,
     dialog.choices(".primary", "Replace", () => putBack()));
 }

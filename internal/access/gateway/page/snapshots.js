@@ -59,13 +59,15 @@ async function restoreSnapshot(path, row) {
     if (left > 0) throw new Error(`Of the files and folders, ${restored.toLocaleString()} came back, but ${left.toLocaleString()} could not, nor anything in them. ${why[0] ?? ""}`);
     if (here().includes(snapshotsDir)) go(row.dir ? now : parentOf(now));
   };
-  const present = await send("HEAD", now).catch(error => { if (error.status !== 404) throw error; });
+  const present = await whatHas(now);
   if (!present && await putBackIfFree(putBack)) return;
-  const dialog = new Dialog("Replace ", shownName(now.split("/").at(-1) || "/"), "?");
+  const warning = await linksAtStake(now, present), dialog = new Dialog("Replace ", shownName(now.split("/").at(-1) || "/"), "?");
   dialog.show(
-    !present ? somethingUnseen() : present.headers.get("ETag")
-      ? el("p", "A file has this name now. It was last changed ", dateOf(present.headers.get("Last-Modified")), ".")
-      : el("p", "This folder may have newer files. All that ", shownName(name), " has will be put back over them. Those that it lacks will stay."),
+    !isFolder(present) ? whatIsReplaced(present)
+      : !row.dir ? el("p", "A folder has this name now. It will be moved aside with all that is in it, and have “.before-restore” added to its name.")
+      : el("p", "This folder may have newer files. All that ", shownName(name), " has will be put back over them. Those that it lacks will stay. ",
+        "A folder that has taken the name of a file, or of a folder with other permissions, may be moved aside, and have “.before-restore” added to its name."),
+    warning,
     el("p.hint", "What is replaced can be brought back, usually for seven days."),
     dialog.choices(".primary", "Replace", () => putBack()));
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -223,7 +224,7 @@ func userSpool(dir string) int64 {
 	const least = 64 << 20
 	var disk syscall.Statfs_t
 	if syscall.Statfs(cmp.Or(dir, os.TempDir()), &disk) != nil {
-		return files.DefaultUserSpool // a write will say what is wrong
+		return unsaved.DefaultUserSpool // a write will say what is wrong
 	}
-	return min(max(int64(disk.Bavail)*int64(disk.Bsize)/4, least), files.DefaultUserSpool)
+	return min(max(int64(disk.Bavail)*int64(disk.Bsize)/4, least), unsaved.DefaultUserSpool)
 }

@@ -3,7 +3,7 @@
 - **Found by** a tester of the operator's tools.
 - **Showed:** 1,100 MiB were written and not yet saved. The store that had them at each site was drained and removed. The `fsync` gave `EIO`, and the file was empty.
 - **Cause:** the client frees a full blob once the stores have it. No file has those copies yet, so draining did not move them, and the removal passed them over.
-- **Fix:** the client moves such an upload off any store that is draining or given up (`files/move.go`), and reports which stores it relies on (`Hold.upload_stores`).
+- **Fix:** the client moves such an upload off any store that is draining or given up (`files/unsaved/move.go`), and reports which stores it relies on (`Hold.upload_stores`).
   A removal asks the store for its newest copies, and waits for each session with an uncommitted one there until it has reported since, without naming the store (`repair/uploads.go`).
   The copies on a draining store do not count against their writer, so that there is room for the new ones.
 - **Not built:** waiting for the save. An idle writer, or one that keeps its file open after giving up an upload, would have held the removal up for ever.

@@ -2,7 +2,6 @@ package files
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -66,25 +65,22 @@ func (p *access) fresh(ctx context.Context) *wire.Grant {
 	return p.held()
 }
 
-// despiteNewGrants returns the error for a transfer that went on failing with grants that had just been given.
-// If a store called those expired, the user lacks no right:
-//  1. A metadata server restarts with no primary in reach, and dates its grants by a new clock.
-//  2. A store cannot reach that server, and asks another, which has never heard of the clock.
-func despiteNewGrants(err error) error {
-	if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Error() == wire.ErrGrantExpired.Error() {
-		return wire.Errorf(wire.Unreachable, "a store cannot reach the metadata server that let the file be opened; `twinfs status` says what to do")
-	}
-	return err
-}
-
-// forSession returns a grant for a session's uploads. The file may have been
+// ForSession returns a grant for a session's uploads. The file may have been
 // opened before that session was.
-func (p *access) forSession(ctx context.Context, s *metaclient.Session) *wire.Grant {
+func (p *access) ForSession(ctx context.Context, s *metaclient.Session) *wire.Grant {
 	if p.held().GetSession() != s.ID() {
 		_, _ = p.reopen(ctx, 0) // a store will refuse the old grant, and say why
 	}
 	return p.fresh(ctx)
 }
+
+// Renew gets a new grant.
+func (p *access) Renew(ctx context.Context) error {
+	_, err := p.reopen(ctx, 0)
+	return err
+}
+
+func (h *reader) user() uint32 { return h.access.caller.GetUid() }
 
 // reopen fetches the newest layout from an offset on, and renews the grant.
 func (p *access) reopen(ctx context.Context, from int64) (openReply, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -31,7 +32,7 @@ const (
 // longer edited once it is vnode.saving.
 type dirtySet struct {
 	layers     stack
-	buffers    []*writeBuffer
+	buffers    []*unsaved.Buffer
 	writers    []*writer
 	under      Guards         // the locks, on other files, that it was written under, even if they have been let go
 	scatter    int            // see maxScatter
@@ -116,7 +117,7 @@ func (d *dirtySet) noteEdit(now time.Time) {
 // buffered returns how many bytes have been written.
 func (d *dirtySet) buffered() (bytes int64) {
 	for _, buf := range d.buffers {
-		size, _ := buf.length()
+		size, _ := buf.Length()
 		bytes += size
 	}
 	return bytes
@@ -144,7 +145,7 @@ func (d *dirtySet) finish(err error) {
 		}
 	}
 	for _, buf := range d.buffers {
-		buf.drop()
+		buf.Drop()
 	}
 	for _, h := range d.writers {
 		if h.failed == nil {

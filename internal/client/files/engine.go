@@ -8,11 +8,11 @@
 // A dirty set is a stack of layers of edits. Their bytes are in append-only write buffers,
 // each of which streams to the stores as one blob while the program writes.
 //
-//	Handle ──▶ vnode ──▶ dirtySet ──▶ writeBuffer ── uploader ──▶ stores
+//	Handle ──▶ vnode ──▶ dirtySet ──▶ unsaved.Buffer ───────────▶ stores
 //	             ├─────▶ base ◀────── fetch.Reader ◀───────────── stores
 //	             └─────▶ lease, locks.Table
 //
-// To follow a save, read write.go (a write becomes an edit and a buffer), upload.go (the buffer becomes a blob),
+// To follow a save, read write.go (a write becomes an edit and a buffer), package unsaved (the buffer becomes a blob),
 // saver.go (when it is saved) and save.go (how, by a plan from package saveplan). vouch.go is close and fsync.
 // A read starts in read.go. lease.go keeps writes in order with other clients'. Packages locks and mmap
 // see a handle through locking.go and mapping.go.
@@ -30,12 +30,11 @@
 //   - A shared vnode's unsaved edits are all under its one range lease.
 //   - Memory, spool space and the size of a save are bounded; writers wait.
 //
-// Lock order: vnode.writing, vnode.mu (a private vnode's before a shared one's), then writeBuffer.mu
+// Lock order: vnode.writing, vnode.mu (a private vnode's before a shared one's), then an unsaved.Buffer's
 // or the locks.Table's. The vnodeTable's and the cache's are taken last. None is held
 // while waiting for a server. The lock of mmap.Pages is, and comes before them all.
 //
 // Why it is built this way:
-//   - journal/013-write-buffers.md
 //   - journal/020-read-ahead.md
 //   - journal/073-only-written-bytes-wait.md
 //   - journal/079-a-close-after-an-earlier-save.md
@@ -54,6 +53,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files/mmap"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/client/leases"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
@@ -68,7 +68,7 @@ type Options struct {
 	Dialer      *transport.Dialer
 	Spool       func() (spool.File, error) // for unsaved data that outgrows memory; the default is files in os.TempDir
 	MemoryBytes int64                      // of unsaved data, over all files; the default is 128 MiB
-	UserSpool   int64                      // bytes of the spool that one user may fill; the default is DefaultUserSpool
+	UserSpool   int64                      // bytes of the spool that one user may fill; the default is unsaved.DefaultUserSpool
 	Cache       *blockcache.Cache          // of contents; the default is one of its own, of DefaultCacheBytes
 	Log         *slog.Logger
 	Clock       Clock // the default is the system's
@@ -82,14 +82,12 @@ const DefaultCacheBytes = 128 << 20
 
 // limits bound the unsaved work of one vnode. Tests shrink them.
 type limits struct {
-	blob    int64 // bytes in one buffer
-	lead    int64 // bytes by which a writer may be ahead of the stores
-	edits   int   // a dirty set with this many is saved without being asked
-	layers  int   // likewise
-	buffers int   // likewise
+	edits   int // a dirty set with this many is saved without being asked
+	layers  int // likewise
+	buffers int // likewise
 }
 
-var defaultLimits = limits{blob: wire.MaxBlob, lead: 32 << 20, edits: 1 << 15, layers: 64, buffers: 4000}
+var defaultLimits = limits{edits: 1 << 15, layers: 64, buffers: 4000}
 
 // Engine holds one client's open files. It is safe for concurrent use.
 type Engine struct {
@@ -112,8 +110,8 @@ type Engine struct {
 
 	workers  *wait.Workers
 	vnodes   *vnodeTable
-	space    *space
-	uploads  *uploader
+	blobs    *storeclient.Client
+	buffers  *unsaved.Pool
 	contents *fetch.Reader
 	mappings *mmap.Mappings
 }
@@ -131,9 +129,9 @@ func New(o Options) *Engine {
 	blobs.Relays().Pair(o.Router.Relays())
 	e.losses = o.Router.Leases().Losses()
 	e.vnodes = newVnodeTable(e.newVnode)
-	e.space = &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)}
-	e.space.shares.limit = cmp.Or(o.UserSpool, DefaultUserSpool)
-	e.uploads = &uploader{router: o.Router, blobs: blobs, workers: e.workers, space: e.space, limits: &e.limits, moves: make(chan struct{}, movesAtOnce)}
+	e.blobs, e.buffers = blobs, unsaved.New(unsaved.Options{
+		Router: o.Router, Blobs: blobs, Workers: e.workers, Spool: o.Spool, Limits: unsaved.Limits{Memory: o.MemoryBytes, UserSpool: o.UserSpool},
+	})
 	e.contents = fetch.NewReader(o.Router, blobs, cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), o.Dialer.Grid.ID, e.workers)
 	e.mappings = mmap.New(o.Router, e.workers, o.Spool)
 	o.Router.SetOpenFiles(func() []*wire.Hold {
@@ -152,8 +150,8 @@ func (e *Engine) Close() error {
 	for _, v := range e.vnodes.all() {
 		v.abandon(wire.Errorf(wire.Interrupted, "the client was closed"))
 	}
-	e.space.closing.Wait()
-	return e.uploads.blobs.Close()
+	e.buffers.Close()
+	return e.blobs.Close()
 }
 
 // Stores lists the grid's stores afresh. The caller must not change the list.

@@ -54,8 +54,9 @@ func noise(seed byte, n int) []byte {
 
 func randomEdits(t *testing.T, g *grid, here, there *Engine) {
 	ctx, random := t.Context(), rand.New(rand.NewPCG(1, 2))
-	here.limits = limits{blob: 3000, lead: 1 << 20, edits: 12, layers: 3, buffers: 4}
-	here.space.memoryLimit = 2000
+	here.limits = limits{edits: 12, layers: 3, buffers: 4}
+	here.buffers.Blob, here.buffers.Lead = 3000, 1<<20
+	here.buffers.Memory = 2000
 	h := g.create(t, here, nil)
 	var want model
 	for i := range 400 {
@@ -177,11 +178,11 @@ func tailing(t *testing.T, g *grid, here, there *Engine) {
 }
 
 func manyBlobs(t *testing.T, g *grid, here, there *Engine) {
-	here.limits.blob, here.limits.lead, here.space.memoryLimit = 2<<20, 1<<20, 1<<20
+	here.buffers.Blob, here.buffers.Lead, here.buffers.Memory = 2<<20, 1<<20, 1<<20
 	h, want := g.create(t, here, nil), noise(1, 13<<20)
 	for chunk := range slices.Chunk(want, 100_000) {
 		check(t, h.Append(t.Context(), chunk))
-		if spooled := here.space.spooled.Load(); spooled > 2*here.limits.blob {
+		if spooled := here.buffers.Usage().Spooled; spooled > 2*here.buffers.Blob {
 			t.Fatalf("%d bytes are spooled", spooled)
 		}
 	}

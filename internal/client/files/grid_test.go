@@ -81,7 +81,7 @@ func (g *grid) engine(t *testing.T) *Engine {
 	t.Cleanup(func() {
 		e.Close()
 		router.Close()
-		if memory, spooled := e.space.memory.Load(), e.space.spooled.Load(); memory != 0 || spooled != 0 {
+		if memory, spooled := e.buffers.Usage().Memory, e.buffers.Usage().Spooled; memory != 0 || spooled != 0 {
 			t.Errorf("%d bytes of memory and %d of spool were never freed", memory, spooled)
 		}
 	})

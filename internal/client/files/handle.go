@@ -147,7 +147,7 @@ func (e *Engine) siteLacks(reply *wire.Reply, err error) bool {
 	if err != nil {
 		return errors.Is(err, metaclient.ErrUnknownWhileStale)
 	}
-	return reply.Stale && reply.Layout != nil && !wire.Sites(reply.Layout.Sites|reply.Layout.Pathless).Has(e.uploads.blobs.Site())
+	return reply.Stale && reply.Layout != nil && !wire.Sites(reply.Layout.Sites|reply.Layout.Pathless).Has(e.blobs.Site())
 }
 
 // errFoundWhileCurrent is ESTALE, so that the caller looks the name up again. The site was cut

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -14,7 +15,7 @@ import (
 // in a blob. With neither, the range is a hole.
 type piece struct {
 	off, length int64
-	buffer      *writeBuffer
+	buffer      *unsaved.Buffer
 	blob        *wire.Blob
 	at          int64
 	appended    bool // it is shown at the end of the file, where its save may not put it
@@ -206,8 +207,8 @@ func (s stack) count() (n int) {
 
 // edits returns the stack as a save carries it, and the buffers that its uploads
 // must hold. A buffer that has been wholly overwritten is not among them.
-func (s stack) edits() (edits []*wire.Edit, buffers []*writeBuffer) {
-	index := map[*writeBuffer]uint32{}
+func (s stack) edits() (edits []*wire.Edit, buffers []*unsaved.Buffer) {
+	index := map[*unsaved.Buffer]uint32{}
 	add := func(kind wire.Edit_Kind, p piece) {
 		edit := &wire.Edit{Kind: kind, Offset: uint64(p.off), Length: uint64(p.length)}
 		if p.buffer != nil {

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -30,15 +31,24 @@ func (m model) zero(off, length int64) model {
 	return m
 }
 
+func bytesOf(buf *unsaved.Buffer) []byte {
+	size, _ := buf.Length()
+	data := make([]byte, size)
+	if err := buf.Read(data, 0); err != nil {
+		panic(err)
+	}
+	return data
+}
+
 // apply does what the primary does with a save.
-func (m model) apply(edits []*wire.Edit, buffers []*writeBuffer) model {
+func (m model) apply(edits []*wire.Edit, buffers []*unsaved.Buffer) model {
 	for _, e := range edits {
 		off, length := int64(e.Offset), int64(e.Length)
 		switch e.Kind {
 		case wire.Edit_WRITE:
-			m = m.write(buffers[e.Upload].memory[e.BlobOffset:][:length], off)
+			m = m.write(bytesOf(buffers[e.Upload])[e.BlobOffset:][:length], off)
 		case wire.Edit_APPEND:
-			m = append(m, buffers[e.Upload].memory[e.BlobOffset:][:length]...)
+			m = append(m, bytesOf(buffers[e.Upload])[e.BlobOffset:][:length]...)
 		case wire.Edit_TRUNCATE:
 			m = m.truncate(off)
 		case wire.Edit_ZERO:
@@ -72,17 +82,17 @@ func someBytes(t *rapid.T, least, most int) []byte {
 // drawEdit makes one edit to a dirty set, and returns the same edit for a model.
 func drawEdit(t *rapid.T, d *dirtySet) func(model) model {
 	if len(d.buffers) == 0 || rapid.IntRange(0, 9).Draw(t, "new log") == 0 {
-		d.buffers = append(d.buffers, &writeBuffer{space: &space{memoryLimit: 1 << 20}})
+		d.buffers = append(d.buffers, unsaved.New(unsaved.Options{}).NewBuffer(0, nil))
 	}
 	off := rapid.Int64Range(0, 60).Draw(t, "offset")
 	data := someBytes(t, 1, 12)
 	logged := func() piece {
-		p, err := d.buffers[len(d.buffers)-1].append(data)
+		buf := d.buffers[len(d.buffers)-1]
+		at, err := buf.Append(data)
 		if err != nil {
 			t.Fatal(err)
 		}
-		p.off = off
-		return p
+		return piece{off: off, length: int64(len(data)), buffer: buf, at: at}
 	}
 	switch rapid.SampledFrom([]string{"write", "append", "truncate", "zero", "extend"}).Draw(t, "edit") {
 	case "write":
@@ -143,7 +153,7 @@ func readLocal(t *rapid.T, v *vnode, off, length int64) []byte {
 		next = p.end()
 		source := p.blob.GetInline()
 		if p.buffer != nil {
-			source = p.buffer.memory
+			source = bytesOf(p.buffer)
 		}
 		copy(got[p.off-off:], source[p.at:p.at+p.length])
 	}
@@ -151,7 +161,7 @@ func readLocal(t *rapid.T, v *vnode, off, length int64) []byte {
 }
 
 func TestSequentialWritesBecomeOneEdit(t *testing.T) {
-	l, source := newLayer(), &writeBuffer{}
+	l, source := newLayer(), &unsaved.Buffer{}
 	for off := int64(0); off < 1000; off += 10 {
 		l.put(piece{off: 500 + off, length: 10, buffer: source, at: off})
 	}

@@ -1,11 +1,15 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
+	"github.com/twinfs/twinfs/internal/client/files/work"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -21,6 +25,17 @@ func TestX1121AnUnsavedUploadOutlastsTheRemovalOfItsStores(t *testing.T) {
 	wantSaved(t, g.engine(t), h, want)
 }
 
+// A slowAccess holds up an upload until granted is closed.
+type slowAccess struct {
+	*access
+	granted chan struct{}
+}
+
+func (a slowAccess) ForSession(ctx context.Context, s *metaclient.Session) *wire.Grant {
+	_ = work.Await(ctx, a.granted)
+	return a.access.ForSession(ctx, s)
+}
+
 // The save waits for its second upload while the stores of the first are removed.
 func TestX1123ASaveThatIsWaitingFollowsAMovedUpload(t *testing.T) {
 	g := startGrid(t)
@@ -32,24 +47,22 @@ func TestX1123ASaveThatIsWaitingFollowsAMovedUpload(t *testing.T) {
 	first, tail := h.last.buffers[0], h.last.buffers[1]
 
 	// A slow upload of the tail: it has its outcome only once the stores have gone.
-	slow := &upload{ino: h.vnode.ino, cancel: func() {}, done: make(chan struct{})}
-	tail.mu.Lock()
-	tail.upload = slow
-	tail.mu.Unlock()
+	slow, target := slowAccess{h.access, make(chan struct{})}, targetOf(h)
+	target.Access = slow
+	tail.Upload(target)
 	saved := make(chan error, 1)
 	go func() { saved <- h.Flush(ctx) }()
 
 	removeStoresOf(t, g.engine(t), first)
-	slow.err = writer.uploads.send(ctx, slow, tail, target{ino: slow.ino, access: h.access, user: h.user()}, nil)
-	close(slow.done)
+	close(slow.granted)
 	check(t, <-saved)
 	wantSaved(t, g.engine(t), h, append(want, "tail"...))
 }
 
 // removeStoresOf drains and removes each store that has a copy of a freed buffer.
-func removeStoresOf(t *testing.T, operator *Engine, buf *writeBuffer) {
+func removeStoresOf(t *testing.T, operator *Engine, buf *unsaved.Buffer) {
 	ctx := t.Context()
-	copies := buf.stored(ctx).Copies
+	copies := buf.Stored(ctx).Copies
 
 	stores, err := operator.Stores(ctx)
 	check(t, err)
@@ -67,7 +80,7 @@ func removeStoresOf(t *testing.T, operator *Engine, buf *writeBuffer) {
 			err = change(wire.ChangeStore_REMOVE)
 		}
 		check(t, err)
-		if slices.ContainsFunc(buf.stored(ctx).Copies, c.EqualVT) {
+		if slices.ContainsFunc(buf.Stored(ctx).Copies, c.EqualVT) {
 			t.Errorf("%s was removed with a copy of the upload", name)
 		}
 	}
@@ -81,7 +94,7 @@ func TestX1127AMoveThatIsHalfMadeIsKept(t *testing.T) {
 	check(t, h.WriteAt(ctx, want, 0))
 	check(t, h.emptySpool(ctx))
 	holds := func(s *wire.StoreInfo) bool {
-		return slices.ContainsFunc(h.last.buffers[0].stored(ctx).Copies, func(c *wire.Copy) bool { return c.Store == s.Id })
+		return slices.ContainsFunc(h.last.buffers[0].Stored(ctx).Copies, func(c *wire.Copy) bool { return c.Store == s.Id })
 	}
 	stores, err := operator.Stores(ctx)
 	check(t, err)

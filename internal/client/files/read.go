@@ -10,7 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/client/files/work"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -55,12 +57,12 @@ func (h *reader) readAt(ctx context.Context, p []byte, off int64, mayStop bool) 
 			return int(end - off), nil
 		case !ok:
 			return 0, err
-		case lost.error == errFreed: // saved meanwhile, so the base has it now
+		case lost.error == unsaved.ErrFreed: // saved meanwhile, so the base has it now
 			continue
 		}
 		relocations[lost.off]++
 		if relocations[lost.off] > maxRelocations {
-			return 0, despiteNewGrants(lost.error)
+			return 0, storeclient.DespiteNewGrants(lost.error)
 		}
 		expired := errors.Is(err, wire.Unauthorized)
 		if err := h.relocate(ctx, lost.off); err != nil {
@@ -176,7 +178,7 @@ func (h *reader) gather(ctx context.Context, p []byte, off int64, pieces []piece
 				remote = append(remote, x.clip(x.off, x.off+maxFetch))
 			}
 			remote = append(remote, x)
-		} else if err := x.buffer.read(p[x.off-off:next-off], x.at); err == errFreed {
+		} else if err := x.buffer.Read(p[x.off-off:next-off], x.at); err == unsaved.ErrFreed {
 			remote = append(remote, x)
 		} else if err != nil {
 			return err
@@ -203,9 +205,9 @@ func (h *reader) gather(ctx context.Context, p []byte, off int64, pieces []piece
 func (h *reader) fetch(ctx context.Context, p []byte, x piece, block int64) error {
 	blob := x.blob
 	if x.buffer != nil {
-		blob = x.buffer.stored(ctx)
+		blob = x.buffer.Stored(ctx)
 		if blob == nil {
-			return &lostPiece{x, errFreed}
+			return &lostPiece{x, unsaved.ErrFreed}
 		}
 	}
 	err := h.source(blob).Read(ctx, p, x.at, block)

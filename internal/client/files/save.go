@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files/locks"
 	"github.com/twinfs/twinfs/internal/client/files/saveplan"
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -114,7 +112,7 @@ type save struct {
 	dirty   *dirtySet
 	author  *writer
 	edits   []*wire.Edit
-	buffers []*writeBuffer // that the edits use
+	buffers []*unsaved.Buffer // that the edits use
 	// deferred is the file's creation, if that was undecided when the save began.
 	deferred *Creation
 	lease    *wire.RangeLease // nil for a private vnode's, unless that merges pages
@@ -170,7 +168,7 @@ func (s *save) attempt(ctx context.Context) (*wire.Reply, error) {
 			return nil, work.Interrupted(ctx)
 		}
 		if step.TopUp {
-			s.topUp(ctx, uploads)
+			s.vnode.engine.buffers.TopUp(ctx, s.target(), s.buffers, uploads)
 		}
 	}
 }
@@ -185,8 +183,8 @@ func (s *save) facts() saveplan.Facts {
 		InlineLimit: router.InlineLimit(), BothSites: router.Sites() == wire.BothSites,
 	}
 	if len(s.buffers) == 1 {
-		if f.Unsent = s.buffers[0].unsent(); f.Unsent == 0 && !s.tried {
-			f.Awaited = int64(s.buffers[0].awaited().GetSize())
+		if f.Unsent = s.buffers[0].Unsent(); f.Unsent == 0 && !s.tried {
+			f.Awaited = int64(s.buffers[0].Awaited().GetSize())
 		}
 	}
 	if f.Unsent > f.InlineLimit { // asking takes the router's lock
@@ -196,7 +194,7 @@ func (s *save) facts() saveplan.Facts {
 }
 
 // round carries out one plan.
-func (s *save) round(ctx context.Context, plan saveplan.Plan) (*wire.Reply, []*upload, error) {
+func (s *save) round(ctx context.Context, plan saveplan.Plan) (*wire.Reply, []*unsaved.Upload, error) {
 	v, e := s.vnode, s.vnode.engine
 	if err := e.router.Writable(); err != nil {
 		return nil, nil, err
@@ -205,11 +203,11 @@ func (s *save) round(ctx context.Context, plan saveplan.Plan) (*wire.Reply, []*u
 	if err != nil {
 		return nil, nil, err
 	}
-	uploads, err := s.prepareUploads(ctx, session, plan)
+	named, uploads, err := s.prepareUploads(ctx, session, plan)
 	if err != nil {
 		return nil, nil, err
 	}
-	req, err := s.request(session, uploads)
+	req, err := s.request(session, named)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -251,9 +249,10 @@ func (s *save) sendTogether(ctx context.Context, req *wire.Request) (*wire.Reply
 	return router.Do(ctx, req)
 }
 
-// prepareUploads makes the buffers ready to be committed under the given session.
-func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session, plan saveplan.Plan) ([]*upload, error) {
-	v, e := s.vnode, s.vnode.engine
+// prepareUploads makes the buffers ready to be committed under the given session. It returns
+// what the request is to say of them, and the uploads that it has waited for.
+func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session, plan saveplan.Plan) ([]*wire.Upload, []*unsaved.Upload, error) {
+	v := s.vnode
 	v.mu.Lock()
 	if put, _ := v.kind.making(); put != nil && !session.Numbered(v.ino) {
 		v.ino = session.NewIno() // a new file's number must be of the session that makes it
@@ -263,48 +262,38 @@ func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session, 
 
 	var small *wire.Upload
 	if plan.Route == saveplan.AheadOfRequest {
-		if small = s.buffers[0].awaited(); small.GetId().GetSession() != session.ID() { // the upload or its session has ended since
-			return nil, wire.NeedsCopy
+		if small = s.buffers[0].Awaited(); small.GetId().GetSession() != session.ID() { // the upload or its session has ended since
+			return nil, nil, wire.NeedsCopy
 		}
 	} else if plan.Route != saveplan.Uploaded {
 		var err error
-		if small, err = s.buffers[0].offer(session); err != nil {
-			return nil, err
+		if small, err = s.buffers[0].Offer(session); err != nil {
+			return nil, nil, err
 		}
 	}
 	if plan.Route == saveplan.BesideRequest {
 		small.Inline, small.ReceiptsFollow = nil, true
-		e.uploads.uploadBesideSave(s.buffers[0], t)
+		s.buffers[0].UploadBesideSave(t)
 	}
 	if plan.AttrsFirst {
 		if err := s.commitAttrsFirst(ctx); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if small != nil {
-		return []*upload{{result: small}}, nil
+		return []*wire.Upload{small}, nil, nil
 	}
-	uploads := make([]*upload, len(s.buffers))
-	for i, buf := range s.buffers {
-		uploads[i] = e.uploads.uploading(buf, t)
+	uploads, err := unsaved.Await(ctx, session, t, s.buffers)
+	named := make([]*wire.Upload, len(uploads))
+	for i, u := range uploads {
+		named[i] = u.Result()
 	}
-	for _, u := range uploads {
-		if err := e.uploads.finished(ctx, u); err != nil {
-			return nil, err
-		}
-		if u.session != session {
-			return nil, wire.SessionExpired
-		}
-	}
-	for i, buf := range s.buffers { // the first may have been moved during the wait for the last
-		uploads[i] = buf.latest(uploads[i])
-	}
-	return uploads, nil
+	return named, uploads, err
 }
 
 // request builds the commit. It is bound to the lock epoch, so that the primary
 // refuses it if locks have been lost that the client does not yet know of.
-func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Request, error) {
+func (s *save) request(session *metaclient.Session, uploads []*wire.Upload) (*wire.Request, error) {
 	v, d := s.vnode, s.dirty
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -313,15 +302,12 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	if d.lost || d.unguarded() {
 		return nil, locks.ErrLost
 	}
-	body := &wire.Save{Edits: s.edits, Lease: s.lease, KeepMtime: d.keepsMtime}
+	body := &wire.Save{Uploads: uploads, Edits: s.edits, Lease: s.lease, KeepMtime: d.keepsMtime}
 	body.Background, body.Continues = s.demand == saveplan.Background, v.unfinished
 	s.asksStores = v.unasked != 0 && len(uploads) > 0 && d.demanded() == saveplan.Writer
 	body.AskStores = s.asksStores
 	body.ShownMtime, body.ShownCtime = d.shown.mtime, d.shown.ctime
 	s.term, s.asked = v.engine.router.BeginTerm(), v.engine.clock.Now()
-	for _, u := range uploads {
-		body.Uploads = append(body.Uploads, u.result)
-	}
 	req := &wire.Request{Session: session.ID(), LockEpoch: epoch.Number, Caller: s.author.access.caller, Expect: d.expect}
 	body.File, body.Grant, req.Op = s.author.access.ref(), s.author.access.held(), &wire.Request_Save{Save: body}
 	if err := v.kind.addressSave(s, req, body); err != nil {
@@ -331,33 +317,8 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	return req, nil
 }
 
-// topUp starts more copies of the uploads that were made for another mode, or have a copy
-// on a store that has failed. If there are none such, there is no telling which was refused.
-func (s *save) topUp(ctx context.Context, uploads []*upload) {
-	v, e := s.vnode, s.vnode.engine
-	v.mu.Lock()
-	t := v.target(s.author)
-	v.mu.Unlock()
-	sites := e.router.Sites()
-	sound, suspect := make([][]*wire.Receipt, len(uploads)), make([]bool, len(uploads))
-	var asking errgroup.Group
-	asking.SetLimit(parallelFetches)
-	for i, u := range uploads {
-		if suspect[i] = u.sites != sites; suspect[i] {
-			continue
-		}
-		asking.Go(func() error {
-			if left := e.uploads.blobs.Sound(ctx, e.uploads.job(ctx, u, nil, t), u.result); len(left) < len(u.result.Receipts) {
-				sound[i], suspect[i] = left, true
-			}
-			return nil
-		})
-	}
-	_ = asking.Wait() // none fails
-	some := slices.Contains(suspect, true)
-	for i, u := range uploads {
-		if !some || suspect[i] {
-			e.uploads.topUp(s.buffers[i], t, u, sound[i])
-		}
-	}
+func (s *save) target() unsaved.Target {
+	s.vnode.mu.Lock()
+	defer s.vnode.mu.Unlock()
+	return s.vnode.target(s.author)
 }

@@ -267,7 +267,7 @@ func (v *vnode) freeze() *save {
 	d.began = time.Now()
 	close(d.frozen)
 	for _, buf := range d.buffers {
-		buf.seal(bufferSealed)
+		buf.Seal()
 	}
 	s := &save{
 		ctx: d.context(v.engine.workers.Context()), vnode: v, dirty: d, author: d.writers[len(d.writers)-1],

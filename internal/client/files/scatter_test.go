@@ -92,8 +92,9 @@ func TestF7AReplacementIsJoinedFromBuffersThatHaveLeft(t *testing.T) {
 	const rows, width, stride = 400, 1000, 1500
 	g, ctx := startGrid(t), t.Context()
 	e := g.engine(t)
-	e.limits = limits{blob: 30_000, lead: 1 << 20, edits: 200, layers: 3, buffers: 100}
-	e.space.memoryLimit = 2000
+	e.limits = limits{edits: 200, layers: 3, buffers: 100}
+	e.buffers.Blob, e.buffers.Lead = 30_000, 1<<20
+	e.buffers.Memory = 2000
 	old := g.create(t, e, []byte("old"))
 	h := reopen(t, e, old, Flags{Write: true, Private: true, Replace: true})
 	var want model

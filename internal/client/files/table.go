@@ -262,3 +262,16 @@ func (us users) index(uid uint32) int {
 func (us *users) dropIdle(v *vnode) {
 	*us = slices.DeleteFunc(*us, func(u user) bool { return u.handles <= 0 && !(u.wrote && v.latest() != nil) })
 }
+
+// addUploadStores adds to a sorted set the stores that the vnode's freed buffers rely on. The caller holds v.mu.
+func (v *vnode) addUploadStores(stores []uint32) []uint32 {
+	for _, d := range [...]*dirtySet{v.saving, v.open} {
+		if d == nil {
+			continue
+		}
+		for _, buf := range d.buffers {
+			stores = buf.AddStores(stores)
+		}
+	}
+	return stores
+}

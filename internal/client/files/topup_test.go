@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -20,9 +21,9 @@ func waitUntil(t *testing.T, what string, condition func() bool) {
 }
 
 // copyAt returns a freed buffer's copy at a site and its store, or nil.
-func copyAt(t *testing.T, e *Engine, buf *writeBuffer, site uint32) (*wire.Copy, *wire.StoreInfo) {
+func copyAt(t *testing.T, e *Engine, buf *unsaved.Buffer, site uint32) (*wire.Copy, *wire.StoreInfo) {
 	stores, _ := e.Stores(t.Context()) // the caller asks again
-	for _, c := range buf.stored(t.Context()).GetCopies() {
+	for _, c := range buf.Stored(t.Context()).GetCopies() {
 		if i := slices.IndexFunc(stores, func(s *wire.StoreInfo) bool { return s.Id == c.Store && s.Site == site }); i >= 0 {
 			return c, stores[i]
 		}
@@ -97,20 +98,18 @@ func (g *grid) stopStoresAt(t *testing.T, site int) (start func()) {
 	}
 }
 
-// interrupt ends a buffer's upload, which cannot finish, once it has had time to do what it can.
-func interrupt(t *testing.T, buf *writeBuffer) *upload {
+// interrupt ends an upload, which cannot finish, once it has had time to do what it can.
+func interrupt(t *testing.T, u *unsaved.Upload) *unsaved.Upload {
 	time.Sleep(5 * time.Second)
-	buf.mu.Lock()
-	u := buf.upload
-	buf.mu.Unlock()
-	u.cancel()
-	if <-u.done; u.err == nil {
+	if u.Cancel(); u.Wait(t.Context()) == nil {
 		t.Fatal("the upload succeeded without one site's stores")
 	}
 	return u
 }
 
-func targetOf(h *Handle) target { return target{ino: h.vnode.ino, access: h.access, user: h.user()} }
+func targetOf(h *Handle) unsaved.Target {
+	return unsaved.Target{Ino: h.vnode.ino, Access: h.access, User: h.user()}
+}
 
 func TestY4AFailedTopUpKeepsTheCopiesOfAFreedBuffer(t *testing.T) {
 	g := startGrid(t)
@@ -120,8 +119,8 @@ func TestY4AFailedTopUpKeepsTheCopiesOfAFreedBuffer(t *testing.T) {
 	check(t, h.WriteAt(ctx, want, 0))
 	check(t, h.emptySpool(ctx))
 	buf, restart := h.last.buffers[0], g.stopStoresAt(t, 1)
-	writer.uploads.topUp(buf, targetOf(h), writer.uploads.uploading(buf, targetOf(h)), nil)
-	interrupt(t, buf)
+	writer.buffers.TopUp(ctx, targetOf(h), h.last.buffers, []*unsaved.Upload{buf.Upload(targetOf(h))})
+	interrupt(t, buf.Upload(targetOf(h)))
 	restart()
 	check(t, h.Flush(ctx))
 	wantSaved(t, g.engine(t), h, want)
@@ -135,9 +134,8 @@ func TestY1ARetryGoesOnFromTheCopyThatWasMade(t *testing.T) {
 	restart := g.stopStoresAt(t, 1)
 	check(t, h.WriteAt(ctx, want, 0))
 	buf := h.last.buffers[0]
-	buf.seal(bufferSealed)
-	writer.uploads.uploading(buf, targetOf(h))
-	made := interrupt(t, buf).result.GetReceipts()
+	buf.Seal()
+	made := interrupt(t, buf.Upload(targetOf(h))).Result().GetReceipts()
 	if len(made) != 1 {
 		t.Fatalf("the failed upload kept %d receipts, and one site had taken it", len(made))
 	}
@@ -160,7 +158,7 @@ func TestY6OnlyADeadStoresCopiesAreMadeAgain(t *testing.T) {
 	for part := range 3 { // too few to be merged
 		check(t, h.WriteAt(ctx, want[part<<20:][:1<<20], int64(part)<<20))
 		check(t, h.emptySpool(ctx))
-		uploaded = append(uploaded, h.last.buffers[part].stored(ctx).Copies...)
+		uploaded = append(uploaded, h.last.buffers[part].Stored(ctx).Copies...)
 	}
 	_, dead := copyAt(t, writer, h.last.buffers[0], 1)
 	g.stopAndMiss(t, writer, dead.Name)

@@ -71,7 +71,7 @@ func TestKJ1SoDoesTheCloseOfAFileThatEndsAtABlobsLimit(t *testing.T) {
 	for _, blobs := range []int{1, 2} {
 		g := startGrid(t)
 		ctx, e := t.Context(), g.engine(t)
-		e.limits.blob = limit
+		e.buffers.Blob = limit
 		awaitSites(t, e, wire.BothSites)
 		h := g.create(t, e, nil)
 		for at := 0; at < blobs*limit; at += 1 << 20 {

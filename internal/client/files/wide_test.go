@@ -19,7 +19,7 @@ func withAndWithoutTimer(t *testing.T, test func(t *testing.T, g *grid, here, th
 func TestAWideJobWaitsAndNeverFails(t *testing.T) { withAndWithoutTimer(t, runWideJob) }
 
 func runWideJob(t *testing.T, g *grid, here, there *Engine) {
-	here.limits.lead, here.space.memoryLimit = 1<<20, 1<<20
+	here.buffers.Lead, here.buffers.Memory = 1<<20, 1<<20
 	start := noise(1, storeclient.SmallBlob+1)
 	var open []*Handle
 	for range 300 {
@@ -47,7 +47,7 @@ func TestAUserWhoFillsTheSpoolWaitsAndOthersDoNot(t *testing.T) { withAndWithout
 
 func fillSpool(t *testing.T, g *grid, here, there *Engine) {
 	const limit, size = 1 << 20, 100_000
-	here.space.memoryLimit, here.space.shares.limit = 1, limit
+	here.buffers.Memory, here.buffers.UserSpool = 1, limit
 	write := func(who *wire.Caller) *Handle {
 		h, err := here.Create(t.Context(), who, g.newName(), readWrite)
 		check(t, err)
@@ -58,7 +58,7 @@ func fillSpool(t *testing.T, g *grid, here, there *Engine) {
 	var open []*Handle
 	for range 60 {
 		open = append(open, write(alice))
-		if spooled := here.space.spooled.Load(); spooled > limit+2*size {
+		if spooled := here.buffers.Usage().Spooled; spooled > limit+2*size {
 			t.Fatalf("the spool holds %d bytes", spooled)
 		}
 	}
@@ -68,7 +68,7 @@ func fillSpool(t *testing.T, g *grid, here, there *Engine) {
 			defer saved.Discard()
 			return saved.Attr().Size == size
 		})
-	} else if _, sealed := bobs.last.buffers[0].length(); sealed {
+	} else if _, sealed := bobs.last.buffers[0].Length(); sealed {
 		t.Error("Bob's file was made to give way")
 	}
 	check(t, bobs.Flush(t.Context()))
@@ -77,7 +77,7 @@ func fillSpool(t *testing.T, g *grid, here, there *Engine) {
 		check(t, h.Flush(t.Context()))
 		wantSaved(t, there, h, append(noise(1, size), "end"...))
 	}
-	if left := len(here.space.shares.users); left != 0 {
+	if left := here.buffers.Usage().Users; left != 0 {
 		t.Errorf("%d users are still charged", left)
 	}
 }

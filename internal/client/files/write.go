@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/files/saveplan"
+	"github.com/twinfs/twinfs/internal/client/files/unsaved"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -176,7 +179,7 @@ func (h *writer) edit(ctx context.Context, e edit) error {
 	if err := h.checkQuota(ctx, len(e.data)); err != nil {
 		return err
 	}
-	if err := h.awaitShare(ctx); err != nil {
+	if err := h.vnode.engine.buffers.AwaitShare(ctx, h.user()); err != nil {
 		return err
 	}
 	if err := h.vnode.keepAttrsInline(ctx, len(e.data)); err != nil {
@@ -230,11 +233,11 @@ func (h *writer) tryEdit(e edit) error {
 	}
 	pieces := make([]piece, 0, 1)
 	for data := e.data; len(data) > 0; {
-		n := min(int64(len(data)), v.engine.limits.blob)
+		n := min(int64(len(data)), v.engine.buffers.Blob)
 		buf, t := v.writeBuffer(h, d, n), v.target(h)
 		v.mu.Unlock()
-		p, err := buf.append(data[:n])
-		v.engine.uploads.uploadEarly(buf, t, v.private)
+		at, err := buf.Append(data[:n])
+		buf.UploadEarly(t, v.private)
 		v.mu.Lock()
 		if v.open != d {
 			return d.err
@@ -242,7 +245,7 @@ func (h *writer) tryEdit(e edit) error {
 		if err != nil {
 			return err
 		}
-		pieces, data = append(pieces, p), data[n:]
+		pieces, data = append(pieces, piece{length: n, buffer: buf, at: at}), data[n:]
 	}
 	d.noteEdit(v.engine.clock.Now())
 	before := v.size()
@@ -262,26 +265,23 @@ func (h *writer) refusal() error {
 	return cmp.Or(h.failed, h.checkGuards())
 }
 
-func (v *vnode) target(h *writer) target {
+func (v *vnode) target(h *writer) unsaved.Target {
 	if put, deferred := v.kind.making(); put != nil || deferred != nil {
-		return target{ino: v.ino, user: h.access.caller.GetUid()}
+		return unsaved.Target{Ino: v.ino, User: h.access.caller.GetUid()}
 	}
-	return target{ino: v.ino, access: h.access, user: h.user()}
+	return unsaved.Target{Ino: v.ino, Access: h.access, User: h.user()}
 }
 
 // writeBuffer returns a buffer of the dirty set's with room for n more bytes.
-func (v *vnode) writeBuffer(h *writer, d *dirtySet, n int64) *writeBuffer {
-	e := v.engine
+func (v *vnode) writeBuffer(h *writer, d *dirtySet, n int64) *unsaved.Buffer {
 	if len(d.buffers) > 0 {
 		buf := d.buffers[len(d.buffers)-1]
-		size, sealed := buf.length()
-		crowded := size > e.limits.lead && e.space.spooled.Load() > spoolLimit
-		if !sealed && !crowded && size+n <= e.limits.blob {
+		if buf.Takes(n) {
 			return buf
 		}
-		buf.seal(bufferEvicting)
+		buf.Evict()
 	}
-	buf := &writeBuffer{space: e.space, writer: h, user: h.user()}
+	buf := v.engine.buffers.NewBuffer(h.user(), h.evict)
 	d.buffers = append(d.buffers, buf)
 	return buf
 }
@@ -342,37 +342,58 @@ func (h *writer) awaitRoom(ctx context.Context) error {
 	if n == 0 {
 		return nil
 	}
-	err := e.uploads.keepPace(ctx, buffers[n-1], t)
+	err := buffers[n-1].KeepPace(ctx, t)
 	// The tail of one buffer may overlap with the start of the next, but no more.
-	if size, _ := buffers[n-1].length(); err == nil && n > 1 && size > e.limits.lead/2 {
-		err = e.uploads.finished(ctx, e.uploads.uploading(buffers[n-2], t))
+	if size, _ := buffers[n-1].Length(); err == nil && n > 1 && size > e.buffers.Lead/2 {
+		err = buffers[n-2].Upload(t).Wait(ctx)
 	}
 	return h.uploadFailed(ctx, d, err)
 }
 
 // emptySpool frees the disk space of the open dirty set by finishing its uploads.
 func (h *writer) emptySpool(ctx context.Context) error {
-	v, e := h.vnode, h.vnode.engine
+	v := h.vnode
 	v.writing.Lock()
 	v.mu.Lock()
 	d, t := v.open, v.target(h)
-	var buffers []*writeBuffer
+	var buffers []*unsaved.Buffer
 	if d != nil {
 		buffers = d.buffers
 	}
 	for _, buf := range buffers {
-		buf.seal(bufferEvicting)
+		buf.Evict()
 	}
 	v.mu.Unlock()
 	v.writing.Unlock()
 	for _, buf := range buffers {
-		if size, _ := buf.length(); size > 0 {
-			if err := e.uploads.finished(ctx, e.uploads.uploading(buf, t)); err != nil {
+		if size, _ := buf.Length(); size > 0 {
+			if err := buf.Upload(t).Wait(ctx); err != nil {
 				return h.uploadFailed(ctx, d, err)
 			}
 		}
 	}
 	return nil
+}
+
+// evict is the unsaved.Owner of the buffers that the handle begins.
+func (h *writer) evict(buf *unsaved.Buffer) (*unsaved.Upload, error) {
+	v := h.vnode
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if d := v.saving; d != nil && slices.Contains(d.buffers, buf) {
+		refused := d.retry != nil && d.demanded() > saveplan.Background // a timer's save is refused for less
+		if v.ask(d); refused {
+			return nil, d.refusal
+		}
+		return nil, nil
+	}
+	if size, _ := buf.Length(); size == 0 || v.open == nil || !slices.Contains(v.open.buffers, buf) {
+		return nil, nil
+	}
+	buf.Evict()
+	return buf.Upload(v.target(h)), nil
 }
 
 // uploadFailed fails a dirty set whose upload a writer has waited for in vain. If

@@ -21,6 +21,7 @@ package storeclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -200,6 +201,17 @@ func (c *Client) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.S
 	defer op.end()
 	reply, err := op.peer.bulk.Command(op, cmd)
 	return reply, op.outcome(err)
+}
+
+// DespiteNewGrants returns the error for a transfer that went on failing with grants that had just been given.
+// If a store called those expired, the user lacks no right:
+//  1. A metadata server restarts with no primary in reach, and dates its grants by a new clock.
+//  2. A store cannot reach that server, and asks another, which has never heard of the clock.
+func DespiteNewGrants(err error) error {
+	if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Error() == wire.ErrGrantExpired.Error() {
+		return wire.Errorf(wire.Unreachable, "a store cannot reach the metadata server that let the file be opened; `twinfs status` says what to do")
+	}
+	return err
 }
 
 // pause sleeps, unless the caller gives up or the client closes.

@@ -1,4 +1,4 @@
-package files
+package unsaved
 
 import (
 	"cmp"
@@ -9,15 +9,10 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
-	"github.com/twinfs/twinfs/internal/client/files/saveplan"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 )
 
 const (
-	// DefaultUserSpool is how much of the spool one user may fill. It is above spoolLimit, so
-	// that it stops only those whose files lie open and idle.
-	DefaultUserSpool = 2 * spoolLimit
-
 	// A user who is over the limit sends up to this many buffers at a time.
 	evictAtOnce = 64
 	// savingPause is how long such a user waits when those buffers are all being saved.
@@ -27,15 +22,13 @@ const (
 // shares divides the spool among a mount's users. One who has more than the limit waits,
 // while the bytes that they have kept longest go to the stores. Its lock is taken last.
 type shares struct {
-	limit int64
-
 	mu    sync.Mutex
 	users map[uint32]*share // only those with buffers in the spool
 }
 
 type share struct {
 	bytes   int64
-	buffers list.List // of *buffer, the oldest first
+	buffers list.List // of *Buffer, the oldest first
 }
 
 // A charge is a buffer's part in a share. It is guarded by shares.mu.
@@ -44,10 +37,8 @@ type charge struct {
 	place *list.Element
 }
 
-func (h *reader) user() uint32 { return h.access.caller.GetUid() }
-
 // add counts n more of a buffer's bytes against whoever began it.
-func (s *shares) add(buf *writeBuffer, n int64) {
+func (s *shares) add(buf *Buffer, n int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u := s.users[buf.user]
@@ -66,7 +57,7 @@ func (s *shares) add(buf *writeBuffer, n int64) {
 }
 
 // remove is for a buffer that has left the spool.
-func (s *shares) remove(buf *writeBuffer) {
+func (s *shares) remove(buf *Buffer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u := s.users[buf.user]
@@ -80,43 +71,42 @@ func (s *shares) remove(buf *writeBuffer) {
 
 // excess returns the buffers that a user is to give up next, if they have too much. Those go to
 // the back, so that one which cannot be sent does not stand in the way of the others.
-func (s *shares) excess(user uint32) (buffers []*writeBuffer) {
+func (s *shares) excess(user uint32, limit int64) (buffers []*Buffer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u := s.users[user]
-	if u == nil || u.bytes <= s.limit {
+	if u == nil || u.bytes <= limit {
 		return nil
 	}
-	for left := u.bytes; left > s.limit-s.limit/8 && len(buffers) < min(evictAtOnce, u.buffers.Len()); {
-		buf := u.buffers.Front().Value.(*writeBuffer)
+	for left := u.bytes; left > limit-limit/8 && len(buffers) < min(evictAtOnce, u.buffers.Len()); {
+		buf := u.buffers.Front().Value.(*Buffer)
 		u.buffers.MoveToBack(buf.charge.place)
 		buffers, left = append(buffers, buf), left-buf.charge.bytes
 	}
 	return buffers
 }
 
-// awaitShare returns once the handle's user is within their share of the spool. It fails if
+// AwaitShare returns once a user is within their share of the spool. It fails if
 // a whole turn of their buffers cannot be sent; the files that those belong to are not harmed.
-func (h *writer) awaitShare(ctx context.Context) error {
-	e := h.vnode.engine
+func (pool *Pool) AwaitShare(ctx context.Context, user uint32) error {
 	for {
-		buffers := e.space.shares.excess(h.user())
+		buffers := pool.shares.excess(user, pool.UserSpool)
 		if len(buffers) == 0 {
 			return nil
 		}
-		var uploads []*upload
+		var uploads []*Upload
 		var failure error
 		for _, buf := range buffers {
-			u, err := buf.writer.evict(buf)
+			u, err := buf.owner(buf)
 			if failure = cmp.Or(failure, err); u != nil {
 				uploads = append(uploads, u)
 			}
 		}
 		for _, u := range uploads {
-			failure = cmp.Or(failure, e.uploads.finished(ctx, u))
+			failure = cmp.Or(failure, u.Wait(ctx))
 		}
 		switch {
-		case slices.ContainsFunc(buffers, (*writeBuffer).isFreed):
+		case slices.ContainsFunc(buffers, (*Buffer).isFreed):
 		case failure != nil:
 			return failure
 		default:
@@ -127,29 +117,7 @@ func (h *writer) awaitShare(ctx context.Context) error {
 	}
 }
 
-// evict ends a buffer that the handle began, and returns the upload that will free it. It returns
-// nil if a save has taken the buffer, and will free it anyway. It fails if that save has had a setback.
-func (h *writer) evict(buf *writeBuffer) (*upload, error) {
-	v := h.vnode
-	v.writing.Lock()
-	defer v.writing.Unlock()
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if d := v.saving; d != nil && slices.Contains(d.buffers, buf) {
-		refused := d.retry != nil && d.demanded() > saveplan.Background // a timer's save is refused for less
-		if v.ask(d); refused {
-			return nil, d.refusal
-		}
-		return nil, nil
-	}
-	if size, _ := buf.length(); size == 0 || v.open == nil || !slices.Contains(v.open.buffers, buf) {
-		return nil, nil
-	}
-	buf.seal(bufferEvicting)
-	return v.engine.uploads.uploading(buf, v.target(h)), nil
-}
-
-func (buf *writeBuffer) isFreed() bool {
+func (buf *Buffer) isFreed() bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	return buf.state == bufferFreed

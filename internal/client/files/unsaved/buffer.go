@@ -1,4 +1,4 @@
-package files
+package unsaved
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"sync"
-	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/files/work"
@@ -15,43 +14,8 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-const (
-	memoryBuffer = 4 << 20  // a longer buffer moves to the spool
-	longSpool    = 16 << 20 // a longer one is freed in the background
-	spoolLimit   = 4 << 30  // with more spooled than this, buffers are sealed early
-)
-
-// space accounts for the memory and disk that all buffers use.
-type space struct {
-	disk        *spool.Spool
-	memoryLimit int64
-	memory      atomic.Int64
-	spooled     atomic.Int64
-	closing     sync.WaitGroup
-	spools      atomic.Int64
-	shares      shares
-}
-
-func (s *space) reserve(n int64) bool {
-	if s.memory.Add(n) > s.memoryLimit {
-		s.memory.Add(-n)
-		return false
-	}
-	return true
-}
-
-// discard frees a buffer's part of the spool. No program should wait for a long one's.
-func (s *space) discard(b *spool.Buffer, size int64) {
-	s.spooled.Add(-size)
-	if size < longSpool {
-		b.Free()
-	} else {
-		s.closing.Go(b.Free)
-	}
-}
-
-// errFreed means that a buffer's bytes are no longer on this machine.
-var errFreed = wire.Errorf(wire.Unreachable, "the written data is no longer kept on this machine")
+// ErrFreed means that a buffer's bytes are no longer on this machine.
+var ErrFreed = wire.Errorf(wire.Unreachable, "the written data is no longer kept on this machine")
 
 // bufferState says what is to become of a buffer's bytes:
 //
@@ -68,12 +32,12 @@ const (
 	bufferFreed
 )
 
-// A writeBuffer holds written bytes in the order that they came, and becomes one blob.
+// A Buffer holds written bytes in the order that they came, and becomes one blob.
 // One goroutine at a time appends; any may read.
-type writeBuffer struct {
-	space  *space
-	writer *writer // that began it
-	user   uint32  // the writer's
+type Buffer struct {
+	pool   *Pool
+	owner  Owner
+	user   uint32 // who began it
 	charge charge
 
 	mu       sync.Mutex
@@ -86,31 +50,47 @@ type writeBuffer struct {
 	state    bufferState
 	changed  chan struct{} // closed at the next change, if someone waits for one
 	offered  *wire.BlobID  // its name in a save that did not wait for the stores
-	upload   *upload       // the latest attempt
+	upload   *Upload       // the latest attempt
 	// reliesOn is the last upload that succeeded, once the bytes have been freed for that.
 	reliesOn *wire.Upload
 }
 
-func (buf *writeBuffer) notify() {
+// An Owner is asked to give a buffer up when its user has too much of the spool. Unless a save has taken the buffer,
+// and will free it anyway, it evicts the buffer and returns its upload. It fails if that save has had a setback.
+type Owner func(*Buffer) (*Upload, error)
+
+// NewBuffer returns an empty buffer, which counts against a user. It must be dropped.
+func (pool *Pool) NewBuffer(user uint32, owner Owner) *Buffer {
+	return &Buffer{pool: pool, owner: owner, user: user}
+}
+
+// Takes reports whether n more bytes should go into this buffer, and not begin another.
+func (buf *Buffer) Takes(n int64) bool {
+	size, sealed := buf.Length()
+	crowded := size > buf.pool.Lead && buf.pool.spooled.Load() > spoolLimit
+	return !sealed && !crowded && size+n <= buf.pool.Blob
+}
+
+func (buf *Buffer) notify() {
 	if buf.changed != nil {
 		close(buf.changed)
 		buf.changed = nil
 	}
 }
 
-func (buf *writeBuffer) nextChange() <-chan struct{} {
+func (buf *Buffer) nextChange() <-chan struct{} {
 	if buf.changed == nil {
 		buf.changed = make(chan struct{})
 	}
 	return buf.changed
 }
 
-// append adds p whole or not at all, and returns where it went.
-func (buf *writeBuffer) append(p []byte) (piece, error) {
+// Append adds p whole or not at all, and returns where it went.
+func (buf *Buffer) Append(p []byte) (at int64, err error) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if buf.state == bufferFreed {
-		return piece{}, errFreed
+		return 0, ErrFreed
 	}
 	inMemory := buf.spool == nil
 	if inMemory {
@@ -119,9 +99,9 @@ func (buf *writeBuffer) append(p []byte) (piece, error) {
 	if inMemory {
 		buf.memory = append(buf.memory, p...)
 	} else if err := buf.spill(p); err != nil {
-		return piece{}, err
+		return 0, err
 	}
-	at := buf.size
+	at = buf.size
 	if buf.size += int64(len(p)); buf.size <= storeclient.MiddlingBlob {
 		buf.checksum = wire.Checksum(buf.checksum, p)
 	}
@@ -129,11 +109,11 @@ func (buf *writeBuffer) append(p []byte) (piece, error) {
 		buf.state = bufferEvicting
 	}
 	buf.notify()
-	return piece{length: int64(len(p)), buffer: buf, at: at}, nil
+	return at, nil
 }
 
 // grow makes room in memory for n more bytes, if the budget allows.
-func (buf *writeBuffer) grow(n int) bool {
+func (buf *Buffer) grow(n int) bool {
 	need, have := len(buf.memory)+n, cap(buf.memory)
 	if need <= have {
 		return true
@@ -142,7 +122,7 @@ func (buf *writeBuffer) grow(n int) bool {
 	if need > want {
 		return false
 	}
-	reserved := buf.space.reserve(int64(want - have))
+	reserved := buf.pool.reserve(int64(want - have))
 	if reserved {
 		buf.memory = append(make([]byte, 0, want), buf.memory...)
 	}
@@ -150,9 +130,9 @@ func (buf *writeBuffer) grow(n int) bool {
 }
 
 // spill writes p to the spool, without keeping readers waiting meanwhile.
-func (buf *writeBuffer) spill(p []byte) error {
+func (buf *Buffer) spill(p []byte) error {
 	if buf.spool == nil {
-		b, err := buf.space.disk.NewBuffer()
+		b, err := buf.pool.disk.NewBuffer()
 		if err != nil {
 			return spool.Error(err)
 		}
@@ -160,10 +140,10 @@ func (buf *writeBuffer) spill(p []byte) error {
 			b.Free()
 			return spool.Error(err)
 		}
-		buf.space.spooled.Add(buf.size)
-		buf.space.shares.add(buf, buf.size)
-		buf.space.spools.Add(1)
-		buf.space.memory.Add(-int64(cap(buf.memory)))
+		buf.pool.spooled.Add(buf.size)
+		buf.pool.shares.add(buf, buf.size)
+		buf.pool.spools.Add(1)
+		buf.pool.memory.Add(-int64(cap(buf.memory)))
 		buf.spool, buf.memory = b, nil
 	}
 	b, at := buf.spool, buf.size
@@ -172,17 +152,22 @@ func (buf *writeBuffer) spill(p []byte) error {
 	buf.mu.Lock()
 	switch {
 	case buf.state == bufferFreed:
-		return errFreed
+		return ErrFreed
 	case err != nil:
 		return spool.Error(err)
 	}
-	buf.space.spooled.Add(int64(len(p)))
-	buf.space.shares.add(buf, int64(len(p)))
+	buf.pool.spooled.Add(int64(len(p)))
+	buf.pool.shares.add(buf, int64(len(p)))
 	return nil
 }
 
-// seal ends the buffer.
-func (buf *writeBuffer) seal(next bufferState) {
+// Seal ends the buffer, and keeps its bytes for its save.
+func (buf *Buffer) Seal() { buf.seal(bufferSealed) }
+
+// Evict ends the buffer, whose bytes are freed once an upload has succeeded. It does nothing to one that has ended.
+func (buf *Buffer) Evict() { buf.seal(bufferEvicting) }
+
+func (buf *Buffer) seal(next bufferState) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if buf.state == bufferGrowing {
@@ -191,15 +176,15 @@ func (buf *writeBuffer) seal(next bufferState) {
 	}
 }
 
-// length returns the buffer's length, and whether that is final.
-func (buf *writeBuffer) length() (size int64, sealed bool) {
+// Length returns the buffer's length, and whether that is final.
+func (buf *Buffer) Length() (size int64, sealed bool) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	return buf.size, buf.state != bufferGrowing
 }
 
-// unsent returns the size of a sealed buffer, or zero if it is on its way to the stores.
-func (buf *writeBuffer) unsent() int64 {
+// Unsent returns the size of a sealed buffer, or zero if it is on its way to the stores.
+func (buf *Buffer) Unsent() int64 {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if buf.upload != nil || buf.state == bufferFreed {
@@ -208,8 +193,8 @@ func (buf *writeBuffer) unsent() int64 {
 	return buf.size
 }
 
-// offer returns a small, unsent buffer as an inline upload.
-func (buf *writeBuffer) offer(session *metaclient.Session) (*wire.Upload, error) {
+// Offer returns a small, unsent buffer as an inline upload.
+func (buf *Buffer) Offer(session *metaclient.Session) (*wire.Upload, error) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if buf.upload != nil || buf.state == bufferFreed { // a writer that waits for the stores has sent it since the plan was made
@@ -226,9 +211,9 @@ func (buf *writeBuffer) offer(session *metaclient.Session) (*wire.Upload, error)
 	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: buf.checksum, Inline: data}, nil
 }
 
-// awaited returns a sealed buffer as an upload whose receipts follow, or nil unless its stores are at work and will tell the primary.
+// Awaited returns a sealed buffer as an upload whose receipts follow, or nil unless its stores are at work and will tell the primary.
 // One that has ended is left to its own receipts, which may be from other stores than the primary has heard of.
-func (buf *writeBuffer) awaited() *wire.Upload {
+func (buf *Buffer) Awaited() *wire.Upload {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if u := buf.upload; u != nil && u.awaited && buf.state == bufferSealed && !work.IsClosed(u.done) {
@@ -239,27 +224,27 @@ func (buf *writeBuffer) awaited() *wire.Upload {
 
 // postpone notes that none of the buffer will be sent until it is sealed, which a write that
 // takes it to the given size then does.
-func (buf *writeBuffer) postpone(sealAt int64) {
+func (buf *Buffer) postpone(sealAt int64) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	buf.sealAt = sealAt
 	buf.notify()
 }
 
-// free gives up the bytes. The caller holds l.mu.
-func (buf *writeBuffer) free() {
-	buf.space.memory.Add(-int64(cap(buf.memory)))
+// free gives up the bytes. The caller holds buf.mu.
+func (buf *Buffer) free() {
+	buf.pool.memory.Add(-int64(cap(buf.memory)))
 	if buf.spool != nil {
-		buf.space.discard(buf.spool, buf.size)
-		buf.space.shares.remove(buf)
-		buf.space.spools.Add(-1)
+		buf.pool.discard(buf.spool, buf.size)
+		buf.pool.shares.remove(buf)
+		buf.pool.spools.Add(-1)
 	}
 	buf.memory, buf.spool, buf.state = nil, nil, bufferFreed
 	buf.notify()
 }
 
-// drop gives up the bytes and the upload.
-func (buf *writeBuffer) drop() {
+// Drop gives up the bytes and the upload.
+func (buf *Buffer) Drop() {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	buf.free()
@@ -269,14 +254,14 @@ func (buf *writeBuffer) drop() {
 	}
 }
 
-// read fills p from a range that has been appended.
-func (buf *writeBuffer) read(p []byte, at int64) error {
+// Read fills p from a range that has been appended.
+func (buf *Buffer) Read(p []byte, at int64) error {
 	buf.mu.Lock()
 	memory, b, freed := buf.memory, buf.spool, buf.state == bufferFreed
 	buf.mu.Unlock()
 	switch {
 	case freed:
-		return errFreed
+		return ErrFreed
 	case b == nil:
 		copy(p, memory[at:])
 		return nil
@@ -284,7 +269,7 @@ func (buf *writeBuffer) read(p []byte, at int64) error {
 	err := b.ReadAt(p, at)
 	switch {
 	case errors.Is(err, os.ErrClosed):
-		return errFreed
+		return ErrFreed
 	case err != nil:
 		return spool.Error(err)
 	}
@@ -292,15 +277,15 @@ func (buf *writeBuffer) read(p []byte, at int64) error {
 }
 
 // bufferSource is a buffer as an upload reads it.
-type bufferSource struct{ *writeBuffer }
+type bufferSource struct{ *Buffer }
 
 func (s bufferSource) ReadAt(p []byte, at int64) (int, error) {
-	size, _ := s.length()
+	size, _ := s.Length()
 	n := min(int64(len(p)), size-at)
 	if n < 0 {
 		return 0, io.EOF
 	}
-	if err := s.read(p[:n], at); err != nil {
+	if err := s.Read(p[:n], at); err != nil {
 		return 0, err
 	}
 	s.mu.Lock()

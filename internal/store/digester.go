@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 )
 
@@ -23,7 +24,7 @@ const (
 type digester struct {
 	unhashed chan struct{} // has an item for each of the store's parts that waits
 	hash     hash.Hash
-	size     int
+	size     int64
 	pending  []chan struct{} // oldest first; each is closed once its part has been hashed
 }
 
@@ -33,8 +34,8 @@ func newDigester(unhashed chan struct{}) *digester {
 
 // add hashes p, and calls meanwhile. It does not keep p.
 func (d *digester) add(p []byte, meanwhile func()) {
-	switch d.size += len(p); {
-	case d.size > storeclient.MiddlingBlob: // a shorter save would only wait longer at its end
+	switch d.size += int64(len(p)); {
+	case d.size > sizes.Middling: // a shorter save would only wait longer at its end
 		d.addBehind(p)
 	case len(p) >= hashAsideFrom:
 		var hashing sync.WaitGroup

@@ -8,11 +8,12 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 )
 
 func TestDigestsAreRightHoweverManyPartsMayWait(t *testing.T) {
-	data := make([]byte, storeclient.MiddlingBlob+2*hashLag*storeclient.PartSize+7)
+	data := make([]byte, sizes.Middling+2*hashLag*storeclient.PartSize+7)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	want := sha256.Sum256(data)
 	for _, room := range []int{0, 1, 3, maxUnhashed} {

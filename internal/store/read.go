@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
@@ -27,7 +28,7 @@ func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 		defer turns.Release(who, 1)
 		buffer := parts.Get().(*[storeclient.PartSize]byte)
 		defer parts.Put(buffer)
-		return s.read(ctx, peer, req, buffer[:], func(chunk *wire.Chunk) error {
+		return s.read(ctx, peer, req, buffer[:max(sizes.Part, wire.ChecksumBlock)], func(chunk *wire.Chunk) error {
 			return timer.during(func() error { return stream.Send(chunk) })
 		})
 	})

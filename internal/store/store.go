@@ -183,7 +183,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	}
 	s.tasks.Go(func() { s.watchDisk(ctx) })
 	s.tasks.Go(func() { s.audit(ctx) })
-	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow))
+	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow()))
 	wire.RegisterStoreServer(rpc, s)
 	wire.RegisterBlocksServer(rpc, blockServer{s})
 	s.tasks.Go(func() {

@@ -5,18 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/base/sizes"
 )
+
+// streamWindow is the transport's. It is reopened a quarter at a time.
+func streamWindow() int32 { return int32(sizes.MaxWindow * 4 / 3) }
 
 // What a sender has sent and the store has not yet taken sits in the store's memory.
 // The transport allows each stream enough to fill the link alone, which is far too
 // much for hundreds at once. So the uploads that are moving share one budget.
-const (
-	windowBudget = 128 << 20
-	maxWindow    = 24 << 20
-	// streamWindow is the transport's. It is reopened a quarter at a time.
-	streamWindow = maxWindow * 4 / 3
-)
 
 // An uploadCount counts the uploads that moved in this second, or in the one before, or
 // those that are held up by their second hop if they are more.
@@ -54,8 +51,8 @@ type window struct {
 // open returns the offset that the sender may reach, if it is worth telling. The
 // window starts small, so that uploads which pause early hold no large claim.
 func (w *window) open() (allow uint64, raised bool) {
-	share := uint64(windowBudget / w.uploadCount.size(&w.round))
-	width := max(min(share, storeclient.FirstWindow+w.taken, maxWindow), storeclient.PartSize)
+	share := sizes.AllWindows / uint64(w.uploadCount.size(&w.round))
+	width := max(min(share, sizes.FirstWindow+w.taken, sizes.MaxWindow), uint64(sizes.Part))
 	if w.taken+width < w.allowed+width/8 {
 		return 0, false
 	}

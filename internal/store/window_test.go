@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 )
 
@@ -24,14 +25,14 @@ func TestMovingUploadsShareOneBudgetAndPausedOnesCostNothing(t *testing.T) {
 			return ahead
 		}
 		move(windows)
-		if ahead := move(windows); ahead > windowBudget || ahead < 256*storeclient.PartSize {
+		if ahead := move(windows); ahead > sizes.AllWindows || ahead < 256*storeclient.PartSize {
 			t.Errorf("a uploadCount may be %d bytes ahead", ahead)
 		}
 		for range 5 {
 			time.Sleep(time.Second)
 			move(windows[:1])
 		}
-		if ahead := move(windows[:1]); ahead != maxWindow {
+		if ahead := move(windows[:1]); ahead != sizes.MaxWindow {
 			t.Errorf("a lone upload may be %d bytes ahead", ahead)
 		}
 	})

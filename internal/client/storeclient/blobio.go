@@ -28,6 +28,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
@@ -39,12 +40,8 @@ import (
 const (
 	// SmallBlob is the most that is put or read in one batched request.
 	SmallBlob = 256 << 10
-	// MiddlingBlob is the most whose save takes its time in round trips, and not in bytes. Its receipts may go straight to the primary.
-	MiddlingBlob = 8 << 20
-	// PartSize is how many bytes of a stream travel in one message.
-	PartSize = 256 << 10
-	// FirstWindow is how much of a stream may be under way at its start.
-	FirstWindow = 2 << 20
+	// PartSize is the most that travels in one message of a stream.
+	PartSize = sizes.MaxPart
 
 	// One user's large uploads at once, while they grow and once they are whole. The rest wait
 	// here, where they cost a store nothing and hold up nobody else.

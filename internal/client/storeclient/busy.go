@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -20,7 +21,7 @@ const (
 
 // seemsLarge takes a file that is still being written to be like the one before.
 func (u *uploader) seemsLarge() bool {
-	return u.size > MiddlingBlob || !u.final && u.client.lastUpload.Load() > MiddlingBlob
+	return u.size > sizes.Middling || !u.final && u.client.lastUpload.Load() > sizes.Middling
 }
 
 // rivals returns first, and other stores that might as well have been picked.

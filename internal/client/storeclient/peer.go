@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -121,7 +122,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 	node := config.Node{Name: store.Name, Role: config.RoleStore, Site: sites[store.Site], Address: store.Address}
 	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site, unheard: silentTicks}
 	p.alive = newLifetime(c.ctx)
-	p.firstAllowed.Store(FirstWindow)
+	p.firstAllowed.Store(sizes.FirstWindow)
 	for _, client := range []*wire.StoreClient{&p.quick, &p.bulk, &p.spare} {
 		class := transport.SmallContents
 		if client == &p.bulk {

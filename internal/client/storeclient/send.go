@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
@@ -56,7 +57,7 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 			return nil, err
 		}
 		buffer := parts.Get().(*[PartSize]byte)
-		part := &wire.UploadPart{Data: buffer[:min(u.size-sent, PartSize)]}
+		part := &wire.UploadPart{Data: buffer[:min(u.size-sent, sizes.Part)]}
 		if err = readSource(u.Source, part.Data, sent); err == nil {
 			sent, sum = sent+int64(len(part.Data)), wire.Checksum(sum, part.Data)
 			last = u.final && sent == u.size
@@ -80,7 +81,7 @@ func (p *peer) headStart() uint64 {
 	if p.load.Load() > 1 {
 		return 0
 	}
-	return min(p.firstAllowed.Load(), FirstWindow)
+	return min(p.firstAllowed.Load(), sizes.FirstWindow)
 }
 
 // takeTurn counts a large upload against its user. One that is growing does not wait.
@@ -100,7 +101,7 @@ func (c *Client) takeTurn(ctx context.Context, h *wire.UploadHeader) (end func()
 
 // awaitPart waits until there is something to send, or it is time to send nothing.
 func (u *uploader) awaitPart(ctx context.Context, sent int64) error {
-	if u.final || u.size-sent >= PartSize {
+	if u.final || u.size-sent >= sizes.Part {
 		return nil
 	}
 	brief, cancel := context.WithTimeout(ctx, stillHereEvery)
@@ -218,7 +219,7 @@ func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (
 	}
 	s, err := c.openStream(ctx, to, forwardedHeader(header))
 	if err == nil {
-		s.allowed = FirstWindow // waiting to be told would cost a round trip of the link
+		s.allowed = sizes.FirstWindow // waiting to be told would cost a round trip of the link
 	}
 	return s, err
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/meta/primary"
@@ -114,6 +115,9 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 	}
 	w := drawWorld(slices.Concat(options.Deck, options.Faults))
 	t.printf("seed %d: %+v", o.Seed, w)
+	if w.Shrunk {
+		sizes.Shrink()
+	}
 	r := &run{firstSaved: map[string]time.Time{}, recorder: check.NewRecorder(io.Discard)}
 	if r.cluster, err = newCluster(o.Dir, w, t); err != nil {
 		return 0, err
@@ -252,6 +256,9 @@ func (r *run) startSideWork(ctx context.Context) error {
 	r.side.Go(func() { r.wanderOn(ctx, r.behind) })
 	r.side.Go(func() { r.watchLosses(ctx) })
 	r.side.Go(func() { r.rewrite(ctx) })
+	if r.world.Shrunk {
+		r.side.Go(func() { r.streamFiles(ctx) })
+	}
 	if r.world.Bursts {
 		r.side.Go(func() { r.saveBursts(ctx) })
 	}

@@ -24,6 +24,7 @@ type world struct {
 	Relays        int  // through which that mount goes
 	ClientMemory  int64
 	MetadataCache int64
+	Shrunk        bool          // the thresholds of package sizes are, and streamFiles passes them
 	KeepVersions  time.Duration // of the load's files; zero for none
 
 	Workers     int // on each client
@@ -56,6 +57,7 @@ func drawWorld(deck []faults.Fault) world {
 		PowerLoss:     oneOf(0, 0.5, 1),
 		ClientMemory:  oneOf[int64](64<<10, 128<<20),
 		MetadataCache: oneOf[int64](16<<10, 192<<20, 192<<20),
+		Shrunk:        rand.IntN(2) == 0,
 		Workers:       1,
 		Bursts:        rand.IntN(3) == 0,
 		StepGap:       oneOf(150*time.Millisecond, 250*time.Millisecond),

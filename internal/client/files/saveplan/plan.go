@@ -8,6 +8,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -69,7 +70,7 @@ func Make(f Facts, h History) Plan {
 	switch {
 	case f.Buffers != 1 || h.Refused:
 	case f.Unsent == 0:
-		if f.Awaited > 0 && f.Awaited <= storeclient.MiddlingBlob && f.BothSites {
+		if f.Awaited > 0 && f.Awaited <= sizes.Middling && f.BothSites {
 			route = AheadOfRequest
 		}
 	// At the far site the stores are about as quick as the journal, and in bundles they cost the grid far less.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -32,9 +33,9 @@ func TestMake(t *testing.T) {
 		"medium, pinned":              {far(func(f *Facts) { f.Pinned = true }), History{}, Plan{Route: Uploaded}},
 		"large":                       {far(func(f *Facts) { f.Unsent = storeclient.SmallBlob + 1 }), History{}, Plan{Route: Uploaded}},
 		"on its way to the stores":    {far(func(f *Facts) { f.Unsent = 0 }), History{}, Plan{Route: Uploaded}},
-		"awaited":                     {far(func(f *Facts) { f.Unsent, f.Awaited = 0, storeclient.MiddlingBlob }), History{}, Plan{Route: AheadOfRequest}},
+		"awaited":                     {far(func(f *Facts) { f.Unsent, f.Awaited = 0, sizes.Middling }), History{}, Plan{Route: AheadOfRequest}},
 		"awaited, refused":            {far(func(f *Facts) { f.Unsent, f.Awaited = 0, 1<<20 }), History{Refused: true}, Plan{Route: Uploaded}},
-		"awaited, grown large":        {far(func(f *Facts) { f.Unsent, f.Awaited = 0, storeclient.MiddlingBlob+1 }), History{}, Plan{Route: Uploaded}},
+		"awaited, grown large":        {far(func(f *Facts) { f.Unsent, f.Awaited = 0, sizes.Middling+1 }), History{}, Plan{Route: Uploaded}},
 		"two buffers":                 {far(func(f *Facts) { f.Buffers, f.Unsent = 2, 1 }), History{}, Plan{Route: Uploaded}},
 		"attributes, small":           {far(smallWithAttrs), History{}, Plan{Route: Inline}},
 		"attributes, small, backlog":  {far(smallWithAttrs), History{Backlog: true}, Plan{Route: Inline, AttrsFirst: true}},

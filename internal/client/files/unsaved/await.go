@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
-	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -60,7 +60,7 @@ func (u *Upload) Wait(ctx context.Context) error {
 func (pool *Pool) lead(buf *Buffer) int64 {
 	const leads, leastPart = 4, 8
 	whole := pool.Lead
-	if buf.taken <= storeclient.PartSize { // the stores may have no turn for it until it is closed
+	if buf.taken <= sizes.Part { // the stores may have no turn for it until it is closed
 		return whole
 	}
 	return min(max(leads*whole/max(pool.spools.Load(), 1), whole/leastPart), whole)

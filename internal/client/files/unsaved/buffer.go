@@ -7,10 +7,10 @@ import (
 	"os"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/files/work"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
-	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -44,7 +44,7 @@ type Buffer struct {
 	memory   []byte
 	spool    *spool.Buffer
 	size     int64
-	checksum uint32 // of all of it, until it is longer than storeclient.MiddlingBlob
+	checksum uint32 // of all of it, until it is longer than sizes.Middling
 	taken    int64  // how far an upload has read
 	sealAt   int64  // if its upload waits for it to be whole: the size at which it is
 	state    bufferState
@@ -67,7 +67,7 @@ func (pool *Pool) NewBuffer(user uint32, owner Owner) *Buffer {
 // Takes reports whether n more bytes should go into this buffer, and not begin another.
 func (buf *Buffer) Takes(n int64) bool {
 	size, sealed := buf.Length()
-	crowded := size > buf.pool.Lead && buf.pool.spooled.Load() > spoolLimit
+	crowded := size > buf.pool.Lead && buf.pool.spooled.Load() > sizes.CrowdedSpool
 	return !sealed && !crowded && size+n <= buf.pool.Blob
 }
 
@@ -102,7 +102,7 @@ func (buf *Buffer) Append(p []byte) (at int64, err error) {
 		return 0, err
 	}
 	at = buf.size
-	if buf.size += int64(len(p)); buf.size <= storeclient.MiddlingBlob {
+	if buf.size += int64(len(p)); buf.size <= sizes.Middling {
 		buf.checksum = wire.Checksum(buf.checksum, p)
 	}
 	if buf.sealAt != 0 && buf.size >= buf.sealAt && buf.state == bufferGrowing {
@@ -118,7 +118,7 @@ func (buf *Buffer) grow(n int) bool {
 	if need <= have {
 		return true
 	}
-	want := min(max(need, 2*have), memoryBuffer)
+	want := min(max(need, 2*have), int(sizes.InMemory))
 	if need > want {
 		return false
 	}

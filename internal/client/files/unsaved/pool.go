@@ -22,22 +22,16 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
-	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-const (
-	memoryBuffer = 4 << 20  // a longer buffer moves to the spool
-	longSpool    = 16 << 20 // a longer one is freed in the background
-	spoolLimit   = 4 << 30  // with more spooled than this, buffers are sealed early
-
-	// DefaultUserSpool is how much of the spool one user may fill. It is above the point at which
-	// buffers are sealed early, so that it stops only those whose files lie open and idle.
-	DefaultUserSpool = 2 * spoolLimit
-)
+// DefaultUserSpool is how much of the spool one user may fill. It is above sizes.CrowdedSpool,
+// so that it stops only those whose files lie open and idle.
+const DefaultUserSpool = 8 << 30
 
 // Limits bound a Pool's bytes. Zero means the default.
 type Limits struct {
@@ -78,7 +72,7 @@ func New(o Options) *Pool {
 	return &Pool{
 		Limits: Limits{
 			Memory: cmp.Or(o.Memory, 128<<20), UserSpool: cmp.Or(o.UserSpool, DefaultUserSpool),
-			Blob: cmp.Or(o.Blob, wire.MaxBlob), Lead: cmp.Or(o.Lead, 32<<20),
+			Blob: cmp.Or(o.Blob, sizes.Buffer), Lead: cmp.Or(o.Lead, sizes.Lead),
 		},
 		router: o.Router, blobs: o.Blobs, workers: o.Workers, moves: make(chan struct{}, movesAtOnce), disk: spool.New(o.Spool),
 	}
@@ -111,7 +105,7 @@ func (pool *Pool) reserve(n int64) bool {
 // discard frees a buffer's part of the spool. No program should wait for a long one's.
 func (pool *Pool) discard(b *spool.Buffer, size int64) {
 	pool.spooled.Add(-size)
-	if size < longSpool {
+	if size < sizes.LongSpool {
 		b.Free()
 	} else {
 		pool.closing.Go(b.Free)

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
@@ -186,7 +185,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 	if err != nil {
 		return nil, err
 	}
-	if h.TellPrimary && receipt.Size <= uint64(sizes.Middling) && s.TellPrimary != nil {
+	if h.TellPrimary && s.TellPrimary != nil {
 		s.TellPrimary(receipt)
 	}
 	return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome()}, nil

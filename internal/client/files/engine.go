@@ -97,6 +97,7 @@ type Engine struct {
 	limits limits
 	stores storelist.Copy
 	losses *leases.Losses
+	dialer *transport.Dialer
 
 	standIns locks.StandIns
 
@@ -121,7 +122,7 @@ func New(o Options) *Engine {
 	if o.Spool == nil {
 		o.Spool = spool.In("")
 	}
-	e := &Engine{router: o.Router, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: wait.NewWorkers()}
+	e := &Engine{router: o.Router, dialer: o.Dialer, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)), limits: defaultLimits, rootIsOpen: o.RootIsOpen, workers: wait.NewWorkers()}
 	e.clock, e.savesInBackground = cmp.Or[Clock](o.Clock, systemClock{}), func() bool { return true }
 	blobs := storeclient.New(storeclient.Options{
 		Dialer: o.Dialer, Stores: e.Stores, CurrentAt: o.Router.CurrentAt, Sites: o.Router.Sites, Report: e.report, Log: e.log,

@@ -179,15 +179,18 @@ func (e *Engine) isCrowded() bool { return e.crowd.Crowded() && e.router.IsAtFar
 func (s *save) facts() saveplan.Facts {
 	router := s.vnode.engine.router
 	f := saveplan.Facts{
-		Buffers: len(s.buffers), Attrs: s.dirty.attrs != nil, Pinned: s.vnode.private, Crowded: s.vnode.engine.isCrowded(),
-		InlineLimit: router.InlineLimit(), BothSites: router.Sites() == wire.BothSites,
+		Buffers: len(s.buffers), Attrs: s.dirty.attrs != nil, Crowded: s.vnode.engine.isCrowded(),
+		InlineLimit: router.InlineLimit(), BothSites: router.Sites() == wire.BothSites, Protocol8: s.vnode.engine.dialer.Retired(),
 	}
 	if len(s.buffers) == 1 {
-		if f.Unsent = s.buffers[0].Unsent(); f.Unsent == 0 && !s.tried {
-			f.Awaited = int64(s.buffers[0].Awaited().GetSize())
+		f.Unsent = s.buffers[0].Unsent()
+	}
+	for _, buf := range s.buffers {
+		if !s.tried || f.Unsent > 0 {
+			f.Nameable = max(f.Nameable, buf.Nameable())
 		}
 	}
-	if f.Unsent > f.InlineLimit { // asking takes the router's lock
+	if f.Nameable > 0 && (f.Unsent == 0 || f.Unsent > f.InlineLimit) { // asking takes the router's lock
 		f.PrimaryFar, _ = router.WherePrimaryIs()
 	}
 	return f
@@ -260,35 +263,27 @@ func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session, 
 	t := v.target(s.author)
 	v.mu.Unlock()
 
-	var small *wire.Upload
-	if plan.Route == saveplan.AheadOfRequest {
-		if small = s.buffers[0].Awaited(); small.GetId().GetSession() != session.ID() { // the upload or its session has ended since
-			return nil, nil, wire.NeedsCopy
+	if plan.Route == saveplan.Named {
+		for _, buf := range s.buffers {
+			buf.UploadToBeNamed(session, t)
 		}
-	} else if plan.Route != saveplan.Uploaded {
-		var err error
-		if small, err = s.buffers[0].Offer(session); err != nil {
-			return nil, nil, err
-		}
-	}
-	if plan.Route == saveplan.BesideRequest {
-		small.Inline, small.ReceiptsFollow = nil, true
-		s.buffers[0].UploadBesideSave(t)
 	}
 	if plan.AttrsFirst {
 		if err := s.commitAttrsFirst(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
-	if small != nil {
-		return []*wire.Upload{small}, nil, nil
+	switch plan.Route {
+	case saveplan.Inline:
+		inline, err := s.buffers[0].Offer(session)
+		return []*wire.Upload{inline}, nil, err
+	case saveplan.Named:
+		named, err := unsaved.Name(ctx, session, t, s.buffers)
+		return named, nil, err
+	default:
+		uploads, err := unsaved.Await(ctx, session, t, s.buffers)
+		return unsaved.Results(uploads), uploads, err
 	}
-	uploads, err := unsaved.Await(ctx, session, t, s.buffers)
-	named := make([]*wire.Upload, len(uploads))
-	for i, u := range uploads {
-		named[i] = u.Result()
-	}
-	return named, uploads, err
 }
 
 // request builds the commit. It is bound to the lock epoch, so that the primary

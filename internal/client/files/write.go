@@ -237,7 +237,7 @@ func (h *writer) tryEdit(e edit) error {
 		buf, t := v.writeBuffer(h, d, n), v.target(h)
 		v.mu.Unlock()
 		at, err := buf.Append(data[:n])
-		buf.UploadEarly(t, v.private)
+		buf.UploadEarly(t)
 		v.mu.Lock()
 		if v.open != d {
 			return d.err

@@ -31,7 +31,7 @@ type Upload struct {
 	Source Source
 	// User is whose file it is, for when the grant is a shared session's.
 	User uint32
-	// TellPrimary has the stores send the primary the receipts too, at the first attempt, for up to sizes.Middling bytes.
+	// TellPrimary has the stores send the primary the receipts too, at the first attempt.
 	TellPrimary bool
 	// OtherSiteFirst starts the blob at the site that the client does not prefer, unless the blob seems large.
 	// Large ones keep to the preference, so that centres load both directions of the link.

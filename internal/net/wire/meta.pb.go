@@ -5010,7 +5010,7 @@ type Upload struct {
 	Receipts []*Receipt             `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	Inline   []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"`
 	// The bytes are still on their way to the stores, which will send the primary their receipts.
-	// The save waits briefly for those, and later changes may pass it. Only for a save's one upload.
+	// The save waits briefly for those, and later changes may pass it. Only for one of a save's uploads; in protocol 7, for its only one.
 	ReceiptsFollow bool `protobuf:"varint,6,opt,name=receipts_follow,json=receiptsFollow,proto3" json:"receipts_follow,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -492,7 +492,7 @@ type UploadHeader struct {
 	// Whose share of the link it counts against. This is believed only of a peer that
 	// acts for many users, with a session's grant, which names none of them.
 	User          uint32 `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
-	TellPrimary   bool   `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"` // for up to 8 MiB: each store sends the primary its receipt too
+	TellPrimary   bool   `protobuf:"varint,7,opt,name=tell_primary,json=tellPrimary,proto3" json:"tell_primary,omitempty"` // each store sends the primary its receipt too; in protocol 7, only for up to 8 MiB
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
-	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -19,35 +18,31 @@ type Route int
 
 const (
 	// Uploaded bytes are on the stores before the request is sent, and the request has their receipts.
+	// That is for a retry, and for where Named would gain nothing.
 	Uploaded Route = iota
 	// Inline bytes are in the request.
 	Inline
-	// BesideRequest bytes travel while the request does, and the stores send their receipts to the primary.
-	BesideRequest
-	// AheadOfRequest is BesideRequest for bytes that set out as they were written.
-	AheadOfRequest
+	// Named bytes travel while the request does. That names their blob, and waits at the primary for the stores' receipts.
+	Named
 )
 
 // Facts are what a plan depends on.
 type Facts struct {
-	Buffers int   // that the edits use
-	Unsent  int64 // the size of the only buffer, or zero if its upload has begun
-	Awaited int64 // its size if that upload is under way, and its receipts are to go to the primary
-	Attrs   bool  // a change of attributes has been answered, and waits for this save
-	Pinned  bool  // the file is a Go client's, and not a mount's
-	Crowded bool  // the client is at the site without the primary, and has many saves under way
+	Buffers  int   // that the edits use
+	Unsent   int64 // the size of the only buffer, or zero if its upload has begun
+	Nameable int64 // the size of the buffer whose stores will tell the primary, or could yet be asked to; else zero
+	Attrs    bool  // a change of attributes has been answered, and waits for this save
+	Crowded  bool  // the client is at the site without the primary, and has many saves under way
 
 	InlineLimit int64 // the most that the primary takes inline
 	BothSites   bool  // both are in sync
 	PrimaryFar  bool  // the primary is at another place than this client
+	Protocol8   bool  // any blob may be named, and not only a save's one blob of up to sizes.Middling
 }
 
 // ReceiptsMayFollow reports whether a request may set out before its receipts exist.
-//
-// Later changes may pass a request that waits for receipts. A mount holds those back by itself,
-// but a Go client's caller may give up, and save something newer.
 // Beside the primary there is no time to gain: the receipts pass the client on their way.
-func (f Facts) ReceiptsMayFollow() bool { return !f.Pinned && f.BothSites && f.PrimaryFar }
+func (f Facts) ReceiptsMayFollow() bool { return f.BothSites && f.PrimaryFar }
 
 // A History is what the earlier rounds of an attempt have shown. The first round's is the zero History.
 type History struct {
@@ -66,20 +61,16 @@ type Plan struct {
 
 // Make plans a round.
 func Make(f Facts, h History) Plan {
-	route := Uploaded
+	route, fits := Uploaded, f.Buffers == 1 && f.Unsent > 0 && f.Unsent <= f.InlineLimit
 	switch {
-	case f.Buffers != 1 || h.Refused:
-	case f.Unsent == 0:
-		if f.Awaited > 0 && f.Awaited <= sizes.Middling && f.BothSites {
-			route = AheadOfRequest
-		}
+	case h.Refused:
 	// At the far site the stores are about as quick as the journal, and in bundles they cost the grid far less.
-	case f.Unsent <= f.InlineLimit && f.Crowded && f.BothSites && !f.Pinned && !f.Attrs:
-		route = BesideRequest
-	case f.Unsent <= f.InlineLimit:
+	case fits && f.Crowded && f.BothSites && !f.Attrs:
+		route = Named
+	case fits:
 		route = Inline
-	case f.Unsent <= storeclient.SmallBlob && f.ReceiptsMayFollow():
-		route = BesideRequest
+	case f.Nameable > 0 && f.ReceiptsMayFollow() && (f.Protocol8 || f.Buffers == 1 && f.Nameable <= sizes.Middling):
+		route = Named
 	}
 	return Plan{Route: route, AttrsFirst: f.Attrs && f.Buffers > 0 && (route != Inline || h.Backlog)}
 }

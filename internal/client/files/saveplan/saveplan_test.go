@@ -6,14 +6,13 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/sizes"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
-	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func TestMake(t *testing.T) {
 	const limit = 1000
 	far := func(change func(*Facts)) Facts {
-		f := Facts{Buffers: 1, Unsent: limit + 1, InlineLimit: limit, BothSites: true, PrimaryFar: true}
+		f := Facts{Buffers: 1, Unsent: limit + 1, Nameable: limit + 1, Protocol8: true, InlineLimit: limit, BothSites: true, PrimaryFar: true}
 		change(&f)
 		return f
 	}
@@ -26,21 +25,22 @@ func TestMake(t *testing.T) {
 	}{
 		"small":                       {far(small), History{}, Plan{Route: Inline}},
 		"small, refused":              {far(small), History{Refused: true}, Plan{Route: Uploaded}},
-		"medium":                      {far(func(*Facts) {}), History{}, Plan{Route: BesideRequest}},
+		"medium":                      {far(func(*Facts) {}), History{}, Plan{Route: Named}},
 		"medium, refused":             {far(func(*Facts) {}), History{Refused: true}, Plan{Route: Uploaded}},
 		"medium, beside the primary":  {far(func(f *Facts) { f.PrimaryFar = false }), History{}, Plan{Route: Uploaded}},
 		"medium, at one site":         {far(func(f *Facts) { f.BothSites = false }), History{}, Plan{Route: Uploaded}},
-		"medium, pinned":              {far(func(f *Facts) { f.Pinned = true }), History{}, Plan{Route: Uploaded}},
-		"large":                       {far(func(f *Facts) { f.Unsent = storeclient.SmallBlob + 1 }), History{}, Plan{Route: Uploaded}},
-		"on its way to the stores":    {far(func(f *Facts) { f.Unsent = 0 }), History{}, Plan{Route: Uploaded}},
-		"awaited":                     {far(func(f *Facts) { f.Unsent, f.Awaited = 0, sizes.Middling }), History{}, Plan{Route: AheadOfRequest}},
-		"awaited, refused":            {far(func(f *Facts) { f.Unsent, f.Awaited = 0, 1<<20 }), History{Refused: true}, Plan{Route: Uploaded}},
-		"awaited, grown large":        {far(func(f *Facts) { f.Unsent, f.Awaited = 0, sizes.Middling+1 }), History{}, Plan{Route: Uploaded}},
-		"two buffers":                 {far(func(f *Facts) { f.Buffers, f.Unsent = 2, 1 }), History{}, Plan{Route: Uploaded}},
+		"under way":                   {far(func(f *Facts) { f.Unsent = 0 }), History{}, Plan{Route: Named}},
+		"under way, refused":          {far(func(f *Facts) { f.Unsent = 0 }), History{Refused: true}, Plan{Route: Uploaded}},
+		"under way, and not awaited":  {far(func(f *Facts) { f.Unsent, f.Nameable = 0, 0 }), History{}, Plan{Route: Uploaded}},
+		"large":                       {far(func(f *Facts) { f.Unsent, f.Nameable = 0, sizes.Middling+1 }), History{}, Plan{Route: Named}},
+		"two buffers":                 {far(func(f *Facts) { f.Buffers, f.Unsent = 2, 1 }), History{}, Plan{Route: Named}},
+		"protocol 7, middling":        {far(func(f *Facts) { f.Protocol8, f.Nameable = false, sizes.Middling }), History{}, Plan{Route: Named}},
+		"protocol 7, large":           {far(func(f *Facts) { f.Protocol8, f.Nameable = false, sizes.Middling+1 }), History{}, Plan{Route: Uploaded}},
+		"protocol 7, two buffers":     {far(func(f *Facts) { f.Protocol8, f.Buffers = false, 2 }), History{}, Plan{Route: Uploaded}},
 		"attributes, small":           {far(smallWithAttrs), History{}, Plan{Route: Inline}},
 		"attributes, small, backlog":  {far(smallWithAttrs), History{Backlog: true}, Plan{Route: Inline, AttrsFirst: true}},
 		"attributes, small, refused":  {far(smallWithAttrs), History{Refused: true}, Plan{Route: Uploaded, AttrsFirst: true}},
-		"attributes, medium":          {far(func(f *Facts) { f.Attrs = true }), History{}, Plan{Route: BesideRequest, AttrsFirst: true}},
+		"attributes, medium":          {far(func(f *Facts) { f.Attrs = true }), History{}, Plan{Route: Named, AttrsFirst: true}},
 		"attributes without any byte": {Facts{Attrs: true}, History{Backlog: true}, Plan{Route: Uploaded}},
 	} {
 		if got := Make(row.Facts, row.History); got != row.want {
@@ -65,7 +65,7 @@ func TestNext(t *testing.T) {
 		"a new session":              {Inline, History{}, Writer, wire.SessionExpired, Step{Again: true}, History{Rounds: 1}},
 		"new locks":                  {Uploaded, History{}, Writer, wire.LocksExpired, Step{Again: true}, History{Rounds: 1}},
 		"no room inline":             {Inline, History{}, Writer, wire.NeedsCopy, Step{Again: true}, History{Rounds: 1, Refused: true}},
-		"no receipts":                {BesideRequest, History{}, Writer, wire.NeedsCopy, Step{Again: true}, History{Rounds: 1, Refused: true}},
+		"no receipts":                {Named, History{}, Writer, wire.NeedsCopy, Step{Again: true}, History{Rounds: 1, Refused: true}},
 		"too few copies":             {Uploaded, History{Rounds: 2}, Background, wire.NeedsCopy, Step{true, third, true}, History{Rounds: 3}},
 		"the file lacks a copy":      {Inline, History{Rounds: 2}, Bystander, wire.NeedsRepair, Step{true, third, false}, History{Rounds: 3}},
 		"a timer waits for no copy":  {Inline, History{}, Background, wire.NeedsRepair, Step{}, History{}},
@@ -126,7 +126,7 @@ func TestACrowdsSmallSavesGoToTheStores(t *testing.T) {
 	for _, step := range []struct {
 		saves int
 		want  Route
-	}{{1, Inline}, {crowdBegins - 1, Inline}, {crowdBegins, BesideRequest}, {crowdEnds + 1, BesideRequest}, {crowdEnds, Inline}, {crowdBegins - 1, Inline}} {
+	}{{1, Inline}, {crowdBegins - 1, Inline}, {crowdBegins, Named}, {crowdEnds + 1, Named}, {crowdEnds, Inline}, {crowdBegins - 1, Inline}} {
 		for ; saves < step.saves; saves++ {
 			crowd.Enter()
 		}
@@ -137,9 +137,9 @@ func TestACrowdsSmallSavesGoToTheStores(t *testing.T) {
 		if got := Make(f, History{}).Route; got != step.want {
 			t.Errorf("with %d saves the route is %v", saves, got)
 		}
-		attrs, pinned, alone := f, f, f
-		attrs.Attrs, pinned.Pinned, alone.BothSites = true, true, false
-		for _, other := range []Facts{attrs, pinned, alone} {
+		attrs, alone := f, f
+		attrs.Attrs, alone.BothSites = true, false
+		for _, other := range []Facts{attrs, alone} {
 			if Make(other, History{}).Route != Inline {
 				t.Errorf("%+v does not go inline", other)
 			}

@@ -110,6 +110,15 @@ func Await(ctx context.Context, session *metaclient.Session, t Target, buffers [
 	return uploads, nil
 }
 
+// Results returns what a save needs of uploads that have ended.
+func Results(uploads []*Upload) []*wire.Upload {
+	results := make([]*wire.Upload, len(uploads))
+	for i, u := range uploads {
+		results[i] = u.Result()
+	}
+	return results
+}
+
 // askAtOnce is how many uploads' stores TopUp asks together.
 const askAtOnce = 64
 

@@ -44,7 +44,7 @@ type Buffer struct {
 	memory   []byte
 	spool    *spool.Buffer
 	size     int64
-	checksum uint32 // of all of it, until it is longer than sizes.Middling
+	checksum uint32 // of the bytes as they were appended, and so before the spool had them
 	taken    int64  // how far an upload has read
 	sealAt   int64  // if its upload waits for it to be whole: the size at which it is
 	state    bufferState
@@ -102,9 +102,7 @@ func (buf *Buffer) Append(p []byte) (at int64, err error) {
 		return 0, err
 	}
 	at = buf.size
-	if buf.size += int64(len(p)); buf.size <= sizes.Middling {
-		buf.checksum = wire.Checksum(buf.checksum, p)
-	}
+	buf.size, buf.checksum = at+int64(len(p)), wire.Checksum(buf.checksum, p)
 	if buf.sealAt != 0 && buf.size >= buf.sealAt && buf.state == bufferGrowing {
 		buf.state = bufferEvicting
 	}
@@ -211,13 +209,12 @@ func (buf *Buffer) Offer(session *metaclient.Session) (*wire.Upload, error) {
 	return &wire.Upload{Id: buf.offered, Size: uint64(buf.size), Checksum: buf.checksum, Inline: data}, nil
 }
 
-// Awaited returns a sealed buffer as an upload whose receipts follow, or nil unless its stores are at work and will tell the primary.
-// One that has ended is left to its own receipts, which may be from other stores than the primary has heard of.
-func (buf *Buffer) Awaited() *wire.Upload {
+// check fails if the stores were sent other bytes than were appended.
+func (buf *Buffer) check(stored *wire.Upload) error {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if u := buf.upload; u != nil && u.awaited && buf.state == bufferSealed && !work.IsClosed(u.done) {
-		return &wire.Upload{Id: u.offered, Size: uint64(buf.size), Checksum: buf.checksum, ReceiptsFollow: true}
+	if stored.Size != uint64(buf.size) || stored.Checksum != buf.checksum {
+		return wire.Errorf(wire.Damaged, "written bytes changed on this machine before they were stored; check its memory, and the spool's disk")
 	}
 	return nil
 }

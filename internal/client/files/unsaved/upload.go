@@ -81,13 +81,13 @@ func (buf *Buffer) Upload(t Target) *Upload {
 
 // UploadEarly begins to upload a buffer that is too long to be sent in one piece.
 // If that fails nobody is told: whoever next needs the upload tries it again.
-func (buf *Buffer) UploadEarly(t Target, pinned bool) {
+func (buf *Buffer) UploadEarly(t Target) {
 	if buf.Unsent() <= storeclient.SmallBlob {
 		return
 	}
 	router := buf.pool.router
 	u, session := &Upload{}, router.LiveSession()
-	facts := saveplan.Facts{Pinned: pinned, BothSites: router.Sites() == wire.BothSites}
+	facts := saveplan.Facts{BothSites: router.Sites() == wire.BothSites}
 	facts.PrimaryFar, _ = router.WherePrimaryIs()
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -108,13 +108,6 @@ func (buf *Buffer) topUp(t Target, have *Upload, sound []*wire.Receipt) {
 	if !buf.upload.movedFrom(have) {
 		buf.startUpload(t, &Upload{sound: sound}, have)
 	}
-}
-
-// UploadBesideSave begins to upload a buffer that has just been offered, without its bytes.
-func (buf *Buffer) UploadBesideSave(t Target) {
-	buf.mu.Lock()
-	defer buf.mu.Unlock()
-	buf.startUpload(t, &Upload{awaited: true}, nil)
 }
 
 // startUpload begins the attempt u. The caller holds buf.mu.
@@ -140,6 +133,11 @@ func (buf *Buffer) startUpload(t Target, u, have *Upload) {
 				break
 			}
 			u.err = pool.send(ctx, u, source, t, have)
+		}
+		if u.result != nil {
+			if err := buf.check(u.result); err != nil {
+				u.result, u.err = nil, err
+			}
 		}
 		u.err = storeclient.DespiteNewGrants(u.err)
 		if u.err == nil && buf.isEvicting() { // a slow writer's upload may have outlasted its stores
